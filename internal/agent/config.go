@@ -1,0 +1,83 @@
+package agent
+
+import "time"
+
+// Config holds the parameters of an Agent. Safety depends on none of the durations and limits.
+type Config struct {
+	Shard, ShardCount int
+	// Owner is a random non-zero number that no other Agent has.
+	Owner uint64
+
+	// IDRetention is how far idHorizon trails the cluster time (G7).
+	IDRetention time.Duration
+	// IDFutureTolerance is how far the time in an ID may exceed the cluster time.
+	IDFutureTolerance time.Duration
+	// CeilingLead is how far ceilingTs is raised above the clock (O2). It must exceed GuardWindow.
+	CeilingLead time.Duration
+	// GuardWindow is the lifetime of the guard of a first attempt (C3). Later attempts get more.
+	GuardWindow time.Duration
+	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
+	RequestTimeout time.Duration
+	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
+	RetryInterval time.Duration
+	// MinBlockerTimeout is the least time that a waiter gives a blocker before it aborts it (G1).
+	MinBlockerTimeout time.Duration
+	// OrphanTimeout is how long an attempt may stay undecided with no waiter (G1).
+	OrphanTimeout time.Duration
+	// RewriteDelay is how long a resolved record waits for the key's next write (C7).
+	RewriteDelay time.Duration
+	// HistoryRetention is how long old states and status records stay in memory. settledTs trails
+	// the clock by the same duration (G5).
+	HistoryRetention time.Duration
+	// CollectInterval is the period of settledTs and idHorizon updates.
+	CollectInterval time.Duration
+	// ScanInterval is the pause between two scans of the data records (G8).
+	ScanInterval time.Duration
+	// ScanPageInterval is the pause between two pages of ScanPageSize data records.
+	ScanPageInterval time.Duration
+	ScanPageSize     int
+
+	// MaxPendingRequests and MaxPendingBytes bound the Read, Prepare and Begin requests in progress.
+	// Further ones fail as OVERLOADED.
+	MaxPendingRequests, MaxPendingBytes int
+	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
+	MaxKeyVersions int
+	// MaxExceptions bounds the exceptions of G5. At the bound, settledTs stops advancing.
+	MaxExceptions int
+	// CacheBytes bounds the memory of idle keys. The least recently used are evicted.
+	CacheBytes int
+	// MaxInlineBytes is the size of entries above which a data record moves them to chunks.
+	MaxInlineBytes int
+	// ChunkBytes is the target size of a chunk.
+	ChunkBytes int
+}
+
+// NewConfig returns the default configuration of the agent of shard.
+func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) Config {
+	return Config{
+		Shard:              shard,
+		ShardCount:         shardCount,
+		Owner:              owner,
+		IDRetention:        idRetention,
+		IDFutureTolerance:  min(max(idRetention, time.Minute), 10*time.Minute),
+		CeilingLead:        time.Second,
+		GuardWindow:        400 * time.Millisecond,
+		RequestTimeout:     2 * time.Second,
+		RetryInterval:      100 * time.Millisecond,
+		MinBlockerTimeout:  10 * time.Millisecond,
+		OrphanTimeout:      time.Second,
+		RewriteDelay:       time.Second,
+		HistoryRetention:   3 * time.Second,
+		CollectInterval:    2 * time.Second,
+		ScanInterval:       10 * time.Minute,
+		ScanPageInterval:   10 * time.Millisecond,
+		ScanPageSize:       256,
+		MaxPendingRequests: 8192,
+		MaxPendingBytes:    128 << 20,
+		MaxKeyVersions:     1024,
+		MaxExceptions:      1024,
+		CacheBytes:         64 << 20,
+		MaxInlineBytes:     4 << 10,
+		ChunkBytes:         256 << 10,
+	}
+}

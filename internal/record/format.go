@@ -1,0 +1,95 @@
+// Package record defines the stored formats of the transaction protocol, and pure functions on them.
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// FormatVersion is the first byte of every stored value.
+const FormatVersion = 1
+
+// Store keys begin with one byte that gives the type of the record. The keys of a type are in the
+// range [prefix, end).
+const (
+	ChunkKeyPrefix, ChunkKeyEnd   = "c", "d"
+	DataKeyPrefix, DataKeyEnd     = "d", "e"
+	StatusKeyPrefix, StatusKeyEnd = "t", "u"
+	ShardKey                      = "s"
+)
+
+// Record is one of Data, Chunk, Status and Shard.
+type Record interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// Encode returns the stored value of r.
+func Encode(r Record) []byte {
+	value := make([]byte, 1+r.SizeVT())
+	value[0] = FormatVersion
+	if _, err := r.MarshalToSizedBufferVT(value[1:]); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", r, err))
+	}
+	return value
+}
+
+// Decode parses a stored value into r, which keeps no reference to value.
+func Decode(value []byte, r Record) error {
+	if len(value) == 0 {
+		return fmt.Errorf("decode %T: value is empty", r)
+	}
+	if value[0] != FormatVersion {
+		return fmt.Errorf("decode %T: format version %d is not the supported version %d", r, value[0], FormatVersion)
+	}
+	if err := r.UnmarshalVT(value[1:]); err != nil {
+		return fmt.Errorf("decode %T: %w", r, err)
+	}
+	return nil
+}
+
+// GetDataKey returns the store key of the data record of key.
+func GetDataKey(key string) string { return DataKeyPrefix + key }
+
+// GetStatusKey returns the store key of the status record of id. Status keys sort by ID age.
+func GetStatusKey(id ID) string {
+	bytes := id.UUID()
+	return StatusKeyPrefix + string(bytes[:])
+}
+
+// ChunkID identifies one immutable chunk of the item Key.
+type ChunkID struct {
+	Key                 string
+	Epoch, SerialNumber uint64
+	Index               uint32
+}
+
+const chunkSuffixBytes = 8 + 8 + 4
+
+// GetChunkKey returns the store key of a chunk. The chunks of one run are adjacent, in index order.
+func GetChunkKey(id ChunkID) string {
+	key := binary.BigEndian.AppendUint16([]byte(ChunkKeyPrefix), uint16(len(id.Key)))
+	key = binary.BigEndian.AppendUint64(append(key, id.Key...), id.Epoch)
+	key = binary.BigEndian.AppendUint64(key, id.SerialNumber)
+	return string(binary.BigEndian.AppendUint32(key, id.Index))
+}
+
+// ParseChunkKey is the inverse of GetChunkKey.
+func ParseChunkKey(storeKey string) (ChunkID, error) {
+	const headerBytes = len(ChunkKeyPrefix) + 2
+	suffixOffset := len(storeKey) - chunkSuffixBytes
+	if suffixOffset >= headerBytes {
+		suffix := []byte(storeKey[suffixOffset:])
+		id := ChunkID{
+			Key:          storeKey[headerBytes:suffixOffset],
+			Epoch:        binary.BigEndian.Uint64(suffix),
+			SerialNumber: binary.BigEndian.Uint64(suffix[8:]),
+			Index:        binary.BigEndian.Uint32(suffix[16:]),
+		}
+		if GetChunkKey(id) == storeKey {
+			return id, nil
+		}
+	}
+	return ChunkID{}, fmt.Errorf("parse chunk key %q: malformed", storeKey)
+}

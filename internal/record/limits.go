@@ -1,0 +1,15 @@
+package record
+
+// Limits of the data model. The size of an item is that of its value, plus the name and field of
+// each entry, plus CounterBytes per counter.
+const (
+	MaxNameBytes    = 1 << 10 // Of a key, a field name or a counter name.
+	MaxValueBytes   = 1 << 20 // Of an item's value or of one field.
+	MaxItemBytes    = 8 << 20
+	MaxItemEntries  = 100_000 // Distinct field and counter names of one item.
+	MaxRequestKeys  = 1000
+	MaxRequestBytes = 16 << 20
+	MaxReplyBytes   = 64 << 20
+	MaxDigestBytes  = 32
+	CounterBytes    = 8
+)

@@ -1,0 +1,105 @@
+// Package kv defines the contract between Jubilee and a sharded key-value store whose only atomic
+// operation is compare-and-swap (CAS) on one key. A store knows nothing about transactions.
+//
+// Package kvtest checks an implementation against this contract.
+package kv
+
+import "errors"
+
+// Size limits that every store must support. A store refuses anything larger with ErrInvalidRequest.
+const (
+	MaxKeyBytes        = 2 << 10
+	MaxValueBytes      = 32 << 20
+	MaxBatchBytes      = 40 << 20 // Sum of the key and value sizes of a batch.
+	MaxBatchOperations = 4096
+)
+
+var (
+	// ErrUnavailable means that the store could not complete the request. Each CAS of the batch may
+	// have applied, or may apply at any later time.
+	ErrUnavailable = errors.New("shard unavailable")
+	// ErrInvalidRequest means that the request is malformed or exceeds a limit. Nothing was executed.
+	ErrInvalidRequest = errors.New("invalid store request")
+)
+
+// Version identifies one value of a key. The versions of a key never repeat, except that every
+// absent key has version 0. Versions are not ordered.
+type Version uint64
+
+// OperationKind selects what an Operation does.
+type OperationKind uint8
+
+const (
+	// Get is a linearizable read.
+	Get OperationKind = iota + 1
+	// GetRelaxed may return an old state of the key, but only a durable one, and none from before an
+	// operation on this shard whose result this Store had delivered when the batch was submitted.
+	// A store may implement it as Get.
+	GetRelaxed
+	// CompareAndSwap stores Value if the key has ExpectedVersion. It is linearizable, also when it
+	// reports a mismatch, and durable before its result is delivered.
+	CompareAndSwap
+	// CompareAndDelete is a CompareAndSwap that makes the key absent.
+	CompareAndDelete
+)
+
+// Operation is one operation on one key. Keys are arbitrary non-empty byte strings.
+type Operation struct {
+	Kind            OperationKind
+	Key             string
+	ExpectedVersion Version
+	Value           []byte
+}
+
+// Result is the result of one Operation.
+type Result struct {
+	// Value is the value that a read found. The caller must not modify it.
+	Value []byte
+	// Version is the version that a read found, or that a successful CAS assigned.
+	Version Version
+	// Mismatch reports that a CAS found another version. If the network duplicated the request, one
+	// copy may have applied although the other reports a mismatch.
+	Mismatch bool
+}
+
+// Batch carries operations to one shard. It is not atomic, and its operations take effect in any order.
+type Batch struct {
+	Operations []Operation
+	// HasFinalGet declares that the last operation is a Get that takes effect after all the others.
+	HasFinalGet bool
+}
+
+// ScanRequest selects the keys in [Start, End) of one shard. An empty End means no upper bound.
+type ScanRequest struct {
+	Start, End string
+	// Limit is the largest number of entries to return. It must be positive.
+	Limit int
+}
+
+// Entry is one key found by a scan.
+type Entry struct {
+	Key     string
+	Value   []byte
+	Version Version
+}
+
+// ScanResult is one page of a scan, in ascending byte order of keys.
+type ScanResult struct {
+	Entries []Entry
+	// HasMore reports that keys may remain after the last entry. A store may end a page before
+	// Limit to bound its size, but a page with HasMore has at least one entry.
+	HasMore bool
+}
+
+// Store is a sharded key-value store. Its methods are safe for concurrent use and do not block.
+//
+// Each method calls done exactly once, within a bounded time, from any goroutine, possibly before
+// the method returns. done must not block. The store may retain the request's slices, so the caller
+// must not modify them.
+type Store interface {
+	// Submit executes batch on shard. On success done receives one Result per operation, in order.
+	Submit(shard int, batch Batch, done func([]Result, error))
+	// Scan reads one page of shard. It is not a snapshot: it returns every key in range that exists
+	// throughout the call, with a value no older than the start of the call.
+	Scan(shard int, request ScanRequest, done func(ScanResult, error))
+}
