@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// NodeID identifies a storage node. Zero means no node.
+type NodeID = uint64
+
+// Network carries messages between storage nodes. It may drop, delay, duplicate and reorder them.
+type Network interface {
+	// Send queues message for Node.Receive on the node to. It must not block, and it is called
+	// concurrently. The network owns message afterwards. A message has at most MaxMessageBytes.
+	Send(to NodeID, message []byte)
+}
+
+// MaxMessageBytes bounds the size of a message between storage nodes.
+const MaxMessageBytes = 64 << 20
+
+// Config configures a Node. A zero tuning parameter selects its default.
+type Config struct {
+	// ClusterID and NodeID identify the owner of DataDirectory.
+	ClusterID string
+	NodeID    NodeID
+	// DataDirectory is created if it does not exist. It must be empty or belong to this node.
+	DataDirectory string
+	// FS is the file system. The default is vfs.Default.
+	FS vfs.FS
+	// Replicas lists the nodes of each shard, indexed by shard, with the preferred leader first.
+	// The node hosts the shards that list NodeID.
+	Replicas [][]NodeID
+	// Network may be nil if every hosted shard has one replica.
+	Network Network
+	// OnLeaderChange, if set, reports the leader of a hosted shard (zero if unknown). isReadyLeader
+	// means that this node serves the shard. Two periods of service are always separated by a call
+	// with isReadyLeader false. Calls are sequential, may start before Open returns, and must not block.
+	OnLeaderChange func(shard int, leader NodeID, isReadyLeader bool)
+	// Logger defaults to discarding all records.
+	Logger *slog.Logger
+
+	// LostNodes is the operator's declaration that the data of these nodes is permanently lost. A
+	// restarted replica then stops waiting for them. Writes that only they held are lost.
+	LostNodes []NodeID
+
+	// TickInterval is the unit of Raft timing: a heartbeat is sent every 2 ticks, and an election
+	// starts after 10 to 20 ticks without one. The default is 50 ms.
+	TickInterval time.Duration
+	// RequestTimeout bounds the time until a request fails with kv.ErrUnavailable. The default is 5 s.
+	RequestTimeout time.Duration
+	// LogSegmentBytes is the size of one Raft log file. The default is 16 MiB.
+	LogSegmentBytes int64
+	// LogRetentionBytes is the size of the Raft log above which entries are discarded even if a
+	// follower lacks them; that follower then needs a snapshot. The default is 256 MiB.
+	LogRetentionBytes int64
+	// MemtableBytes is the size of one engine write buffer. The default is 32 MiB.
+	MemtableBytes int64
+	// BlockCacheBytes bounds the engine's block cache. The default is 256 MiB.
+	BlockCacheBytes int64
+	// KeyCacheBytes bounds the cache of recently used keys, over all shards. The default is 128 MiB.
+	KeyCacheBytes int64
+	// SnapshotChunkBytes is the target size of one snapshot message. The default is 1 MiB.
+	SnapshotChunkBytes int64
+}
+
+func (c *Config) applyDefaults() {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.OnLeaderChange == nil {
+		c.OnLeaderChange = func(int, NodeID, bool) {}
+	}
+	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)
+	c.LogSegmentBytes = cmp.Or(c.LogSegmentBytes, 16<<20)
+	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 256<<20)
+	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
+	c.BlockCacheBytes = cmp.Or(c.BlockCacheBytes, 256<<20)
+	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 128<<20)
+	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.ClusterID == "":
+		return errors.New("parameter ClusterID is empty")
+	case c.NodeID == 0:
+		return errors.New("parameter NodeID is 0, expected a positive value")
+	case c.DataDirectory == "":
+		return errors.New("parameter DataDirectory is empty")
+	case slices.Contains(c.LostNodes, c.NodeID):
+		return fmt.Errorf("parameter LostNodes %v contains this node's ID %d", c.LostNodes, c.NodeID)
+	}
+	for name, value := range map[string]int64{
+		"TickInterval": int64(c.TickInterval), "RequestTimeout": int64(c.RequestTimeout),
+		"LogSegmentBytes": c.LogSegmentBytes, "LogRetentionBytes": c.LogRetentionBytes,
+		"MemtableBytes": c.MemtableBytes, "BlockCacheBytes": c.BlockCacheBytes,
+		"KeyCacheBytes": c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes,
+	} {
+		if value < 0 {
+			return fmt.Errorf("parameter %s is %d, expected a positive value", name, value)
+		}
+	}
+	for shard, nodes := range c.Replicas {
+		distinctCount := len(slices.Compact(slices.Sorted(slices.Values(nodes))))
+		if (len(nodes) != 1 && len(nodes) != 3) || distinctCount != len(nodes) || slices.Contains(nodes, 0) {
+			return fmt.Errorf("parameter Replicas[%d] is %v, expected 1 or 3 distinct positive node IDs", shard, nodes)
+		}
+		if c.Network == nil && len(nodes) > 1 && slices.Contains(nodes, c.NodeID) {
+			return fmt.Errorf("parameter Network is nil, but shard %d has %d replicas", shard, len(nodes))
+		}
+	}
+	return nil
+}
