@@ -1,0 +1,81 @@
+package topology
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const fileHeader = `# Jubilee cluster configuration. Every node and client of the cluster needs the same copy.
+# cluster_id, shard_count and the id and zone of each storage node determine where data is stored:
+# they must not change. Addresses may change.
+`
+
+// Load reads and validates the configuration file at path, and resolves its CredentialsDirectory.
+func Load(path string) (*Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster configuration: %w", err)
+	}
+	config, err := Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("cluster configuration %s: %w", path, err)
+	}
+	if !filepath.IsAbs(config.CredentialsDirectory) {
+		config.CredentialsDirectory = filepath.Join(filepath.Dir(path), config.CredentialsDirectory)
+	}
+	return config, nil
+}
+
+// Parse decodes and validates the content of a configuration file. An unknown field is an error.
+func Parse(content []byte) (*Config, error) {
+	config := &Config{}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	err := decoder.Decode(config)
+	var typeError *yaml.TypeError
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil, errors.New("the file is empty")
+	case config.FormatVersion > FormatVersion: // Explains the unknown fields of a later format.
+		return nil, newVersionError(config.FormatVersion)
+	case errors.As(err, &typeError):
+		return nil, quoteSourceLine(typeError.Errors[0], content)
+	case err != nil:
+		return nil, err
+	case !errors.Is(decoder.Decode(&yaml.Node{}), io.EOF):
+		return nil, errors.New("the file has content after the first YAML document")
+	}
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// quoteSourceLine adds the source line, which names the field, to a message "line N: ...".
+func quoteSourceLine(message string, content []byte) error {
+	lines := strings.Split(string(content), "\n")
+	var lineNumber int
+	if _, err := fmt.Sscanf(message, "line %d:", &lineNumber); err != nil || lineNumber < 1 || lineNumber > len(lines) {
+		return errors.New(message)
+	}
+	return fmt.Errorf("%s (%.80q)", message, strings.TrimSpace(lines[lineNumber-1]))
+}
+
+// Encode validates c and returns the content of its configuration file.
+func (c *Config) Encode() ([]byte, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	content := bytes.NewBufferString(fileHeader)
+	encoder := yaml.NewEncoder(content)
+	encoder.SetIndent(2)
+	err := errors.Join(encoder.Encode(c), encoder.Close())
+	return content.Bytes(), err
+}
