@@ -1,0 +1,96 @@
+package workload
+
+const (
+	cardsPerBoard   = 100
+	membersPerBoard = 8
+
+	conditionalFraction = 0.2 // Of commits.
+	updateFraction      = 0.1 // Of commits.
+	plainFraction       = 1 - conditionalFraction - updateFraction
+	hotListFraction     = 1.0 / 60 // Of all transactions.
+
+	// contractorFraction is the share of the contractor case among reads, among plain writes and
+	// among conditional commits.
+	contractorFraction = 0.01
+)
+
+// boardsTraffic is the traffic of a shared workspace. Card c belongs to board c / cardsPerBoard, and
+// each board has an access list.
+type boardsTraffic struct {
+	*Generator
+	list *hotList
+}
+
+func newBoardsTraffic(g *Generator) traffic { return boardsTraffic{g, newHotList(g)} }
+
+func (b boardsTraffic) formatAccessListKey(board int) string { return b.formatKey("acl/", board) }
+
+func (b boardsTraffic) generatePreload(yield func(Write) bool) {
+	boardCount := (b.config.KeyCount + cardsPerBoard - 1) / cardsPerBoard
+	generateAccessList := func(board int) Write {
+		return b.generateListWrite(b.formatAccessListKey(board), membersPerBoard)
+	}
+	_ = b.list.preload(yield) && b.preloadShare(boardCount, generateAccessList, yield) && b.preloadCards(yield)
+}
+
+func (b boardsTraffic) generateRead() *Transaction {
+	if b.drawBoolean(contractorFraction) {
+		return b.generateContractorRead()
+	}
+	return b.buildRead(b.drawPopularCards(0))
+}
+
+func (b boardsTraffic) generateCommit() *Transaction {
+	// A contractor case is several plain writes from one draw. The other kinds of commit are drawn
+	// more often, so that their fractions hold for transactions and not for draws.
+	const caseWeight = plainFraction * contractorFraction / contractorStepCount
+	const totalWeight = 1 - plainFraction*contractorFraction + caseWeight
+	switch draw := b.random.Float64() * totalWeight; {
+	case draw < caseWeight:
+		return b.generateContractorCase()
+	case draw < caseWeight+conditionalFraction:
+		return b.generateConditionalCommit()
+	case draw < caseWeight+conditionalFraction+updateFraction:
+		return b.generateUpdate()
+	default:
+		return b.generatePlainCommit()
+	}
+}
+
+func (b boardsTraffic) generateOrphan() *Transaction {
+	if b.drawBoolean(conditionalFraction) {
+		return b.generateConditionalCommit()
+	}
+	return b.generatePlainCommit()
+}
+
+func (b boardsTraffic) generatePlainCommit() *Transaction {
+	shareOfTransactions := (1 - b.definition.readFraction) * plainFraction * (1 - contractorFraction)
+	if b.drawBoolean(hotListFraction / shareOfTransactions) {
+		return b.buildCommit(b.drawPopularCards(1), b.list.generateChange())
+	}
+	return b.buildCommit(b.drawPopularCards(0))
+}
+
+// generateConditionalCommit writes cards if the author is on the access list of the first card's
+// board. A contractor's condition races with the contractor case, and is usually false.
+func (b boardsTraffic) generateConditionalCommit() *Transaction {
+	cards := b.drawCards(max(1, b.drawKeyCount()-1), b.popularity)
+	commit := b.buildCommit(cards)
+	board, member := cards[0]/cardsPerBoard, b.formatMember(b.random.IntN(membersPerBoard))
+	if b.drawBoolean(contractorFraction) {
+		board, member = b.random.IntN(contractorBoardCount), contractorName
+	}
+	commit.Conditions = []Condition{{Key: b.formatAccessListKey(board), Field: member}}
+	return commit
+}
+
+func (b boardsTraffic) generateUpdate() *Transaction {
+	update := b.buildCommit(b.drawCards(b.drawKeyCount(), nil))
+	update.Kind = Update
+	update.Reads = make([]Selector, len(update.Writes))
+	for index, write := range update.Writes {
+		update.Reads[index].Key = write.Key
+	}
+	return update
+}
