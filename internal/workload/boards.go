@@ -23,6 +23,17 @@ type boardsTraffic struct {
 
 func newBoardsTraffic(g *Generator) traffic { return boardsTraffic{g, newHotList(g)} }
 
+// getMeanPopularCardCount returns the mean number of Zipf draws in a transaction of boardsTraffic.
+// An update draws uniform cards, and one key of a conditional commit is an access list.
+func (g *Generator) getMeanPopularCardCount() float64 {
+	keyCount := meanDrawnKeyCount
+	if g.config.KeysPerTransaction > 0 {
+		keyCount = float64(g.config.KeysPerTransaction)
+	}
+	commitFraction := 1 - g.definition.readFraction
+	return keyCount*(1-commitFraction*updateFraction) - commitFraction*conditionalFraction*min(1, keyCount-1)
+}
+
 func (b boardsTraffic) formatAccessListKey(board int) string { return b.formatKey("acl/", board) }
 
 func (b boardsTraffic) generatePreload(yield func(Write) bool) {

@@ -62,10 +62,7 @@ func NewGenerator(config Config) (*Generator, error) {
 	if g.definition.zipfExponent > 0 {
 		maxProbability := 1.0
 		if g.definition.isClipped {
-			maxProbability = maxKeyShare / meanDrawnKeyCount
-			if config.KeysPerTransaction > 0 {
-				maxProbability = maxKeyShare / float64(config.KeysPerTransaction)
-			}
+			maxProbability = min(1, maxKeyShare/g.getMeanPopularCardCount())
 		}
 		g.popularity = newZipf(config.KeyCount, g.definition.zipfExponent, maxProbability, config.Seed)
 	}
