@@ -1,0 +1,69 @@
+package jubilee
+
+import (
+	"errors"
+
+	"jubilee.example/jubilee/internal/writer"
+)
+
+// The outcome classes of an error from [Session.Commit] or [Session.RunTransaction]. No error matches
+// both. An error matches neither only if the call had a caller-supplied ID and was refused, with
+// [ErrInvalidArgument], [ErrOverloaded], [ErrUnsettledCommit] or [ErrClosed]: that call committed
+// nothing, and says nothing about other calls with the same ID.
+var (
+	// ErrNotCommitted means that the writes are not committed, and never will be under this ID.
+	ErrNotCommitted = writer.ErrNotCommitted
+	// ErrOutcomeUnknown means that the transaction may be committed, now or later. Retry it with the
+	// ID in [OutcomeUnknownError], or call [Session.Settle].
+	ErrOutcomeUnknown = writer.ErrOutcomeUnknown
+)
+
+// The causes of an error. A call that is canceled or times out also matches the context's error.
+var (
+	// ErrConditionFailed means that a condition was false; see [ConditionError]. The ID of a commit
+	// is then permanently aborted.
+	ErrConditionFailed = writer.ErrConditionFailed
+	// ErrAborted means that the ID was permanently aborted, by Settle or by a failed condition.
+	ErrAborted = writer.ErrAborted
+	// ErrIDReused means that the ID was committed with different conditions or writes.
+	ErrIDReused = writer.ErrIDReused
+	// ErrIDOutOfRange means that the ID has expired or is from the future; see [IDRangeError]. An
+	// earlier call with it may have committed, so the outcome of a commit is unknown.
+	ErrIDOutOfRange = writer.ErrIDOutOfRange
+	// ErrInvalidArgument means that the request is malformed or exceeds a limit.
+	ErrInvalidArgument = writer.ErrInvalidArgument
+	// ErrInvalidToken means that a session token is malformed, forged or from another cluster. Such
+	// an error also matches ErrInvalidArgument.
+	ErrInvalidToken = errors.New("invalid session token")
+	// ErrOverloaded means that the client or a shard is at capacity. The call had no effect; retry
+	// it after a backoff.
+	ErrOverloaded = writer.ErrOverloaded
+	// ErrShardUnavailable means that a shard gave no result in time; see [ShardError]. It says
+	// nothing about the outcome of a commit.
+	ErrShardUnavailable = writer.ErrShardUnavailable
+	// ErrConflict means that conflicts forced retries until the deadline.
+	ErrConflict = writer.ErrConflict
+	// ErrUnsettledCommit means that a commit did not start, because the session has an earlier
+	// commit with an unknown outcome that could not be settled; see [UnsettledCommitError].
+	ErrUnsettledCommit = writer.ErrUnsettledCommit
+	// ErrClosed means that the client is closed.
+	ErrClosed = errors.New("client is closed")
+	// ErrTransactionFinished means that a Snapshot or Transaction was used after its closure returned.
+	ErrTransactionFinished = errors.New("transaction is finished")
+)
+
+// The details of an error, for errors.As with a pointer to the type.
+type (
+	// ConditionError has the Index, Key and Name of the false condition. If AfterID is not zero, that
+	// transaction is not committed, and Index is its index in AfterTransactionIDs.
+	ConditionError = writer.ConditionError
+	// ShardError has the Shard that gave no result and, if another shard was waiting for it, the
+	// BlockedKey.
+	ShardError = writer.ShardError
+	// OutcomeUnknownError has the ID to retry or settle, and the Cause.
+	OutcomeUnknownError = writer.OutcomeUnknownError
+	// UnsettledCommitError has the ID of the earlier commit, and the Cause.
+	UnsettledCommitError = writer.UnsettledCommitError
+	// IDRangeError has IsFromFuture, the IDTime and the ClusterTime.
+	IDRangeError = writer.IDRangeError
+)

@@ -1,0 +1,114 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+// The error classes. Package jubilee exports and documents them.
+var (
+	ErrNotCommitted   = errors.New("transaction is not committed")
+	ErrOutcomeUnknown = errors.New("transaction outcome is unknown")
+
+	ErrConditionFailed  = errors.New("condition failed")
+	ErrAborted          = errors.New("transaction ID is permanently aborted")
+	ErrIDReused         = errors.New("transaction ID was committed with different conditions or writes")
+	ErrIDOutOfRange     = errors.New("transaction ID is out of range")
+	ErrInvalidArgument  = errors.New("invalid argument")
+	ErrOverloaded       = errors.New("overloaded")
+	ErrShardUnavailable = errors.New("shard is unavailable")
+	ErrConflict         = errors.New("conflict with a concurrent transaction")
+	ErrUnsettledCommit  = errors.New("an earlier commit of the session is unsettled")
+)
+
+// ErrRestart tells the caller of a Transaction's operation to call Restart and run its closure again.
+var ErrRestart = errors.New("transaction must restart")
+
+// ConditionError identifies a false condition.
+type ConditionError struct {
+	// Index is the index in the request's conditions, or in its after IDs if AfterID is not zero.
+	Index int
+	// Key and Name are the key, and the field or counter name, of the condition.
+	Key, Name string
+	// AfterID is the transaction that was required to be committed.
+	AfterID uuid.UUID
+}
+
+func (e *ConditionError) Error() string {
+	switch {
+	case e.AfterID != uuid.Nil:
+		return fmt.Sprintf("%v: after transaction %d (%s) is aborted or expired", ErrConditionFailed, e.Index, e.AfterID)
+	case e.Name != "":
+		return fmt.Sprintf("%v: condition %d on name %q of key %q is false", ErrConditionFailed, e.Index, e.Name, e.Key)
+	}
+	return fmt.Sprintf("%v: condition %d on key %q is false", ErrConditionFailed, e.Index, e.Key)
+}
+
+func (e *ConditionError) Unwrap() error { return ErrConditionFailed }
+
+// ShardError names the shard that delayed a call.
+type ShardError struct {
+	Shard int
+	// BlockedKey is set if that key's own shard replied, but was waiting for Shard.
+	BlockedKey string
+}
+
+func (e *ShardError) Error() string {
+	if e.BlockedKey != "" {
+		return fmt.Sprintf("key %q is blocked waiting for shard %d", e.BlockedKey, e.Shard)
+	}
+	return fmt.Sprintf("no result from shard %d", e.Shard)
+}
+
+func (e *ShardError) Unwrap() error { return ErrShardUnavailable }
+
+// OutcomeUnknownError reports that the transaction ID may be committed, now or later.
+type OutcomeUnknownError struct {
+	ID    uuid.UUID
+	Cause error
+}
+
+func (e *OutcomeUnknownError) Error() string {
+	return fmt.Sprintf("outcome of transaction %s is unknown: %v", e.ID, e.Cause)
+}
+
+func (e *OutcomeUnknownError) Unwrap() []error { return []error{ErrOutcomeUnknown, e.Cause} }
+
+// UnsettledCommitError names the session's earlier commit that could not be settled (T2).
+type UnsettledCommitError struct {
+	ID    uuid.UUID
+	Cause error
+}
+
+func (e *UnsettledCommitError) Error() string {
+	return fmt.Sprintf("settle the session's earlier transaction %s: %v", e.ID, e.Cause)
+}
+
+func (e *UnsettledCommitError) Unwrap() []error { return []error{ErrUnsettledCommit, e.Cause} }
+
+// IDRangeError reports an ID that is older than the retention period, or from the future.
+type IDRangeError struct {
+	IsFromFuture bool
+	// IDTime is the time in the ID. ClusterTime is the time to put in new IDs.
+	IDTime, ClusterTime time.Time
+}
+
+func (e *IDRangeError) Error() string {
+	relation := "older than the retention period"
+	if e.IsFromFuture {
+		relation = "in the future"
+	}
+	return fmt.Sprintf("transaction ID time %s is %s at cluster time %s",
+		e.IDTime.UTC().Format(time.RFC3339), relation, e.ClusterTime.UTC().Format(time.RFC3339))
+}
+
+func (e *IDRangeError) Unwrap() error { return ErrIDOutOfRange }
+
+func newInvalidError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalidArgument, fmt.Sprintf(format, arguments...))
+}
+
+func markNotCommitted(cause error) error { return fmt.Errorf("%w: %w", ErrNotCommitted, cause) }
