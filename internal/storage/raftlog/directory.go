@@ -1,0 +1,166 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentNameFormat = "segment-%016x"
+	markerNameFormat  = "range-%016x-%016x"
+)
+
+// directory manages the names of the segment files: which are live, and which are spares.
+type directory struct {
+	fs   vfs.FS
+	path string
+	// The live segments are numbered first to last. A new log has first 1 and last 0.
+	first, last   uint64
+	spares        []uint64
+	maxSpareCount int
+}
+
+// openDirectory creates or lists the log directory, and removes what an interrupted operation left.
+func openDirectory(options Options) (*directory, error) {
+	d := &directory{fs: options.FS, path: options.Directory, maxSpareCount: options.MaxSpareSegments}
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	var numbers []uint64
+	var markerNames []string
+	for _, name := range names {
+		var number, first, last uint64
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && name == fmt.Sprintf(segmentNameFormat, number) {
+			numbers = append(numbers, number)
+		} else if _, err := fmt.Sscanf(name, markerNameFormat, &first, &last); err == nil && name == fmt.Sprintf(markerNameFormat, first, last) {
+			// Both bounds only increase, so the newest marker sorts last.
+			d.first, d.last = first, last
+			markerNames = append(markerNames, name)
+		}
+	}
+	switch {
+	case len(markerNames) == 0 && len(numbers) > 0:
+		return nil, fmt.Errorf("%w: %d segment files but no range marker", ErrCorrupt, len(numbers))
+	case len(markerNames) == 0:
+		d.first = 1
+		if err := syncDirectory(d.fs, d.fs.PathDir(d.path)); err != nil {
+			return nil, err
+		}
+		return d, d.createMarker(1, 0)
+	}
+	if err := d.checkLiveSegments(numbers); err != nil {
+		return nil, err
+	}
+	return d, d.removeLeftovers(numbers, markerNames[:len(markerNames)-1])
+}
+
+// checkLiveSegments checks the marker against numbers, the segment files in ascending order.
+func (d *directory) checkLiveSegments(numbers []uint64) error {
+	if d.first == 0 || (d.first > d.last && (d.first != 1 || d.last != 0)) {
+		return fmt.Errorf("%w: invalid segment range %d to %d", ErrCorrupt, d.first, d.last)
+	}
+	for number := d.first; number <= d.last; number++ {
+		if _, isPresent := slices.BinarySearch(numbers, number); !isPresent {
+			return fmt.Errorf("%w: segment %d of range %d to %d is missing", ErrCorrupt, number, d.first, d.last)
+		}
+	}
+	if len(numbers) > 0 && numbers[len(numbers)-1] > d.last+1 {
+		return fmt.Errorf("%w: segment %d is beyond range %d to %d", ErrCorrupt, numbers[len(numbers)-1], d.first, d.last)
+	}
+	return nil
+}
+
+func (d *directory) removeLeftovers(numbers []uint64, obsoleteMarkerNames []string) error {
+	// The previous process may have died before it synced the newest marker.
+	if err := syncDirectory(d.fs, d.path); err != nil {
+		return err
+	}
+	var errs []error
+	for _, name := range obsoleteMarkerNames {
+		errs = append(errs, d.fs.Remove(d.fs.PathJoin(d.path, name)))
+	}
+	for _, number := range numbers {
+		if number < d.first {
+			errs = append(errs, d.retireSegment(number))
+		} else if number > d.last {
+			errs = append(errs, d.fs.Remove(d.getSegmentPath(number)))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (d *directory) getSegmentPath(number uint64) string {
+	return d.fs.PathJoin(d.path, fmt.Sprintf(segmentNameFormat, number))
+}
+
+func (d *directory) getMarkerPath(first, last uint64) string {
+	return d.fs.PathJoin(d.path, fmt.Sprintf(markerNameFormat, first, last))
+}
+
+// openNextSegment returns the file of segment last+1, which is a renamed spare if there is one.
+// The name is durable, but the segment is not live until setLiveRange includes it.
+func (d *directory) openNextSegment() (vfs.File, error) {
+	path := d.getSegmentPath(d.last + 1)
+	if len(d.spares) > 0 {
+		if err := d.fs.Rename(d.getSegmentPath(d.spares[0]), path); err != nil {
+			return nil, err
+		}
+		d.spares = d.spares[1:]
+	}
+	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(d.fs, d.path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// setLiveRange durably changes the live segments, and retires those below first.
+func (d *directory) setLiveRange(first, last uint64) error {
+	if err := d.createMarker(first, last); err != nil {
+		return err
+	}
+	errs := []error{d.fs.Remove(d.getMarkerPath(d.first, d.last))}
+	for number := d.first; number < first; number++ {
+		errs = append(errs, d.retireSegment(number))
+	}
+	d.first, d.last = first, last
+	return errors.Join(errs...)
+}
+
+func (d *directory) createMarker(first, last uint64) error {
+	file, err := d.fs.Create(d.getMarkerPath(first, last), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := file.Close(); err != nil {
+		return err
+	}
+	return syncDirectory(d.fs, d.path)
+}
+
+func (d *directory) retireSegment(number uint64) error {
+	if len(d.spares) >= d.maxSpareCount {
+		return d.fs.Remove(d.getSegmentPath(number))
+	}
+	d.spares = append(d.spares, number)
+	return nil
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	file, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,215 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	defaultSegmentBytes     = 32 << 20
+	defaultMaxSpareSegments = 8
+	// maxRetainedFrameBytes bounds the encoding buffer that the log keeps between writes.
+	maxRetainedFrameBytes = 4 << 20
+)
+
+// Options configures a Log.
+type Options struct {
+	// FS is the file system. The default is vfs.Default.
+	FS vfs.FS
+	// Directory holds the log. Open creates it. The caller must make its parent durable, and must
+	// exclude other users of it, for example with a file lock.
+	Directory string
+	// SegmentBytes is the length at which the next Write starts a new segment. The default is 32 MiB.
+	// A frame is never split, so a segment exceeds this length by up to one Write.
+	SegmentBytes int64
+	// MaxSpareSegments is the number of obsolete files that are kept for reuse. Further ones are
+	// deleted. The default is 8.
+	MaxSpareSegments int
+}
+
+// Log is an open write-ahead log. It is safe for concurrent use, and reads do not wait for a sync.
+type Log struct {
+	options Options
+
+	// writeMutex serializes Write and Close. Its holder may read groups and segments.
+	writeMutex sync.Mutex
+	directory  *directory
+	encoder    frameEncoder
+	// writeErr is the first I/O error of a write. The state of the file is unknown after it.
+	writeErr error
+	// isReclaimDue means that the oldest segment may have become obsolete since the last check.
+	isReclaimDue bool
+
+	// fileMutex is held shared while entries are read, and exclusively while files are closed.
+	fileMutex sync.RWMutex
+	isClosed  bool
+
+	// stateMutex guards groups and segments. It is never held during I/O.
+	stateMutex sync.RWMutex
+	groups     groupTable
+	segments   []*segment
+}
+
+// Open creates a log or replays an existing one, and drops a torn last write. All state that it
+// recovers is durable when it returns. The error matches ErrCorrupt if synced data is damaged.
+func Open(options Options) (*Log, error) {
+	if options.Directory == "" || options.SegmentBytes < 0 || options.MaxSpareSegments < 0 {
+		return nil, fmt.Errorf("open raft log: Directory %q must not be empty, and SegmentBytes %d and MaxSpareSegments %d must not be negative",
+			options.Directory, options.SegmentBytes, options.MaxSpareSegments)
+	}
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.MaxSpareSegments = cmp.Or(options.MaxSpareSegments, defaultMaxSpareSegments)
+	l := &Log{options: options, groups: groupTable{}}
+	if err := l.recoverState(); err != nil {
+		return nil, fmt.Errorf("open raft log %q: %w", options.Directory, errors.Join(err, l.Close()))
+	}
+	return l, nil
+}
+
+func (l *Log) recoverState() (err error) {
+	if l.directory, err = openDirectory(l.options); err != nil {
+		return err
+	}
+	if err := l.replaySegments(); err != nil {
+		return err
+	}
+	if err := l.startSegment(); err != nil {
+		return err
+	}
+	return l.reclaimSegments()
+}
+
+// Write applies updates in order, as one unit: after a crash, all of them are present or none is.
+// If mustSync is true, they and all earlier writes are durable when Write returns; otherwise a crash
+// may lose any suffix of the unsynced writes. Write(nil, true) only syncs. Write retains no argument.
+//
+// After an error other than ErrInvalidUpdate, every later Write returns the same error.
+func (l *Log) Write(updates []Update, mustSync bool) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.writeErr != nil {
+		return l.writeErr
+	}
+	if err := l.groups.validateUpdates(updates); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
+	}
+	err := l.appendUpdates(updates)
+	if err == nil && mustSync {
+		err = l.syncAndReclaim()
+	}
+	if err != nil {
+		l.writeErr = fmt.Errorf("write raft log %q: %w", l.options.Directory, err)
+	}
+	return l.writeErr
+}
+
+func (l *Log) appendUpdates(updates []Update) error {
+	if len(updates) == 0 {
+		return nil
+	}
+	if l.getActiveSegment().length >= l.options.SegmentBytes {
+		if err := l.startSegment(); err != nil {
+			return err
+		}
+	}
+	l.encoder.startFrame()
+	for index := range updates {
+		update := &updates[index]
+		l.encoder.appendUpdate(update)
+		l.isReclaimDue = l.isReclaimDue || update.Remove || update.Reset != nil || update.Truncate != nil
+	}
+	active := l.getActiveSegment()
+	payloadOffset := active.length + frameHeaderBytes
+	if err := active.appendFrame(l.encoder.frame, l.options.SegmentBytes); err != nil {
+		return err
+	}
+	l.stateMutex.Lock()
+	l.groups.applyUpdates(updates, active, payloadOffset, l.encoder.dataOffsets)
+	l.stateMutex.Unlock()
+	if cap(l.encoder.frame) > maxRetainedFrameBytes {
+		l.encoder = frameEncoder{}
+	}
+	return nil
+}
+
+func (l *Log) syncAndReclaim() error {
+	if err := l.getActiveSegment().syncFrames(); err != nil || !l.isReclaimDue {
+		return err
+	}
+	return l.reclaimSegments()
+}
+
+func (l *Log) getActiveSegment() *segment {
+	return l.segments[len(l.segments)-1]
+}
+
+// startSegment syncs the active segment, if there is one, and makes a new segment active.
+func (l *Log) startSegment() error {
+	var previousLength int64
+	if len(l.segments) > 0 {
+		if err := l.getActiveSegment().syncFrames(); err != nil {
+			return err
+		}
+		previousLength = l.getActiveSegment().length
+	}
+	file, err := l.directory.openNextSegment()
+	if err != nil {
+		return err
+	}
+	next, err := initializeSegment(file, l.directory.last+1, previousLength, encodeCheckpoint(l.groups))
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.stateMutex.Lock()
+	l.segments = append(l.segments, next)
+	l.stateMutex.Unlock()
+	l.isReclaimDue = true
+	return l.directory.setLiveRange(l.directory.first, next.number)
+}
+
+// reclaimSegments retires the segments that precede every retained entry. All writes must be synced,
+// because a crash could otherwise undo the truncation that released a segment.
+func (l *Log) reclaimSegments() error {
+	l.isReclaimDue = false
+	first := l.directory.last
+	for _, state := range l.groups {
+		if len(state.locations) > 0 {
+			first = min(first, state.locations[0].segment.number)
+		}
+	}
+	if first == l.directory.first {
+		return nil
+	}
+	if err := l.closeOldestSegments(int(first - l.directory.first)); err != nil {
+		return err
+	}
+	return l.directory.setLiveRange(first, l.directory.last)
+}
+
+func (l *Log) closeOldestSegments(count int) error {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	var errs []error
+	for _, obsolete := range l.segments[:count] {
+		errs = append(errs, obsolete.file.Close())
+	}
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	l.segments = slices.Delete(l.segments, 0, count)
+	l.isClosed = len(l.segments) == 0
+	return errors.Join(errs...)
+}
+
+// Close releases the files. It does not sync. Further calls have no effect.
+func (l *Log) Close() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.writeErr = ErrClosed
+	return l.closeOldestSegments(len(l.segments))
+}

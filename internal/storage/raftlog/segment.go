@@ -1,0 +1,106 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// zeroFillBytes is how far a growing file is extended past a frame. A sync that changes no file
+// metadata is about twice as fast, so the frames that overwrite the zeros repay the extra bytes.
+// See journal/raft-log.md.
+const zeroFillBytes = 256 << 10
+
+var zeroFill [zeroFillBytes]byte
+
+// segment is one live segment file.
+type segment struct {
+	segmentHeader
+	file vfs.File
+	// length is the length of the valid prefix, of which syncedLength bytes are durable.
+	length, syncedLength int64
+	fileSize             int64
+}
+
+// initializeSegment writes and syncs the header and the checkpoint frame of a new segment in file.
+func initializeSegment(file vfs.File, number uint64, previousLength int64, checkpoint []byte) (*segment, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	// The top-level generator is ChaCha8 with a seed from the operating system, so a client cannot
+	// predict the salt and embed a frame in a value.
+	header := segmentHeader{number: number, salt: rand.Uint64(), previousLength: previousLength}
+	s := &segment{segmentHeader: header, file: file, length: segmentHeaderBytes, fileSize: info.Size()}
+	if _, err := file.WriteAt(header.encode(), 0); err != nil {
+		return nil, err
+	}
+	if err := s.appendFrame(checkpoint, 0); err != nil {
+		return nil, err
+	}
+	return s, s.syncFrames()
+}
+
+// appendFrame seals and writes frame. It extends the file with zeros, but not beyond fillLimit.
+func (s *segment) appendFrame(frame []byte, fillLimit int64) error {
+	sealFrame(frame, s.salt, s.length, s.syncedLength)
+	if _, err := s.file.WriteAt(frame, s.length); err != nil {
+		return err
+	}
+	s.length += int64(len(frame))
+	if s.length <= s.fileSize {
+		return nil
+	}
+	s.fileSize = s.length
+	fillLength := min(zeroFillBytes, fillLimit-s.length)
+	if fillLength <= 0 || len(frame) > zeroFillBytes/4 {
+		return nil // Too few frames of this size would fit in the zeros.
+	}
+	s.fileSize += fillLength
+	_, err := s.file.WriteAt(zeroFill[:fillLength], s.length)
+	return err
+}
+
+func (s *segment) syncFrames() error {
+	if s.syncedLength == s.length {
+		return nil
+	}
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	s.syncedLength = s.length
+	return nil
+}
+
+// readEntry reads and verifies the payload of the entry with this index.
+func (l entryLocation) readEntry(index uint64) (*raftpb.Entry, error) {
+	entry := &raftpb.Entry{Index: &index, Term: new(l.term), Type: new(l.entryType)}
+	if l.length == 0 {
+		return entry, nil
+	}
+	entry.Data = make([]byte, l.length)
+	if err := readFully(l.segment.file, entry.Data, l.offset); err != nil {
+		return nil, fmt.Errorf("segment %d, offset %d: %w", l.segment.number, l.offset, err)
+	}
+	if crc32.Checksum(entry.Data, castagnoli) != l.checksum {
+		return nil, fmt.Errorf("%w: segment %d, offset %d: entry checksum mismatch", ErrCorrupt, l.segment.number, l.offset)
+	}
+	return entry, nil
+}
+
+// readFully fills buffer from offset. A file that is too short is corrupt.
+func readFully(file vfs.File, buffer []byte, offset int64) error {
+	count, err := file.ReadAt(buffer, offset)
+	if count == len(buffer) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: file ends before offset %d", ErrCorrupt, offset+int64(len(buffer)))
+	}
+	return err
+}
