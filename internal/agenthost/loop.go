@@ -1,0 +1,179 @@
+package agenthost
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/agent"
+	"jubilee.example/jubilee/internal/message"
+)
+
+const noDeadline = time.Duration(math.MaxInt64)
+
+// event is a call to run on the loop, or else a message for the agent of target.
+type event struct {
+	call    func()
+	target  *slot
+	from    agent.Address
+	message *message.Message
+}
+
+// loopSet is a set of loop indexes. Posting a batch collects the loops to wake in one, so that a
+// loop does not start on half of the batch.
+type loopSet uint64
+
+func (h *Host) wakeLoops(loops *loopSet) {
+	for ; *loops != 0; *loops &= *loops - 1 {
+		h.loops[bits.TrailingZeros64(uint64(*loops))].wake()
+	}
+}
+
+// loop is one goroutine that runs several agents. Each iteration handles all queued events, flushes
+// each agent that received one or whose deadline has passed, and then flushes the outbox.
+type loop struct {
+	host          *Host
+	index         int
+	wakeups       chan struct{}
+	assignedCount int
+
+	inboxMutex sync.Mutex
+	inbox      []event
+	inboxBytes int
+
+	// Only the loop's goroutine uses the remaining fields.
+	outbox         Outbox
+	slots          []*slot
+	touchedSlots   []*slot
+	pendingWakeups loopSet
+	elapsed        time.Duration
+	// nextDeadline is at most the deadline of every slot.
+	nextDeadline time.Duration
+}
+
+func newLoop(host *Host, index int) *loop {
+	return &loop{host: host, index: index, wakeups: make(chan struct{}, 1), outbox: host.config.NewOutbox(), nextDeadline: noDeadline}
+}
+
+func (l *loop) wake() {
+	select {
+	case l.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// postCall queues call regardless of the bounds of the inbox. The number of calls is bounded by
+// the store requests in flight.
+func (l *loop) postCall(call func()) {
+	l.inboxMutex.Lock()
+	l.inbox = append(l.inbox, event{call: call})
+	l.inboxMutex.Unlock()
+	l.wake()
+}
+
+// postMessage queues m unless the inbox is full. The caller must wake pendingWakeups.
+func (l *loop) postMessage(target *slot, from agent.Address, m *message.Message, pendingWakeups *loopSet) bool {
+	limitFactor := 2
+	switch m.Body.(type) {
+	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin:
+		limitFactor = 1
+	}
+	size := m.SizeVT()
+	config := &l.host.config
+	l.inboxMutex.Lock()
+	defer l.inboxMutex.Unlock()
+	if len(l.inbox) >= limitFactor*config.MaxInboxMessages || l.inboxBytes >= limitFactor*config.MaxInboxBytes {
+		return false
+	}
+	l.inbox = append(l.inbox, event{target: target, from: from, message: m})
+	l.inboxBytes += size
+	*pendingWakeups |= 1 << l.index
+	return true
+}
+
+func (l *loop) run(ctx context.Context) {
+	timer := time.NewTimer(noDeadline)
+	defer timer.Stop()
+	timerDeadline := noDeadline
+	var events []event
+	for {
+		select {
+		case <-l.wakeups:
+		case <-timer.C:
+			timerDeadline = noDeadline
+		case <-ctx.Done():
+			return
+		}
+		l.inboxMutex.Lock()
+		events, l.inbox, l.inboxBytes = l.inbox, events[:0], 0
+		l.inboxMutex.Unlock()
+		l.runIteration(events)
+		clear(events)
+		if l.nextDeadline < timerDeadline {
+			timerDeadline = l.nextDeadline
+			timer.Reset(timerDeadline - time.Since(l.host.startTime))
+		}
+	}
+}
+
+func (l *loop) runIteration(events []event) {
+	l.elapsed = time.Since(l.host.startTime)
+	for _, event := range events {
+		if event.call != nil {
+			event.call()
+		} else {
+			event.target.receive(event.from, event.message)
+		}
+	}
+	if l.nextDeadline <= l.elapsed {
+		l.nextDeadline = noDeadline
+		for _, slot := range l.slots {
+			if slot.deadline <= l.elapsed {
+				slot.markTouched()
+			} else {
+				l.nextDeadline = min(l.nextDeadline, slot.deadline)
+			}
+		}
+	}
+	for _, slot := range l.touchedSlots {
+		slot.flush()
+		l.nextDeadline = min(l.nextDeadline, slot.deadline)
+	}
+	l.touchedSlots = l.touchedSlots[:0]
+	l.host.wakeLoops(&l.pendingWakeups)
+	l.outbox.Flush()
+}
+
+func (l *loop) sendReply(to agent.Address, reply *message.Message) {
+	switch {
+	case reply == nil:
+	case to&localAddressBit != 0:
+		l.host.postReply(int(to&^localAddressBit), reply, &l.pendingWakeups)
+	default:
+		l.outbox.SendReply(to, reply)
+	}
+}
+
+func (l *loop) addSlot(added *slot) {
+	l.slots = append(l.slots, added)
+	added.createAgent()
+}
+
+func (l *loop) removeSlot(removed *slot) {
+	l.slots = slices.DeleteFunc(l.slots, func(other *slot) bool { return other == removed })
+	removed.agent, removed.deadline = nil, noDeadline
+}
+
+func (l *loop) getStatuses() []AgentStatus {
+	statuses := make([]AgentStatus, len(l.slots))
+	for index, slot := range l.slots {
+		statuses[index] = AgentStatus{Shard: slot.shard, ReplacementCount: slot.replacementCount, LastError: slot.lastError}
+		if slot.agent != nil {
+			statuses[index].IsReady, statuses[index].Statistics = slot.agent.IsReady(), slot.agent.GetStatistics()
+		}
+	}
+	return statuses
+}

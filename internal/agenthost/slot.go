@@ -1,0 +1,161 @@
+package agenthost
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"jubilee.example/jubilee/internal/agent"
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/kv"
+)
+
+// The delay before an agent is replaced doubles between these bounds, which separates two hosts
+// that depose each other. It starts over after an agent has run for twice the upper bound.
+const (
+	minReplacementDelay = 20 * time.Millisecond
+	maxReplacementDelay = 5 * time.Second
+)
+
+// slot holds the successive agents of one shard between StartAgent and StopAgent, and is their
+// agent.Environment. Except for shard and loop, only the loop's goroutine uses its fields.
+type slot struct {
+	shard int
+	loop  *loop
+
+	agent StateMachine // nil while waiting for a replacement, and after StopAgent.
+	// deadline is the time of the next Flush, or of the replacement.
+	deadline  time.Duration
+	isTouched bool
+
+	createdAt        time.Duration
+	replacementDelay time.Duration
+	replacementCount int
+	lastError        error
+
+	publishedSettled *record.Settled
+	settledSequence  uint64
+}
+
+func (s *slot) createAgent() {
+	config := &s.loop.host.config
+	s.createdAt = s.loop.elapsed
+	s.agent = config.NewAgent(agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention), s)
+	s.markTouched()
+}
+
+func (s *slot) markTouched() {
+	if !s.isTouched {
+		s.isTouched = true
+		s.loop.touchedSlots = append(s.loop.touchedSlots, s)
+	}
+}
+
+func (s *slot) receive(from agent.Address, m *message.Message) {
+	if s.agent != nil {
+		s.agent.Receive(from, m)
+		s.markTouched()
+	} else if !router.IsReply(m) {
+		s.loop.sendReply(from, s.loop.host.newNotOwnerRefusal(m))
+	}
+}
+
+func (s *slot) flush() {
+	if s.agent == nil && s.deadline <= s.loop.elapsed {
+		s.createAgent()
+	}
+	s.isTouched = false
+	if s.agent == nil {
+		return
+	}
+	s.deadline = s.agent.Flush()
+	if err := s.agent.Err(); err != nil {
+		s.scheduleReplacement(err)
+	} else if settled := s.agent.GetSettled(); settled != nil && settled != s.publishedSettled {
+		s.publishSettled(settled)
+	}
+}
+
+func (s *slot) scheduleReplacement(err error) {
+	if s.loop.elapsed-s.createdAt > 2*maxReplacementDelay {
+		s.replacementDelay = 0
+	}
+	s.replacementDelay = min(max(2*s.replacementDelay, minReplacementDelay), maxReplacementDelay)
+	delay := s.replacementDelay/2 + rand.N(s.replacementDelay)
+	s.agent, s.deadline, s.lastError = nil, s.loop.elapsed+delay, err
+	s.replacementCount++
+	s.loop.host.config.Logger.Warn("shard agent stopped", "shard_id", s.shard, "replacement_delay", delay, "error", err)
+}
+
+func (s *slot) publishSettled(settled *record.Settled) {
+	s.publishedSettled = settled
+	s.settledSequence++
+	withoutKeys := &record.Settled{SettledTs: settled.SettledTs}
+	for _, exception := range settled.Exceptions {
+		withoutKeys.Exceptions = append(withoutKeys.Exceptions, &record.Exception{Attempt: exception.Attempt, PrepareTs: exception.PrepareTs})
+	}
+	if host := s.loop.host; !host.config.IsShardCutOff(s.shard) {
+		version := SettledVersion{Epoch: s.agent.GetStatistics().Epoch, Sequence: s.settledSequence}
+		host.settled.Update(s.shard, &SettledCopy{Version: version, Settled: withoutKeys})
+	}
+}
+
+func (s *slot) GetElapsed() time.Duration { return s.loop.elapsed }
+
+func (s *slot) GetClusterTimeMs() int64 { return s.loop.host.config.GetClusterTimeMs() }
+
+func (s *slot) GetSettled(shard int) *record.Settled {
+	if settledCopy := s.loop.host.settled.Get(shard); settledCopy != nil {
+		return settledCopy.Settled
+	}
+	return nil
+}
+
+func (s *slot) SendRequest(request *message.Message, isRetry bool) {
+	host := s.loop.host
+	switch {
+	case host.config.IsShardCutOff(s.shard):
+	case int(request.Shard) >= len(host.slots) || host.slots[request.Shard].Load() != nil:
+		address := localAddressBit | agent.Address(s.shard)
+		s.loop.sendReply(address, host.postRequest(address, request, &s.loop.pendingWakeups))
+	default:
+		if router.ExpectsReply(request) {
+			host.requesters.add(request.RequestId, s.shard, s.loop.elapsed)
+		}
+		s.loop.outbox.SendRequest(request, isRetry)
+	}
+}
+
+func (s *slot) SendReply(to agent.Address, reply *message.Message) {
+	host := s.loop.host
+	if host.config.IsShardCutOff(s.shard) {
+		return
+	}
+	if reply.GetFailure().GetReason() == message.Failure_NOT_OWNER {
+		reply = host.newNotOwnerRefusal(reply) // An agent does not know the leader.
+	}
+	s.loop.sendReply(to, reply)
+}
+
+func (s *slot) Submit(batch kv.Batch, done func([]kv.Result, error)) {
+	s.loop.host.config.Store.Submit(s.shard, batch, bindToAgent(s, done))
+}
+
+func (s *slot) Scan(request kv.ScanRequest, done func(kv.ScanResult, error)) {
+	s.loop.host.config.Store.Scan(s.shard, request, bindToAgent(s, done))
+}
+
+// bindToAgent returns a store callback that runs done on the loop, unless the current agent of s
+// has been discarded by then.
+func bindToAgent[Result any](s *slot, done func(Result, error)) func(Result, error) {
+	replacementCount := s.replacementCount
+	return func(result Result, err error) {
+		s.loop.postCall(func() {
+			if s.agent != nil && s.replacementCount == replacementCount {
+				done(result, err)
+				s.markTouched()
+			}
+		})
+	}
+}
