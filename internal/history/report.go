@@ -1,0 +1,71 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+)
+
+// MaxExplainedViolations bounds Report.Violations.
+const MaxExplainedViolations = 20
+
+// Promise names one guarantee of Jubilee.
+type Promise string
+
+// The promises that the checker decides.
+const (
+	Durability      Promise = "P1 durability and recency"
+	Atomicity       Promise = "P2 atomicity"
+	Causality       Promise = "P3 causality"
+	AtMostOnce      Promise = "P4 at most once"
+	NoWrongResult   Promise = "P5 no wrong result"
+	Serializability Promise = "P6 serializability"
+)
+
+// Violation is a counterexample to one promise. It names keys and fields, and shows values as hashes.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Summary string  `json:"summary"`
+	// Evidence has one line per event involved.
+	Evidence []string `json:"evidence"`
+}
+
+func (v Violation) String() string {
+	return strings.Join(append([]string{fmt.Sprintf("%s: %s", v.Promise, v.Summary)}, v.Evidence...), "\n  ")
+}
+
+// Report is the result of a check.
+type Report struct {
+	// TransactionCount is ReadCount + CommitCount + FailedConditionCount.
+	TransactionCount int `json:"checked_transactions"`
+	// ReadCount counts the reads that returned items.
+	ReadCount int `json:"reads"`
+	// CommitCount counts the committed transactions, except the preload.
+	CommitCount int `json:"commits"`
+	// FailedConditionCount counts the reads and submissions that reported a false condition.
+	FailedConditionCount int `json:"failed_conditions"`
+	// UnknownCount counts the transactions whose outcome, version or writes stayed unknown.
+	UnknownCount int `json:"unknown_transactions"`
+	// SkippedCount counts the items and conditions that were checked only in part, because such a
+	// transaction may explain them or because the false condition was not named.
+	SkippedCount int `json:"skipped_observations"`
+	// WrittenKeyCount counts the keys with a committed write.
+	WrittenKeyCount int `json:"written_keys"`
+	// ReadBackKeyCount counts those that were read whole after all their writes were acknowledged.
+	ReadBackKeyCount int `json:"read_back_keys"`
+	// ViolationCount counts the events that break a promise.
+	ViolationCount int `json:"violations"`
+	// Violations explains the earliest of them.
+	Violations []Violation `json:"counterexamples"`
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	for _, violation := range r.Violations {
+		fmt.Fprintf(&text, "%s\n\n", violation)
+	}
+	fmt.Fprintf(&text, "checked %d transactions (%d reads, %d commits, %d failed conditions): %d violations\n",
+		r.TransactionCount, r.ReadCount, r.CommitCount, r.FailedConditionCount, r.ViolationCount)
+	fmt.Fprintf(&text, "%d of %d written keys read back; %d unknown transactions; %d observations checked in part",
+		r.ReadBackKeyCount, r.WrittenKeyCount, r.UnknownCount, r.SkippedCount)
+	return text.String()
+}
