@@ -34,14 +34,27 @@ func (g *Generator) getMeanPopularCardCount() float64 {
 	return keyCount*(1-commitFraction*updateFraction) - commitFraction*conditionalFraction*min(1, keyCount-1)
 }
 
-func (b boardsTraffic) formatAccessListKey(board int) string { return b.formatKey("acl/", board) }
+func (b boardsTraffic) formatAccessListKey(board int) string {
+	return b.formatKey(accessListNamespace, board)
+}
+
+func (b boardsTraffic) countBoards() int {
+	return max(contractorBoardCount, (b.config.KeyCount+cardsPerBoard-1)/cardsPerBoard)
+}
+
+func (b boardsTraffic) listKeys(yield func(string) bool) {
+	_ = b.listNamespace(hotListNamespace, 1, yield) &&
+		b.listNamespace(accessListNamespace, b.countBoards(), yield) &&
+		b.listNamespace(boardListNamespace, contractorBoardCount, yield) &&
+		b.listNamespace(confidentialNamespace, contractorBoardCount, yield) &&
+		b.listCards(yield)
+}
 
 func (b boardsTraffic) generatePreload(yield func(Write) bool) {
-	boardCount := (b.config.KeyCount + cardsPerBoard - 1) / cardsPerBoard
 	generateAccessList := func(board int) Write {
 		return b.generateListWrite(b.formatAccessListKey(board), membersPerBoard)
 	}
-	_ = b.list.preload(yield) && b.preloadShare(boardCount, generateAccessList, yield) && b.preloadCards(yield)
+	_ = b.list.preload(yield) && yieldShare(b.Generator, b.countBoards(), generateAccessList, yield) && b.preloadCards(yield)
 }
 
 func (b boardsTraffic) generateRead() *Transaction {

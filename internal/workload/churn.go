@@ -35,7 +35,7 @@ func (c *churnTraffic) getCard(sequence int) int {
 }
 
 func (c *churnTraffic) formatListKey(sequence int, list uint8) string {
-	return c.formatKey("list/", 2*c.getCard(sequence/cardsPerList%c.boardCount)+int(list))
+	return c.formatKey(cardListNamespace, 2*c.getCard(sequence/cardsPerList%c.boardCount)+int(list))
 }
 
 func (c *churnTraffic) formatEntry(sequence int) string {
@@ -63,6 +63,15 @@ func (c *churnTraffic) generatePreload(yield func(Write) bool) {
 			return
 		}
 	}
+}
+
+func (c *churnTraffic) listKeys(yield func(string) bool) {
+	for board := range c.boardCount {
+		if !yield(c.formatListKey(board*cardsPerList, 0)) || !yield(c.formatListKey(board*cardsPerList, 1)) {
+			return
+		}
+	}
+	c.listNamespace(cardNamespace, c.getCard(c.next), yield)
 }
 
 // drawCardCount returns the number of cards in a transaction that also has listCount lists. A card

@@ -23,7 +23,7 @@ const (
 
 // formatContractorKeys returns the board's access list, the contractor's list and the confidential card.
 func (b boardsTraffic) formatContractorKeys(board int) (accessListKey, boardListKey, cardKey string) {
-	return b.formatAccessListKey(board), b.formatKey("contractor/", board), b.formatKey("confidential/", board)
+	return b.formatAccessListKey(board), b.formatKey(boardListNamespace, board), b.formatKey(confidentialNamespace, board)
 }
 
 func (b boardsTraffic) generateContractorCase() *Transaction {

@@ -12,14 +12,28 @@ const (
 	// maxKeyShare is the largest fraction of transactions that one key of a clipped workload is in.
 	maxKeyShare = 1.0 / 60
 
-	preloadBatchKeys  = 100
-	preloadBatchBytes = 1 << 20
+	// Bounds of one preload commit and of one read-back.
+	batchKeyCount = 100
+	batchBytes    = 1 << 20
+)
+
+// A key is the run's prefix, a namespace and an index.
+const (
+	cardNamespace         = "card/"
+	accessListNamespace   = "acl/"
+	hotListNamespace      = "members/"
+	hotValueNamespace     = "hot/"
+	boardListNamespace    = "contractor/"
+	confidentialNamespace = "confidential/"
+	cardListNamespace     = "list/"
 )
 
 // traffic is the part of a Generator that is particular to a workload.
 type traffic interface {
 	// generatePreload yields this process's part of the initial data.
 	generatePreload(yield func(Write) bool)
+	// listKeys yields this process's part of all keys that were or may have been written so far.
+	listKeys(yield func(string) bool)
 	generateRead() *Transaction
 	generateCommit() *Transaction
 	// generateOrphan returns a transaction of kind Commit with no Next, whose loss is harmless to
@@ -85,7 +99,7 @@ func (g *Generator) GeneratePreload() iter.Seq[*Transaction] {
 		for write := range g.traffic.generatePreload {
 			writes = append(writes, write)
 			byteCount += len(write.Value) + 32*len(write.Fields)
-			if len(writes) < preloadBatchKeys && byteCount < preloadBatchBytes {
+			if len(writes) < batchKeyCount && byteCount < batchBytes {
 				continue
 			}
 			if !yield(&Transaction{Kind: Commit, Writes: writes}) {
@@ -96,6 +110,24 @@ func (g *Generator) GeneratePreload() iter.Seq[*Transaction] {
 		if len(writes) > 0 {
 			yield(&Transaction{Kind: Commit, Writes: writes})
 		}
+	}
+}
+
+// GenerateReadBack yields whole-item reads of this process's part of all keys written so far.
+func (g *Generator) GenerateReadBack() iter.Seq[*Transaction] {
+	keyLimit := min(batchKeyCount, batchBytes/max(1, g.config.ValueBytes))
+	return func(yield func(*Transaction) bool) {
+		var reads []Selector
+		for key := range g.traffic.listKeys {
+			if len(reads) == keyLimit {
+				if !yield(&Transaction{Kind: Read, Reads: reads}) {
+					return
+				}
+				reads = nil
+			}
+			reads = append(reads, Selector{Key: key})
+		}
+		yield(&Transaction{Kind: Read, Reads: reads})
 	}
 }
 
@@ -160,7 +192,7 @@ func (g *Generator) formatKey(namespace string, index int) string {
 }
 
 func (g *Generator) formatCardKey(card int) string {
-	return g.formatKey("card/", card)
+	return g.formatKey(cardNamespace, card)
 }
 
 func (g *Generator) formatMember(member int) string {
@@ -216,11 +248,11 @@ func (g *Generator) drawPopularCards(usedKeyCount int) []int {
 	return g.drawCards(g.drawKeyCount()-usedKeyCount, g.popularity)
 }
 
-// preloadShare yields generateWrite(index) for this process's share of [0, count), and reports
-// whether the consumer accepts more.
-func (g *Generator) preloadShare(count int, generateWrite func(index int) Write, yield func(Write) bool) bool {
+// yieldShare yields build(index) for this process's share of [0, count), and reports whether the
+// consumer accepts more.
+func yieldShare[T any](g *Generator, count int, build func(index int) T, yield func(T) bool) bool {
 	for index := g.config.ProcessIndex; index < count; index += g.config.ProcessCount {
-		if !yield(generateWrite(index)) {
+		if !yield(build(index)) {
 			return false
 		}
 	}
@@ -228,7 +260,16 @@ func (g *Generator) preloadShare(count int, generateWrite func(index int) Write,
 }
 
 func (g *Generator) preloadCards(yield func(Write) bool) bool {
-	return g.preloadShare(g.config.KeyCount, g.generateCardWrite, yield)
+	return yieldShare(g, g.config.KeyCount, g.generateCardWrite, yield)
+}
+
+// listNamespace yields this process's share of the first count keys of namespace.
+func (g *Generator) listNamespace(namespace string, count int, yield func(string) bool) bool {
+	return yieldShare(g, count, func(index int) string { return g.formatKey(namespace, index) }, yield)
+}
+
+func (g *Generator) listCards(yield func(string) bool) bool {
+	return g.listNamespace(cardNamespace, g.config.KeyCount, yield)
 }
 
 // generateListWrite returns a Put of a list with the members [0, memberCount).

@@ -15,12 +15,12 @@ type hotList struct {
 }
 
 func newHotList(g *Generator) *hotList {
-	return &hotList{generator: g, key: g.formatKey("members/", 0)}
+	return &hotList{generator: g, key: g.formatKey(hotListNamespace, 0)}
 }
 
 func (l *hotList) preload(yield func(Write) bool) bool {
 	g := l.generator
-	return g.preloadShare(1, func(int) Write { return g.generateListWrite(l.key, g.config.MemberCount) }, yield)
+	return yieldShare(g, 1, func(int) Write { return g.generateListWrite(l.key, g.config.MemberCount) }, yield)
 }
 
 // generateChange alternates between removing the oldest member and adding a new one.
@@ -58,6 +58,10 @@ func (h hotListTraffic) generatePreload(yield func(Write) bool) {
 	_ = h.list.preload(yield) && h.preloadCards(yield)
 }
 
+func (h hotListTraffic) listKeys(yield func(string) bool) {
+	_ = h.listNamespace(hotListNamespace, 1, yield) && h.listCards(yield)
+}
+
 func (h hotListTraffic) generateRead() *Transaction {
 	selector := Selector{Key: h.list.key}
 	if !h.drawBoolean(wholeListReadFraction) {
@@ -80,11 +84,11 @@ type hotValueTraffic struct {
 }
 
 func newHotPutTraffic(g *Generator) traffic {
-	return hotValueTraffic{plainTraffic: plainTraffic{g}, key: g.formatKey("hot/", 0)}
+	return hotValueTraffic{plainTraffic: plainTraffic{g}, key: g.formatKey(hotValueNamespace, 0)}
 }
 
 func newHotUpdateTraffic(g *Generator) traffic {
-	return hotValueTraffic{plainTraffic: plainTraffic{g}, key: g.formatKey("hot/", 0), isUpdate: true}
+	return hotValueTraffic{plainTraffic: plainTraffic{g}, key: g.formatKey(hotValueNamespace, 0), isUpdate: true}
 }
 
 func (h hotValueTraffic) generateHotWrite(int) Write {
@@ -96,7 +100,11 @@ func (h hotValueTraffic) generateHotWrite(int) Write {
 }
 
 func (h hotValueTraffic) generatePreload(yield func(Write) bool) {
-	_ = h.preloadShare(1, h.generateHotWrite, yield) && h.preloadCards(yield)
+	_ = yieldShare(h.Generator, 1, h.generateHotWrite, yield) && h.preloadCards(yield)
+}
+
+func (h hotValueTraffic) listKeys(yield func(string) bool) {
+	_ = h.listNamespace(hotValueNamespace, 1, yield) && h.listCards(yield)
 }
 
 func (h hotValueTraffic) generateCommit() *Transaction {

@@ -249,6 +249,32 @@ func TestValuesAreUniqueAcrossProcessesAndKeysHaveThePrefix(t *testing.T) {
 	}
 }
 
+func TestReadBackCoversEveryWrittenKey(t *testing.T) {
+	for _, name := range ListNames() {
+		unreadKeys, generators := map[string]bool{}, []*Generator{}
+		for processIndex := range 2 {
+			generator := newTestGenerator(t, Config{Name: name, KeyCount: 555, ValueBytes: 8, ProcessIndex: processIndex, ProcessCount: 2})
+			generators = append(generators, generator)
+			visitTransactions(generator, 5000, func(transaction *Transaction) {
+				for _, write := range transaction.Writes {
+					unreadKeys[write.Key] = true
+				}
+			})
+		}
+		for key := range preloadModel(generators...) {
+			unreadKeys[key] = true
+		}
+		for _, generator := range generators {
+			for read := range generator.GenerateReadBack() {
+				for _, selector := range read.Reads {
+					delete(unreadKeys, selector.Key)
+				}
+			}
+		}
+		assert.Empty(t, unreadKeys, name)
+	}
+}
+
 func TestSeedDeterminesTraffic(t *testing.T) {
 	generate := func(name string, seed uint64) (transactions []*Transaction) {
 		visitTransactions(newTestGenerator(t, Config{Name: name, KeyCount: 1000, Seed: seed}), 100, func(transaction *Transaction) {
