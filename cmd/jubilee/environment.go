@@ -1,0 +1,97 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"jubilee.example/jubilee/internal/topology"
+)
+
+const (
+	exitSuccess        = 0
+	exitFailure        = 1
+	exitUsage          = 2
+	exitOutcomeUnknown = 3
+	exitViolation      = 4
+)
+
+// defaultErrorCodes holds the "code" of a JSON error for each exit code.
+var defaultErrorCodes = map[int]string{
+	exitFailure:        "failed",
+	exitUsage:          "invalid_argument",
+	exitOutcomeUnknown: "outcome_unknown",
+	exitViolation:      "consistency_violation",
+}
+
+// environment is what every command receives: the standard streams and the global flags.
+type environment struct {
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+	Logger         *slog.Logger
+	// JSON is the value of --json.
+	JSON bool
+}
+
+func newEnvironment(flags globalFlags, stdin io.Reader, stdout, stderr io.Writer) *environment {
+	options := &slog.HandlerOptions{Level: flags.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(stderr, options)
+	if flags.LogFormat == "json" {
+		handler = slog.NewJSONHandler(stderr, options)
+	}
+	return &environment{Stdin: stdin, Stdout: stdout, Stderr: stderr, Logger: slog.New(handler), JSON: flags.JSON}
+}
+
+// printResult writes result as one line of JSON with --json, and otherwise text and a newline.
+func (e *environment) printResult(result any, text string) error {
+	if e.JSON {
+		return json.NewEncoder(e.Stdout).Encode(result)
+	}
+	_, err := fmt.Fprintln(e.Stdout, text)
+	return err
+}
+
+// exitError is an error with an exit code and the "code" of its JSON form.
+type exitError struct {
+	error
+	exitCode  int
+	errorCode string
+}
+
+func (e *exitError) Unwrap() error { return e.error }
+
+// withExitCode makes a non-nil err end the process with exitCode instead of exitFailure.
+func withExitCode(exitCode int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &exitError{error: err, exitCode: exitCode, errorCode: defaultErrorCodes[exitCode]}
+}
+
+// reportError writes a non-nil err to standard error and returns the exit code.
+func (e *environment) reportError(err error) int {
+	if err == nil {
+		return exitSuccess
+	}
+	failure := &exitError{exitCode: exitFailure, errorCode: defaultErrorCodes[exitFailure]}
+	errors.As(err, &failure)
+	if e.JSON {
+		_ = json.NewEncoder(e.Stderr).Encode(map[string]string{"code": failure.errorCode, "message": err.Error()})
+	} else {
+		fmt.Fprintln(e.Stderr, "jubilee:", err)
+	}
+	return failure.exitCode
+}
+
+// configFlag is the required --config flag. Commands embed it.
+type configFlag struct {
+	Config string `required:"" placeholder:"FILE" help:"Path of cluster.yaml."`
+}
+
+// loadConfig reads the file that --config names. Its errors have the exit code exitUsage.
+func (f configFlag) loadConfig() (*topology.Config, error) {
+	config, err := topology.Load(f.Config)
+	return config, withExitCode(exitUsage, err)
+}

@@ -1,0 +1,101 @@
+// Command jubilee runs, operates and tests Jubilee clusters. docs/cli.md describes its commands.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+const (
+	variablePrefix = "JUBILEE"
+	description    = `Atomic multi-key transactions in causal order over a sharded key-value store.
+
+Exit codes: 0 success, 1 operation failed, 2 invalid usage or configuration, 3 transaction outcome unknown, 4 consistency violation found.`
+)
+
+// command is a subcommand: a struct whose fields are kong flags and arguments.
+type command interface {
+	// Run executes the command. ctx is canceled by the first SIGINT or SIGTERM.
+	Run(ctx context.Context, env *environment) error
+}
+
+var commandFactories []func() kong.Option
+
+// registerCommand adds the subcommand T. Each command's file calls it from init:
+//
+//	func init() { registerCommand[statusCommand]("status", "Show the state of a cluster.") }
+func registerCommand[T any, P interface {
+	*T
+	command
+}](name, help string) {
+	commandFactories = append(commandFactories, func() kong.Option {
+		return kong.DynamicCommand(name, help, "", P(new(T)))
+	})
+}
+
+type globalFlags struct {
+	JSON      bool       `help:"Print results and errors as JSON."`
+	LogLevel  slog.Level `default:"info" help:"Lowest level to log: debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"Format of the log on standard error: text or json."`
+}
+
+func main() {
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, restoreSignals) // A second signal terminates the process.
+	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}
+
+// runCommandLine executes the command that arguments select and returns the exit code.
+func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	var flags globalFlags
+	hasPrintedHelp := false
+	options := []kong.Option{
+		kong.Name("jubilee"), kong.Description(description), kong.DefaultEnvars(variablePrefix),
+		kong.Writers(stdout, stderr), kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Exit(func(int) { hasPrintedHelp = true }), kong.BindTo(ctx, (*context.Context)(nil)),
+	}
+	for _, newCommand := range commandFactories {
+		options = append(options, newCommand())
+	}
+	parser := kong.Must(&flags, options...)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parsed, err := parser.Parse(arguments)
+	if hasPrintedHelp {
+		return exitSuccess
+	}
+	env := newEnvironment(flags, stdin, stdout, stderr)
+	if err != nil {
+		env.JSON = env.JSON || slices.Contains(arguments, "--json")
+		return env.reportError(withExitCode(exitUsage, fmt.Errorf("%w (see --help)", err)))
+	}
+	warnAboutUnknownVariables(parser.Model, env.Logger)
+	return env.reportError(parsed.Run(env))
+}
+
+// warnAboutUnknownVariables logs each JUBILEE_* environment variable that no command reads.
+func warnAboutUnknownVariables(model *kong.Application, logger *slog.Logger) {
+	var knownNames []string
+	_ = kong.Visit(model, func(node kong.Visitable, next kong.Next) error {
+		if flag, isFlag := node.(*kong.Flag); isFlag {
+			knownNames = append(knownNames, flag.Envs...)
+		}
+		return next(nil)
+	})
+	for _, variable := range os.Environ() {
+		name, _, _ := strings.Cut(variable, "=")
+		if strings.HasPrefix(name, variablePrefix+"_") && !slices.Contains(knownNames, name) {
+			logger.Warn("unknown environment variable", "name", name)
+		}
+	}
+}

@@ -1,0 +1,7 @@
+package localcluster
+
+import "syscall"
+
+func newKillWithParentAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
