@@ -1,0 +1,167 @@
+package router
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
+)
+
+const (
+	// silenceThreshold is how long a node must have sent no reply for a timeout to count against it.
+	// It is also the least time between two moves of a route that timeouts cause.
+	silenceThreshold = 50 * time.Millisecond
+	// probeInterval is the least time between two copies of a shard's requests to a suspect.
+	probeInterval = 10 * time.Millisecond
+)
+
+// Network is the part of transport.Transport that a Table uses.
+type Network interface {
+	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
+	GetFailure(node topology.NodeID) error
+}
+
+// route is the immutable routing state of one shard.
+type route struct {
+	target topology.NodeID
+	// suspect is 0, or a former target that was silent when a request timed out. The other replicas
+	// name it as the leader until their election ends, so their hints to it are ignored, and requests
+	// keep going to a replica that answers. It gets a few copies, in case it is alive.
+	suspect   topology.NodeID
+	changedAt time.Duration
+}
+
+type shardState struct {
+	route    atomic.Pointer[route]
+	probedAt atomic.Int64
+}
+
+// Table chooses the replica for each request, and learns from replies. It is lock-free.
+type Table struct {
+	network    Network
+	placement  *topology.Placement
+	shards     []shardState
+	repliedAt  map[topology.NodeID]*atomic.Int64 // The keys are immutable.
+	getElapsed func() time.Duration
+}
+
+// NewTable returns a Table that routes each shard to its preferred leader.
+func NewTable(placement *topology.Placement, network Network) *Table {
+	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
+	table := &Table{
+		network:    network,
+		placement:  placement,
+		shards:     make([]shardState, placement.GetShardCount()),
+		repliedAt:  map[topology.NodeID]*atomic.Int64{},
+		getElapsed: func() time.Duration { return time.Since(origin) },
+	}
+	for shard := range table.shards {
+		replicas := placement.GetReplicas(shard)
+		table.shards[shard].route.Store(&route{target: replicas[0]})
+		table.repliedAt[replicas[0]], table.repliedAt[replicas[1]], table.repliedAt[replicas[2]] = new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)
+	}
+	return table
+}
+
+// Send is Router.Send. batch may be nil.
+func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Batch) bool {
+	shard := int(request.Shard)
+	if shard >= len(t.shards) {
+		return false
+	}
+	current := t.shards[shard].route.Load()
+	if t.network.GetFailure(current.target) != nil {
+		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.suspect)
+	} else if isRetry && t.isSilent(current) {
+		// A target that answers anything would say NOT_OWNER if it were not the leader.
+		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.target)
+	}
+	if current.suspect != 0 && t.takeProbe(shard) {
+		t.network.Send(current.suspect, transport.ChannelProtocol, request, batch)
+	}
+	return t.network.Send(current.target, transport.ChannelProtocol, request, batch)
+}
+
+func (t *Table) isSilent(current *route) bool {
+	return t.getElapsed()-max(current.changedAt, time.Duration(t.repliedAt[current.target].Load())) >= silenceThreshold
+}
+
+func (t *Table) takeProbe(shard int) bool {
+	now, probedAt := int64(t.getElapsed()), t.shards[shard].probedAt.Load()
+	return now-probedAt >= int64(probeInterval) && t.shards[shard].probedAt.CompareAndSwap(probedAt, now)
+}
+
+// findNextReplica returns the first reachable replica after the target, preferring one that is not
+// the suspect. It returns the target if there is none.
+func (t *Table) findNextReplica(shard int, current *route) topology.NodeID {
+	replicas := t.placement.GetReplicas(shard)
+	targetIndex, next := slices.Index(replicas[:], current.target), current.target
+	for offset := 1; offset < len(replicas); offset++ {
+		if candidate := replicas[(targetIndex+offset)%len(replicas)]; t.network.GetFailure(candidate) == nil {
+			if next = candidate; candidate != current.suspect {
+				break
+			}
+		}
+	}
+	return next
+}
+
+// replaceRoute changes the route of shard, unless it is no longer current, and returns the route.
+func (t *Table) replaceRoute(shard int, current *route, target, suspect topology.NodeID) *route {
+	if suspect == target {
+		suspect = 0
+	}
+	if target != current.target || suspect != current.suspect {
+		t.shards[shard].route.CompareAndSwap(current, &route{target: target, suspect: suspect, changedAt: t.getElapsed()})
+	}
+	return t.shards[shard].route.Load()
+}
+
+// Observe learns from the replies among messages, which the storage node from sent.
+func (t *Table) Observe(from topology.NodeID, messages []*message.Message) {
+	repliedAt := t.repliedAt[from]
+	if repliedAt == nil {
+		return
+	}
+	hasReply := false
+	for _, m := range messages {
+		if shard := int(m.Shard); IsReply(m) && shard < len(t.shards) {
+			hasReply = true
+			t.observeReply(from, shard, m.GetFailure())
+		}
+	}
+	if hasReply {
+		repliedAt.Store(int64(t.getElapsed()))
+	}
+}
+
+func (t *Table) observeReply(from topology.NodeID, shard int, failure *message.Failure) {
+	current, replicas := t.shards[shard].route.Load(), t.placement.GetReplicas(shard)
+	hint := failure.GetOwnerNode()
+	switch {
+	case !slices.Contains(replicas[:], from):
+	case failure.GetReason() != message.Failure_NOT_OWNER:
+		t.replaceRoute(shard, current, from, 0)
+	case from == current.suspect:
+		t.replaceRoute(shard, current, current.target, 0)
+	case from != current.target: // The route has changed since the request was sent.
+	case !slices.Contains(replicas[:], hint):
+		// The target knows no leader, and may be the one that is isolated.
+		if next := t.findNextReplica(shard, current); next != current.suspect {
+			t.replaceRoute(shard, current, next, current.suspect)
+		}
+	case hint == current.suspect && time.Duration(t.repliedAt[hint].Load()) < current.changedAt:
+	case t.network.GetFailure(hint) == nil:
+		t.replaceRoute(shard, current, hint, current.suspect)
+	}
+}
+
+// GetRoutedShards returns the shards whose requests go to node.
+func (t *Table) GetRoutedShards(node topology.NodeID) []int {
+	return slices.DeleteFunc(t.placement.GetShards(node), func(shard int) bool {
+		return t.shards[shard].route.Load().target != node
+	})
+}

@@ -1,0 +1,261 @@
+// Package transport carries frames between the processes of a cluster over mutual TLS. Sending
+// never blocks and may lose frames. docs/network.md describes the wire format and the limits.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/topology"
+)
+
+// NodeID identifies a storage node.
+type NodeID = topology.NodeID
+
+// ErrClosed is the reason why a connection ended if this process closed it.
+var ErrClosed = errors.New("connection closed locally")
+
+const (
+	// maxPendingHandshakes bounds unauthenticated connections. Further ones wait in the listen backlog.
+	maxPendingHandshakes = 512
+	acceptRetryDelay     = 50 * time.Millisecond
+	refusalLogInterval   = time.Second
+)
+
+// Handler consumes the frames of one read from connection. Calls are concurrent and must not block.
+// The frames and their payloads are valid only during the call.
+type Handler func(connection *Connection, frames []Frame)
+
+// Config configures a Transport. Cluster and Credentials are required.
+type Config struct {
+	Cluster     *topology.Config
+	Credentials *credentials.Credentials
+	// Handler receives the frames of every connection, except those opened by Dial.
+	Handler Handler
+	// OnNodeUnreachable, if set, is called when GetFailure(node) changes from nil to an error. It
+	// must not block.
+	OnNodeUnreachable func(node NodeID)
+	// MaxQueueBytes is the size of a connection's send queue at which further frames are dropped.
+	// The default is 64 MiB.
+	MaxQueueBytes int
+	// DeadPeerTimeout is how long a peer may fail to accept a connection, accept bytes, or send
+	// anything after a message to it. The default is 3 s.
+	DeadPeerTimeout time.Duration
+	// HandshakeTimeout bounds authentication. The default is 5 s.
+	HandshakeTimeout time.Duration
+	// Logger defaults to discarding all records.
+	Logger *slog.Logger
+}
+
+// destination is one storage node.
+type destination struct {
+	address string
+	links   [laneCount]link
+}
+
+// Transport owns the connections of one process. Its methods are safe for concurrent use.
+type Transport struct {
+	config               Config
+	wireVersion          uint16
+	placementFingerprint uint64
+	nodes                map[NodeID]*destination // Immutable.
+	connections          sync.Map                // From ID to *Connection.
+	lastConnectionID     atomic.Uint64
+	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	closeMutex sync.Mutex // Orders the start of a goroutine with Close.
+	goroutines sync.WaitGroup
+
+	lastRefusalLogTime                                atomic.Int64
+	delayedBytes                                      atomic.Int64
+	receivedFrameCount, droppedFrameCount, writeCount atomic.Uint64
+}
+
+// New returns a Transport that dials each storage node when it first sends to it.
+func New(config Config) *Transport {
+	config.MaxQueueBytes = cmp.Or(config.MaxQueueBytes, 64<<20)
+	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
+	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	t := &Transport{
+		config:               config,
+		wireVersion:          WireVersion,
+		placementFingerprint: topology.NewPlacement(config.Cluster).GetFingerprint(),
+		nodes:                map[NodeID]*destination{},
+	}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	for _, node := range config.Cluster.StorageNodes {
+		t.nodes[node.ID] = &destination{address: node.Address}
+		for lane := range laneCount {
+			t.nodes[node.ID].links[lane] = link{transport: t, node: node.ID, lane: lane}
+		}
+	}
+	t.goroutines.Go(t.monitorLiveness)
+	return t
+}
+
+// Close closes the listener and every connection. No callback runs after it returns.
+func (t *Transport) Close() {
+	t.closeMutex.Lock()
+	t.cancel(ErrClosed)
+	t.closeMutex.Unlock()
+	t.goroutines.Wait()
+}
+
+// startGoroutine runs function, and reports true, unless the Transport is closed.
+func (t *Transport) startGoroutine(function func()) bool {
+	t.closeMutex.Lock()
+	defer t.closeMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.goroutines.Go(function)
+	return true
+}
+
+func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *Connection {
+	connection := &Connection{
+		transport: t, id: t.lastConnectionID.Add(1), peer: peer, handler: handler,
+		isWriting: true, isClosed: t.ctx.Err() != nil, wakeups: make(chan struct{}, 1),
+	}
+	connection.ctx, connection.cancel = context.WithCancelCause(t.ctx)
+	t.connections.Store(connection.id, connection)
+	return connection
+}
+
+// Send is Connection.Send on the connection to node. It also returns false during the delay after a
+// failed dial.
+func (t *Transport) Send(node NodeID, channel Channel, payload Payload, batch *Batch) bool {
+	if destination := t.nodes[node]; destination != nil {
+		if connection := destination.links[channel.getLane()].getConnection(); connection != nil {
+			return connection.Send(channel, payload, batch)
+		}
+	}
+	t.droppedFrameCount.Add(1)
+	return false
+}
+
+// GetFailure returns nil, or the reason why the last connection to the storage node failed if none
+// has been established since. In that case it dials again, once the delay has passed.
+func (t *Transport) GetFailure(node NodeID) error {
+	link := &t.nodes[node].links[laneProtocol]
+	failure := link.failure.Load()
+	if failure == nil {
+		return nil
+	}
+	link.getConnection()
+	return *failure
+}
+
+// GetConnection returns the open connection with the given ID, or nil.
+func (t *Transport) GetConnection(id uint64) *Connection {
+	value, _ := t.connections.Load(id)
+	connection, _ := value.(*Connection)
+	return connection
+}
+
+// Dial opens a connection to node that Send does not use, and that has its own handler. The caller
+// closes it. ctx applies only to the dial.
+func (t *Transport) Dial(ctx context.Context, node NodeID, handler Handler) (*Connection, error) {
+	session, err := t.dialSession(ctx, node, laneProtocol)
+	if err != nil {
+		return nil, err
+	}
+	connection := t.newConnection(session.peer, handler)
+	if !t.startGoroutine(func() { connection.run(session) }) {
+		session.socket.Close()
+		return nil, ErrClosed
+	}
+	return connection, nil
+}
+
+// Listen binds the address of a storage node, for Serve.
+func Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: tcpKeepaliveInterval}).Listen(context.Background(), "tcp", address)
+}
+
+// Serve accepts connections from a TCP listener in the background, until Close closes it.
+func (t *Transport) Serve(listener net.Listener) {
+	tlsConfig := withFullRecords(t.config.Credentials.NewServerConfig())
+	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	t.goroutines.Go(func() {
+		<-t.ctx.Done()
+		listener.Close()
+	})
+	t.goroutines.Go(func() {
+		for t.ctx.Err() == nil {
+			socket, err := listener.Accept()
+			if err != nil {
+				t.logRefusal(err) // For example, the process has no free file descriptor.
+				select {
+				case <-time.After(acceptRetryDelay):
+				case <-t.ctx.Done():
+				}
+				continue
+			}
+			pendingHandshakes <- struct{}{}
+			t.goroutines.Go(func() {
+				session, err := t.openSession(t.ctx, socket, laneProtocol, func(socket net.Conn) *tls.Conn { return tls.Server(socket, tlsConfig) })
+				<-pendingHandshakes
+				if err != nil {
+					t.logRefusal(err)
+					return
+				}
+				t.serveSession(session)
+			})
+		}
+	})
+}
+
+func (t *Transport) serveSession(session *session) {
+	connection := t.newConnection(session.peer, t.config.Handler)
+	if session.peer.Role == credentials.RoleStorage && session.peer != t.config.Credentials.Identity {
+		destination := t.nodes[session.peer.NodeID]
+		if destination == nil {
+			connection.Refuse(errors.New("node is not in storage_nodes"))
+			connection.finish(session.socket.Close())
+			return
+		}
+		connection.link = &destination.links[session.lane]
+		connection.link.offerConnection(connection)
+	}
+	connection.run(session)
+}
+
+// logRefusal logs at most one refused connection per refusalLogInterval.
+func (t *Transport) logRefusal(err error) {
+	interval := time.Now().UnixNano() / int64(refusalLogInterval)
+	if t.ctx.Err() == nil && t.lastRefusalLogTime.Swap(interval) != interval {
+		t.config.Logger.Warn("connection refused", "error", err)
+	}
+}
+
+// Statistics holds the gauges and counters of a Transport.
+type Statistics struct {
+	ConnectionCount int
+	// DroppedFrameCount counts the calls of Send that returned false. WriteCount counts batches.
+	ReceivedFrameCount, DroppedFrameCount, WriteCount uint64
+}
+
+// GetStatistics returns the current statistics.
+func (t *Transport) GetStatistics() Statistics {
+	statistics := Statistics{
+		ReceivedFrameCount: t.receivedFrameCount.Load(),
+		DroppedFrameCount:  t.droppedFrameCount.Load(),
+		WriteCount:         t.writeCount.Load(),
+	}
+	for range t.connections.Range {
+		statistics.ConnectionCount++
+	}
+	return statistics
+}
