@@ -39,8 +39,9 @@ type Node struct {
 	killWithParent bool
 	logger         *slog.Logger
 
-	startMutex sync.Mutex
-	process    atomic.Pointer[process]
+	startMutex    sync.Mutex
+	process       atomic.Pointer[process]
+	exitedCPUTime atomic.Int64
 }
 
 // process is one run of a node.
@@ -86,13 +87,20 @@ func (n *Node) runProcess(run *process, startResult chan<- error) {
 	if startResult <- err; err != nil {
 		return
 	}
-	if err := run.command.Wait(); err != nil && !run.isExitExpected.Load() {
+	err = run.command.Wait()
+	if state := run.command.ProcessState; state != nil {
+		n.exitedCPUTime.Add(int64(state.UserTime() + state.SystemTime()))
+	}
+	if err != nil && !run.isExitExpected.Load() {
 		n.logger.Warn("node exited", "node", n.Name, "error", err, "log_path", n.LogPath)
 	}
 }
 
 // GetPID returns the process ID of the node's latest run.
 func (n *Node) GetPID() int { return n.process.Load().command.Process.Pid }
+
+// GetExitedCPUTime returns the CPU time of the node's runs that have ended.
+func (n *Node) GetExitedCPUTime() time.Duration { return time.Duration(n.exitedCPUTime.Load()) }
 
 // IsRunning reports whether the node's process exists. A paused node is running.
 func (n *Node) IsRunning() bool {

@@ -1,0 +1,178 @@
+package coordinator
+
+import (
+	"compress/gzip"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/record"
+)
+
+const (
+	// MaxBodyBytes bounds an encoded request, before and after decompression. It leaves room for the
+	// base64 form of record.MaxRequestBytes, which the library enforces on the decoded request.
+	MaxBodyBytes = 2 * record.MaxRequestBytes
+	// maxGzipRatio is the largest expansion of the DEFLATE format.
+	maxGzipRatio = 1032
+	// maxDiscardedBytes bounds what is read of the body of a refused call.
+	maxDiscardedBytes = 8 * MaxBodyBytes
+)
+
+// admissionHandler authenticates a call and bounds its resources before its body is read. It enforces
+// the body size itself because connect.WithReadMaxBytes reports resource_exhausted, which would tell
+// the caller to retry a request that can never succeed.
+type admissionHandler struct {
+	next        http.Handler
+	options     Options
+	calls       *semaphore.Weighted
+	bytes       *semaphore.Weighted
+	errorWriter *connect.ErrorWriter
+}
+
+func newAdmissionHandler(next http.Handler, options Options) *admissionHandler {
+	return &admissionHandler{
+		next:        next,
+		options:     options,
+		calls:       semaphore.NewWeighted(int64(options.MaxCalls)),
+		bytes:       semaphore.NewWeighted(options.MaxBufferedBytes),
+		errorWriter: connect.NewErrorWriter(),
+	}
+}
+
+func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(h.options.APIToken)) != 1 {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		if request.ProtoMajor == 1 { // Otherwise net/http waits for the body before it sends the reply.
+			writer.Header().Set("Connection", "close")
+		}
+		_ = h.errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated,
+			errors.New(`header Authorization is not "Bearer" followed by the API token`)))
+		return
+	}
+	body := &admittedBody{ReadCloser: request.Body, handler: h, expansion: 1}
+	if request.ContentLength > MaxBodyBytes {
+		_ = h.errorWriter.Write(writer, request, body.refuse(newBodySizeError("request body size", request.ContentLength)))
+		return
+	}
+	if !h.calls.TryAcquire(1) {
+		_ = h.errorWriter.Write(writer, request, body.refuse(connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("coordinator is at its limit of %d calls in progress", h.options.MaxCalls))))
+		return
+	}
+	defer h.calls.Release(1)
+	defer func() { h.bytes.Release(body.reservedBytes) }()
+	if request.Header.Get("Content-Encoding") == "gzip" || request.Header.Get("Grpc-Encoding") == "gzip" {
+		body.expansion = maxGzipRatio
+	}
+	request = request.WithContext(context.WithValue(request.Context(), admittedBodyKey{}, body))
+	request.Body = body
+	h.next.ServeHTTP(writer, request)
+}
+
+func newBodySizeError(quantity string, byteCount int64) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
+		"%s %d bytes exceeds the limit of %d bytes for an encoded request (%d bytes of keys and values)",
+		quantity, byteCount, MaxBodyBytes, record.MaxRequestBytes))
+}
+
+type admittedBodyKey struct{}
+
+// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read.
+type admittedBody struct {
+	io.ReadCloser
+	handler *admissionHandler
+	// expansion is the largest number of decompressed bytes per byte read.
+	expansion     int64
+	readBytes     int64
+	reservedBytes int64
+}
+
+func (b *admittedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	b.readBytes += int64(count)
+	if b.readBytes > MaxBodyBytes {
+		return 0, b.refuse(newBodySizeError("request body size of at least", b.readBytes))
+	}
+	if err := b.resizeReservation(min(b.readBytes*b.expansion, MaxBodyBytes)); err != nil {
+		return 0, b.refuse(err)
+	}
+	return count, err
+}
+
+// refuse discards the rest of the body and returns err. An HTTP/1.1 client that sends the whole body
+// before it reads would otherwise see a connection reset, which means "outcome unknown".
+func (b *admittedBody) refuse(err error) error {
+	_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDiscardedBytes)
+	return err
+}
+
+func (b *admittedBody) resizeReservation(byteCount int64) error {
+	// A call that is larger than the whole budget runs alone.
+	byteCount = min(byteCount, b.handler.options.MaxBufferedBytes)
+	switch increase := byteCount - b.reservedBytes; {
+	case increase < 0:
+		b.handler.bytes.Release(-increase)
+	case increase > 0 && !b.handler.bytes.TryAcquire(increase):
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
+			"coordinator cannot buffer %d bytes within its limit of %d bytes", byteCount, b.handler.options.MaxBufferedBytes))
+	}
+	b.reservedBytes = byteCount
+	return nil
+}
+
+// accountMessageSizes replaces the worst-case reservation of a compressed request by its decoded
+// size, and reserves the size of a read reply until it has been sent. Refusing a read has no effect.
+func accountMessageSizes(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		body := ctx.Value(admittedBodyKey{}).(*admittedBody)
+		if body.expansion > 1 {
+			if err := body.resizeReservation(int64(proto.Size(request.Any().(proto.Message)))); err != nil {
+				return nil, err
+			}
+		}
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if reply, isRead := response.Any().(*jubileev1.ReadResponse); isRead {
+			if err := body.resizeReservation(body.reservedBytes + int64(proto.Size(reply))); err != nil {
+				return nil, err
+			}
+		}
+		return response, nil
+	}
+}
+
+// limitedDecompressor is a gzip reader that fails after MaxBodyBytes of output.
+type limitedDecompressor struct {
+	gzip.Reader
+	outputBytes int64
+}
+
+func newLimitedDecompressor() connect.Decompressor { return &limitedDecompressor{} }
+
+func newCompressor() connect.Compressor { return gzip.NewWriter(io.Discard) }
+
+func (d *limitedDecompressor) Reset(source io.Reader) error {
+	d.outputBytes = 0
+	return d.Reader.Reset(source)
+}
+
+func (d *limitedDecompressor) Read(buffer []byte) (int, error) {
+	count, err := d.Reader.Read(buffer)
+	if d.outputBytes += int64(count); d.outputBytes > MaxBodyBytes {
+		return 0, newBodySizeError("decompressed request size of at least", d.outputBytes)
+	}
+	return count, err
+}

@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/topology"
+)
+
+// ClientOptions configures NewClient.
+type ClientOptions struct {
+	URL      string
+	APIToken string
+	// UseJSON selects JSON over HTTP/1.1 instead of gRPC.
+	UseJSON bool
+	// RootCAs verifies the coordinator of an https URL.
+	RootCAs *x509.CertPool
+}
+
+// LoadClientOptions returns the options that reach node, a coordinator of config, over gRPC.
+func LoadClientOptions(config *topology.Config, node topology.Node) (options ClientOptions, err error) {
+	options.URL = "http://" + node.Address
+	if !topology.IsLoopback(node.GetListenAddress()) {
+		options.URL = "https://" + node.Address
+		if options.RootCAs, err = credentials.LoadAuthority(config); err != nil {
+			return options, err
+		}
+	}
+	options.APIToken, err = credentials.LoadAPIToken(config)
+	return options, err
+}
+
+// Client calls one coordinator. It is safe for concurrent use.
+type Client struct {
+	jubileev1connect.TransactionServiceClient
+	transport *http.Transport
+}
+
+// NewClient returns a client that connects on demand.
+func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *Client {
+	transport := &http.Transport{
+		Protocols:           &http.Protocols{},
+		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: options.RootCAs},
+		MaxIdleConnsPerHost: maxStreamsPerConnection,
+	}
+	transport.Protocols.SetHTTP1(options.UseJSON)
+	transport.Protocols.SetHTTP2(!options.UseJSON)
+	transport.Protocols.SetUnencryptedHTTP2(!options.UseJSON)
+	protocol := connect.WithGRPC()
+	if options.UseJSON {
+		protocol = connect.WithProtoJSON()
+	}
+	authorization := "Bearer " + options.APIToken
+	addAuthorization := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			request.Header().Set("Authorization", authorization)
+			return next(ctx, request)
+		}
+	})
+	return &Client{
+		transport: transport,
+		TransactionServiceClient: jubileev1connect.NewTransactionServiceClient(&http.Client{Transport: transport}, options.URL,
+			protocol, connect.WithInterceptors(addAuthorization), connect.WithClientOptions(connectOptions...)),
+	}
+}
+
+// Close closes the connections that carry no call.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }

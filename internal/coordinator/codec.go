@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// The codecs differ from those of Connect in refusing unknown fields: a condition that the
+// coordinator does not understand must never be ignored.
+
+type jsonCodec struct{ name string }
+
+func (c jsonCodec) Name() string { return c.name }
+
+// Marshal includes default values, so that an absent key has `"exists": false`.
+func (jsonCodec) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(data []byte, message any) error {
+	return DecodeJSON(data, message.(proto.Message))
+}
+
+// jsonErrorPattern matches the position in a protojson error and, for the kinds of error that name a
+// field, the text before any quoted input value.
+var jsonErrorPattern = regexp.MustCompile(`\((line \d+:\d+)\): ` +
+	`(unknown field .*|duplicate field .*|duplicate map key .*|error parsing .*|invalid value for \w+ field \w+|invalid UTF-8)?`)
+
+// DecodeJSON parses a request strictly. Its errors contain no value of the request.
+func DecodeJSON(data []byte, message proto.Message) error {
+	err := protojson.Unmarshal(data, message)
+	if err == nil {
+		return nil
+	}
+	match := jsonErrorPattern.FindStringSubmatch(err.Error())
+	switch {
+	case match == nil:
+		return errors.New("JSON is empty or incomplete")
+	case match[2] == "":
+		return fmt.Errorf("JSON %s: syntax error or value of the wrong type", match[1])
+	}
+	return fmt.Errorf("JSON %s: %.200s", match[1], strings.ToValidUTF8(match[2], "?"))
+}
+
+type binaryCodec struct{}
+
+func (binaryCodec) Name() string { return "proto" }
+
+func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect encode into its pooled buffers.
+func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
+}
+
+func (binaryCodec) Unmarshal(data []byte, message any) error {
+	request := message.(proto.Message)
+	if err := validateWireFormat(data, request.ProtoReflect().Descriptor()); err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, request)
+}
+
+// validateWireFormat refuses what proto.Unmarshal would skip: unknown fields, fields of the wrong
+// wire type, and all but the last member of a oneof. Requests have only varint and length-delimited
+// fields, no recursive type, and at most one oneof per message.
+func validateWireFormat(data []byte, descriptor protoreflect.MessageDescriptor) error {
+	hasOneofMember := false
+	for len(data) > 0 {
+		number, wireType, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return fmt.Errorf("%s: %w", descriptor.Name(), protowire.ParseError(length))
+		}
+		field := descriptor.Fields().ByNumber(number)
+		if field == nil || wireType != getWireType(field.Kind()) {
+			return fmt.Errorf("%s has no field number %d of wire type %d", descriptor.Name(), number, wireType)
+		}
+		if oneof := field.ContainingOneof(); oneof != nil {
+			if hasOneofMember {
+				return fmt.Errorf("oneof %s is set twice", oneof.FullName())
+			}
+			hasOneofMember = true
+		}
+		if field.Kind() == protoreflect.MessageKind {
+			_, _, tagLength := protowire.ConsumeTag(data)
+			content, _ := protowire.ConsumeBytes(data[tagLength:])
+			if err := validateWireFormat(content, field.Message()); err != nil {
+				return err
+			}
+		}
+		data = data[length:]
+	}
+	return nil
+}
+
+func getWireType(kind protoreflect.Kind) protowire.Type {
+	if kind == protoreflect.MessageKind || kind == protoreflect.StringKind || kind == protoreflect.BytesKind {
+		return protowire.BytesType
+	}
+	return protowire.VarintType
+}

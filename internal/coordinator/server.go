@@ -1,0 +1,163 @@
+// Package coordinator serves jubilee.v1.TransactionService, over gRPC and HTTP/JSON on one port.
+// A coordinator keeps no state between calls: each call is one session of the Go library.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/topology"
+)
+
+const (
+	// maxCallTimeout caps the deadline that a caller may request.
+	maxCallTimeout = time.Minute
+	// transferTimeout bounds the transfer of one request or reply.
+	transferTimeout = time.Minute
+)
+
+// Options configures a Server. A zero limit or timeout selects the default.
+type Options struct {
+	// APIToken is the bearer token that every call must carry. It is required.
+	APIToken string
+	// TLS is required unless the listener is on loopback.
+	TLS *tls.Config
+	// DefaultTimeout bounds a call that has no deadline. Default: 8 s.
+	DefaultTimeout time.Duration
+	// ShutdownTimeout bounds the wait for calls in progress at shutdown. Default: 10 s.
+	ShutdownTimeout time.Duration
+	// MaxCalls bounds the calls in progress; further ones get resource_exhausted. Default: 8,192.
+	MaxCalls int
+	// MaxBufferedBytes bounds the encoded size of the requests and read replies in progress; further
+	// ones get resource_exhausted. Default: 256 MiB.
+	MaxBufferedBytes int64
+	// Logger receives connection errors. Default: no logging.
+	Logger *slog.Logger
+}
+
+// Server is a coordinator.
+type Server struct {
+	options   Options
+	admission *admissionHandler
+}
+
+// NewServer returns a coordinator that executes calls with client.
+func NewServer(client *jubilee.Client, options Options) (*Server, error) {
+	if options.APIToken == "" {
+		return nil, errors.New("coordinator option APIToken is empty")
+	}
+	options.DefaultTimeout = cmp.Or(options.DefaultTimeout, 8*time.Second)
+	options.ShutdownTimeout = cmp.Or(options.ShutdownTimeout, 10*time.Second)
+	options.MaxCalls = cmp.Or(options.MaxCalls, 8192)
+	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 256<<20)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+
+	_, handler := jubileev1connect.NewTransactionServiceHandler(&service{client: client},
+		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(jsonCodec{name: "json"}),
+		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
+		connect.WithCompression("gzip", newLimitedDecompressor, newCompressor),
+		// Most HTTP clients accept gzip without being asked to. Replies are never compressed.
+		connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithInterceptors(newTimeoutInterceptor(options.DefaultTimeout), connect.UnaryInterceptorFunc(accountMessageSizes)),
+	)
+	return &Server{options: options, admission: newAdmissionHandler(handler, options)}, nil
+}
+
+// Serve serves calls until ctx ends. It then closes listener and completes the calls in progress.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	if address := listener.Addr().String(); s.options.TLS == nil && !topology.IsLoopback(address) {
+		return fmt.Errorf("listen address %s is not on loopback and requires TLS", address)
+	}
+	server := s.newHTTPServer(ctx)
+	serveResult := make(chan error, 1)
+	go func() {
+		if server.TLSConfig != nil {
+			serveResult <- server.ServeTLS(listener, "", "")
+		} else {
+			serveResult <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-serveResult:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), s.options.ShutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); err != nil {
+		s.options.Logger.Warn("closing connections with calls in progress", "error", err)
+	}
+	return server.Close()
+}
+
+func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
+	mux := http.NewServeMux()
+	mux.Handle("/"+jubileev1connect.TransactionServiceName+"/", s.admission)
+	mux.Handle("GET /livez", newHealthHandler("process", func() bool { return true }))
+	mux.Handle("GET /readyz", newHealthHandler("shutdown", func() bool { return ctx.Err() == nil }))
+	protocols := &http.Protocols{}
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:           mux,
+		Protocols:         protocols,
+		TLSConfig:         s.options.TLS.Clone(),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
+		MaxHeaderBytes:    64 << 10,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      max(maxCallTimeout, s.options.DefaultTimeout) + 2*transferTimeout,
+		IdleTimeout:       10 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// maxStreamsPerConnection lets one HTTP/2 connection carry the calls of a busy application server.
+const maxStreamsPerConnection = 4096
+
+func newHealthHandler(checkName string, isHealthy func() bool) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		result := "ok"
+		if !isHealthy() {
+			result = "failed"
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		if request.URL.Query().Has("verbose") {
+			result = checkName + ": " + result
+		}
+		fmt.Fprintln(writer, result)
+	}
+}
+
+// newTimeoutInterceptor gives every call a deadline. It shortens a caller's own deadline, so that an
+// error that names the unavailable shard arrives before the caller stops waiting.
+func newTimeoutInterceptor(defaultTimeout time.Duration) connect.UnaryInterceptorFunc {
+	const maxReplyMargin = 100 * time.Millisecond
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			timeout := defaultTimeout
+			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+				remaining := time.Until(deadline)
+				timeout = min(remaining-min(remaining/10, maxReplyMargin), maxCallTimeout)
+			}
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			return next(ctx, request)
+		}
+	}
+}
