@@ -27,6 +27,12 @@ var (
 // ErrRestart tells the caller of a Transaction's operation to call Restart and run its closure again.
 var ErrRestart = errors.New("transaction must restart")
 
+var (
+	errNoClusterTime         = errors.New("the shards have no estimate of the cluster time")
+	errAttemptsExhausted     = errors.New("transaction ID has no attempt number left")
+	errPredecessorOutOfRange = errors.New("its ID has expired or is from the future, so the order after it can only be waived")
+)
+
 // ConditionError identifies a false condition.
 type ConditionError struct {
 	// Index is the index in the request's conditions, or in its after IDs if AfterID is not zero.
@@ -111,4 +117,11 @@ func newInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidArgument, fmt.Sprintf(format, arguments...))
 }
 
-func markNotCommitted(cause error) error { return fmt.Errorf("%w: %w", ErrNotCommitted, cause) }
+// markNotCommitted adds the class to cause. A closure's error may have the opposite class, from
+// another transaction; only its text is kept then.
+func markNotCommitted(cause error) error {
+	if errors.Is(cause, ErrOutcomeUnknown) {
+		cause = errors.New(cause.Error())
+	}
+	return fmt.Errorf("%w: %w", ErrNotCommitted, cause)
+}

@@ -1,0 +1,121 @@
+package writer
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+)
+
+// shardHealth is the failure detector of one shard. A request that times out while the shard is
+// silent starts a probe. An unanswered probe marks the shard down, and any result marks it up. A
+// request that only waits in a healthy agent therefore never marks it down.
+type shardHealth struct {
+	lastResultAt time.Duration
+	probe        *probe
+	parkedCount  int
+	isDown       bool
+}
+
+// probe is a status query that waits for nothing but the shard's store.
+type probe struct {
+	task
+	shard int
+}
+
+// getProbeAttempt returns an attempt on shard whose ID is always expired, so that its outcome
+// carries the cluster time.
+func (w *Writer) getProbeAttempt(shard int) record.Attempt {
+	return record.GetFinalAttempt(record.NewID(1, 0, 0).MoveToShard(shard, w.config.ShardCount))
+}
+
+func (r *request) isProbe() bool {
+	_, isProbe := r.task.operation.(*probe)
+	return isProbe
+}
+
+func (w *Writer) startProbe(shard int) {
+	if health := &w.shards[shard]; health.probe == nil {
+		health.probe = &probe{shard: shard}
+		w.startTask(health.probe, Call{Deadline: Never})
+	}
+}
+
+func (p *probe) start() {
+	w := p.writer
+	w.countPath("shard probed")
+	p.sendStatusQuery(w.getProbeAttempt(p.shard), false, 0)
+	p.sleepUntil(w.now + max(w.config.DownTimeout, 2*w.getTimeout()))
+}
+
+func (p *probe) wakeUp() {
+	w := p.writer
+	if w.markShardDown(p.shard); w.shards[p.shard].parkedCount == 0 {
+		p.cancel(nil) // The shard stays down; the next request for it starts another probe.
+	} else {
+		p.sleepUntil(w.now + w.config.MaxTimeout)
+	}
+}
+
+func (p *probe) handleReply(_ *request, reply *message.Message) {
+	p.writer.observeClusterTime(getOutcome(reply).ClusterTimeMs)
+	p.cancel(nil)
+}
+
+func (p *probe) handleFailure(*request, *message.Failure) {}
+
+func (p *probe) cancel(error) {
+	p.writer.shards[p.shard].probe = nil
+	p.finishTask()
+}
+
+func (w *Writer) markShardDown(shard int) {
+	if w.shards[shard].isDown {
+		return
+	}
+	w.countPath("shard marked down")
+	w.shards[shard].isDown = true
+	for _, t := range slices.Clone(w.tasks) {
+		for _, r := range t.requests {
+			if r.isLive && r.getShard() == shard && !r.isProbe() {
+				r.park()
+			}
+		}
+		t.operation.handleShardDown(shard)
+	}
+}
+
+// markShardUp records that shard gave a result to receiver.
+func (w *Writer) markShardUp(shard int, receiver *task) {
+	health := &w.shards[shard]
+	health.lastResultAt, health.isDown = w.now, false
+	if health.probe != nil && &health.probe.task != receiver {
+		health.probe.cancel(nil)
+	}
+	if health.parkedCount == 0 {
+		return
+	}
+	for _, t := range slices.Clone(w.tasks) {
+		for _, r := range t.requests {
+			if r.isParked && r.getShard() == shard {
+				r.unpark()
+			}
+		}
+	}
+}
+
+// latencyEstimator keeps exponentially weighted averages of the time from the first copy of a
+// request to its result. Counting from the first copy errs toward longer timeouts.
+type latencyEstimator struct{ mean, deviation time.Duration }
+
+func (e *latencyEstimator) addSample(sample time.Duration) {
+	difference := sample - e.mean
+	e.mean += difference / 8
+	e.deviation += (difference.Abs() - e.deviation) / 4
+}
+
+// getTimeout returns the timeout of the first copy of a request.
+func (w *Writer) getTimeout() time.Duration {
+	return min(max(2*w.latency.mean+4*w.latency.deviation, w.config.MinTimeout), w.config.MaxTimeout)
+}

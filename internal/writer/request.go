@@ -1,0 +1,181 @@
+package writer
+
+import (
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+)
+
+// transferTimePerByte extends the timeout of a large request, at 25 MB/s.
+const transferTimePerByte = 40 * time.Nanosecond
+
+// request is a message that is retransmitted until it is retired. While its shard is down it is
+// parked instead, and the shard's probe is retransmitted on behalf of all such requests.
+type request struct {
+	message message.Message
+	task    *task
+	// index has a meaning for the operation only.
+	index     int
+	byteCount int
+
+	firstSentAt, lastSentAt, retransmitAt time.Duration
+	timeoutCount, failureCount            int
+	isLive, isParked, isSent              bool
+	// hasFailed means that the latest copy was answered, by a failure.
+	hasFailed bool
+	// hasWaited means that the time to the reply is not a sample of the latency.
+	hasWaited bool
+}
+
+func (r *request) getShard() int { return int(r.message.Shard) }
+
+// sendRequest sends r, whose message has a body, to shard.
+func (t *task) sendRequest(r *request, shard int) {
+	w := t.writer
+	r.message.Shard, r.message.RequestId, r.message.Clock = uint32(shard), w.nextRequestID, w.clock
+	w.nextRequestID += w.config.RequestIDStride
+	r.task, r.isLive, r.firstSentAt = t, true, w.now
+	w.requests[r.message.RequestId] = r
+	t.requests = append(t.requests, r)
+	t.liveCount++
+	if !w.shards[shard].isDown || r.isProbe() {
+		r.transmit(false)
+		return
+	}
+	if w.parkedCount >= w.config.MaxParkedRequests {
+		t.isOverParkedLimit = true
+		t.scheduleTimer(w.now)
+	}
+	r.park()
+	w.startProbe(shard)
+}
+
+// sendStatusQuery sends Status, or Abort if shouldAbort is set, for one attempt.
+func (t *task) sendStatusQuery(attempt record.Attempt, shouldAbort bool, index int) {
+	r := &request{index: index}
+	r.message.Body = &message.Message_Status{Status: &message.StatusRequest{
+		Queries: []*message.StatusQuery{{Attempt: attempt.Encode(), ShouldAbort: shouldAbort}},
+	}}
+	t.sendRequest(r, attempt.ID.GetShard(t.writer.config.ShardCount))
+}
+
+// sendResolve notifies shards of the outcome of attempt (C7, C8). commitTs is 0 unless it committed.
+func (t *task) sendResolve(shards []int, attempt *record.AttemptRef, commitTs uint64) {
+	body := &message.Message_Resolve{Resolve: &message.Resolve{Attempt: attempt, CommitTs: commitTs}}
+	messages := make([]message.Message, len(shards))
+	for index, shard := range shards {
+		m := &messages[index]
+		m.Shard, m.Clock, m.Body = uint32(shard), t.writer.clock, body
+		t.sendMessage(m, false)
+	}
+}
+
+func (r *request) transmit(isRetry bool) {
+	w := r.task.writer
+	r.lastSentAt, r.isSent, r.hasFailed = w.now, true, false
+	timeout := w.getTimeout()
+	if !r.isProbe() {
+		timeout = doubleDuration(timeout, r.timeoutCount, w.config.MaxTimeout)
+	}
+	if r.timeoutCount > 0 {
+		timeout += w.drawDuration(timeout / 4)
+	}
+	r.scheduleRetransmission(timeout + time.Duration(r.byteCount)*transferTimePerByte)
+	r.task.sendMessage(&r.message, isRetry)
+}
+
+func (r *request) scheduleRetransmission(delay time.Duration) {
+	r.retransmitAt = r.task.writer.now + delay
+	r.task.scheduleTimer(r.retransmitAt)
+}
+
+func (r *request) retransmit() {
+	w := r.task.writer
+	isSilent := w.shards[r.getShard()].lastResultAt <= r.lastSentAt
+	if !r.hasFailed {
+		w.countPath("request timed out")
+		r.timeoutCount++
+	}
+	// A shard that answers other requests is at the right address.
+	r.transmit(isSilent && !r.hasFailed)
+	if isSilent {
+		w.startProbe(r.getShard())
+	}
+}
+
+func (r *request) handleFailure(failure *message.Failure) {
+	if failure.Reason == message.Failure_IN_PROGRESS {
+		return
+	}
+	w := r.task.writer
+	if !r.isParked && !r.hasFailed {
+		delay := doubleDuration(w.config.MinTimeout/8, r.failureCount, w.getTimeout())
+		if failure.Reason == message.Failure_NOT_OWNER && failure.OwnerNode != 0 && r.failureCount == 0 {
+			delay = 0
+		}
+		r.failureCount++
+		r.hasFailed, r.hasWaited = true, true
+		r.scheduleRetransmission(delay/2 + w.drawDuration(delay/2))
+	}
+	switch failure.Reason {
+	case message.Failure_NOT_OWNER:
+		return
+	case message.Failure_BLOCKED:
+		r.task.blockage = &ShardError{Shard: int(failure.BlockingShard), BlockedKey: failure.Key}
+		if failure.Key == "" && failure.BlockingShard == 0 {
+			r.task.blockage.Shard = r.getShard()
+		}
+	}
+	r.task.operation.handleFailure(r, failure)
+}
+
+func (r *request) park() {
+	r.setParked(true)
+	r.retransmitAt, r.hasWaited = Never, true
+}
+
+// unpark resumes r. If a copy was sent before, the shard may only have been slow, so its reply is
+// awaited briefly.
+func (r *request) unpark() {
+	r.setParked(false)
+	if w := r.task.writer; r.isSent {
+		r.hasFailed = true
+		r.scheduleRetransmission(w.drawDuration(w.getTimeout()))
+	} else {
+		r.transmit(false)
+	}
+}
+
+func (r *request) setParked(isParked bool) {
+	if r.isParked == isParked {
+		return
+	}
+	w, delta := r.task.writer, -1
+	if r.isParked = isParked; isParked {
+		delta = 1
+	}
+	w.parkedCount += delta
+	w.shards[r.getShard()].parkedCount += delta
+}
+
+func (r *request) retire() {
+	if r.isLive {
+		r.setParked(false)
+		r.isLive, r.retransmitAt = false, Never
+		r.task.liveCount--
+		delete(r.task.writer.requests, r.message.RequestId)
+	}
+}
+
+// convertRefusal returns the error for a failure that retransmission does not cure soon, or nil.
+func (r *request) convertRefusal(failure *message.Failure) error {
+	switch failure.Reason {
+	case message.Failure_OVERLOADED:
+		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
+	case message.Failure_INVALID:
+		return newInvalidError("shard %d refused the request: %s", r.getShard(), failure.Detail)
+	}
+	return nil
+}
