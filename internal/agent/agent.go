@@ -6,60 +6,133 @@
 package agent
 
 import (
+	"container/list"
+	"errors"
 	"time"
 
+	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
 )
 
-// Agent serves one shard for one epoch.
-type Agent struct{}
+// ErrDeposed means that another agent has taken the shard (O5).
+var ErrDeposed = errors.New("another agent has taken the shard")
+
+// Agent serves one shard for one epoch. It iterates over no map, so that its output depends only
+// on its input.
+type Agent struct {
+	config      Config
+	environment Environment
+	now         time.Duration
+	clock       hlc.Clock
+	err         error
+	pathCounts  [pathCount]uint64
+
+	scheduler
+	ownership
+	storeQueue
+	requestTable
+	keyCache
+	attemptTable
+	queryTable
+	statusCache
+	collector
+	reservations map[record.ID][]*reservation
+	// chunkRunCount is the serial number of the newest chunk run of this epoch.
+	chunkRunCount uint64
+}
 
 // New returns an agent that takes the shard (O1) at its first Flush.
-func New(config Config, environment Environment) *Agent { panic("being written") }
+func New(config Config, environment Environment) *Agent {
+	now := environment.GetElapsed()
+	a := &Agent{
+		config:       config,
+		environment:  environment,
+		now:          now,
+		clock:        hlc.NewClock(now),
+		requestTable: requestTable{requests: map[requestKey]*request{}, requestsByAge: list.New()},
+		keyCache:     keyCache{keys: map[string]*keyState{}, activeKeys: list.New(), idleKeys: list.New()},
+		attemptTable: attemptTable{attempts: map[record.Attempt]*attemptState{}},
+		queryTable:   queryTable{queries: map[uint64]*query{}, lastQueryID: config.Owner},
+		statusCache:  statusCache{statuses: map[record.ID]*statusState{}},
+		reservations: map[record.ID][]*reservation{},
+	}
+	a.scheduleAfter(0, a.readShardForTakeover)
+	return a
+}
 
 // Receive handles a request, a notification, or the reply to one of the agent's own requests.
 // The agent retains m and does not modify it. Until it is ready it answers NOT_OWNER.
-func (a *Agent) Receive(from Address, m *message.Message) { panic("being written") }
+func (a *Agent) Receive(from Address, m *message.Message) {
+	if m.Clock > hlc.MaxValid {
+		return
+	}
+	a.updateTime()
+	a.clock.Observe(m.Clock) // T1
+	switch body := m.Body.(type) {
+	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin, *message.Message_Commit, *message.Message_Status:
+		a.acceptRequest(from, m)
+	case *message.Message_Resolve:
+		if a.IsReady() && body.Resolve.GetCommitTs() <= hlc.MaxValid {
+			a.learnOutcome(body.Resolve.GetAttempt().Decode(), body.Resolve.GetCommitTs())
+		}
+	case *message.Message_StatusReply:
+		a.handleStatusReply(m.RequestId, body.StatusReply)
+	case *message.Message_Failure:
+		a.handleQueryFailure(m.RequestId, body.Failure)
+	}
+}
 
 // Flush runs due timers and runnable requests, and submits store batches and queries. It returns
 // the elapsed time at which it must be called again.
-func (a *Agent) Flush() time.Duration { panic("being written") }
+func (a *Agent) Flush() time.Duration {
+	if a.err != nil {
+		return never
+	}
+	a.updateTime()
+	a.runTimers()
+	if !a.IsReady() {
+		return a.getTimerDeadline()
+	}
+	a.runTasks()
+	deadline := min(a.expireRequests(), a.reviewAttempts(), a.evictStatuses(), a.trimHistories(), a.maintainCeiling(), a.queueRewrites())
+	if a.err != nil {
+		return never
+	}
+	a.writeKeys()
+	a.writeShard()
+	a.sendQueries()
+	a.submitBatches()
+	a.evictKeys()
+	if len(a.runnableTasks) > 0 || len(a.changedKeys) > 0 {
+		return a.now
+	}
+	return min(deadline, a.getTimerDeadline())
+}
 
 // IsReady reports whether the agent has taken the shard and has not stopped.
-func (a *Agent) IsReady() bool { panic("being written") }
+func (a *Agent) IsReady() bool { return a.storedShard != nil && a.err == nil }
 
 // Err returns nil, or the reason why the agent has stopped for good: ErrDeposed, or a record that
 // it cannot decode. The host discards it, and may create another after a backoff.
-func (a *Agent) Err() error { panic("being written") }
+func (a *Agent) Err() error { return a.err }
 
 // GetSettled returns the stored settledTs and exceptions of the shard (G5), or nil. The caller
 // must not modify the result.
-func (a *Agent) GetSettled() *record.Settled { panic("being written") }
+func (a *Agent) GetSettled() *record.Settled { return a.storedShard.GetSettled() }
 
-// GetStatistics returns a copy of the agent's gauges and counters.
-func (a *Agent) GetStatistics() Statistics { panic("being written") }
-
-// Statistics describes the state of an Agent.
-type Statistics struct {
-	Epoch uint64
-	// IsScanned reports that the first scan has ended. Before that, the counts are lower bounds.
-	IsScanned bool
-	// TentativeVersions counts the versions that are not durably folded or removed.
-	TentativeVersions, Tombstones, UndecidedAttempts, PendingRequests, CachedKeys, CachedStatuses int
-	// BlockedKeys counts the keys with a version whose status shard does not answer.
-	BlockedKeys int
-	// OldestUndecided is set if UndecidedAttempts is not 0.
-	OldestUndecided    record.Attempt
-	OldestUndecidedAge time.Duration
-	HotKeys            []HotKey
-	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
-	// ran. Paths that never ran are present with the count 0.
-	PathCounts map[string]uint64
+func (a *Agent) updateTime() {
+	a.now = a.environment.GetElapsed()
+	a.clock.Advance(a.now)
 }
 
-// HotKey is a key that is written often.
-type HotKey struct {
-	Key             string
-	WritesPerSecond int
+// stop ends the agent. The senders of pending requests are told to look for the next owner.
+func (a *Agent) stop(err error) {
+	if a.err != nil {
+		return
+	}
+	a.err = err
+	for element := a.requestsByAge.Front(); element != nil; element = element.Next() {
+		a.sendFailure(element.Value.(*request).requestKey, &message.Failure{Reason: message.Failure_NOT_OWNER})
+	}
 }

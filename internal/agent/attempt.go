@@ -1,0 +1,169 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/hlc"
+	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/record"
+)
+
+const (
+	// reviewsPerTimeout is how often an undecided attempt is reviewed within OrphanTimeout.
+	reviewsPerTimeout = 4
+	// maxTimeoutDoublings bounds how often timeouts double with the attempt number.
+	maxTimeoutDoublings = 4
+)
+
+// attemptState is an undecided attempt that has versions, guards or Prepares on this shard.
+type attemptState struct {
+	record.Attempt
+	encoded     *record.AttemptRef
+	statusShard int
+	versions    []*version
+	guards      []*guard
+	prepares    []*task
+	isEnded     bool
+	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
+	hasReplied bool
+	repliedAt  time.Duration
+
+	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
+	// and will commit above it (R2). requiredTs is the value that waiting requests need.
+	undecidedAtTs, requiredTs    hlc.Timestamp
+	isAbortRequested, isQueryDue bool
+	query                        *query // The query in flight.
+}
+
+// guard holds off the writes that overlap a condition (C3).
+type guard struct {
+	key       *keyState
+	attempt   *attemptState
+	footprint *item.Footprint
+	sequence  uint64
+	// maxCommitTs is Infinity until the condition has been evaluated.
+	maxCommitTs hlc.Timestamp
+}
+
+type attemptTable struct {
+	attempts    map[record.Attempt]*attemptState
+	reviewQueue delayQueue[*attemptState]
+	// lastSequence numbers the Prepares in the order in which they queue (C3).
+	lastSequence uint64
+	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.
+	commitLatency time.Duration
+}
+
+func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
+	decoded := encoded.Decode()
+	attempt := a.attempts[decoded]
+	if attempt == nil {
+		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
+		a.attempts[decoded] = attempt
+		a.reviewQueue.push(attempt, a.now)
+	}
+	return attempt
+}
+
+func (s *attemptState) markReplied(now time.Duration) {
+	if !s.hasReplied {
+		s.hasReplied, s.repliedAt = true, now
+	}
+}
+
+// learnOutcome applies a final outcome. commitTs is 0 if the attempt aborted or was retracted.
+func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
+	a.clock.Observe(commitTs) // T1
+	a.releaseReservations(target.ID)
+	attempt := a.attempts[target]
+	if attempt == nil {
+		return
+	}
+	if commitTs != 0 && attempt.hasReplied {
+		sample := min(a.now-attempt.repliedAt, 2*a.commitLatency+a.config.MinBlockerTimeout)
+		a.commitLatency += (sample - a.commitLatency) / 16
+	}
+	for _, v := range attempt.versions {
+		a.resolveVersion(v, commitTs)
+	}
+	a.endAttempt(attempt)
+}
+
+// learnExpiry handles an attempt whose status record is gone or never existed. It may have committed.
+func (a *Agent) learnExpiry(attempt *attemptState) {
+	for _, v := range attempt.versions { // G3
+		v.state, v.attempt = versionExpired, nil
+		a.requestWrite(v.key)
+		a.markChanged(v.key)
+	}
+	for _, g := range attempt.guards {
+		if g.maxCommitTs != hlc.Infinity { // C3
+			a.countPath(pathGuardOfExpiredAttempt)
+			a.clock.Observe(g.maxCommitTs)
+		}
+	}
+	a.endAttempt(attempt)
+}
+
+func (a *Agent) endAttempt(attempt *attemptState) {
+	a.removeGuards(attempt, func(*guard) bool { return true })
+	a.wakeTasks(&attempt.prepares)
+	attempt.isEnded, attempt.versions = true, nil
+	delete(a.attempts, attempt.Attempt)
+}
+
+func (a *Agent) addGuard(g *guard) {
+	g.key.pinCount++
+	g.key.guards = append(g.key.guards, g)
+	g.attempt.guards = append(g.attempt.guards, g)
+}
+
+// removeGuards removes the guards of attempt that isRemoved selects.
+func (a *Agent) removeGuards(attempt *attemptState, isRemoved func(*guard) bool) {
+	attempt.guards = slices.DeleteFunc(attempt.guards, func(g *guard) bool {
+		if !isRemoved(g) {
+			return false
+		}
+		g.key.pinCount--
+		g.key.guards = removeElement(g.key.guards, g)
+		a.markChanged(g.key)
+		return true
+	})
+}
+
+// reviewAttempts asks for the outcomes that no Resolve has brought (C7), and aborts orphans (G1).
+// It returns its next deadline.
+func (a *Agent) reviewAttempts() time.Duration {
+	return a.reviewQueue.popDue(a.now, a.config.OrphanTimeout/reviewsPerTimeout, func(attempt *attemptState) {
+		if attempt.isEnded {
+			return
+		}
+		a.removeGuards(attempt, func(g *guard) bool { return g.maxCommitTs < a.clock.Read() })
+		if len(attempt.versions)+len(attempt.guards)+len(attempt.prepares) == 0 {
+			a.endAttempt(attempt)
+			return
+		}
+		a.reviewQueue.push(attempt, a.now)
+		if !attempt.hasReplied {
+			return
+		}
+		// The first three attempts get the same timeout, so that a crash in an ordinary retry settles as fast.
+		if a.now-attempt.repliedAt >= scaleTimeout(a.config.OrphanTimeout, max(attempt.Number, 3)-2) {
+			a.countPath(pathOrphanAborted)
+			a.requestAbort(attempt)
+		} else {
+			a.requestRefresh(attempt, a.clock.Tick())
+		}
+	})
+}
+
+// getBlockerTimeout returns a few typical commit latencies.
+func (a *Agent) getBlockerTimeout() time.Duration {
+	return max(a.config.MinBlockerTimeout, 4*a.commitLatency)
+}
+
+// scaleTimeout doubles timeout for each attempt after the first, so that a slow writer succeeds eventually.
+func scaleTimeout(timeout time.Duration, attemptNumber uint32) time.Duration {
+	return timeout << min(attemptNumber-1, maxTimeoutDoublings)
+}

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"container/list"
+	"time"
+
+	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// keyOverheadBytes and entryOverheadBytes estimate the memory of a key and an entry beyond their content.
+	keyOverheadBytes   = 768
+	entryOverheadBytes = 160
+)
+
+// keyState is the agent's state of one key. It runs ahead of the stored record: outcomes are
+// applied and versions are added at once, and the next CAS stores all of it (O4).
+type keyState struct {
+	key, storeKey string
+	isLoaded      bool
+	// generation counts reloads. Each discards base, undecided and committed, so requests restart.
+	generation uint32
+
+	base      item.Base
+	undecided []*version // In arrival order. It includes expired versions (G3).
+	committed []*version // Not yet folded, in commit timestamp order.
+	chunks    *chunkState
+	// unsettled holds the versions that may be unresolved in the store, or in a CAS in flight (G5).
+	unsettled []*version
+
+	storeVersion kv.Version
+	storedEpoch  uint64
+	// storedRuns and writingRuns are the chunks of the stored record and of the CAS in flight.
+	storedRuns, writingRuns []*record.ChunkRun
+	// startedWrites and completedWrites count CASes. They differ while one is in flight.
+	startedWrites, completedWrites uint64
+	isDirty, isWriteRequested      bool
+
+	guards       []*guard      // C3
+	waiters      []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
+	reservations []*reservation
+	watchers     []*task // Woken at the next change.
+	pinCount     int
+	writeRate    rateMeter
+
+	isChanged, isRewriteQueued, isTrimQueued, isIdle bool
+	element                                          *list.Element // In activeKeys or idleKeys.
+	idleBytes                                        int
+}
+
+// keyCache holds the keys in memory. A key is active while it has work that must not be forgotten,
+// and otherwise idle. Only idle keys are evicted.
+type keyCache struct {
+	keys                    map[string]*keyState
+	activeKeys, idleKeys    *list.List // idleKeys starts with the least recently used.
+	idleKeyBytes            int
+	changedKeys             []*keyState
+	keysToWrite             []*keyState
+	rewriteQueue, trimQueue delayQueue[*keyState]
+}
+
+// pinKey returns the state of key, which stays in the cache until pinCount is decremented.
+func (a *Agent) pinKey(key string) *keyState {
+	k := a.keys[key]
+	if k == nil {
+		storeKey := record.GetDataKey(key)
+		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey}
+		k.element = a.activeKeys.PushBack(k)
+		a.keys[k.key] = k
+		a.loadKey(k)
+	} else if k.isIdle {
+		a.idleKeys.MoveToBack(k.element)
+	}
+	k.pinCount++
+	return k
+}
+
+// watchKey wakes t at the next change of k.
+func (k *keyState) watchKey(t *task) { k.watchers = append(k.watchers, t) }
+
+// markChanged schedules folding, and the wake-up of the key's watchers.
+func (a *Agent) markChanged(k *keyState) {
+	if !k.isChanged {
+		k.isChanged = true
+		a.changedKeys = append(a.changedKeys, k)
+	}
+}
+
+func (a *Agent) processChangedKeys() {
+	for _, k := range a.changedKeys {
+		a.foldVersions(k)
+		a.wakeTasks(&k.watchers)
+		a.updateResidency(k)
+		k.isChanged = false
+	}
+	a.changedKeys = resetSlice(a.changedKeys)
+}
+
+func (k *keyState) isWriting() bool { return k.startedWrites != k.completedWrites }
+
+// hasTombstone reports whether k is absent but has a stored record.
+func (k *keyState) hasTombstone() bool { return k.storeVersion != 0 && k.base.GetItem() == nil }
+
+// hasWork reports whether k differs from its stored record, or that record has versions.
+func (k *keyState) hasWork() bool {
+	return !k.isLoaded || k.isDirty || k.isWriting() || k.chunks.isSpilling() ||
+		len(k.undecided)+len(k.committed)+len(k.unsettled) > 0
+}
+
+// updateResidency moves k between activeKeys and idleKeys.
+func (a *Agent) updateResidency(k *keyState) {
+	isIdle := !k.hasWork() && !k.hasTombstone()
+	switch {
+	case isIdle && !k.isIdle:
+		state := k.base.GetItem()
+		k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
+		a.idleKeyBytes += k.idleBytes
+		a.activeKeys.Remove(k.element)
+		k.element = a.idleKeys.PushBack(k)
+	case !isIdle && k.isIdle:
+		a.idleKeyBytes -= k.idleBytes
+		a.idleKeys.Remove(k.element)
+		k.element = a.activeKeys.PushBack(k)
+	}
+	k.isIdle = isIdle
+}
+
+func (a *Agent) evictKeys() {
+	for remaining := a.idleKeys.Len(); remaining > 0 && a.idleKeyBytes > a.config.CacheBytes; remaining-- {
+		k := a.idleKeys.Front().Value.(*keyState)
+		if k.pinCount > 0 || k.isChanged {
+			a.idleKeys.MoveToBack(k.element)
+			continue
+		}
+		a.countPath(pathKeyEvicted)
+		a.idleKeys.Remove(k.element)
+		a.idleKeyBytes -= k.idleBytes
+		delete(a.keys, k.key)
+	}
+}
+
+// queueTrim schedules the removal of the key's old states.
+func (a *Agent) queueTrim(k *keyState) {
+	if !k.isTrimQueued {
+		k.isTrimQueued = true
+		a.trimQueue.push(k, a.now)
+	}
+}
+
+// trimHistories forgets the states older than HistoryRetention, and returns its next deadline.
+func (a *Agent) trimHistories() time.Duration {
+	return a.trimQueue.popDue(a.now, a.config.HistoryRetention, func(k *keyState) {
+		if k.isTrimQueued = false; k.base.TrimHistory(a.now - a.config.HistoryRetention) {
+			a.queueTrim(k)
+		}
+	})
+}

@@ -1,0 +1,134 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// requestWrite stores the state of k with the next CAS that may start, and returns the value that
+// completedWrites has once that CAS succeeds.
+func (a *Agent) requestWrite(k *keyState) uint64 {
+	if !k.isWriteRequested {
+		a.keysToWrite = append(a.keysToWrite, k)
+	}
+	k.isDirty, k.isWriteRequested = true, true
+	a.updateResidency(k)
+	return k.startedWrites + 1
+}
+
+// deferWrite stores the state of k with its next write, or after RewriteDelay (C7).
+func (a *Agent) deferWrite(k *keyState) {
+	k.isDirty = true
+	if !k.isRewriteQueued {
+		k.isRewriteQueued = true
+		a.rewriteQueue.push(k, a.now)
+	}
+}
+
+// queueRewrites requests the deferred writes that are due, and returns its next deadline. Until
+// that deadline they wait for a batch that is going anyway.
+func (a *Agent) queueRewrites() time.Duration {
+	deadline := a.rewriteQueue.getDeadline(a.config.RewriteDelay)
+	if deadline > a.now && len(a.keysToWrite)+len(a.queuedWrites) == 0 {
+		return deadline
+	}
+	return a.rewriteQueue.popDue(a.now, a.config.RewriteDelay, func(k *keyState) {
+		if k.isRewriteQueued = false; k.isDirty {
+			a.requestWrite(k)
+		}
+	})
+}
+
+// writeKeys starts one CAS for each key that needs one and has none in flight (O4).
+func (a *Agent) writeKeys() {
+	for _, k := range a.keysToWrite {
+		if k.isWriteRequested && !k.isWriting() {
+			a.writeKey(k)
+		}
+	}
+	a.keysToWrite = resetSlice(a.keysToWrite)
+}
+
+func (a *Agent) writeKey(k *keyState) {
+	k.isDirty, k.isWriteRequested = false, false
+	data := a.buildDataRecord(k)
+	var value []byte
+	if data.Exists || len(data.Versions) > 0 || !a.canDeleteTombstone(k) {
+		value = record.Encode(data)
+	}
+	if len(data.Versions) == 0 && k.storeVersion == 0 { // The key's versions ended before their first CAS.
+		a.completeWrite(k, k.markWrittenVersions())
+		return
+	}
+	k.startedWrites++
+	k.writingRuns = data.ChunkRuns
+	versionCount := k.markWrittenVersions()
+	a.writeRecord(k.storeKey, k.storeVersion, value, func(result kv.Result) {
+		runs := k.writingRuns
+		k.completedWrites, k.writingRuns = k.startedWrites, nil
+		if result.Mismatch {
+			a.reloadKey(k)
+			return
+		}
+		a.collectReplacedRuns(k, runs)
+		k.storeVersion, k.storedEpoch, k.storedRuns = result.Version, a.getEpoch(), runs
+		if value == nil {
+			a.countPath(pathTombstoneDeleted)
+			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetSettled().GetSettledTs())
+		}
+		a.completeWrite(k, versionCount)
+	})
+}
+
+func (a *Agent) buildDataRecord(k *keyState) *record.Data {
+	state := k.base.GetItem()
+	data := &record.Data{Epoch: a.getEpoch(), BaseTs: k.base.GetTs(), Exists: state != nil, Value: state.GetValue()}
+	data.ChunkRuns, data.Entries = k.chunks.splitEntries(state)
+	data.Versions = make([]*record.Version, 0, len(k.committed)+len(k.undecided))
+	for _, v := range k.committed {
+		data.Versions = append(data.Versions, v.stored)
+	}
+	for _, v := range k.undecided {
+		if v.state != versionExpired { // G3
+			data.Versions = append(data.Versions, v.stored)
+		}
+	}
+	return data
+}
+
+// markWrittenVersions notes which unsettled versions the CAS that starts now resolves, and returns
+// the number of unsettled versions that it covers.
+func (k *keyState) markWrittenVersions() int {
+	for _, v := range k.unsettled {
+		v.isResolvedByWrite = v.state != versionUndecided
+	}
+	return len(k.unsettled)
+}
+
+// completeWrite applies a successful CAS that covered the first versionCount unsettled versions.
+func (a *Agent) completeWrite(k *keyState, versionCount int) {
+	for _, v := range k.unsettled[:versionCount] {
+		v.isStored = true
+		if v.isResolvedByWrite && v.state == versionExpired {
+			a.countPath(pathExpiredVersionRemoved)
+			k.removeUndecided(v, versionDropped)
+		}
+	}
+	k.unsettled = slices.DeleteFunc(k.unsettled, func(v *version) bool { return v.isResolvedByWrite })
+	if k.isWriteRequested {
+		a.countPath(pathWriteCombined)
+		a.keysToWrite = append(a.keysToWrite, k)
+	}
+	a.markChanged(k)
+}
+
+// canDeleteTombstone implements G6 for an absent key without versions.
+func (a *Agent) canDeleteTombstone(k *keyState) bool {
+	settled := a.GetSettled()
+	isListed := slices.ContainsFunc(settled.GetExceptions(), func(exception *record.Exception) bool { return exception.Key == k.key })
+	return k.base.GetTs() <= settled.GetSettledTs() && !isListed
+}

@@ -1,0 +1,133 @@
+package agent
+
+// path identifies a branch of the protocol, so that tests and operators can see how often it runs.
+type path int
+
+const (
+	pathTakeover path = iota
+	pathCeilingWait
+	pathAbortedReportedAsExpired
+	pathStoreRetry
+	pathKeyReloaded
+	pathStatusReloaded
+	pathWriteCombined
+	pathDeposed
+	pathBeginFoundCommitted
+	pathBeginExpired
+	pathFutureIDRefused
+	pathPrepareRefresh
+	pathConditionWaitedForVersion
+	pathConditionWaitedForWaiter
+	pathGuardBlockedWrite
+	pathGuardOfExpiredAttempt
+	pathConditionFailed
+	pathPrepareRepeated
+	pathPrepareOfDecidedAttempt
+	pathLimitRefused
+	pathRecordFull
+	pathCommit
+	pathCommitAboveMax
+	pathCommitRewrotePending
+	pathCommitExpired
+	pathVersionAborted
+	pathQuerySent
+	pathQueryRetransmitted
+	pathLocalStatus
+	pathStatusUnreachable
+	pathStatusUndecided
+	pathStatusWait
+	pathStatusRewrotePending
+	pathReadAt
+	pathSnapshotTooOld
+	pathAbort
+	pathOrphanAborted
+	pathBlockerAborted
+	pathLateDuplicateDropped
+	pathExpiredVersionRemoved
+	pathFoldBlocked
+	pathExceptionsListed
+	pathExceptionsFull
+	pathDelayedVersionDropped
+	pathTombstoneDeleted
+	pathStatusKept
+	pathStatusDeleted
+	pathScanCompleted
+	pathScanFoundDelayedCAS
+	pathItemSpilled
+	pathOverlaySpilled
+	pathSpillAbandoned
+	pathChunkMissing
+	pathChunkOwnerFenced
+	pathChunkDeleted
+	pathReservationWait
+	pathReservationTimeout
+	pathRequestTimeout
+	pathOverloaded
+	pathKeyEvicted
+	pathCount
+)
+
+var pathNames = [pathCount]string{
+	pathTakeover:                  "O1 takeover",
+	pathCeilingWait:               "O2 reply waited for the ceiling",
+	pathAbortedReportedAsExpired:  "O3 aborted reported as expired",
+	pathStoreRetry:                "O4 store request repeated",
+	pathKeyReloaded:               "O4 data record reloaded",
+	pathStatusReloaded:            "O4 status record reloaded",
+	pathWriteCombined:             "O4 updates waited for the CAS in flight",
+	pathDeposed:                   "O5 higher epoch seen",
+	pathBeginFoundCommitted:       "C1 retry found COMMITTED",
+	pathBeginExpired:              "C1 refused below idHorizon",
+	pathFutureIDRefused:           "C1 future ID refused",
+	pathPrepareRefresh:            "C2 Prepare refreshed a version",
+	pathConditionWaitedForVersion: "C3 condition waited for a version",
+	pathConditionWaitedForWaiter:  "C3 condition waited for an earlier waiter",
+	pathGuardBlockedWrite:         "C3 guard blocked a write",
+	pathGuardOfExpiredAttempt:     "C3 guard of an expired attempt",
+	pathConditionFailed:           "C3 condition failed",
+	pathPrepareRepeated:           "C4 repeated Prepare",
+	pathPrepareOfDecidedAttempt:   "C4 attempt decided during Prepare",
+	pathLimitRefused:              "C4 write refused by a limit",
+	pathRecordFull:                "C4 Prepare waited for room",
+	pathCommit:                    "C5 commit CAS",
+	pathCommitAboveMax:            "C5 commitTs above max",
+	pathCommitRewrotePending:      "C6 PENDING rewritten before commit",
+	pathCommitExpired:             "C6 refused below idHorizon",
+	pathVersionAborted:            "C7 aborted version removed",
+	pathQuerySent:                 "R1 status query sent",
+	pathQueryRetransmitted:        "R1 status query retransmitted",
+	pathLocalStatus:               "R1 status answered from memory",
+	pathStatusUnreachable:         "R1 status shard unreachable",
+	pathStatusUndecided:           "R2 undecided",
+	pathStatusWait:                "R2 waited for a Get or CAS",
+	pathStatusRewrotePending:      "R2 PENDING of an older epoch rewritten",
+	pathReadAt:                    "R4 ReadAt",
+	pathSnapshotTooOld:            "R4 state no longer available",
+	pathAbort:                     "G1 abort CAS",
+	pathOrphanAborted:             "G1 orphan timed out",
+	pathBlockerAborted:            "G1 blocker timed out",
+	pathLateDuplicateDropped:      "G2 late duplicate dropped",
+	pathExpiredVersionRemoved:     "G3 expired version removed",
+	pathFoldBlocked:               "G4 fold blocked",
+	pathExceptionsListed:          "G5 exceptions listed",
+	pathExceptionsFull:            "G5 settledTs held back",
+	pathDelayedVersionDropped:     "G6 unlisted version dropped",
+	pathTombstoneDeleted:          "G6 tombstone deleted",
+	pathStatusKept:                "G7 status record kept",
+	pathStatusDeleted:             "G7 status record deleted",
+	pathScanCompleted:             "G8 scan completed",
+	pathScanFoundDelayedCAS:       "G8 scan found a changed record",
+	pathItemSpilled:               "L1 item spilled",
+	pathOverlaySpilled:            "L1 overlay spilled",
+	pathSpillAbandoned:            "L1 spill abandoned",
+	pathChunkMissing:              "L2 chunk missing at load",
+	pathChunkOwnerFenced:          "L3 data record rewritten before chunk deletion",
+	pathChunkDeleted:              "L3 chunk deleted",
+	pathReservationWait:           "progress: read waited for its turn",
+	pathReservationTimeout:        "progress: turn timed out",
+	pathRequestTimeout:            "progress: request timed out",
+	pathOverloaded:                "progress: request refused as overloaded",
+	pathKeyEvicted:                "progress: key evicted",
+}
+
+func (a *Agent) countPath(p path) { a.pathCounts[p]++ }

@@ -1,0 +1,249 @@
+package agent
+
+import (
+	"fmt"
+
+	"jubilee.example/jubilee/internal/hlc"
+	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/message"
+)
+
+type preparePhase uint8
+
+const (
+	prepareLoading preparePhase = iota
+	prepareRefreshing
+	prepareQueued
+	prepareWriting
+	prepareConfirming
+)
+
+// prepareRequest implements C2 to C4. Its keys pass each phase together.
+type prepareRequest struct {
+	keyRequest
+	body     *message.PrepareRequest
+	phase    preparePhase
+	attempt  *attemptState
+	keys     []prepareKey
+	sequence uint64
+	// isQueued reports that the keys are in their waiters lists.
+	isQueued    bool
+	maxCommitTs hlc.Timestamp
+	// isCheckedByWrite reports that the ownership check of a CAS covers the request.
+	isCheckedByWrite bool
+	// refusal is the reply if a condition or a limit stopped the request.
+	refusal *message.Message
+}
+
+// prepareKey is one key of a Prepare.
+type prepareKey struct {
+	request            *prepareRequest
+	key                *keyState
+	body               *message.KeyPrepare
+	write              item.Write
+	sizeBytes          int
+	conditionFootprint item.Footprint
+	guard              *guard
+	version            *version
+	requiredWrite      uint64
+}
+
+func newPrepareRequest(body *message.PrepareRequest) *request {
+	r := &prepareRequest{body: body}
+	r.handler = r
+	return &r.request
+}
+
+func (r *prepareRequest) advance() {
+	if r.attempt == nil && !r.start() {
+		return
+	}
+	if r.attempt.isEnded {
+		r.agent.countPath(pathPrepareOfDecidedAttempt)
+		r.fail(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
+		return
+	}
+	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {
+		r.leaveQueues()
+		r.removeGuards()
+		r.phase = prepareLoading
+	}
+	if r.phase == prepareLoading && r.waitForLoads() {
+		r.startRefresh()
+		r.phase = prepareRefreshing
+	}
+	if r.phase == prepareRefreshing && r.waitForRefresh() {
+		r.joinQueues()
+		r.phase = prepareQueued
+	}
+	if r.phase == prepareQueued && r.waitForBlockers() {
+		r.leaveQueues()
+		r.execute()
+	}
+	if r.phase == prepareWriting && r.waitForWrites() {
+		r.phase = prepareConfirming
+	}
+	if r.phase == prepareConfirming {
+		r.confirm()
+	}
+}
+
+func (r *prepareRequest) start() bool {
+	a := r.agent
+	if failure := a.checkFutureID(r.body.Attempt.Decode().ID); failure != nil {
+		r.fail(failure)
+		return false
+	}
+	r.attempt = a.trackAttempt(r.body.Attempt)
+	r.attempt.prepares = append(r.attempt.prepares, &r.task)
+	r.pins, r.keys = make([]keyPin, len(r.body.Keys)), make([]prepareKey, len(r.body.Keys))
+	for index, body := range r.body.Keys {
+		r.pins[index].key = a.pinKey(body.Key)
+		r.keys[index] = prepareKey{
+			request:            r,
+			key:                r.pins[index].key,
+			body:               body,
+			write:              item.NewWrite(body.Operations),
+			sizeBytes:          body.SizeVT(),
+			conditionFootprint: item.NewConditionsFootprint(body.Conditions),
+		}
+	}
+	return true
+}
+
+// startRefresh implements C2. A status key on this shard needs no query: every commit timestamp
+// issued for this shard, in any epoch up to this one, is already at or below the clock.
+func (r *prepareRequest) startRefresh() {
+	r.refreshTs = r.agent.clock.Tick()
+	isSkipped := func(other *attemptState) bool { return other == r.attempt || other.statusShard == r.agent.config.Shard }
+	for index := range r.keys {
+		r.awaitVersions(r.keys[index].key, &r.keys[index].write.Footprint, isSkipped)
+	}
+	if len(r.awaited) > 0 {
+		r.agent.countPath(pathPrepareRefresh)
+	}
+}
+
+// execute evaluates the conditions and adds the versions, in one step with the last guard check.
+func (r *prepareRequest) execute() {
+	a := r.agent
+	if r.refusal = r.findRefusal(); r.refusal != nil {
+		r.removeGuards()
+		r.phase, r.maxCommitTs, r.isCheckedByWrite = prepareConfirming, 0, false
+		return
+	}
+	r.phase = prepareWriting
+	for index := range r.keys {
+		key := &r.keys[index]
+		if key.guard != nil {
+			r.maxCommitTs = a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, r.attempt.Number))
+			key.guard.maxCommitTs = r.maxCommitTs
+		}
+		if len(key.write.Operations) == 0 {
+			continue
+		}
+		if key.version == nil {
+			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
+			key.key.writeRate.countEvent(a.now)
+		} else {
+			a.countPath(pathPrepareRepeated)
+		}
+		// C4: a repeated Prepare also writes, which fences the CASes of earlier owners.
+		key.requiredWrite, r.isCheckedByWrite = a.requestWrite(key.key), true
+	}
+}
+
+// findRefusal returns the reply for the first false condition or exceeded limit, or nil.
+func (r *prepareRequest) findRefusal() *message.Message {
+	for index := range r.keys {
+		key := &r.keys[index]
+		if key.version = key.key.findVersion(r.attempt); key.version != nil && key.version.state != versionUndecided {
+			return wrapFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
+		}
+		if failed := key.findFailedCondition(); failed != nil {
+			r.agent.countPath(pathConditionFailed)
+			failed.KeyIndex = uint32(index)
+			return wrapPrepareReply(&message.PrepareReply{FailedCondition: failed})
+		}
+	}
+	for index := range r.keys {
+		key, k := &r.keys[index], r.keys[index].key
+		if len(key.write.Operations) == 0 || key.version != nil {
+			continue
+		}
+		if err := item.CheckLimits(k.base.GetItem(), appendWrites(appendWrites(nil, k.committed), k.undecided), &key.write); err != nil {
+			r.agent.countPath(pathLimitRefused)
+			return wrapFailure(&message.Failure{Reason: message.Failure_INVALID, Key: k.key, Detail: fmt.Sprintf("write key %q: %v", k.key, err)})
+		}
+	}
+	return nil
+}
+
+// findFailedCondition evaluates the conditions on the newest committed state (C3).
+func (p *prepareKey) findFailedCondition() *message.FailedCondition {
+	if len(p.body.Conditions) == 0 {
+		return nil
+	}
+	state := p.key.getStateAt(hlc.Infinity, &p.conditionFootprint)
+	for index, condition := range p.body.Conditions {
+		if !condition.IsSatisfied(state.Version, state.Item.GetEntry(condition.Name)) {
+			return &message.FailedCondition{ConditionIndex: uint32(index), StateTs: state.Ts}
+		}
+	}
+	return nil
+}
+
+func (r *prepareRequest) waitForWrites() bool {
+	for index := range r.keys {
+		if key := &r.keys[index]; key.key.completedWrites < key.requiredWrite {
+			r.waitForKey(key.key, nil)
+			return false
+		}
+	}
+	return true
+}
+
+// confirm replies once the ceiling covers the guards (O2) and an ownership check has passed (O3).
+func (r *prepareRequest) confirm() {
+	a := r.agent
+	isCovered := a.passCeiling(&r.task, r.maxCommitTs)
+	if isChecked := r.isCheckedByWrite || a.passOwnershipCheck(&r.task); !isChecked || !isCovered {
+		return
+	}
+	if r.refusal != nil {
+		r.finish(r.refusal)
+		return
+	}
+	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4
+	for index := range r.keys {
+		key := &r.keys[index]
+		key.guard = nil // It outlives the request.
+		if key.version != nil {
+			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
+		}
+		if key.key.writeRate.isHot(a.now) {
+			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))
+		}
+	}
+	r.finish(wrapPrepareReply(reply))
+}
+
+func (r *prepareRequest) release() {
+	if r.attempt == nil {
+		return
+	}
+	r.leaveQueues()
+	r.removeGuards()
+	r.attempt.prepares = removeElement(r.attempt.prepares, &r.task)
+	r.attempt.markReplied(r.agent.now)
+	for _, pin := range r.pins {
+		if len(pin.key.waiters) > 0 {
+			r.agent.markChanged(pin.key) // Their blocker timeout starts now.
+		}
+	}
+	r.unpinKeys()
+}
+
+func wrapPrepareReply(reply *message.PrepareReply) *message.Message {
+	return &message.Message{Body: &message.Message_PrepareReply{PrepareReply: reply}}
+}

@@ -1,0 +1,183 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+
+	"jubilee.example/jubilee/internal/hlc"
+	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+)
+
+type readPhase uint8
+
+const (
+	readLoading readPhase = iota
+	readRefreshing
+	readConfirming
+)
+
+// readRequest implements Read (R1, R3) and ReadAt (R4).
+type readRequest struct {
+	keyRequest
+	body       *message.ReadRequest
+	phase      readPhase
+	footprints []item.Footprint
+	// minSnapshotTs covers the writes whose outcome was known when the read timestamp was fixed.
+	minSnapshotTs hlc.Timestamp
+	// isReservationEnded reports that the reader's transaction ended while the read was queued.
+	isReservationEnded bool
+	reply              *message.Message
+}
+
+func newReadRequest(body *message.ReadRequest) *request {
+	r := &readRequest{body: body}
+	r.handler = r
+	return &r.request
+}
+
+func (r *readRequest) release() { r.unpinKeys() }
+
+func (r *readRequest) advance() {
+	if r.pins == nil {
+		r.pinKeys()
+	}
+	if r.phase == readRefreshing && r.wasReloaded() {
+		r.phase = readLoading
+	}
+	if r.phase == readLoading {
+		if !r.waitForLoads() || !r.waitForTurns() || !r.startRefresh() {
+			return
+		}
+		r.phase = readRefreshing
+	}
+	if r.phase == readRefreshing {
+		if !r.waitForRefresh() || !r.checkHistory() {
+			return
+		}
+		r.reply, r.phase = r.buildReply(), readConfirming
+	}
+	isCovered := r.agent.passCeiling(&r.task, r.refreshTs)
+	if r.agent.passOwnershipCheck(&r.task) && isCovered {
+		r.finish(r.reply)
+	}
+}
+
+func (r *readRequest) pinKeys() {
+	r.pins, r.footprints = make([]keyPin, len(r.body.Keys)), make([]item.Footprint, len(r.body.Keys))
+	for index, read := range r.body.Keys {
+		r.pins[index].key = r.agent.pinKey(read.Key)
+		switch read.Selection {
+		case message.KeyRead_NAMES:
+			r.footprints[index] = item.NewNamesFootprint(slices.Clone(read.Names))
+		case message.KeyRead_METADATA:
+		default:
+			r.footprints[index] = item.NewWholeFootprint()
+		}
+	}
+}
+
+// waitForTurns reports whether the reader is first in the reservation queue of each of its keys.
+func (r *readRequest) waitForTurns() bool {
+	if r.body.Reserver == nil || r.body.SnapshotTs != 0 || r.isReservationEnded {
+		return true
+	}
+	for _, pin := range r.pins {
+		if !r.agent.acquireTurn(pin.key, r) {
+			r.blockingKey = pin.key.key
+			return false
+		}
+	}
+	return true
+}
+
+// startRefresh fixes the read timestamp, and asks about the versions that could affect the reply.
+func (r *readRequest) startRefresh() bool {
+	if r.refreshTs = r.body.SnapshotTs; r.refreshTs != 0 {
+		r.agent.countPath(pathReadAt)
+		r.agent.clock.Observe(r.refreshTs) // R4
+	} else {
+		r.refreshTs = r.agent.clock.Tick() // R1
+	}
+	if !r.checkHistory() {
+		return false
+	}
+	whole := item.NewWholeFootprint()
+	for index, pin := range r.pins {
+		k, footprint := pin.key, &r.footprints[index]
+		r.minSnapshotTs = max(r.minSnapshotTs, k.base.GetTs(), k.base.GetFloorTs()) // R3
+		if len(k.committed) > 0 {
+			r.minSnapshotTs = max(r.minSnapshotTs, k.committed[len(k.committed)-1].CommitTs)
+		}
+		if len(k.undecided) == 0 {
+			continue
+		}
+		if r.body.Keys[index].Selection != message.KeyRead_NAMES || !k.isCertainToExist(r.refreshTs) {
+			footprint = &whole
+		}
+		r.awaitVersions(k, footprint, nil)
+	}
+	return true
+}
+
+// isCertainToExist reports whether k exists at snapshotTs, whatever its undecided versions do. If
+// not, a write to any name can change the reply to a read of other names.
+func (k *keyState) isCertainToExist(snapshotTs hlc.Timestamp) bool {
+	return k.getStateAt(snapshotTs, &item.Footprint{}).Item != nil &&
+		!slices.ContainsFunc(k.undecided, func(v *version) bool { return v.Footprint.IsWhole() })
+}
+
+// checkHistory reports whether every key still has its state at the read timestamp. If not, a Read
+// starts again and a ReadAt fails (R4, G6).
+func (r *readRequest) checkHistory() bool {
+	if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return r.refreshTs < pin.key.base.GetFloorTs() }) {
+		return true
+	}
+	r.agent.countPath(pathSnapshotTooOld)
+	if r.body.SnapshotTs != 0 {
+		r.fail(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
+	} else {
+		r.phase = readLoading
+		r.agent.wakeTask(&r.task)
+	}
+	return false
+}
+
+func (r *readRequest) buildReply() *message.Message {
+	reply := &message.ReadReply{ValidUntilTs: r.refreshTs, States: make([]*message.KeyState, len(r.pins))}
+	if r.body.SnapshotTs == 0 {
+		reply.MinSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs) // R3
+	}
+	sizeBytes := 0
+	for index, pin := range r.pins {
+		footprint := &r.footprints[index]
+		state := pin.key.getStateAt(r.refreshTs, footprint)
+		selected := selectState(state, r.body.Keys[index], footprint)
+		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
+		if sizeBytes += selected.SizeVT(); sizeBytes > record.MaxReplyBytes {
+			return wrapFailure(&message.Failure{
+				Reason: message.Failure_INVALID,
+				Detail: fmt.Sprintf("reply size of at least %d bytes exceeds MaxReplyBytes %d", sizeBytes, record.MaxReplyBytes),
+			})
+		}
+	}
+	return &message.Message{Body: &message.Message_ReadReply{ReadReply: reply}}
+}
+
+func selectState(state item.State, read *message.KeyRead, footprint *item.Footprint) *message.KeyState {
+	selected := &message.KeyState{Exists: state.Item != nil, Version: state.Version}
+	switch read.Selection {
+	case message.KeyRead_ALL:
+		selected.Value, selected.Entries = state.Item.GetValue(), state.Item.ListEntries()
+	case message.KeyRead_NAMES:
+		for _, name := range footprint.ListNames() {
+			if entry := state.Item.GetEntry(name); entry != nil {
+				selected.Entries = append(selected.Entries, entry)
+			}
+		}
+	case message.KeyRead_RANGE:
+		selected.Entries, selected.HasMore = state.Item.ListRange(read.StartAfter, int(read.Limit))
+	}
+	return selected
+}

@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"container/heap"
+	"math"
+	"time"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// task is a resumable piece of work, such as a request. A task may be woken spuriously: advance
+// examines the current state, makes what progress it can, and registers for the next wake-up.
+type task struct {
+	runner               interface{ advance() }
+	isRunnable, isEnded  bool
+	isChecking, isPassed bool          // The progress of the task's ownership check (O3).
+	timerAt              time.Duration // The time of a scheduled wake-up, if above now.
+}
+
+type timer struct {
+	dueAt    time.Duration
+	callback func()
+}
+
+// timerHeap implements heap.Interface.
+type timerHeap []timer
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].dueAt < h[j].dueAt }
+func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(value any)    { *h = append(*h, value.(timer)) }
+func (h *timerHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	(*h)[len(*h)-1] = timer{}
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+type scheduler struct {
+	runnableTasks []*task
+	timers        timerHeap
+}
+
+func (a *Agent) wakeTask(t *task) {
+	if !t.isRunnable && !t.isEnded {
+		t.isRunnable = true
+		a.runnableTasks = append(a.runnableTasks, t)
+	}
+}
+
+// wakeTasks wakes the tasks of a wait list, and empties it.
+func (a *Agent) wakeTasks(tasks *[]*task) {
+	for _, t := range *tasks {
+		a.wakeTask(t)
+	}
+	*tasks = resetSlice(*tasks)
+}
+
+// wakeTaskAt wakes t at dueAt or earlier.
+func (a *Agent) wakeTaskAt(t *task, dueAt time.Duration) {
+	if t.timerAt <= a.now || dueAt < t.timerAt {
+		t.timerAt = dueAt
+		a.scheduleAfter(dueAt-a.now, func() { a.wakeTask(t) })
+	}
+}
+
+// runTasks runs until no task is runnable and no key has an unprocessed change.
+func (a *Agent) runTasks() {
+	for len(a.runnableTasks) > 0 || len(a.changedKeys) > 0 {
+		a.processChangedKeys()
+		for index := 0; index < len(a.runnableTasks); index++ {
+			t := a.runnableTasks[index]
+			if t.isRunnable = false; !t.isEnded && a.err == nil {
+				t.runner.advance()
+			}
+		}
+		a.runnableTasks = resetSlice(a.runnableTasks)
+	}
+}
+
+func (a *Agent) scheduleAfter(delay time.Duration, callback func()) {
+	heap.Push(&a.timers, timer{a.now + delay, callback})
+}
+
+func (a *Agent) runTimers() {
+	for a.getTimerDeadline() <= a.now {
+		heap.Pop(&a.timers).(timer).callback()
+	}
+}
+
+func (a *Agent) getTimerDeadline() time.Duration {
+	if len(a.timers) == 0 {
+		return never
+	}
+	return a.timers[0].dueAt
+}
+
+// delayQueue holds values for one constant delay, at less cost than a timer for each.
+type delayQueue[T any] struct{ entries []delayEntry[T] }
+
+type delayEntry[T any] struct {
+	pushedAt time.Duration
+	value    T
+}
+
+func (q *delayQueue[T]) push(value T, now time.Duration) {
+	q.entries = append(q.entries, delayEntry[T]{now, value})
+}
+
+// popDue removes and visits the values that have waited for delay. visit may push. popDue returns
+// the queue's next deadline.
+func (q *delayQueue[T]) popDue(now, delay time.Duration, visit func(T)) time.Duration {
+	for remaining := len(q.entries); remaining > 0 && q.entries[0].pushedAt+delay <= now; remaining-- {
+		value := q.entries[0].value
+		q.entries[0] = delayEntry[T]{}
+		q.entries = q.entries[1:]
+		visit(value)
+	}
+	return q.getDeadline(delay)
+}
+
+// getDeadline returns the latest time at which the oldest value should be visited. It is an eighth
+// of delay late, so that one wake-up serves many values.
+func (q *delayQueue[T]) getDeadline(delay time.Duration) time.Duration {
+	if len(q.entries) == 0 {
+		return never
+	}
+	return q.entries[0].pushedAt + delay + delay/8
+}
+
+// resetSlice empties values for reuse, and releases what it referred to.
+func resetSlice[T any](values []T) []T {
+	clear(values)
+	return values[:0]
+}

@@ -1,0 +1,172 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+
+	"jubilee.example/jubilee/internal/hlc"
+	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/record"
+)
+
+// maxVersionBytes bounds the encoded versions of one key. With the largest base, the data record
+// stays below kv.MaxValueBytes.
+const maxVersionBytes = 20 << 20
+
+type versionState uint8
+
+const (
+	versionUndecided versionState = iota
+	// versionExpired still blocks readers, until a CAS has removed the version (G3).
+	versionExpired
+	versionCommitted
+	versionDropped
+)
+
+// version is the write of one attempt on one key.
+type version struct {
+	item.Write
+	stored    *record.Version
+	sizeBytes int
+	key       *keyState
+	attempt   *attemptState // Set while the version is undecided.
+	state     versionState
+	// acknowledgedTs is the minCommitTs of this agent's first reply for the version, or Infinity
+	// before that reply (C4). It is 0 for a loaded version, which another agent may have acknowledged.
+	acknowledgedTs hlc.Timestamp
+	// isStored reports that the version was loaded, or that a CAS with it has succeeded.
+	isStored          bool
+	isResolvedByWrite bool
+}
+
+// getLowerBound returns a timestamp below which the version cannot commit.
+func (v *version) getLowerBound() hlc.Timestamp {
+	switch v.state {
+	case versionCommitted:
+		return v.CommitTs
+	case versionUndecided:
+		return max(v.stored.PrepareTs, v.acknowledgedTs, v.attempt.undecidedAtTs+1)
+	default: // The attempt may have committed and been collected (G3).
+		return 0
+	}
+}
+
+// addVersion adds the tentative version of a Prepare (C4).
+func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write, sizeBytes int) *version {
+	stored := &record.Version{Attempt: attempt.encoded, PrepareTs: a.clock.Tick(), Operations: write.Operations}
+	v := &version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
+	v.attach(attempt)
+	return v
+}
+
+// restoreVersion adds a version of a loaded record.
+func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
+	v := &version{Write: item.NewWrite(stored.Operations), stored: stored, sizeBytes: stored.SizeVT(), key: k, isStored: true}
+	if stored.CommitTs != 0 {
+		k.insertCommitted(v, stored.CommitTs)
+		return
+	}
+	attempt := a.trackAttempt(stored.Attempt)
+	attempt.markReplied(a.now)
+	v.attach(attempt)
+}
+
+func (v *version) attach(attempt *attemptState) {
+	v.attempt = attempt
+	attempt.versions = append(attempt.versions, v)
+	v.key.undecided = append(v.key.undecided, v)
+	v.key.unsettled = append(v.key.unsettled, v)
+}
+
+// detach separates a version that a reload discards from its attempt.
+func (v *version) detach() {
+	if v.state == versionUndecided {
+		v.attempt.versions = removeElement(v.attempt.versions, v)
+	}
+	v.state, v.attempt = versionDropped, nil
+}
+
+func (k *keyState) removeUndecided(v *version, state versionState) {
+	k.undecided = removeElement(k.undecided, v)
+	v.state, v.attempt = state, nil
+}
+
+func (k *keyState) insertCommitted(v *version, commitTs hlc.Timestamp) {
+	v.state, v.CommitTs, v.stored.CommitTs = versionCommitted, commitTs, commitTs
+	index, _ := slices.BinarySearchFunc(k.committed, commitTs, func(other *version, ts hlc.Timestamp) int {
+		return cmp.Compare(other.CommitTs, ts)
+	})
+	k.committed = slices.Insert(k.committed, index, v)
+}
+
+// resolveVersion applies an outcome to an undecided version. commitTs is 0 if the attempt aborted.
+func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
+	k := v.key
+	k.removeUndecided(v, versionDropped)
+	a.markChanged(k)
+	switch {
+	case commitTs == 0:
+		a.countPath(pathVersionAborted)
+		a.requestWrite(k)
+	case v.stored.PrepareTs > commitTs || !v.isStored:
+		// G2: the attempt committed without this copy of its version.
+		a.countPath(pathLateDuplicateDropped)
+		a.requestWrite(k)
+	default:
+		k.insertCommitted(v, commitTs)
+		a.deferWrite(k)
+	}
+}
+
+// foldVersions implements G4.
+func (a *Agent) foldVersions(k *keyState) {
+	unfolded := k.committed[:0]
+	for _, v := range k.committed {
+		isBlocker := func(other *version) bool {
+			return other.Footprint.Overlaps(&v.Footprint) && other.getLowerBound() <= v.CommitTs
+		}
+		if slices.ContainsFunc(unfolded, isBlocker) || slices.ContainsFunc(k.undecided, isBlocker) {
+			a.countPath(pathFoldBlocked)
+			unfolded = append(unfolded, v)
+			continue
+		}
+		k.base.Fold(&v.Write, a.now)
+		a.updateChunks(k, &v.Footprint)
+		a.deferWrite(k)
+		a.queueTrim(k)
+	}
+	clear(k.committed[len(unfolded):])
+	k.committed = unfolded
+}
+
+// getStateAt returns the state of k at snapshotTs, as far as outcomes are known.
+func (k *keyState) getStateAt(snapshotTs hlc.Timestamp, footprint *item.Footprint) item.State {
+	return k.base.GetStateAt(snapshotTs, appendWrites(nil, k.committed), footprint)
+}
+
+func appendWrites(writes []*item.Write, versions []*version) []*item.Write {
+	for _, v := range versions {
+		writes = append(writes, &v.Write)
+	}
+	return writes
+}
+
+// findVersion returns the version of attempt on k, or nil.
+func (k *keyState) findVersion(attempt *attemptState) *version {
+	for _, versions := range [][]*version{k.undecided, k.committed} {
+		for _, v := range versions {
+			if v.stored.Attempt.Nonce == attempt.Nonce && v.stored.Attempt.Decode() == attempt.Attempt {
+				return v
+			}
+		}
+	}
+	return nil
+}
+
+// removeElement removes the first occurrence of value, and keeps the order of the others.
+func removeElement[T comparable](values []T, value T) []T {
+	if index := slices.Index(values, value); index >= 0 {
+		return slices.Delete(values, index, index+1)
+	}
+	return values
+}

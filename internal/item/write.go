@@ -1,0 +1,143 @@
+package item
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"jubilee.example/jubilee/internal/hlc"
+	"jubilee.example/jubilee/internal/record"
+)
+
+// Write is the operations of one attempt on one key.
+type Write struct {
+	// Operations has a put or delete only as its first element.
+	Operations []*record.Operation
+	Footprint  Footprint
+	// CommitTs is 0 until the attempt is known to be committed.
+	CommitTs hlc.Timestamp
+	// growthBytes bounds the size that Operations add to any item.
+	growthBytes int
+}
+
+// NewWrite returns the write of operations, without those that a later put or delete overwrites.
+func NewWrite(operations []*record.Operation) Write {
+	if whole, rest := splitOperations(operations); whole != nil {
+		operations = operations[len(operations)-len(rest)-1:]
+	}
+	write := Write{Operations: operations, Footprint: NewOperationsFootprint(operations)}
+	for _, operation := range operations {
+		write.growthBytes += len(operation.Name) + len(operation.Value) + record.CounterBytes
+	}
+	return write
+}
+
+// CheckLimits returns an error if write could overflow an item or a counter. base is the folded
+// state; any subset of the pending writes may commit, in any order.
+func CheckLimits(base *Item, pending []*Write, write *Write) error {
+	var increments, replacements []*Write
+	for _, other := range pending {
+		if other.Footprint.IsWhole() {
+			replacements = append(replacements, other)
+		} else {
+			increments = append(increments, other)
+		}
+	}
+	increments = append(increments, write)
+	if write.Footprint.IsWhole() {
+		return checkIncrements(nil, increments, write)
+	}
+	for _, replacement := range replacements {
+		if err := checkIncrements(nil, append(increments, replacement), write); err != nil {
+			return err
+		}
+	}
+	return checkIncrements(base, increments, write)
+}
+
+// checkIncrements checks the states that start reaches through writes, which include added.
+func checkIncrements(start *Item, writes []*Write, added *Write) error {
+	if err := checkCounters(start, writes, added); err != nil {
+		return err
+	}
+	startBytes := len(start.GetValue()) + start.SumEntryBytes()
+	sizeBytes, entryCount := startBytes, start.CountEntries()
+	for _, write := range writes {
+		sizeBytes += write.growthBytes
+		entryCount += len(write.Operations)
+	}
+	if sizeBytes <= record.MaxItemBytes && entryCount <= record.MaxItemEntries {
+		return nil
+	}
+	growthBytes, newEntryCount := measureGrowth(start, writes)
+	if sizeBytes = startBytes + growthBytes; sizeBytes > record.MaxItemBytes {
+		return fmt.Errorf("item size could reach %d bytes, which exceeds MaxItemBytes %d", sizeBytes, record.MaxItemBytes)
+	}
+	if entryCount = start.CountEntries() + newEntryCount; entryCount > record.MaxItemEntries {
+		return fmt.Errorf("field count could reach %d, which exceeds MaxItemFields %d", entryCount, record.MaxItemEntries)
+	}
+	return nil
+}
+
+// measureGrowth returns the most that writes can add to start, given the entries that it has.
+func measureGrowth(start *Item, writes []*Write) (growthBytes, newEntryCount int) {
+	largest := map[string]*record.Entry{}
+	for _, write := range writes {
+		for _, operation := range write.Operations {
+			if operation.Kind == record.Operation_PUT {
+				growthBytes += len(operation.Value)
+			}
+			if operation.Kind != record.Operation_SET_FIELD && operation.Kind != record.Operation_ADD_COUNTER {
+				continue
+			}
+			previous := largest[operation.Name]
+			if previous == nil {
+				if previous = start.GetEntry(operation.Name); previous == nil {
+					newEntryCount++
+				}
+			}
+			entry := &record.Entry{
+				Name:       operation.Name,
+				Field:      previous.GetField(),
+				HasCounter: previous.GetHasCounter() || operation.Kind == record.Operation_ADD_COUNTER,
+			}
+			if len(operation.Value) > len(entry.Field) {
+				entry.Field = operation.Value
+			}
+			largest[operation.Name] = entry
+			growthBytes += GetEntryBytes(entry) - GetEntryBytes(previous)
+		}
+	}
+	return growthBytes, newEntryCount
+}
+
+// checkCounters checks the counters that added changes. Each range includes 0, the value after a
+// put or delete that arrives later.
+func checkCounters(start *Item, writes []*Write, added *Write) error {
+	isAddition := func(operation *record.Operation) bool { return operation.Kind == record.Operation_ADD_COUNTER }
+	if !slices.ContainsFunc(added.Operations, isAddition) {
+		return nil
+	}
+	type valueRange struct{ lowest, highest int64 }
+	ranges := map[string]valueRange{}
+	for _, operation := range added.Operations {
+		if isAddition(operation) {
+			value := start.GetEntry(operation.Name).GetCounter()
+			ranges[operation.Name] = valueRange{min(value, 0), max(value, 0)}
+		}
+	}
+	for _, write := range writes {
+		for _, operation := range write.Operations {
+			bounds, isChanged := ranges[operation.Name]
+			if !isChanged || !isAddition(operation) {
+				continue
+			}
+			increase, decrease := max(operation.Delta, 0), min(operation.Delta, 0)
+			if bounds.highest > math.MaxInt64-increase || bounds.lowest < math.MinInt64-decrease {
+				return fmt.Errorf("counter %q could overflow the int64 range", operation.Name)
+			}
+			ranges[operation.Name] = valueRange{bounds.lowest + decrease, bounds.highest + increase}
+		}
+	}
+	return nil
+}
