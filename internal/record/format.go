@@ -12,10 +12,13 @@ const FormatVersion = 1
 // Store keys begin with one byte that gives the type of the record. The keys of a type are in the
 // range [prefix, end).
 const (
-	ChunkKeyPrefix, ChunkKeyEnd   = "c", "d"
-	DataKeyPrefix, DataKeyEnd     = "d", "e"
-	StatusKeyPrefix, StatusKeyEnd = "t", "u"
-	ShardKey                      = "s"
+	ChunkKeyPrefix  = "c"
+	ChunkKeyEnd     = "d"
+	DataKeyPrefix   = "d"
+	DataKeyEnd      = "e"
+	ShardKey        = "s"
+	StatusKeyPrefix = "t"
+	StatusKeyEnd    = "u"
 )
 
 // Record is one of Data, Chunk, Status and Shard.
