@@ -1,0 +1,312 @@
+package simulation
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/agent"
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/kv"
+)
+
+// scenario is a simulation with three shards and no random faults, which a test drives step by
+// step. The oracle checks every result as in a random seed. keys[i] is on shard i%3.
+type scenario struct {
+	*simulation
+	*require.Assertions
+	t *testing.T
+}
+
+const scenarioRetention = 2 * time.Second
+
+// runScenario runs script with several seeds, which vary the latencies, and then the liveness checks.
+func runScenario(t *testing.T, script func(s *scenario), adjustments ...func(*agent.Config)) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		isPassed := t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			s := newScenario(t, seed, adjustments)
+			script(s)
+			s.interceptMessage, s.interceptBatch = nil, nil
+			s.stopFaults()
+			s.checkLiveness()
+			s.requireNoViolation()
+		})
+		if !isPassed {
+			return
+		}
+	}
+}
+
+func newScenario(t *testing.T, seed uint64, adjustments []func(*agent.Config)) *scenario {
+	events := newScheduler(seed, map[string]uint64{})
+	if *traceFlag {
+		events.trace = os.Stdout
+	}
+	config := agent.NewConfig(0, 0, 0, scenarioRetention)
+	config.RetryInterval, config.RewriteDelay, config.HistoryRetention = 20*time.Millisecond, 20*time.Millisecond, 50*time.Millisecond
+	config.CollectInterval, config.ScanInterval = 50*time.Millisecond, 500*time.Millisecond
+	for _, adjust := range adjustments {
+		adjust(&config)
+	}
+	p := parameters{shardCount: 3, agentConfig: config, minWriterTimeout: 30 * time.Millisecond, downTimeout: time.Second}
+	p.encodeRate = 1
+	s := &scenario{newSimulation(events, p), require.New(t), t}
+	for index := range 6 {
+		s.keys = append(s.keys, findKeyOnShard(index, index%3, 3))
+	}
+	s.runFor(100 * time.Millisecond)
+	return s
+}
+
+func (s *scenario) requireNoViolation() {
+	s.t.Helper()
+	if s.oracle.checkHistory(); s.violation != nil {
+		s.t.Fatalf("%s: %s", s.violation.Kind, s.violation.Detail)
+	}
+}
+
+func (s *scenario) waitUntil(description string, isTrue func() bool) {
+	s.t.Helper()
+	for deadline := s.now + livenessTimeout; s.violation == nil && !isTrue(); s.runFor(100 * time.Microsecond) {
+		if s.now > deadline {
+			s.t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+	s.requireNoViolation()
+}
+
+func (s *scenario) waitUntilCollected() {
+	s.t.Helper()
+	s.checkCollection()
+	s.requireNoViolation()
+}
+
+// addClient returns a session on a writer of its own.
+func (s *scenario) addClient() *client {
+	return s.newClient(fmt.Sprint("client", len(s.writers)), s.startWriter())
+}
+
+// newID returns an ID whose status key is on shard.
+func (s *scenario) newID(shard int) record.ID {
+	return record.NewID(s.getWallTimeMs(), s.random.Uint64(), s.random.Uint64()).MoveToShard(shard, s.shardCount)
+}
+
+// isExpired reports whether id is below the stored idHorizon of its shard.
+func (s *scenario) isExpired(id record.ID) bool {
+	return id.GetTimeMs() < s.loadShardRecord(id.GetShard(s.shardCount)).IdHorizonMs
+}
+
+// takeOver starts a new agent of shard and waits until it is ready. The previous one keeps running.
+func (s *scenario) takeOver(shard int) {
+	s.t.Helper()
+	s.waitUntil("the new agent is ready", s.startAgent(shard).agent.IsReady)
+}
+
+// advanceClock moves the clock of the agent of shard ahead of the others.
+func (s *scenario) advanceClock(shard int, jump time.Duration) {
+	s.getNewestHost(shard).adjustClock(jump, 1)
+}
+
+// startCall starts a call of c, and returns a function that waits for its result.
+func startCall[T any](s *scenario, c *client, start func(done func(T))) func() T {
+	var result T
+	isDone := false
+	c.host.runStep(func() { start(func(value T) { result, isDone = value, true }) })
+	return func() T {
+		s.t.Helper()
+		s.waitUntil("the call of "+c.name+" ends", func() bool { return isDone })
+		return result
+	}
+}
+
+func (s *scenario) startCommit(c *client, request writer.CommitRequest) func() *writer.Commit {
+	return startCall(s, c, func(done func(*writer.Commit)) { c.commitRequest(request, done) })
+}
+
+func (s *scenario) startClosure(c *client, body closure) func() *writer.Commit {
+	return startCall(s, c, func(done func(*writer.Commit)) { c.runClosure(body, done) })
+}
+
+func (s *scenario) startRead(c *client, keys ...string) func() *writer.Read {
+	return startCall(s, c, func(done func(*writer.Read)) { c.readKeys(selectAll(keys...), nil, done) })
+}
+
+func (s *scenario) startQuery(id record.ID, shouldAbort bool) func() *writer.OutcomeQuery {
+	c := s.addClient()
+	return startCall(s, c, func(done func(*writer.OutcomeQuery)) { c.queryOutcome(id, shouldAbort, done) })
+}
+
+// requireCommit commits writes under an ID on the shard of the first, and returns the commit timestamp.
+func (s *scenario) requireCommit(c *client, writes ...writer.Write) uint64 {
+	s.t.Helper()
+	id := s.newID(record.GetKeyShard(writes[0].Key, s.shardCount))
+	commit := s.startCommit(c, writer.CommitRequest{ID: id, Writes: writes})()
+	s.NoError(commit.Err)
+	return commit.Result.CommitTs
+}
+
+func (s *scenario) requireOutcome(expected message.Outcome_State, id record.ID, shouldAbort bool) {
+	s.t.Helper()
+	query := s.startQuery(id, shouldAbort)()
+	s.NoError(query.Err)
+	s.Equal(expected, query.Result.State)
+}
+
+// requireCounters reads the first keys in a new session, and compares their counters with expected.
+func (s *scenario) requireCounters(expected ...int64) {
+	s.t.Helper()
+	read := s.startRead(s.addClient(), s.keys[:len(expected)]...)()
+	s.NoError(read.Err)
+	s.Equal(expected, getCounters(read.Result.States))
+}
+
+// newIncrement returns a request that adds 1 to the counters of the first two keys, with its
+// status key on the third shard.
+func (s *scenario) newIncrement() writer.CommitRequest {
+	return writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{addCounter(s.keys[0], 1), addCounter(s.keys[1], 1)}}
+}
+
+// newTransfer returns a closure that moves 1 between two counters by reading and replacing them.
+func newTransfer(id record.ID, source, target string) closure {
+	getWrites := func(states []*message.KeyState) []writer.Write {
+		counters := getCounters(states)
+		return []writer.Write{putCounter(source, counters[0]-1), putCounter(target, counters[1]+1)}
+	}
+	return closure{options: writer.TransactionOptions{ID: id}, steps: []closureStep{{keys: selectAll(source, target), getWrites: getWrites}}}
+}
+
+func selectAll(keys ...string) (reads []*message.KeyRead) {
+	for _, key := range keys {
+		reads = append(reads, &message.KeyRead{Key: key})
+	}
+	return reads
+}
+
+func addCounter(key string, delta int64) writer.Write {
+	return writer.Write{Key: key, Kind: record.Operation_ADD_COUNTER, Name: "a", Delta: delta}
+}
+
+func putCounter(key string, value int64) writer.Write {
+	return writer.Write{Key: key, Kind: record.Operation_PUT, Counters: map[string]int64{"a": value}}
+}
+
+func deleteKey(key string) writer.Write { return writer.Write{Key: key, Kind: record.Operation_DELETE} }
+
+func getCounters(states []*message.KeyState) (counters []int64) {
+	for _, state := range states {
+		counters = append(counters, convertKeyState(state).entries[0].counter)
+	}
+	return counters
+}
+
+// messageFilter collects the messages that match a predicate.
+type messageFilter struct {
+	*scenario
+	envelopes []envelope
+	isStopped bool
+}
+
+func (s *scenario) filterMessages(shouldHold bool, matches func(envelope) bool) *messageFilter {
+	filter, next := &messageFilter{scenario: s}, s.interceptMessage
+	s.interceptMessage = func(e envelope) bool {
+		if !filter.isStopped && matches(e) {
+			if filter.envelopes = append(filter.envelopes, e); shouldHold {
+				return true
+			}
+		}
+		return next != nil && next(e)
+	}
+	return filter
+}
+
+// holdMessages takes the matching messages out of transit.
+func (s *scenario) holdMessages(matches func(envelope) bool) *messageFilter {
+	return s.filterMessages(true, matches)
+}
+
+// copyMessages keeps a copy of the matching messages.
+func (s *scenario) copyMessages(matches func(envelope) bool) *messageFilter {
+	return s.filterMessages(false, matches)
+}
+
+func (f *messageFilter) waitForMessage() {
+	f.t.Helper()
+	f.waitUntil("a message matches the filter", func() bool { return len(f.envelopes) > 0 })
+}
+
+// deliverAll stops the filter and delivers its messages in order, one latency apart.
+func (f *messageFilter) deliverAll() {
+	f.t.Helper()
+	f.NotEmpty(f.envelopes, "no message matched the filter")
+	f.isStopped = true
+	for _, e := range f.envelopes {
+		f.deliverMessage(e)
+		f.runFor(f.drawLatency())
+	}
+}
+
+func isPrepare(e envelope) bool { return e.message.GetPrepare() != nil }
+func isCommit(e envelope) bool  { return e.message.GetCommit() != nil }
+func isResolve(e envelope) bool { return e.message.GetResolve() != nil }
+
+func isSentBy(c *client) func(envelope) bool {
+	return func(e envelope) bool { return e.sender == c.host.process }
+}
+
+// holdRepliesAfterCommit takes every reply to c out of transit once it has sent a Commit.
+func (s *scenario) holdRepliesAfterCommit(c *client) *messageFilter {
+	hasSentCommit := false
+	return s.holdMessages(func(e envelope) bool {
+		hasSentCommit = hasSentCommit || isCommit(e) && isSentBy(c)(e)
+		return hasSentCommit && e.receiver == c.host.process
+	})
+}
+
+// heldBatch is a store batch that has not reached the store.
+type heldBatch struct {
+	host  *agentHost
+	batch kv.Batch
+	done  func([]kv.Result, error)
+}
+
+// holdNextCAS takes out of transit the next batch that has a CAS of storeKey. The returned
+// function waits for that batch.
+func (s *scenario) holdNextCAS(storeKey string) func() *heldBatch {
+	var held *heldBatch
+	next := s.interceptBatch
+	s.interceptBatch = func(host *agentHost, batch kv.Batch, done func([]kv.Result, error)) bool {
+		if held == nil && slices.ContainsFunc(batch.Operations, func(o kv.Operation) bool { return isCAS(o) && o.Key == storeKey }) {
+			held = &heldBatch{host, batch, done}
+			return true
+		}
+		return next != nil && next(host, batch, done)
+	}
+	return func() *heldBatch {
+		s.t.Helper()
+		s.waitUntil("a CAS of "+formatStoreKey(storeKey)+" is submitted", func() bool { return held != nil })
+		return held
+	}
+}
+
+// reportTimeout tells the agent that the batch failed.
+func (b *heldBatch) reportTimeout() { b.host.runStep(func() { b.done(nil, kv.ErrUnavailable) }) }
+
+// applyCASes executes the CASes of the batch, and returns how many applied. The agent gets no result.
+func (b *heldBatch) applyCASes() (appliedCount int) {
+	for _, operation := range b.batch.Operations {
+		if isCAS(operation) && !b.host.store.applyCAS(b.host.store.getKey(b.host.zone, operation.Key), operation).Mismatch {
+			appliedCount++
+		}
+	}
+	return appliedCount
+}
+
+// submit lets the batch proceed.
+func (b *heldBatch) submit() { b.host.storeClient.Submit(b.batch, b.done) }
