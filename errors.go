@@ -3,7 +3,9 @@ package jubilee
 import (
 	"errors"
 
+	"jubilee.example/jubilee/internal/token"
 	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/writerhost"
 )
 
 // The outcome classes of an error from [Session.Commit] or [Session.RunTransaction]. No error matches
@@ -34,7 +36,7 @@ var (
 	ErrInvalidArgument = writer.ErrInvalidArgument
 	// ErrInvalidToken means that a session token is malformed, forged or from another cluster. Such
 	// an error also matches ErrInvalidArgument.
-	ErrInvalidToken = errors.New("invalid session token")
+	ErrInvalidToken = token.ErrInvalid
 	// ErrOverloaded means that the client or a shard is at capacity. The call had no effect; retry
 	// it after a backoff.
 	ErrOverloaded = writer.ErrOverloaded
@@ -47,7 +49,7 @@ var (
 	// commit with an unknown outcome that could not be settled; see [UnsettledCommitError].
 	ErrUnsettledCommit = writer.ErrUnsettledCommit
 	// ErrClosed means that the client is closed.
-	ErrClosed = errors.New("client is closed")
+	ErrClosed = writerhost.ErrClosed
 	// ErrTransactionFinished means that a Snapshot or Transaction was used after its closure returned.
 	ErrTransactionFinished = errors.New("transaction is finished")
 )

@@ -1,10 +1,24 @@
-// Package jubileetest runs a Jubilee cluster in memory, for tests.
+// Package jubileetest runs a Jubilee cluster in memory, for tests. It uses the production client and
+// shard agents, with no sockets or files.
 package jubileetest
 
 import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/agenthost"
+	"jubilee.example/jubilee/internal/hlc"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/token"
+	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/kv/memory"
 )
 
 // Options configures a Cluster. The zero value selects the defaults.
@@ -17,24 +31,96 @@ type Options struct {
 	Client jubilee.Options
 }
 
-// Cluster runs the production shard agents over an in-memory store.
+// Cluster runs the shard agents over an in-memory store. It is safe for concurrent use.
 type Cluster struct {
 	// Client is connected to the cluster, and is closed with it.
 	Client *jubilee.Client
+
+	agents   *agenthost.InProcess
+	tokens   *token.Codec
+	isCutOff []atomic.Bool
+	faults   outcomeFaults
 }
 
 // StartCluster returns a cluster that serves requests.
-func StartCluster(options Options) (*Cluster, error) { panic("being written") }
+func StartCluster(options Options) (*Cluster, error) {
+	shardCount := cmp.Or(options.ShardCount, 4)
+	if shardCount < 1 || shardCount > hlc.MaxShardCount {
+		return nil, fmt.Errorf("%w: ShardCount %d is outside 1 to %d", jubilee.ErrInvalidArgument, shardCount, hlc.MaxShardCount)
+	}
+	if options.IDRetention < 0 {
+		return nil, fmt.Errorf("%w: IDRetention %s is negative", jubilee.ErrInvalidArgument, options.IDRetention)
+	}
+	c := &Cluster{tokens: token.NewCodec([]byte(rand.Text()), "jubileetest"), isCutOff: make([]atomic.Bool, shardCount)}
+	c.agents = agenthost.NewInProcess(agenthost.Config{
+		Store:         memory.NewStore(shardCount),
+		ShardCount:    shardCount,
+		IDRetention:   cmp.Or(options.IDRetention, 10*time.Minute),
+		IsShardCutOff: func(shard int) bool { return c.isCutOff[shard].Load() },
+	})
+	err := c.waitUntilReady()
+	if err == nil {
+		c.Client, err = c.NewClient(options.Client)
+	}
+	if err != nil {
+		c.agents.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) waitUntilReady() error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for ; ; time.Sleep(time.Millisecond) {
+		statuses, err := c.agents.GetStatuses(ctx)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return fmt.Errorf("start the shard agents: %w", err)
+		}
+		readyCount := 0
+		for _, status := range statuses {
+			if status.IsReady {
+				readyCount++
+			}
+		}
+		if readyCount == len(c.isCutOff) {
+			return nil
+		}
+	}
+}
+
+// NewClient returns a further client, as another application server would have. The caller closes it.
+func (c *Cluster) NewClient(options jubilee.Options) (*jubilee.Client, error) {
+	host, err := writerhost.New(writerhost.Cluster{
+		ShardCount: len(c.isCutOff),
+		Tokens:     c.tokens,
+		Connect: func(receiver router.Receiver) (router.Router, error) {
+			return faultyRouter{c.agents.Connect(faultyReceiver{receiver, &c.faults}), &c.faults}, nil
+		},
+	}, writerhost.Options(options))
+	return (*jubilee.Client)(host), err
+}
 
 // Close stops the cluster and discards its data.
-func (c *Cluster) Close() error { panic("being written") }
+func (c *Cluster) Close() error {
+	defer c.agents.Close()
+	return c.Client.Close()
+}
 
 // InjectUnknownOutcome makes the next transaction that reaches its commit point end with
 // jubilee.ErrOutcomeUnknown at its deadline. It is committed only if shouldCommit is set.
-func (c *Cluster) InjectUnknownOutcome(shouldCommit bool) { panic("being written") }
+func (c *Cluster) InjectUnknownOutcome(shouldCommit bool) {
+	if shouldCommit {
+		c.faults.lostReply.arm()
+	} else {
+		c.faults.lostRequest.arm()
+	}
+}
 
 // GetKeyShard returns the shard of key.
-func (c *Cluster) GetKeyShard(key string) int { panic("being written") }
+func (c *Cluster) GetKeyShard(key string) int { return record.GetKeyShard(key, len(c.isCutOff)) }
 
 // SetShardReachable cuts off a shard from clients and other shards, or reconnects it.
-func (c *Cluster) SetShardReachable(shard int, isReachable bool) { panic("being written") }
+func (c *Cluster) SetShardReachable(shard int, isReachable bool) {
+	c.isCutOff[shard].Store(!isReachable)
+}

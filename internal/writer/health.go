@@ -105,6 +105,20 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	}
 }
 
+// HandleConnectionLoss retransmits the requests to shards at once, since their copies in flight are
+// probably lost.
+func (w *Writer) HandleConnectionLoss(shards []int) {
+	w.now = w.environment.GetElapsed()
+	for _, t := range slices.Clone(w.tasks) {
+		for _, r := range t.requests {
+			if r.isLive && !r.isParked && slices.Contains(shards, r.getShard()) {
+				r.hasFailed, r.hasWaited = true, true
+				r.scheduleRetransmission(0)
+			}
+		}
+	}
+}
+
 // latencyEstimator keeps exponentially weighted averages of the time from the first copy of a
 // request to its result. Counting from the first copy errs toward longer timeouts.
 type latencyEstimator struct{ mean, deviation time.Duration }

@@ -60,7 +60,6 @@ func NewRead(shardCount int, session *Session, keys []*message.KeyRead, conditio
 	r.snapshot.slots = make([]slot, 0, len(keys)+min(len(conditions), record.MaxRequestKeys))
 	for index, key := range keys {
 		r.keySlots[index] = r.snapshot.addSlot(key, shardCount)
-		r.snapshot.slots[index].needsExistence = true
 	}
 	r.addConditionSlots(shardCount)
 	return r, nil
@@ -128,7 +127,6 @@ func (r *Read) wakeUp() { r.startRound() }
 func (r *Read) startRound() {
 	s := r.snapshot
 	r.retireRequests()
-	s.addMetadataSlots(r.writer.config.ShardCount)
 	switch {
 	case r.selectSlots(func(candidate *slot) bool { return candidate.state == nil }):
 		r.sendRound(0)
@@ -244,8 +242,10 @@ func (r *Read) collectResult() error {
 	}
 	states := make([]*message.KeyState, len(r.keySlots))
 	for index, slotIndex := range r.keySlots {
-		if states[index] = s.exposeState(slotIndex); r.transaction != nil {
-			state, err := r.transaction.applyWrites(s.slots[slotIndex].selection, states[index])
+		exposed := &s.slots[slotIndex]
+		if states[index] = exposed.state; r.transaction != nil {
+			exposed.isExposed = true
+			state, err := r.transaction.applyWrites(exposed.selection, exposed.state)
 			if err != nil {
 				return err
 			}

@@ -111,9 +111,11 @@ func (r *request) handleFailure(failure *message.Failure) {
 	}
 	w := r.task.writer
 	if !r.isParked && !r.hasFailed {
-		delay := doubleDuration(w.config.MinTimeout/8, r.failureCount, w.getTimeout())
-		if failure.Reason == message.Failure_NOT_OWNER && failure.OwnerNode != 0 && r.failureCount == 0 {
-			delay = 0
+		delay := doubleDuration(w.config.MinTimeout/8, r.failureCount, w.config.MaxTimeout)
+		if failure.Reason == message.Failure_NOT_OWNER {
+			// The router has another replica to try. This polling finds a new leader, and it ends when
+			// the shard is marked down, except for the probe.
+			delay = min(time.Duration(r.failureCount), 3) * (w.config.MinTimeout/8 + 1)
 		}
 		r.failureCount++
 		r.hasFailed, r.hasWaited = true, true
@@ -124,9 +126,6 @@ func (r *request) handleFailure(failure *message.Failure) {
 		return
 	case message.Failure_BLOCKED:
 		r.task.blockage = &ShardError{Shard: int(failure.BlockingShard), BlockedKey: failure.Key}
-		if failure.Key == "" && failure.BlockingShard == 0 {
-			r.task.blockage.Shard = r.getShard()
-		}
 	}
 	r.task.operation.handleFailure(r, failure)
 }

@@ -23,9 +23,7 @@ type slot struct {
 	state        *message.KeyState
 	validUntilTs uint64
 	shard        int
-	// metadataIndex, if not 0, is one more than the index of the METADATA slot that gives the
-	// existence of a NAMES slot. NAMES ignores writes to other names, and those can create the item.
-	metadataIndex  int
+	// needsExistence means that a closure sees whether the item of a NAMES selection exists.
 	needsExistence bool
 	// isRequested distinguishes the slots of this run of a closure from those that are prefetched.
 	isRequested bool
@@ -59,35 +57,12 @@ func (s *snapshot) findOrAddSlot(selection *message.KeyRead, shardCount int) int
 	return newIndex
 }
 
-// addMetadataSlots adds a METADATA slot for each NAMES slot that found no item. The opposite answer
-// needs none: whatever deletes an item overlaps every selection.
-func (s *snapshot) addMetadataSlots(shardCount int) {
-	for index := range len(s.slots) {
-		if named := s.slots[index]; named.needsExistence && named.metadataIndex == 0 && named.state != nil &&
-			named.selection.Selection == message.KeyRead_NAMES && !named.state.Exists {
-			metadata := &message.KeyRead{Key: named.selection.Key, Selection: message.KeyRead_METADATA}
-			metadataIndex := s.findOrAddSlot(metadata, shardCount)
-			s.slots[index].metadataIndex = metadataIndex + 1
-		}
-	}
-}
-
-// exposeState returns the state of a slot of a consistent snapshot.
-func (s *snapshot) exposeState(index int) *message.KeyState {
-	exposed := &s.slots[index]
-	exposed.isExposed = true
-	if exposed.state.Exists || exposed.metadataIndex == 0 {
-		return exposed.state
-	}
-	return s.exposeState(exposed.metadataIndex - 1)
-}
-
 // isUnchanged reports whether a closure that saw the slot's state could equally have seen state.
 func (s *slot) isUnchanged(state *message.KeyState) bool {
 	if s.selection.Selection != message.KeyRead_NAMES {
 		return state.Version == s.state.Version
 	}
-	return (state.Exists || !s.state.Exists) && slices.EqualFunc(state.Entries, s.state.Entries, func(a, b *record.Entry) bool {
+	return state.Exists == s.state.Exists && slices.EqualFunc(state.Entries, s.state.Entries, func(a, b *record.Entry) bool {
 		return a.Name == b.Name && a.HasField == b.HasField && bytes.Equal(a.Field, b.Field) &&
 			a.HasCounter == b.HasCounter && a.Counter == b.Counter
 	})
@@ -99,7 +74,10 @@ func (s *slot) appendConditions(conditions []Condition) []Condition {
 	if s.selection.Selection != message.KeyRead_NAMES {
 		return append(conditions, Condition{Key: key, Kind: record.Condition_VERSION_EQUALS, Version: s.state.Version})
 	}
-	if s.needsExistence && s.state.Exists && len(s.state.Entries) == 0 { // An entry implies the item.
+	if s.needsExistence && !s.state.Exists {
+		return append(conditions, Condition{Key: key, Kind: record.Condition_KEY_ABSENT})
+	}
+	if s.needsExistence && len(s.state.Entries) == 0 { // An entry implies the item.
 		conditions = append(conditions, Condition{Key: key, Kind: record.Condition_KEY_EXISTS})
 	}
 	for _, name := range s.selection.Names {

@@ -97,7 +97,7 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 	}
 	keyCount, byteCount := 0, 0
 	for index := range t.snapshot.slots {
-		if s := &t.snapshot.slots[index]; s.isRequested && s.selection.Selection != message.KeyRead_METADATA {
+		if s := &t.snapshot.slots[index]; s.isRequested {
 			keyCount++
 			byteCount += getSelectionBytes(s.selection)
 		}
@@ -185,8 +185,16 @@ func (t *Transaction) NewRollback(cause error) *Commit {
 	c := &Commit{task: task{session: t.session}, identity: t.identity, transaction: t, afterIDs: t.afterIDs, failure: t.err}
 	if t.err == nil && cause != nil {
 		c.failure, c.shouldAbortID = cause, true
+	} else if errors.Is(cause, t.err) {
+		c.failure = cause
 	}
 	return c
+}
+
+// ShouldRestart reports whether Err is ErrRestart itself, as opposed to a closure's error that wraps
+// the ErrRestart of an enclosing transaction.
+func (c *Commit) ShouldRestart() bool {
+	return c.Err == ErrRestart //nolint:errorlint // See above.
 }
 
 // startClosureCommit handles the endings of a closure that need no attempt, and reports whether

@@ -1,0 +1,92 @@
+package jubilee
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/token"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/writerhost"
+)
+
+// Options configures a Client. The zero value selects the defaults.
+type Options struct {
+	// DefaultTimeout bounds a call whose context has no deadline, retries included. The default is 10 s.
+	DefaultTimeout time.Duration
+	// MaxInFlight bounds the calls in progress; further ones fail at once with ErrOverloaded. At
+	// most half of them wait for unreachable shards. The default is 16,384.
+	MaxInFlight int
+	// Logger receives connection events. The default discards them.
+	Logger *slog.Logger
+}
+
+// Client holds the connections to one cluster. It is safe for concurrent use.
+type Client writerhost.Host
+
+// Open returns a client of the cluster that the cluster.yaml at configPath describes. It reads the
+// client credentials that the file refers to, and does not wait for any connection.
+func Open(configPath string, options Options) (*Client, error) {
+	config, err := topology.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	secret, err := credentials.LoadSessionTokenKey(config)
+	if err != nil {
+		return nil, err
+	}
+	host, err := writerhost.New(writerhost.Cluster{
+		ShardCount: config.ShardCount,
+		Tokens:     token.NewCodec(secret, config.ClusterID),
+		Connect: func(receiver router.Receiver) (router.Router, error) {
+			return router.NewClient(config, receiver, options.Logger)
+		},
+	}, writerhost.Options(options))
+	return (*Client)(host), err
+}
+
+func (c *Client) getHost() *writerhost.Host { return (*writerhost.Host)(c) }
+
+// Close closes the connections. Calls in progress end as if they were canceled, with ErrClosed.
+func (c *Client) Close() error { return c.getHost().Close() }
+
+// GetShardCount returns the number of shards of the cluster.
+func (c *Client) GetShardCount() int { return c.getHost().GetShardCount() }
+
+// NewSession returns a session with no history. It costs one allocation, and needs no closing.
+func (c *Client) NewSession() *Session { return &Session{host: c.getHost()} }
+
+// ResumeSession is NewSession followed by [Session.MergeToken].
+func (c *Client) ResumeSession(token Token) (*Session, error) {
+	session := c.NewSession()
+	if err := session.MergeToken(token); err != nil {
+		return nil, err
+	}
+	return session, nil
+}
+
+// NewTransactionID returns an ID to store before the commit that uses it. Pass the keys that the
+// transaction writes: the ID's status key is then on the shard of the most contended one, or of the
+// first, which makes the commit cheaper. Without a non-empty key the shard is random.
+//
+// The ID carries the cluster's time, even if the local clock is wrong. Until that time is known, a
+// call waits for it for up to 1 s.
+func (c *Client) NewTransactionID(ctx context.Context, homeKeys ...string) (TransactionID, error) {
+	for _, key := range homeKeys {
+		if key == "" {
+			continue
+		}
+		if err := writer.ValidateKey(key); err != nil {
+			return TransactionID{}, fmt.Errorf("generate transaction ID: %w", err)
+		}
+	}
+	id, err := c.getHost().NewID(ctx, homeKeys)
+	if err != nil {
+		return TransactionID{}, fmt.Errorf("generate transaction ID: %w", err)
+	}
+	return id.UUID(), nil
+}

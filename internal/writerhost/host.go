@@ -1,0 +1,149 @@
+// Package writerhost runs the state machines of package writer for blocking callers.
+//
+// It starts no goroutine. A caller runs the first step of its operation itself, the router's
+// goroutines run the steps that replies cause, and the caller is woken once, at the end. The state
+// is divided into stripes, each a Writer with its own mutex and timer.
+package writerhost
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/token"
+	"jubilee.example/jubilee/internal/writer"
+)
+
+const (
+	defaultTimeout     = 10 * time.Second
+	defaultMaxInFlight = 16384
+	// maxStripeCount is small because each stripe learns latencies, hot keys and down shards alone.
+	maxStripeCount = 8
+)
+
+// ErrClosed is the cause in the error of a call during or after Close.
+var ErrClosed = errors.New("client is closed")
+
+// Options has the fields of jubilee.Options.
+type Options struct {
+	DefaultTimeout time.Duration
+	MaxInFlight    int
+	Logger         *slog.Logger
+}
+
+// Cluster describes the cluster that a Host uses.
+type Cluster struct {
+	ShardCount int
+	Tokens     *token.Codec
+	Connect    func(router.Receiver) (router.Router, error)
+}
+
+// Host is the representation of jubilee.Client. Its methods are safe for concurrent use.
+type Host struct {
+	options       Options
+	cluster       Cluster
+	router        router.Router
+	origin        time.Time
+	stripes       []*stripe
+	isClosed      atomic.Bool
+	inFlightCount atomic.Int64
+
+	timeMutex sync.Mutex
+	timeQuery *timeQuery
+}
+
+// New validates options and connects to cluster.
+func New(cluster Cluster, options Options) (*Host, error) {
+	if options.DefaultTimeout < 0 || options.MaxInFlight < 0 {
+		return nil, fmt.Errorf("%w: DefaultTimeout %s and MaxInFlight %d must not be negative",
+			writer.ErrInvalidArgument, options.DefaultTimeout, options.MaxInFlight)
+	}
+	if options.DefaultTimeout == 0 {
+		options.DefaultTimeout = defaultTimeout
+	}
+	if options.MaxInFlight == 0 {
+		options.MaxInFlight = defaultMaxInFlight
+	}
+	h := &Host{options: options, cluster: cluster, origin: time.Now()}
+	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
+	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
+	idClock := writer.NewIDClock(h.origin.UnixMilli(), 0)
+	for index := range stripeCount {
+		config := writer.NewConfig(cluster.ShardCount, rand.Uint64()*uint64(stripeCount)+uint64(index), idClock)
+		config.RequestIDStride = uint64(stripeCount)
+		// Calls that wait for down shards leave at least half of the capacity to the others.
+		config.MaxParkedRequests = max(1, options.MaxInFlight/2/stripeCount)
+		h.stripes = append(h.stripes, newStripe(h, config))
+	}
+	var err error
+	if h.router, err = cluster.Connect(h); err != nil {
+		return nil, err
+	}
+	h.refreshTime()
+	return h, nil
+}
+
+// Close cancels the running operations and closes the router. Further calls have no effect.
+func (h *Host) Close() error {
+	if h.isClosed.Swap(true) {
+		return nil
+	}
+	for _, s := range h.stripes {
+		s.mutex.Lock()
+		s.writer.CancelAll(ErrClosed)
+		s.timer.Stop()
+		s.unlock()
+	}
+	return h.router.Close()
+}
+
+// GetShardCount returns the number of shards.
+func (h *Host) GetShardCount() int { return h.cluster.ShardCount }
+
+// GetTokens returns the codec of the cluster's session tokens.
+func (h *Host) GetTokens() *token.Codec { return h.cluster.Tokens }
+
+// ReceiveReplies implements router.Receiver.
+func (h *Host) ReceiveReplies(replies []*message.Message) {
+	for _, reply := range replies {
+		s := h.stripes[reply.RequestId&uint64(len(h.stripes)-1)]
+		s.mutex.Lock()
+		s.writer.Receive(reply)
+		s.unlock()
+	}
+}
+
+// HandleConnectionLoss implements router.Receiver.
+func (h *Host) HandleConnectionLoss(shards []int) {
+	for _, s := range h.stripes {
+		s.mutex.Lock()
+		s.writer.HandleConnectionLoss(shards)
+		s.unlock()
+	}
+}
+
+// ExplainError adds the state of the connections to an error that names a shard, so that a refused
+// certificate or a stopped node is not reported as a mere timeout.
+func (h *Host) ExplainError(err error) error {
+	var shardError *writer.ShardError
+	client, isClient := h.router.(*router.Client)
+	if !isClient || !errors.As(err, &shardError) || shardError.Shard >= h.cluster.ShardCount {
+		return err
+	}
+	if connectionError := client.GetConnectionError(shardError.Shard); connectionError != nil {
+		return fmt.Errorf("%w (%s)", err, connectionError.Error())
+	}
+	return err
+}
+
+func (h *Host) getElapsed() time.Duration { return time.Since(h.origin) }
+
+func (h *Host) chooseStripe() *stripe { return h.stripes[rand.IntN(len(h.stripes))] }

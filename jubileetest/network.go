@@ -1,0 +1,73 @@
+package jubileetest
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/router"
+)
+
+// outcomeFaults loses Commit messages, or the replies that report success.
+type outcomeFaults struct{ lostRequest, lostReply messageLoss }
+
+// messageLoss loses, for each call of arm, every copy of one message.
+type messageLoss struct {
+	armedCount atomic.Int64
+	requestIDs sync.Map
+}
+
+func (l *messageLoss) arm() { l.armedCount.Add(1) }
+
+func (l *messageLoss) shouldDrop(m *message.Message) bool {
+	if _, isLost := l.requestIDs.Load(m.RequestId); isLost {
+		return true
+	}
+	for count := l.armedCount.Load(); count > 0; count = l.armedCount.Load() {
+		if l.armedCount.CompareAndSwap(count, count-1) {
+			l.requestIDs.Store(m.RequestId, true)
+			return true
+		}
+	}
+	return false
+}
+
+type faultyRouter struct {
+	router.Router
+	faults *outcomeFaults
+}
+
+func (r faultyRouter) Send(request *message.Message, isRetry bool) bool {
+	if request.GetCommit() != nil && r.faults.lostRequest.shouldDrop(request) {
+		return true
+	}
+	return r.Router.Send(request, isRetry)
+}
+
+type faultyReceiver struct {
+	router.Receiver
+	faults *outcomeFaults
+}
+
+func (r faultyReceiver) ReceiveReplies(replies []*message.Message) {
+	for _, reply := range replies {
+		if reply.GetOutcome().GetState() != message.Outcome_COMMITTED || !r.faults.lostReply.shouldDrop(reply) {
+			r.Receiver.ReceiveReplies([]*message.Message{copyMessage(reply)})
+		}
+	}
+}
+
+// copyMessage does what a network does. The original refers to an agent's memory, whereas callers
+// may modify what they read.
+func copyMessage(original *message.Message) *message.Message {
+	duplicate := &message.Message{}
+	encoded, err := original.MarshalVT()
+	if err == nil {
+		err = duplicate.UnmarshalVT(encoded)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("copy reply of shard %d: %v", original.Shard, err))
+	}
+	return duplicate
+}

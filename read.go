@@ -1,0 +1,103 @@
+package jubilee
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/writer"
+)
+
+const defaultPageSize = 1000
+
+// Read returns the selected items from one snapshot, which holds every commit that was acknowledged
+// before the call. To authorize the read, put the check in request.Conditions: a separate, earlier
+// Read of the access list has another snapshot.
+func (s *Session) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	result, err := s.readStates(ctx, request)
+	if err != nil {
+		return ReadResult{}, s.wrapError("read", err)
+	}
+	return ReadResult{Items: convertStates(request.Keys, result.States), RoundCount: result.RoundCount}, nil
+}
+
+func (s *Session) readStates(ctx context.Context, request ReadRequest) (writer.ReadResult, error) {
+	read, err := writer.NewRead(s.host.GetShardCount(), &s.state, convertKeyReads(request.Keys), convertConditions(request.Conditions))
+	if err == nil {
+		err = s.runOperation(ctx, read)
+	}
+	if err != nil {
+		return writer.ReadResult{}, err
+	}
+	return read.Result, read.Err
+}
+
+// ScanEntries iterates over the entries of key above pages.StartAfter, in name order. It reads
+// pages.Limit entries at a time, or 1,000 if that is 0, and ends after yielding an error.
+//
+// Each page is a Read of its own, with conditions evaluated in its snapshot. An entry that exists
+// throughout the iteration is yielded once. For one snapshot of all pages, use RunReadOnly.
+func (s *Session) ScanEntries(ctx context.Context, key string, pages FieldRange, conditions ...Condition) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		page := FieldRange{StartAfter: pages.StartAfter, Limit: cmp.Or(pages.Limit, defaultPageSize)}
+		for hasMore := true; hasMore; {
+			result, err := s.readStates(ctx, ReadRequest{Keys: []KeyRead{{Key: key, FieldRange: &page}}, Conditions: conditions})
+			if err != nil {
+				yield(Entry{}, s.wrapError("scan entries", err))
+				return
+			}
+			for _, entry := range result.States[0].Entries {
+				if !yield(Entry{entry.Name, entry.HasField, entry.Field, entry.HasCounter, entry.Counter}, nil) {
+					return
+				}
+				page.StartAfter = entry.Name
+			}
+			hasMore = result.States[0].HasMore
+		}
+	}
+}
+
+func convertKeyReads(reads []KeyRead) []*message.KeyRead {
+	selections, pointers := make([]message.KeyRead, len(reads)), make([]*message.KeyRead, len(reads))
+	for index, read := range reads {
+		selection := &selections[index]
+		pointers[index], selection.Key = selection, read.Key
+		if len(read.Fields) > 0 {
+			selection.Selection, selection.Names = message.KeyRead_NAMES, slices.Clone(read.Fields)
+		}
+		if page := read.FieldRange; page != nil {
+			selection.Selection, selection.StartAfter = message.KeyRead_RANGE, page.StartAfter
+			selection.Limit = uint32(min(max(page.Limit, 0), record.MaxItemEntries))
+		}
+	}
+	return pointers
+}
+
+func convertStates(reads []KeyRead, states []*message.KeyState) []Item {
+	items := make([]Item, len(states))
+	for index, state := range states {
+		item := &items[index]
+		*item = Item{Key: reads[index].Key, Exists: state.Exists, Version: Version(state.Version), Value: state.Value}
+		for _, entry := range state.Entries {
+			if entry.HasField {
+				if item.Fields == nil {
+					item.Fields = make(map[string][]byte, len(state.Entries))
+				}
+				item.Fields[entry.Name] = entry.Field
+			}
+			if entry.HasCounter {
+				if item.Counters == nil {
+					item.Counters = make(map[string]int64)
+				}
+				item.Counters[entry.Name] = entry.Counter
+			}
+			if state.HasMore {
+				item.NextStartAfter = entry.Name
+			}
+		}
+	}
+	return items
+}

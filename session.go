@@ -1,0 +1,140 @@
+package jubilee
+
+import (
+	"context"
+	"fmt"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/writerhost"
+)
+
+// Session orders its calls causally: whoever sees one of its commits also sees everything that the
+// session had read or written before. It is safe for concurrent use.
+type Session struct {
+	host  *writerhost.Host
+	state writer.Session
+}
+
+// GetToken returns the session's history. A call that fails can extend it too. A token does not
+// carry unknown commits: pass [Session.GetUnknownCommits] on as AfterTransactionIDs, or settle them.
+func (s *Session) GetToken() Token { return Token(s.host.GetTokens().Format(s.state.GetToken())) }
+
+// MergeToken adds the history of token to the session. It returns [ErrInvalidToken], and changes
+// nothing, unless this cluster issued every part of token.
+func (s *Session) MergeToken(token Token) error {
+	timestamp, err := s.host.GetTokens().Parse(string(token))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	s.state.RaiseToken(timestamp)
+	return nil
+}
+
+// GetUnknownCommits returns the IDs of the session's commits that ended with [ErrOutcomeUnknown] and
+// are not resolved yet. The session's next commit settles them first, to be ordered after them.
+func (s *Session) GetUnknownCommits() []TransactionID {
+	var ids []TransactionID
+	for _, id := range s.state.GetUnknownIDs() {
+		ids = append(ids, id.UUID())
+	}
+	return ids
+}
+
+// WaiveUnknownCommit lets later commits proceed without settling id. If id is committed, they may
+// then be ordered before it.
+func (s *Session) WaiveUnknownCommit(id TransactionID) {
+	s.state.RemoveUnknownID(record.ConvertUUID(id))
+}
+
+// Commit applies request atomically. It returns nil only if the request is committed, by this call
+// or by another with the same ID. On failure the result has only its ID set, if there is one.
+func (s *Session) Commit(ctx context.Context, request CommitRequest) (CommitResult, error) {
+	id := record.ConvertUUID(request.ID)
+	call, err := s.host.BeginCall(ctx)
+	if err != nil {
+		return CommitResult{ID: request.ID}, s.wrapError("commit", writer.NewRefusalError(&s.state, id, err))
+	}
+	defer call.End()
+	writes := make([]writer.Write, len(request.Writes))
+	for index := range writes {
+		writes[index] = writer.Write(request.Writes[index])
+	}
+	commit, err := writer.NewCommit(s.host.GetShardCount(), &s.state, writer.CommitRequest{
+		ID: id, AfterIDs: convertIDs(request.AfterTransactionIDs), Conditions: convertConditions(request.Conditions), Writes: writes,
+	})
+	if err != nil {
+		return CommitResult{ID: request.ID}, s.wrapError("commit", err)
+	}
+	call.Run(ctx, commit)
+	return convertCommitResult(commit.Result), s.wrapError("commit", commit.Err)
+}
+
+// Settle returns the outcome of id, first aborting it permanently if it is undecided.
+func (s *Session) Settle(ctx context.Context, id TransactionID) (OutcomeResult, error) {
+	result, err := s.queryOutcome(ctx, id, true)
+	return result, s.wrapError("settle", err)
+}
+
+// GetOutcome is Settle without the abort. An ID that was never used is undecided.
+func (s *Session) GetOutcome(ctx context.Context, id TransactionID) (OutcomeResult, error) {
+	result, err := s.queryOutcome(ctx, id, false)
+	return result, s.wrapError("get outcome", err)
+}
+
+var outcomesByState = map[message.Outcome_State]Outcome{
+	message.Outcome_UNDECIDED: OutcomeUndecided,
+	message.Outcome_COMMITTED: OutcomeCommitted,
+	message.Outcome_ABORTED:   OutcomeAborted,
+	message.Outcome_EXPIRED:   OutcomeExpired,
+}
+
+func (s *Session) queryOutcome(ctx context.Context, id TransactionID, shouldAbort bool) (OutcomeResult, error) {
+	query, err := writer.NewOutcomeQuery(&s.state, record.ConvertUUID(id), shouldAbort)
+	if err == nil {
+		err = s.runOperation(ctx, query)
+	}
+	if err != nil {
+		return OutcomeResult{}, err
+	}
+	return OutcomeResult{Outcome: outcomesByState[query.Result.State], Version: Version(query.Result.CommitTs)}, query.Err
+}
+
+// runOperation runs a call of one operation. It returns an error only if the call is refused.
+func (s *Session) runOperation(ctx context.Context, operation writer.Operation) error {
+	call, err := s.host.BeginCall(ctx)
+	if err != nil {
+		return err
+	}
+	defer call.End()
+	call.Run(ctx, operation)
+	return nil
+}
+
+func (s *Session) wrapError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", operation, s.host.ExplainError(err))
+}
+
+func convertIDs(ids []TransactionID) []record.ID {
+	converted := make([]record.ID, len(ids))
+	for index, id := range ids {
+		converted[index] = record.ConvertUUID(id)
+	}
+	return converted
+}
+
+func convertConditions(conditions []Condition) []writer.Condition {
+	converted := make([]writer.Condition, len(conditions))
+	for index := range conditions {
+		converted[index] = writer.Condition(conditions[index])
+	}
+	return converted
+}
+
+func convertCommitResult(result writer.CommitResult) CommitResult {
+	return CommitResult{ID: result.ID.UUID(), Version: Version(result.CommitTs)}
+}

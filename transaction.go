@@ -1,0 +1,161 @@
+package jubilee
+
+import (
+	"context"
+	"errors"
+
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/writerhost"
+)
+
+// Snapshot serves the reads of one run of a closure, all from one consistent state. It is not safe
+// for concurrent use. Once a read has failed, every later one fails, and the closure should return
+// the error; the library decides whether to run it again.
+type Snapshot struct {
+	session *Session
+	call    writerhost.Call
+	// state is nil once the closure has returned.
+	state      *writer.Transaction
+	roundCount int
+}
+
+// Transaction is a Snapshot that also buffers writes. Its reads see those writes, with Version 0.
+type Transaction struct{ Snapshot }
+
+// ReadOnlyResult describes a finished [Session.RunReadOnly].
+type ReadOnlyResult struct {
+	// RoundCount is the number of sequential rounds of messages, over all runs of the closure.
+	RoundCount int
+}
+
+// TransactionOptions configures [Session.RunTransaction]. The fields are those of [CommitRequest].
+type TransactionOptions struct {
+	ID                  TransactionID
+	AfterTransactionIDs []TransactionID
+}
+
+// RunReadOnly runs closure with all its reads in one snapshot, and returns the closure's error. If
+// an item that the closure has read changes before a later read, it may run again, so it must have
+// no external side effects.
+func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context, *Snapshot) error) (ReadOnlyResult, error) {
+	var result ReadOnlyResult
+	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{IsReadOnly: true})
+	if err != nil {
+		return result, s.wrapError("run read-only transaction", err)
+	}
+	defer call.End()
+	for ; ; state.Restart() {
+		snapshot := &Snapshot{session: s, call: call, state: state}
+		err := snapshot.runClosure(func() error { return closure(ctx, snapshot) })
+		result.RoundCount += snapshot.roundCount
+		switch readError := state.Err(); {
+		case errors.Is(readError, writer.ErrRestart):
+		case readError == nil || errors.Is(err, readError):
+			return result, err
+		default:
+			return result, s.wrapError("read", readError)
+		}
+	}
+}
+
+// RunTransaction runs closure and commits its writes, provided that nothing it read has changed.
+// Otherwise it runs the closure again, until the deadline; so the closure must have no external
+// side effects. It is never run again after a commit with an unknown outcome.
+//
+// If the closure returns an error, nothing is written, and the returned error matches both that
+// error and [ErrNotCommitted]; options.ID is then permanently aborted. A call whose options.ID is
+// already committed succeeds, whatever the closure does.
+func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions, closure func(context.Context, *Transaction) error) (CommitResult, error) {
+	id := record.ConvertUUID(options.ID)
+	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{ID: id, AfterIDs: convertIDs(options.AfterTransactionIDs)})
+	if err != nil {
+		return CommitResult{ID: options.ID}, s.wrapError("run transaction", err)
+	}
+	defer call.End()
+	for ; ; state.Restart() {
+		transaction := &Transaction{Snapshot{session: s, call: call, state: state}}
+		var commit *writer.Commit
+		if err := transaction.runClosure(func() error { return closure(ctx, transaction) }); err != nil {
+			commit = state.NewRollback(err)
+		} else {
+			commit = state.NewCommit()
+		}
+		if call.Run(ctx, commit); !commit.ShouldRestart() {
+			return convertCommitResult(commit.Result), s.wrapError("run transaction", commit.Err)
+		}
+	}
+}
+
+func (s *Session) beginTransaction(ctx context.Context, options writer.TransactionOptions) (writerhost.Call, *writer.Transaction, error) {
+	state, err := writer.NewTransaction(s.host.GetShardCount(), &s.state, options)
+	if err != nil {
+		return writerhost.Call{}, nil, err
+	}
+	call, err := s.host.BeginCall(ctx)
+	if err != nil && !options.IsReadOnly {
+		err = writer.NewRefusalError(&s.state, options.ID, err)
+	}
+	return call, state, err
+}
+
+func (s *Snapshot) runClosure(closure func() error) error {
+	defer func() { s.state = nil }()
+	return closure()
+}
+
+// GetItems reads several keys in one round, and returns one item per element of reads. One closure
+// may make 1,000 different reads.
+//
+// In a Transaction, a read of named Fields conflicts only with writes to those names, as long as one
+// of them exists. Otherwise Item.Exists depends on every write to the key; GetField avoids that.
+func (s *Snapshot) GetItems(ctx context.Context, reads ...KeyRead) ([]Item, error) {
+	return s.readItems(ctx, reads, true)
+}
+
+// GetItem reads one whole item.
+func (s *Snapshot) GetItem(ctx context.Context, key string) (Item, error) {
+	items, err := s.GetItems(ctx, KeyRead{Key: key})
+	if err != nil {
+		return Item{}, err
+	}
+	return items[0], nil
+}
+
+// GetField reads one field. In a Transaction it conflicts only with writes to that name.
+func (s *Snapshot) GetField(ctx context.Context, key, field string) (value []byte, exists bool, err error) {
+	items, err := s.readItems(ctx, []KeyRead{{Key: key, Fields: []string{field}}}, false)
+	if err != nil {
+		return nil, false, err
+	}
+	value, exists = items[0].Fields[field]
+	return value, exists, nil
+}
+
+func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistence bool) ([]Item, error) {
+	if s.state == nil {
+		return nil, ErrTransactionFinished
+	}
+	read, err := s.state.NewRead(convertKeyReads(reads), needsExistence)
+	if err == nil {
+		s.call.Run(ctx, read)
+		s.roundCount += read.Result.RoundCount
+		err = read.Err
+	}
+	if err != nil {
+		return nil, s.session.wrapError("read", err)
+	}
+	return convertStates(reads, read.Result.States), nil
+}
+
+// AddWrites buffers copies of writes, for example tx.AddWrites(jubilee.PutValue(key, value)). An
+// invalid write makes RunTransaction fail. AddWrites panics with [ErrTransactionFinished] after the
+// closure has returned, since the writes would be lost silently.
+func (t *Transaction) AddWrites(writes ...Write) {
+	if t.state == nil {
+		panic(ErrTransactionFinished)
+	}
+	for _, write := range writes {
+		t.state.AddWrite(writer.Write(write))
+	}
+}
