@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/coordinator"
+	"jubilee.example/jubilee/internal/record"
+)
+
+func init() {
+	registerCommand[putCommand]("put", "Replace one item by a value, or set one of its fields.")
+	registerCommand[deleteCommand]("delete", "Delete keys atomically, or one field of each.")
+	registerCommand[commitCommand]("commit", "Commit a transaction given as the JSON of the API's Commit request.")
+}
+
+type commitResult struct {
+	TransactionID jubilee.TransactionID `json:"transaction_id"`
+	Version       string                `json:"version"`
+	SessionToken  jubilee.Token         `json:"session_token"`
+}
+
+func commitAndPrint(ctx context.Context, env *environment, session *jubilee.Session, request jubilee.CommitRequest) error {
+	committed, err := session.Commit(ctx, request)
+	if err != nil {
+		return err
+	}
+	result := commitResult{TransactionID: committed.ID, Version: committed.Version.String(), SessionToken: session.GetToken()}
+	return env.printResult(result, fmt.Sprintf("committed transaction %s at version %s", committed.ID, committed.Version))
+}
+
+// writeFlags are the flags that put and delete share.
+type writeFlags struct {
+	sessionFlags
+	Field         *string `placeholder:"NAME" help:"Write only this field."`
+	TransactionID *string `name:"transaction-id" placeholder:"UUID" help:"UUIDv7 that makes a repetition of this command commit at most once."`
+}
+
+func (f *writeFlags) commitWrites(ctx context.Context, env *environment, writes ...jubilee.Write) (err error) {
+	request := jubilee.CommitRequest{Writes: writes}
+	if f.TransactionID != nil {
+		if request.ID, err = jubilee.ParseTransactionID(*f.TransactionID); err != nil {
+			return withExitCode(exitUsage, fmt.Errorf("--transaction-id: %w", err))
+		}
+	}
+	return f.runInSession(ctx, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
+		return commitAndPrint(ctx, env, session, request)
+	})
+}
+
+type putCommand struct {
+	writeFlags
+	Key       string  `arg:"" help:"Key to write."`
+	Value     *string `arg:"" optional:"" help:"Value as text."`
+	ValueFile string  `placeholder:"FILE" help:"Read the value from a file, or from standard input with -."`
+}
+
+func (c *putCommand) Run(ctx context.Context, env *environment) (err error) {
+	var value []byte
+	switch {
+	case (c.Value == nil) == (c.ValueFile == ""):
+		return withExitCode(exitUsage, errors.New("put takes either <value> or --value-file"))
+	case c.Value != nil:
+		value = []byte(*c.Value)
+	default:
+		if value, err = readInput(ctx, env, c.ValueFile, record.MaxValueBytes); err != nil {
+			return err
+		}
+	}
+	if c.Field != nil {
+		return c.commitWrites(ctx, env, jubilee.SetField(c.Key, *c.Field, value))
+	}
+	return c.commitWrites(ctx, env, jubilee.PutValue(c.Key, value))
+}
+
+type deleteCommand struct {
+	writeFlags
+	Keys []string `arg:"" name:"key" sep:"none" help:"Keys to delete."`
+}
+
+func (c *deleteCommand) Run(ctx context.Context, env *environment) error {
+	writes := make([]jubilee.Write, len(c.Keys))
+	for index, key := range c.Keys {
+		if c.Field != nil {
+			writes[index] = jubilee.DeleteField(key, *c.Field)
+		} else {
+			writes[index] = jubilee.DeleteKey(key)
+		}
+	}
+	return c.commitWrites(ctx, env, writes...)
+}
+
+type commitCommand struct {
+	sessionFlags
+	File       string `arg:"" default:"-" help:"File with the request. The default is standard input."`
+	GenerateID bool   `name:"generate-id" help:"Generate the transactionId if the request has none. Each run then commits again."`
+}
+
+func (c *commitCommand) Run(ctx context.Context, env *environment) error {
+	content, err := readInput(ctx, env, c.File, coordinator.MaxBodyBytes)
+	if err != nil {
+		return err
+	}
+	message := &jubileev1.CommitRequest{}
+	if err := coordinator.DecodeJSON(content, message); err != nil {
+		return withExitCode(exitUsage, fmt.Errorf("parse commit request: %w", err))
+	}
+	return c.runInSession(ctx, func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error {
+		if message.GetTransactionId() == "" && c.GenerateID {
+			id, err := client.NewTransactionID(ctx, "")
+			if err != nil {
+				return err
+			}
+			message.TransactionId = id.String()
+		}
+		request, err := coordinator.ConvertCommitRequest(message)
+		if err != nil {
+			return err
+		}
+		if err := session.MergeToken(jubilee.Token(message.GetSessionToken())); err != nil {
+			return fmt.Errorf("sessionToken: %w", err)
+		}
+		return commitAndPrint(ctx, env, session, request)
+	})
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/topology"
+)
+
+func init() {
+	registerCommand[initCommand]("init", "Write the configuration and credentials of a cluster on several hosts.")
+}
+
+const (
+	defaultCoordinatorPort = "7400"
+	defaultStoragePort     = "7500"
+)
+
+type initCommand struct {
+	OutputDir        string        `required:"" placeholder:"DIR" help:"Directory that receives cluster.yaml and credentials/."`
+	StorageHosts     []string      `required:"" placeholder:"HOST[:PORT][@ZONE]" help:"Storage nodes, at least 3, numbered from 1. The default port is 7500."`
+	CoordinatorHosts []string      `placeholder:"HOST[:PORT]" help:"Coordinators, numbered from 1. The default port is 7400."`
+	ListenHost       string        `placeholder:"HOST" help:"Host that every node binds, such as 0.0.0.0. By default a node binds its own host."`
+	Shards           *int          `placeholder:"N" help:"Number of shards, which cannot change later. The default is 5 per storage node."`
+	IDRetention      time.Duration `name:"id-retention" default:"10m" help:"How long the outcome of a transaction ID stays available, at least 5s."`
+}
+
+func (c *initCommand) Run(_ context.Context, env *environment) error {
+	config := topology.NewConfig(getFlagValue(c.Shards, 5*len(c.StorageHosts)), c.IDRetention, c.StorageHosts, c.CoordinatorHosts)
+	c.expandHosts(config.StorageNodes, defaultStoragePort)
+	c.expandHosts(config.Coordinators, defaultCoordinatorPort)
+	if err := config.Validate(); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	configPath, err := credentials.InitializeCluster(c.OutputDir, config)
+	if errors.Is(err, fs.ErrExist) {
+		return withExitCode(exitUsage, fmt.Errorf("init does not overwrite a cluster's files: %w", err))
+	} else if err != nil {
+		return err
+	}
+	credentialsDirectory := filepath.Join(c.OutputDir, config.CredentialsDirectory)
+	result := map[string]string{"config": configPath, "cluster_id": config.ClusterID, "credentials_directory": credentialsDirectory}
+
+	var text strings.Builder
+	fmt.Fprintf(&text, "Wrote %s and %s. Copy cluster.yaml and the listed credentials to each host, and run:\n", configPath, credentialsDirectory)
+	for _, node := range config.StorageNodes {
+		fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key\n", node.Address, node.ID)
+		fmt.Fprintf(&text, "  jubilee storage --config cluster.yaml --node-id %d --data-dir DIR", node.ID)
+	}
+	for _, node := range config.Coordinators {
+		fmt.Fprintf(&text, "\n%s: ca.crt client.crt client.key coordinator.crt coordinator.key api-token session-token.key\n", node.Address)
+		fmt.Fprintf(&text, "  jubilee coordinator --config cluster.yaml --node-id %d", node.ID)
+	}
+	return env.printResult(result, text.String())
+}
+
+// expandHosts replaces each Address of the form HOST[:PORT][@ZONE] by the fields that it stands for.
+func (c *initCommand) expandHosts(nodes []topology.Node, defaultPort string) {
+	for index := range nodes {
+		node := &nodes[index]
+		node.Address, node.Zone, _ = strings.Cut(node.Address, "@")
+		host, port, err := net.SplitHostPort(node.Address)
+		if err != nil {
+			host = strings.Trim(node.Address, "[]")
+		}
+		port = cmp.Or(port, defaultPort)
+		node.Address = net.JoinHostPort(host, port)
+		if c.ListenHost != "" {
+			node.ListenAddress = net.JoinHostPort(c.ListenHost, port)
+		}
+	}
+}

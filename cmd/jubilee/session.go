@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/coordinator"
+)
+
+// sessionFlags are the flags of the commands that run one library call.
+type sessionFlags struct {
+	configFlag
+	SessionToken string        `placeholder:"TOKEN" help:"Session token of an earlier result, to order this call after it."`
+	Timeout      time.Duration `default:"10s" help:"Deadline of the call, retries included."`
+}
+
+type sessionOperation func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error
+
+// runInSession runs operation, and gives a library error its exit code and API error code.
+func (f *sessionFlags) runInSession(ctx context.Context, operation sessionOperation) error {
+	if err := checkFlagMinimum("timeout", &f.Timeout, time.Millisecond); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	client, err := jubilee.Open(f.Config, jubilee.Options{})
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer client.Close()
+	session, err := client.ResumeSession(jubilee.Token(f.SessionToken))
+	if err != nil {
+		return withExitCode(exitUsage, fmt.Errorf("--session-token: %w", err))
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	return classifyLibraryError(operation(ctx, client, session))
+}
+
+func classifyLibraryError(err error) error {
+	if _, isClassified := errors.AsType[*exitError](err); isClassified || err == nil {
+		return err
+	}
+	failure := &exitError{error: err, exitCode: exitFailure, errorCode: coordinator.GetErrorCode(err).String()}
+	switch {
+	case errors.Is(err, jubilee.ErrIDOutOfRange):
+		failure.exitCode = exitOutcomeUnknown
+	case errors.Is(err, jubilee.ErrOutcomeUnknown):
+		return withExitCode(exitOutcomeUnknown, err)
+	case errors.Is(err, jubilee.ErrInvalidArgument):
+		failure.exitCode = exitUsage
+	}
+	return failure
+}
+
+// readInput returns the content of the file at path, or of standard input if path is "-".
+func readInput(ctx context.Context, env *environment, path string, maxBytes int64) ([]byte, error) {
+	source, name := env.Stdin, "standard input"
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, withExitCode(exitUsage, err)
+		}
+		defer file.Close()
+		source, name = file, path
+	}
+	// A read of a terminal or pipe cannot be interrupted, but the first signal must end the command.
+	var content []byte
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		content, err = io.ReadAll(io.LimitReader(source, maxBytes+1))
+		result <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return nil, fmt.Errorf("read %s: %w", name, ctx.Err())
+	case err := <-result:
+		if err == nil && int64(len(content)) > maxBytes {
+			err = fmt.Errorf("size of %s exceeds the limit of %d bytes", name, maxBytes)
+		}
+		return content, withExitCode(exitUsage, err)
+	}
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"jubilee.example/jubilee"
+)
+
+func init() {
+	registerCommand[settleCommand]("settle", "Print the outcome of a transaction ID, first aborting it if it is undecided.")
+}
+
+type settleCommand struct {
+	sessionFlags
+	TransactionID string `arg:"" name:"transaction-id" help:"UUIDv7 of the transaction."`
+	NoAbort       bool   `help:"Leave an undecided transaction undecided."`
+}
+
+type settleResult struct {
+	TransactionID jubilee.TransactionID `json:"transaction_id"`
+	Outcome       string                `json:"outcome"`
+	Version       string                `json:"version,omitempty"`
+	SessionToken  jubilee.Token         `json:"session_token"`
+}
+
+func (c *settleCommand) Run(ctx context.Context, env *environment) error {
+	id, err := jubilee.ParseTransactionID(c.TransactionID)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	return c.runInSession(ctx, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
+		queryOutcome := session.Settle
+		if c.NoAbort {
+			queryOutcome = session.GetOutcome
+		}
+		outcome, err := queryOutcome(ctx, id)
+		if err != nil {
+			return withExitCode(exitOutcomeUnknown, fmt.Errorf("settle transaction %s: %w", id, err))
+		}
+		result := settleResult{TransactionID: id, Outcome: outcome.Outcome.String(), SessionToken: session.GetToken()}
+		if outcome.Outcome == jubilee.OutcomeCommitted {
+			result.Version = outcome.Version.String()
+		}
+		if err := env.printResult(result, result.Outcome); err != nil {
+			return withExitCode(exitFailure, err)
+		}
+		if outcome.Outcome == jubilee.OutcomeExpired || outcome.Outcome == jubilee.OutcomeUndecided {
+			return withExitCode(exitOutcomeUnknown, fmt.Errorf("transaction %s is %s, so its outcome is unknown", id, outcome.Outcome))
+		}
+		return nil
+	})
+}

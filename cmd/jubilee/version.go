@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
+)
+
+func init() { registerCommand[versionCommand]("version", "Print the release and the format versions.") }
+
+type versionCommand struct{}
+
+type versionResult struct {
+	Release       string `json:"release"`
+	Commit        string `json:"commit"`
+	GoVersion     string `json:"go_version"`
+	WireFormat    int    `json:"wire_format"`
+	StorageFormat int    `json:"storage_format"`
+	ConfigFormat  int    `json:"config_format"`
+}
+
+func (*versionCommand) Run(_ context.Context, env *environment) error {
+	build, hasBuildInfo := debug.ReadBuildInfo()
+	if !hasBuildInfo {
+		return errors.New("the executable has no build information")
+	}
+	result := versionResult{
+		Release: build.Main.Version, Commit: "unknown", GoVersion: build.GoVersion,
+		WireFormat: transport.WireVersion, StorageFormat: record.FormatVersion, ConfigFormat: topology.FormatVersion,
+	}
+	for _, setting := range build.Settings {
+		if setting.Key == "vcs.revision" {
+			result.Commit = setting.Value
+		}
+	}
+	return env.printResult(result, fmt.Sprintf("jubilee %s (commit %s, %s)\nwire format %d, storage format %d, configuration format %d",
+		result.Release, result.Commit, result.GoVersion, result.WireFormat, result.StorageFormat, result.ConfigFormat))
+}
