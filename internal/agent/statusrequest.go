@@ -41,16 +41,20 @@ func (a *Agent) applyHorizon(id record.ID, outcome *message.Outcome) {
 	}
 }
 
-// getIDTimeMs returns the time that new IDs should carry. It is above idHorizon even if a wrong
-// cluster time once pushed that too far.
+// getIDTimeMs returns the time that new IDs should carry, or 0 if there is no cluster time yet. It
+// is above idHorizon even if a wrong cluster time once pushed that too far.
 func (a *Agent) getIDTimeMs() int64 {
-	return max(a.environment.GetClusterTimeMs(), a.proposedShard.IdHorizonMs+a.config.IDRetention.Milliseconds())
+	clusterTimeMs := a.environment.GetClusterTimeMs()
+	if clusterTimeMs == 0 {
+		return 0
+	}
+	return max(clusterTimeMs, a.proposedShard.IdHorizonMs+a.config.IDRetention.Milliseconds())
 }
 
 // checkFutureID refuses an ID whose status record would outlive the retention period by too much.
 func (a *Agent) checkFutureID(id record.ID) *message.Failure {
 	timeMs := a.getIDTimeMs()
-	if id.GetTimeMs() <= timeMs+a.config.IDFutureTolerance.Milliseconds() || a.environment.GetClusterTimeMs() == 0 {
+	if id.GetTimeMs() <= timeMs+a.config.IDFutureTolerance.Milliseconds() || timeMs == 0 {
 		return nil
 	}
 	a.countPath(pathFutureIDRefused)

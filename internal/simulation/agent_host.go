@@ -19,9 +19,11 @@ type agentHost struct {
 	storeClient storeClient
 	// clusterTimeError is added to the cluster time during the fault phase.
 	clusterTimeError time.Duration
-	lastSettled      *record.Settled
-	lastSentClock    hlc.Timestamp
-	hasStopped       bool
+	// clusterTimeKnownAt is the simulated time until which there is no cluster time.
+	clusterTimeKnownAt time.Duration
+	lastSettled        *record.Settled
+	lastSentClock      hlc.Timestamp
+	hasStopped         bool
 }
 
 // startAgent starts an agent that takes shard from the existing ones, which keep running.
@@ -30,6 +32,9 @@ func (s *simulation) startAgent(shard int) *agentHost {
 	host.storeClient = storeClient{store: s.store, shard: shard, deliver: host.runStep}
 	if s.drawFault(0.5) {
 		host.clusterTimeError = s.drawDuration(-s.maxClusterTimeError, s.maxClusterTimeError)
+	}
+	if s.maxClusterTimeError > 0 && s.drawFault(0.2) {
+		host.clusterTimeKnownAt, s.mayStoreFutureIDs = s.now+s.drawLongDelay(s.maxDelay), true
 	}
 	config := s.agentConfig
 	config.Shard, config.Owner = shard, s.random.Uint64()|1
@@ -131,7 +136,7 @@ func (h *agentHost) GetClusterTimeMs() int64 {
 	if !h.areFaultsEnabled {
 		return h.getWallTimeMs()
 	}
-	if h.maxClusterTimeError > 0 && h.drawChance(0.05) {
+	if h.now < h.clusterTimeKnownAt {
 		return 0
 	}
 	return h.getWallTimeMs() + h.clusterTimeError.Milliseconds()

@@ -185,15 +185,17 @@ func TestKnownFailure09WriterRacesRecovery(t *testing.T) {
 
 func TestKnownFailure10AppliedCASIsReportedAsTimeout(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.interceptBatch = func(host *agentHost, batch kv.Batch, done func([]kv.Result, error)) bool {
-			held := &heldBatch{host, batch, done}
-			if held.applyCASes() == 0 {
-				return false
-			}
-			s.schedule(time.Millisecond, held.reportTimeout)
-			return true
-		}
-		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
+		request := s.newIncrement()
+		waitForPrepareCAS := s.holdNextCAS(record.GetDataKey(s.keys[0]))
+		s.schedule(20*time.Millisecond, func() {
+			prepareCAS := waitForPrepareCAS()
+			s.Positive(prepareCAS.applyCASes())
+			prepareCAS.reportTimeout()
+		})
+		waitForCommit, commitCAS := s.startUntilCommitCAS(s.addClient(), request)
+		s.Positive(commitCAS.applyCASes())
+		commitCAS.reportTimeout()
+		s.NoError(waitForCommit().Err)
 		s.requireCounters(1, 1)
 	})
 }

@@ -56,7 +56,7 @@ func newScenario(t *testing.T, seed uint64, adjustments []func(*agent.Config)) *
 		adjust(&config)
 	}
 	p := parameters{shardCount: 3, agentConfig: config, minWriterTimeout: 30 * time.Millisecond, downTimeout: time.Second}
-	p.encodeRate = 1
+	p.encodeRate, p.maxClockRate = 1, 1
 	s := &scenario{newSimulation(events, p), require.New(t), t}
 	for index := range 6 {
 		s.keys = append(s.keys, findKeyOnShard(index, index%3, 3))

@@ -36,6 +36,8 @@ type simulation struct {
 	settledCopies [maxShardCount][]*record.Settled
 	// wallTimeOffset is added to the wall time.
 	wallTimeOffset time.Duration
+	// mayStoreFutureIDs reports that an agent had no cluster time, and so could not refuse IDs from the future.
+	mayStoreFutureIDs bool
 
 	knownIDs   []record.ID
 	valueCount int64
