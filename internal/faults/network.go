@@ -1,0 +1,116 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
+)
+
+const (
+	// A node may be paused or dead, so each call to it is short.
+	callTimeout   = 500 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
+)
+
+// NetworkFaults are the faults of one storage node. The zero value means none.
+type NetworkFaults struct {
+	transport.Faults
+	// CutShards lists the shards whose messages the node neither sends nor receives.
+	CutShards []int
+}
+
+func (in *injector) drawNetworkFault(kind Kind, random *rand.Rand) fault {
+	var description string
+	var common NetworkFaults
+	// A message passes the hooks of its sender and of its receiver, unless one of them is a client.
+	switch kind {
+	case Partition, OneWayPartition:
+		return in.drawPartition(kind, random)
+	case CutShard:
+		common.CutShards = []int{random.IntN(in.cluster.ShardCount)}
+		description = fmt.Sprintf("shard %d", common.CutShards[0])
+	case Drop:
+		common.DropProbability = 0.005 + 0.1*random.Float64()
+		description = fmt.Sprintf("probability %.3f", common.DropProbability)
+	case Delay:
+		common.DelayProbability, common.MaxDelay = 0.01+0.2*random.Float64(), time.Duration(10<<random.IntN(7))*time.Millisecond
+		description = fmt.Sprintf("probability %.3f, up to %s", common.DelayProbability, common.MaxDelay)
+	case Duplicate:
+		common.DuplicateProbability = 0.05 + 0.3*random.Float64()
+		description = fmt.Sprintf("probability %.3f", common.DuplicateProbability)
+	default:
+		common.ReorderProbability = 0.05 + 0.3*random.Float64()
+		description = fmt.Sprintf("probability %.3f", common.ReorderProbability)
+	}
+	settings := map[topology.NodeID]NetworkFaults{}
+	for _, node := range in.cluster.StorageNodes {
+		common.Seed = random.Uint64()
+		settings[node.ID] = common
+	}
+	return in.newNetworkFault(description, settings)
+}
+
+// drawPartition blocks messages between two sides. Clients reach both, so that a deposed leader and
+// its agent still receive requests. Each side has the rule, so it survives the restart of one node.
+func (in *injector) drawPartition(kind Kind, random *rand.Rand) fault {
+	var ids []topology.NodeID
+	for _, index := range random.Perm(len(in.cluster.StorageNodes)) {
+		ids = append(ids, in.cluster.StorageNodes[index].ID)
+	}
+	boundary := 1 + random.IntN(len(ids)-1)
+	senders, receivers := ids[:boundary], ids[boundary:]
+	senderFaults, receiverFaults := transport.Faults{BlockedDestinations: receivers}, transport.Faults{BlockedSources: senders}
+	description := fmt.Sprintf("from nodes %v to nodes %v", senders, receivers)
+	if kind == Partition {
+		senderFaults.BlockedSources, receiverFaults.BlockedDestinations = receivers, senders
+		description = fmt.Sprintf("between nodes %v and nodes %v", senders, receivers)
+	}
+	settings := map[topology.NodeID]NetworkFaults{}
+	for _, id := range senders {
+		settings[id] = NetworkFaults{Faults: senderFaults}
+	}
+	for _, id := range receivers {
+		settings[id] = NetworkFaults{Faults: receiverFaults}
+	}
+	return in.newNetworkFault(description, settings)
+}
+
+func (in *injector) newNetworkFault(description string, settings map[topology.NodeID]NetworkFaults) fault {
+	return fault{description: description, inject: func(ctx context.Context, hold func()) error {
+		if err := in.applySettings(ctx, settings); err != nil {
+			return err
+		}
+		hold()
+		return in.applySettings(ctx, nil)
+	}}
+}
+
+// applySettings sets the faults of every storage node. It retries each node until it answers, because
+// the process track may have killed or paused it.
+func (in *injector) applySettings(ctx context.Context, settings map[topology.NodeID]NetworkFaults) error {
+	var group errgroup.Group
+	for _, node := range in.cluster.StorageNodes {
+		group.Go(func() error {
+			for {
+				callContext, cancel := context.WithTimeout(ctx, callTimeout)
+				err := in.cluster.SetNetworkFaults(callContext, node.ID, settings[node.ID])
+				cancel()
+				if err == nil {
+					return nil
+				}
+				select {
+				case <-ctx.Done():
+					return fmt.Errorf("set the network faults of %s: %w", node.Name, err)
+				case <-time.After(retryInterval):
+				}
+			}
+		})
+	}
+	return group.Wait()
+}
