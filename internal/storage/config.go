@@ -24,6 +24,12 @@ type Network interface {
 // MaxMessageBytes bounds the size of a message between storage nodes.
 const MaxMessageBytes = 64 << 20
 
+const (
+	minMemtableBytes      = 16 << 10
+	maxMemtableBytes      = 1 << 30
+	maxSnapshotChunkBytes = 16 << 20
+)
+
 // Config configures a Node. A zero tuning parameter selects its default.
 type Config struct {
 	// ClusterID and NodeID identify the owner of DataDirectory.
@@ -63,7 +69,7 @@ type Config struct {
 	MemtableBytes int64
 	// BlockCacheBytes bounds the engine's block cache. The default is 256 MiB.
 	BlockCacheBytes int64
-	// KeyCacheBytes bounds the cache of recently used keys, over all shards. The default is 128 MiB.
+	// KeyCacheBytes bounds the cache of recently used keys, over all shards. The default is 64 MiB.
 	KeyCacheBytes int64
 	// SnapshotChunkBytes is the target size of one snapshot message. The default is 1 MiB.
 	SnapshotChunkBytes int64
@@ -85,7 +91,7 @@ func (c *Config) applyDefaults() {
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 256<<20)
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
 	c.BlockCacheBytes = cmp.Or(c.BlockCacheBytes, 256<<20)
-	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 128<<20)
+	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 64<<20)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
 }
 
@@ -97,14 +103,18 @@ func (c *Config) validate() error {
 		return errors.New("parameter NodeID is 0, expected a positive value")
 	case c.DataDirectory == "":
 		return errors.New("parameter DataDirectory is empty")
+	case c.MemtableBytes < minMemtableBytes || c.MemtableBytes > maxMemtableBytes:
+		return fmt.Errorf("parameter MemtableBytes is %d, expected %d to %d", c.MemtableBytes, minMemtableBytes, maxMemtableBytes)
+	case c.SnapshotChunkBytes > maxSnapshotChunkBytes:
+		return fmt.Errorf("parameter SnapshotChunkBytes is %d, limit %d", c.SnapshotChunkBytes, maxSnapshotChunkBytes)
 	case slices.Contains(c.LostNodes, c.NodeID):
 		return fmt.Errorf("parameter LostNodes %v contains this node's ID %d", c.LostNodes, c.NodeID)
 	}
 	for name, value := range map[string]int64{
 		"TickInterval": int64(c.TickInterval), "RequestTimeout": int64(c.RequestTimeout),
 		"LogSegmentBytes": c.LogSegmentBytes, "LogRetentionBytes": c.LogRetentionBytes,
-		"MemtableBytes": c.MemtableBytes, "BlockCacheBytes": c.BlockCacheBytes,
-		"KeyCacheBytes": c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes,
+		"BlockCacheBytes": c.BlockCacheBytes,
+		"KeyCacheBytes":   c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes,
 	} {
 		if value < 0 {
 			return fmt.Errorf("parameter %s is %d, expected a positive value", name, value)

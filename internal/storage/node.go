@@ -1,46 +1,249 @@
 // Package storage is the bundled implementation of kv.Store: one Raft group per shard, one shared
 // Raft log and one Pebble database per node. docs/storage.md describes the design.
+//
+// A Node supervises a sequence of incarnations. An incarnation lasts from opening the disk until the
+// first disk failure, and runs one Raft loop, one log writer and one applier per shard.
 package storage
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/kv"
 )
 
+// The delay before the disk is reopened doubles with each failure in quick succession.
+const (
+	minReopenDelayTicks = 2
+	maxReopenDelayTicks = 64
+)
+
+// errIncompatible classifies a data directory that is intact but does not fit the configuration.
+var errIncompatible = errors.New("data directory does not match the configuration")
+
 // Node is one storage node. It serves the shards that it leads, and fails requests for other
 // shards with kv.ErrUnavailable. Its methods are safe for concurrent use.
-type Node struct{}
+type Node struct {
+	config    Config
+	directory *dataDirectory
+	// shards is indexed by shard, with nil for those that the node does not host.
+	shards []*hostedShard
+	hosted []*hostedShard
+
+	// current is nil while the disk is closed. diskMutex is held shared by readers of its disk that
+	// are not among its goroutines.
+	current   atomic.Pointer[incarnation]
+	diskMutex sync.RWMutex
+
+	diskError              atomic.Pointer[error]
+	diskFailureCount       atomic.Uint64
+	installedSnapshotCount atomic.Uint64
+	invalidFrameCount      atomic.Uint64
+
+	closing, closed chan struct{}
+	closeOnce       sync.Once
+	closeErr        error
+}
 
 var _ kv.Store = (*Node)(nil)
 
-// Open locks the data directory and starts the node. It does not wait for peers.
+// hostedShard is the part of a replica that outlives an incarnation.
+type hostedShard struct {
+	requests requestTable
+
+	statusMutex sync.Mutex
+	status      ShardStatus
+}
+
+// Open locks the data directory and starts the node. It does not wait for peers. If the directory
+// is this node's but the disk fails, the node starts out of service and keeps trying to reopen it.
 func Open(config Config) (*Node, error) {
 	config.applyDefaults()
 	if err := config.validate(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open storage node: %w", err)
 	}
-	return nil, errors.ErrUnsupported
+	directory, err := openDataDirectory(&config)
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
+	}
+	n := &Node{
+		config: config, directory: directory, shards: make([]*hostedShard, len(config.Replicas)),
+		closing: make(chan struct{}), closed: make(chan struct{}),
+	}
+	for shard, nodes := range config.Replicas {
+		if slices.Contains(nodes, config.NodeID) {
+			n.shards[shard] = &hostedShard{requests: requestTable{shard: shard}, status: ShardStatus{Shard: shard, Role: RoleRecovering}}
+			n.hosted = append(n.hosted, n.shards[shard])
+		}
+	}
+	if len(config.LostNodes) > 0 {
+		config.Logger.Warn("recovery will not wait for lost nodes; remove the setting once they are replaced", "lost_nodes", config.LostNodes)
+	}
+	first, err := openIncarnation(n)
+	if errors.Is(err, errIncompatible) || errors.Is(err, raftlog.ErrUnsupportedFormat) || (isCorruption(err) && !n.canRebuild()) {
+		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", config.DataDirectory, err), directory.lock.Close())
+	}
+	n.current.Store(first)
+	go n.superviseIncarnations(first, err)
+	go n.expireRequests()
+	return n, nil
+}
+
+func isCorruption(err error) bool {
+	return errors.Is(err, engine.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)
+}
+
+// canRebuild reports whether every hosted shard has other replicas.
+func (n *Node) canRebuild() bool {
+	return !slices.ContainsFunc(n.hosted, func(s *hostedShard) bool { return len(n.config.Replicas[s.requests.shard]) == 1 })
+}
+
+// superviseIncarnations runs one incarnation after another until the node is closed. Its arguments
+// are the result of the first openIncarnation.
+func (n *Node) superviseIncarnations(current *incarnation, err error) {
+	defer close(n.closed)
+	delayTicks := minReopenDelayTicks
+	for {
+		if err == nil {
+			n.diskError.Store(nil)
+			n.current.Store(current)
+			if err = current.runUntilStopped(); err == nil {
+				return
+			}
+			if current.tickCount > 2*maxReopenDelayTicks {
+				delayTicks = minReopenDelayTicks
+			}
+		}
+		n.handleDiskFailure(err)
+		select {
+		case <-n.closing:
+			return
+		case <-time.After(time.Duration(delayTicks) * n.config.TickInterval):
+		}
+		delayTicks = min(2*delayTicks, maxReopenDelayTicks)
+		current, err = openIncarnation(n)
+	}
+}
+
+// handleDiskFailure discards nothing: after an I/O error or a full disk the same files are reopened,
+// and corrupt files are only renamed.
+func (n *Node) handleDiskFailure(err error) {
+	if isCorruption(err) && n.canRebuild() {
+		err = errors.Join(err, n.directory.quarantineState())
+	}
+	n.diskError.Store(&err)
+	n.stopServing()
+	n.diskFailureCount.Add(1)
+	n.config.Logger.Error("disk failed; the replicas are out of service until it reopens", "error", err, "is_corrupt", isCorruption(err))
+}
+
+func (n *Node) stopServing() {
+	for _, shard := range n.hosted {
+		shard.publishStatus(ShardStatus{Shard: shard.requests.shard, Role: RoleFailed}, &n.config)
+		shard.requests.failAll("the node is closed or its disk failed")
+	}
+}
+
+// expireRequests has its own goroutine, so that requests time out even if the disk stalls all others.
+func (n *Node) expireRequests() {
+	interval := max(n.config.RequestTimeout/8, time.Millisecond)
+	reason := fmt.Sprintf("no result within RequestTimeout %v", n.config.RequestTimeout)
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-n.closed:
+			return
+		case <-ticker.C:
+			nextCheck := time.Now().Add(interval)
+			for _, shard := range n.hosted {
+				shard.requests.failOldest(reason, func(r *request) bool { return r.deadline.Before(nextCheck) })
+			}
+		}
+	}
 }
 
 // Submit implements kv.Store.
-func (n *Node) Submit(_ int, _ kv.Batch, done func([]kv.Result, error)) { done(nil, kv.ErrUnavailable) }
+func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	r := &request{operations: batch.Operations, onBatchDone: done, sizeBytes: operationOverheadBytes}
+	isRelaxed := true
+	for _, operation := range batch.Operations {
+		r.sizeBytes += operationOverheadBytes + len(operation.Key) + len(operation.Value)
+		isRelaxed = isRelaxed && operation.Kind == kv.GetRelaxed
+		if isMutation(operation) {
+			r.mutationCount++
+		}
+	}
+	switch target := n.admitRequest(shard, r, batch.Validate()); {
+	case target == nil:
+	case isRelaxed:
+		target.applier.startRead(r, 0)
+	default:
+		target.submitRequest(r)
+	}
+}
 
 // Scan implements kv.Store.
-func (n *Node) Scan(_ int, _ kv.ScanRequest, done func(kv.ScanResult, error)) {
-	done(kv.ScanResult{}, kv.ErrUnavailable)
+func (n *Node) Scan(shard int, scan kv.ScanRequest, done func(kv.ScanResult, error)) {
+	r := &request{scan: scan, onScanDone: done, sizeBytes: operationOverheadBytes + len(scan.Start) + len(scan.End)}
+	if target := n.admitRequest(shard, r, scan.Validate()); target != nil {
+		target.submitRequest(r)
+	}
+}
+
+// admitRequest registers r and returns the replica that serves it, or fails r and returns nil.
+func (n *Node) admitRequest(shard int, r *request, validationErr error) *replica {
+	switch {
+	case validationErr != nil:
+		r.reportError(validationErr)
+		return nil
+	case shard < 0 || shard >= len(n.shards):
+		r.reportError(fmt.Errorf("%w: shard %d is outside 0 to %d", kv.ErrInvalidRequest, shard, len(n.shards)-1))
+		return nil
+	case n.shards[shard] == nil:
+		r.reportError(newUnavailableError(shard, reasonNotLeader))
+		return nil
+	}
+	table := &n.shards[shard].requests
+	r.deadline = time.Now().Add(n.config.RequestTimeout)
+	if !table.addRequest(r) {
+		return nil
+	}
+	// If the incarnation that admitted r has ended since, it has failed r.
+	if current := n.current.Load(); current != nil {
+		return current.replicas[uint32(shard)]
+	}
+	return nil
 }
 
 // Receive accepts a message that the authenticated node from passed to Network.Send. It does not
-// block, and it retains message, which the caller must not modify or reuse.
-func (n *Node) Receive(from NodeID, message []byte) { _, _ = from, message }
-
-// GetLeader returns the leader of a hosted shard, or zero if it is unknown.
-func (n *Node) GetLeader(shard int) NodeID { _ = shard; return 0 }
-
-// GetStatus returns the state of the node and its replicas.
-func (n *Node) GetStatus() Status { return Status{} }
+// block, and it does not retain message.
+func (n *Node) Receive(from NodeID, message []byte) {
+	frame, err := decodeFrame(message)
+	if err != nil {
+		if count := n.invalidFrameCount.Add(1); count&(count-1) == 0 {
+			n.config.Logger.Warn("dropped an invalid storage message", "from_node", from, "error", err, "total_count", count)
+		}
+		return
+	}
+	if current := n.current.Load(); current != nil {
+		current.enqueueFrame(from, frame, len(message))
+	}
+}
 
 // Close hands over leadership if a peer can take it, fails pending requests and releases the data
 // directory. The network should keep running until Close returns.
-func (n *Node) Close() error { return nil }
+func (n *Node) Close() error {
+	n.closeOnce.Do(func() {
+		close(n.closing)
+		<-n.closed
+		n.closeErr = n.directory.lock.Close()
+	})
+	return n.closeErr
+}

@@ -1,5 +1,13 @@
 package storage
 
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
 // Role is the state of one replica.
 type Role string
 
@@ -25,6 +33,8 @@ type ShardStatus struct {
 	Term          uint64
 	CommitIndex   uint64
 	AppliedIndex  uint64
+	// FirstIndex is the index of the oldest entry that the Raft log retains.
+	FirstIndex uint64
 	// WaitingFor lists the nodes whose answer a recovering replica lacks.
 	WaitingFor []NodeID
 }
@@ -35,8 +45,75 @@ type Status struct {
 	Shards []ShardStatus
 	// DiskError describes the failure that currently keeps the node out of service, if any.
 	DiskError string
-	// LogBytes and EngineBytes are the disk space in use.
+	// LogBytes and EngineBytes are the disk space in use. LogBytes counts whole segments.
 	LogBytes, EngineBytes int64
 	// DiskFailureCount and InstalledSnapshotCount count events since Open.
 	DiskFailureCount, InstalledSnapshotCount uint64
+}
+
+// GetLeader returns the leader of a hosted shard, or zero if it is unknown.
+func (n *Node) GetLeader(shard int) NodeID {
+	if shard < 0 || shard >= len(n.shards) || n.shards[shard] == nil {
+		return 0
+	}
+	return n.shards[shard].getStatus().Leader
+}
+
+// GetStatus returns the state of the node and its replicas.
+func (n *Node) GetStatus() Status {
+	status := Status{DiskFailureCount: n.diskFailureCount.Load(), InstalledSnapshotCount: n.installedSnapshotCount.Load()}
+	for _, shard := range n.hosted {
+		status.Shards = append(status.Shards, shard.getStatus())
+	}
+	if err := n.diskError.Load(); err != nil {
+		status.DiskError = (*err).Error()
+	}
+	n.diskMutex.RLock()
+	defer n.diskMutex.RUnlock()
+	if current := n.current.Load(); current != nil {
+		status.LogBytes = int64(current.log.GetUsage().SegmentCount) * n.config.LogSegmentBytes
+		status.EngineBytes = current.engine.GetDiskBytes()
+	}
+	return status
+}
+
+// HashReplica reads this node's whole replica of shard, and returns a hash of its keys, versions and
+// values. Replicas with the same appliedIndex must have the same hash.
+func (n *Node) HashReplica(shard int) (appliedIndex, hash uint64, err error) {
+	n.diskMutex.RLock()
+	defer n.diskMutex.RUnlock()
+	current := n.current.Load()
+	if current == nil || current.replicas[uint32(shard)] == nil {
+		return 0, 0, newUnavailableError(shard, "this node has no open replica")
+	}
+	digest := xxhash.New()
+	err = current.replicas[uint32(shard)].readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
+		appliedIndex = chunk.State.GetApplied().GetIndex()
+		for _, record := range chunk.Records {
+			_, _ = digest.Write(binary.AppendUvarint(encodeMessage(0, record), uint64(record.SizeVT())))
+		}
+		return true
+	})
+	return appliedIndex, digest.Sum64(), err
+}
+
+func (s *hostedShard) getStatus() ShardStatus {
+	s.statusMutex.Lock()
+	defer s.statusMutex.Unlock()
+	return s.status
+}
+
+// publishStatus opens or closes the shard for requests, and reports a change of leader.
+func (s *hostedShard) publishStatus(status ShardStatus, config *Config) {
+	s.statusMutex.Lock()
+	previous := s.status
+	if status.IsReadyLeader != previous.IsReadyLeader {
+		s.requests.setAccepting(status.IsReadyLeader)
+	}
+	s.status = status
+	s.statusMutex.Unlock()
+	if status.Leader != previous.Leader || status.IsReadyLeader != previous.IsReadyLeader {
+		config.Logger.Debug("shard leader changed", "shard_id", status.Shard, "leader", status.Leader, "term", status.Term, "is_ready_leader", status.IsReadyLeader)
+		config.OnLeaderChange(status.Shard, status.Leader, status.IsReadyLeader)
+	}
 }

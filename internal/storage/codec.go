@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// formatVersion is the version of the data directory, of commands and of frames.
+	formatVersion = 1
+	// A frame starts with formatVersion and the CRC-32C of the rest.
+	frameHeaderBytes = 5
+	// mutationIndexBits is the width of a mutation's index within its entry. The version that a
+	// mutation assigns is the entry's index followed by these bits, so it never repeats.
+	mutationIndexBits = 16
+	maxEntryMutations = 1 << mutationIndexBits
+	// readContextBytes is the size of the context that Raft puts in a heartbeat to confirm reads.
+	readContextBytes = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+type position = raftlog.Position
+
+func comparePositions(a, b position) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+func getEntryPosition(entry *raftpb.Entry) position {
+	return position{Index: entry.GetIndex(), Term: entry.GetTerm()}
+}
+
+func encodePosition(p position) *storagepb.LogPosition {
+	return &storagepb.LogPosition{Index: p.Index, Term: p.Term}
+}
+
+func decodePosition(p *storagepb.LogPosition) position {
+	return position{Index: p.GetIndex(), Term: p.GetTerm()}
+}
+
+// encodeMessage returns the encoding of message after headerBytes zero bytes.
+func encodeMessage(headerBytes int, message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+},
+) []byte {
+	buffer := make([]byte, headerBytes+message.SizeVT())
+	if _, err := message.MarshalToSizedBufferVT(buffer[headerBytes:]); err != nil {
+		panic(err) // The generated code has no failure path for these messages.
+	}
+	return buffer
+}
+
+func isMutation(operation kv.Operation) bool {
+	return operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete
+}
+
+// encodeCommand encodes the mutations of requests, in order.
+func encodeCommand(requests []*request) []byte {
+	var command storagepb.Command
+	for _, request := range requests {
+		for _, operation := range request.operations {
+			if !isMutation(operation) {
+				continue
+			}
+			mutation := &storagepb.Mutation{Key: []byte(operation.Key), ExpectedVersion: uint64(operation.ExpectedVersion)}
+			if mutation.IsDelete = operation.Kind == kv.CompareAndDelete; !mutation.IsDelete {
+				mutation.Value = operation.Value
+			}
+			command.Mutations = append(command.Mutations, mutation)
+		}
+	}
+	data := encodeMessage(1, &command)
+	data[0] = formatVersion
+	return data
+}
+
+// decodeCommand returns mutations that do not alias data. The first entry of a term has no data.
+func decodeCommand(data []byte) ([]*storagepb.Mutation, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	if data[0] != formatVersion {
+		return nil, fmt.Errorf("command has format version %d, expected %d", data[0], formatVersion)
+	}
+	var command storagepb.Command
+	if err := command.UnmarshalVT(data[1:]); err != nil {
+		return nil, fmt.Errorf("decode command: %w", err)
+	}
+	if len(command.Mutations) > maxEntryMutations {
+		return nil, fmt.Errorf("command has %d mutations, limit %d", len(command.Mutations), maxEntryMutations)
+	}
+	return command.Mutations, nil
+}
+
+func encodeFrame(frame *storagepb.Frame) []byte {
+	data := encodeMessage(frameHeaderBytes, frame)
+	data[0] = formatVersion
+	binary.LittleEndian.PutUint32(data[1:], crc32.Checksum(data[frameHeaderBytes:], castagnoli))
+	return data
+}
+
+func decodeFrame(data []byte) (*storagepb.Frame, error) {
+	switch {
+	case len(data) < frameHeaderBytes || len(data) > MaxMessageBytes:
+		return nil, fmt.Errorf("frame size %d bytes is outside %d to %d", len(data), frameHeaderBytes, MaxMessageBytes)
+	case data[0] != formatVersion:
+		return nil, fmt.Errorf("frame has format version %d, expected %d", data[0], formatVersion)
+	case binary.LittleEndian.Uint32(data[1:]) != crc32.Checksum(data[frameHeaderBytes:], castagnoli):
+		return nil, errors.New("frame checksum mismatch")
+	}
+	frame := &storagepb.Frame{}
+	if err := frame.UnmarshalVT(data[frameHeaderBytes:]); err != nil {
+		return nil, fmt.Errorf("decode frame: %w", err)
+	}
+	if frame.Sender.GetIncarnation() == 0 {
+		return nil, errors.New("frame has no sender incarnation")
+	}
+	for _, message := range frame.RaftMessages {
+		if !isValidRaftMessage(message) {
+			return nil, fmt.Errorf("frame has an invalid Raft message: shard %d, type %d, term %d", message.Shard, message.Type, message.Term)
+		}
+	}
+	return frame, nil
+}
+
+// isValidRaftMessage excludes the messages that Raft treats as local or that this store never sends.
+func isValidRaftMessage(message *storagepb.RaftMessage) bool {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return message.Term != 0 && (len(message.Context) == 0 || len(message.Context) == readContextBytes)
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote,
+		raftpb.MsgPreVoteResp, raftpb.MsgTransferLeader, raftpb.MsgTimeoutNow:
+		return message.Term != 0
+	default:
+		return false
+	}
+}
+
+func encodeRaftMessage(shard uint32, message *raftpb.Message) *storagepb.RaftMessage {
+	encoded := &storagepb.RaftMessage{
+		Shard: shard, Type: int32(message.GetType()), Term: message.GetTerm(),
+		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
+		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
+	}
+	for _, entry := range message.Entries {
+		encoded.Entries = append(encoded.Entries, &storagepb.RaftEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})
+	}
+	return encoded
+}
+
+func decodeRaftMessage(from, to NodeID, encoded *storagepb.RaftMessage) *raftpb.Message {
+	message := &raftpb.Message{
+		From: &from, To: &to, Type: raftpb.MessageType(encoded.Type).Enum(), Term: &encoded.Term,
+		LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
+		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
+	}
+	for offset, entry := range encoded.Entries {
+		message.Entries = append(message.Entries, &raftpb.Entry{
+			Index: new(encoded.Index + 1 + uint64(offset)), Term: &entry.Term, Type: raftpb.EntryType(entry.Type).Enum(), Data: entry.Data,
+		})
+	}
+	return message
+}

@@ -1,0 +1,170 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	lockName       = "LOCK"
+	stateName      = "state"
+	damagedPrefix  = "damaged-"
+	retainedPrefix = "retained-"
+	// maxDamagedCount bounds the copies that a disk which keeps corrupting data accumulates.
+	maxDamagedCount = 8
+)
+
+// The owner of a directory is stated by the name of an empty file, which is created atomically and
+// has no contents that could be damaged. Every format version keeps the prefix of this name.
+var identityPattern = regexp.MustCompile(`^jubilee-storage-v(\d+)(?:-node-(\d+)-cluster-(.*))?`)
+
+// dataDirectory is the locked data directory of a node.
+type dataDirectory struct {
+	fs   vfs.FS
+	path string
+	lock io.Closer
+}
+
+func openDataDirectory(config *Config) (*dataDirectory, error) {
+	d := &dataDirectory{fs: config.FS, path: config.DataDirectory}
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return nil, err
+	}
+	// The first check keeps the lock file out of a foreign directory.
+	if _, err := d.checkIdentity(config); err != nil {
+		return nil, err
+	}
+	var err error
+	if d.lock, err = d.fs.Lock(d.getPath(lockName)); err != nil {
+		return nil, fmt.Errorf("directory is in use or cannot be locked: %w", err)
+	}
+	isInitialized, err := d.checkIdentity(config)
+	if err == nil && !isInitialized {
+		err = d.createIdentity(config)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	return d, nil
+}
+
+func (d *dataDirectory) getPath(names ...string) string {
+	return d.fs.PathJoin(append([]string{d.path}, names...)...)
+}
+
+// checkIdentity returns an error unless the directory belongs to this node or is empty.
+func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return false, err
+	}
+	for _, name := range names {
+		match := identityPattern.FindStringSubmatch(name)
+		switch {
+		case match == nil:
+			continue
+		case match[1] != strconv.Itoa(formatVersion):
+			return false, fmt.Errorf("directory has format version %s, but this build supports version %d", match[1], formatVersion)
+		case match[3] != url.PathEscape(config.ClusterID):
+			return false, fmt.Errorf("directory belongs to cluster %q, expected cluster %q", match[3], config.ClusterID)
+		case match[2] != strconv.FormatUint(config.NodeID, 10):
+			return false, fmt.Errorf("directory belongs to node %s, expected node %d", match[2], config.NodeID)
+		}
+		isInitialized = true
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == lockName || name == "lost+found" })
+	if !isInitialized && len(names) > 0 {
+		return false, fmt.Errorf("directory is not empty and is not a Jubilee data directory: it contains %q", slices.Min(names))
+	}
+	return isInitialized, nil
+}
+
+func (d *dataDirectory) createIdentity(config *Config) error {
+	name := fmt.Sprintf("jubilee-storage-v%d-node-%d-cluster-%s", formatVersion, config.NodeID, url.PathEscape(config.ClusterID))
+	file, err := d.fs.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close(), d.syncDirectory(d.path)); err != nil {
+		return err
+	}
+	// MkdirAll may have created any ancestor. One that cannot be opened was not created by it.
+	for path := d.path; path != d.fs.PathDir(path); {
+		path = d.fs.PathDir(path)
+		if d.syncDirectory(path) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (d *dataDirectory) syncDirectory(path string) error {
+	directory, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// createState durably creates the directory of the log and the engine, if it does not exist.
+func (d *dataDirectory) createState() error {
+	if err := d.fs.MkdirAll(d.getPath(stateName), 0o700); err != nil {
+		return err
+	}
+	return d.syncDirectory(d.path)
+}
+
+// listDamaged returns the names of the corrupt states that await a complete rebuild.
+func (d *dataDirectory) listDamaged() ([]string, error) {
+	names, err := d.fs.List(d.path)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, damagedPrefix) }), err
+}
+
+// quarantineState renames the corrupt state, so that the node restarts without any.
+func (d *dataDirectory) quarantineState() error {
+	names, err := d.listDamaged()
+	if err != nil {
+		return err
+	}
+	if len(names) >= maxDamagedCount {
+		return fmt.Errorf("directory %s already has %d %s* directories, limit %d: replace the disk", d.path, len(names), damagedPrefix, maxDamagedCount)
+	}
+	return d.renameWithNumber(stateName, damagedPrefix)
+}
+
+// releaseDamaged deletes the corrupt states after a rebuild, or retains them for the operator.
+func (d *dataDirectory) releaseDamaged(shouldRetain bool) error {
+	names, err := d.listDamaged()
+	for _, name := range names {
+		if shouldRetain {
+			err = errors.Join(err, d.renameWithNumber(name, retainedPrefix))
+		} else {
+			err = errors.Join(err, d.fs.RemoveAll(d.getPath(name)), d.syncDirectory(d.path))
+		}
+	}
+	return err
+}
+
+// renameWithNumber renames name to prefix followed by the lowest unused number.
+func (d *dataDirectory) renameWithNumber(name, prefix string) error {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return err
+	}
+	number := 1
+	for slices.Contains(names, prefix+strconv.Itoa(number)) {
+		number++
+	}
+	if err := d.fs.Rename(d.getPath(name), d.getPath(prefix+strconv.Itoa(number))); err != nil {
+		return err
+	}
+	return d.syncDirectory(d.path)
+}

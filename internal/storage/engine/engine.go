@@ -1,0 +1,142 @@
+// Package engine stores the applied state of a node's shards in one Pebble database. It has no
+// write-ahead log: a crash returns each shard to the state of an earlier Commit, no older than the
+// last Flush.
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt classifies a failure that reopening cannot repair: the stored bytes are invalid.
+var ErrCorrupt = errors.New("engine data is corrupt")
+
+// Options configures an Engine.
+type Options struct {
+	FS vfs.FS
+	// Directory holds the database, and StagingDirectory the snapshots being received.
+	Directory, StagingDirectory    string
+	MemtableBytes, BlockCacheBytes int64
+	Logger                         *slog.Logger
+	// OnFailure is called once, with the first I/O error or corruption. It must not block. The
+	// engine writes nothing afterwards and must be closed.
+	OnFailure func(error)
+}
+
+// Engine is the database of one node. Its methods are safe for concurrent use.
+type Engine struct {
+	options       Options
+	fs            vfs.FS
+	pebbleOptions *pebble.Options
+	database      *pebble.DB
+	failure       atomic.Pointer[error]
+	stagedCount   atomic.Uint64
+}
+
+// Open opens or creates the database, and deletes incomplete snapshots.
+func Open(options Options) (*Engine, error) {
+	e := &Engine{options: options}
+	e.fs = failStopFS{FS: options.FS, engine: e}
+	e.pebbleOptions = e.newPebbleOptions()
+	if err := errors.Join(e.fs.RemoveAll(options.StagingDirectory), e.fs.MkdirAll(options.StagingDirectory, 0o700)); err != nil {
+		return nil, e.recordFailure(err)
+	}
+	var err error
+	if e.database, err = pebble.Open(options.Directory, e.pebbleOptions); err != nil {
+		// An I/O error would have been recorded first, so this one concerns the contents.
+		return nil, e.recordCorruption(err)
+	}
+	if err := e.getFailure(); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	return e, nil
+}
+
+func (e *Engine) newPebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          e.fs,
+		Logger:                      pebbleLogger{e.options.Logger},
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   e.options.BlockCacheBytes,
+		MemTableSize:                uint64(e.options.MemtableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       1000,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = e.recordCorruption(fmt.Errorf("file %s: %w", info.Path, info.Details))
+			},
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					_ = e.recordCorruption(err)
+				} else if e.getFailure() == nil {
+					e.options.Logger.Warn("engine background operation failed", "error", err)
+				}
+			},
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Inherited by the other levels.
+	// An ingestion that is queued behind the memtables would need the write-ahead log to be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
+	return options
+}
+
+// Flush makes every completed Commit durable.
+func (e *Engine) Flush() error {
+	return e.recordFailure(e.database.Flush())
+}
+
+// GetDiskBytes returns the disk space in use.
+func (e *Engine) GetDiskBytes() int64 { return int64(e.database.Metrics().DiskSpaceUsage()) }
+
+// Close closes the database without a Flush. All shards and snapshots must be closed first.
+func (e *Engine) Close() error { return e.database.Close() }
+
+func (e *Engine) getFailure() error {
+	if failure := e.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// recordFailure records err unless it is nil, and returns the engine's first failure, if any.
+func (e *Engine) recordFailure(err error) error {
+	if err != nil {
+		failure := fmt.Errorf("engine in %s: %w", e.options.Directory, err)
+		if e.failure.CompareAndSwap(nil, &failure) {
+			e.options.OnFailure(failure)
+		}
+	}
+	return e.getFailure()
+}
+
+// recordCorruption is recordFailure for an error that the contents of a file caused.
+func (e *Engine) recordCorruption(err error) error {
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return e.recordFailure(err)
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("engine reported an error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf is reached only by a violation of Pebble's invariants, because failStopFS hides write errors.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,254 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+// Raft timing, in ticks.
+const (
+	heartbeatTicks = 2
+	electionTicks  = 10
+)
+
+// incarnation is one period of a node between opening its disk and closing it. It assumes nothing
+// about earlier incarnations beyond what its peers confirm.
+//
+// Unless stated otherwise, the fields of an incarnation, its sessions and its replicas belong to the
+// Raft loop. Other goroutines reach them by pushing a function to events.
+type incarnation struct {
+	// These fields are constant or safe for concurrent use.
+	node       *Node
+	config     *Config
+	id         uint64
+	log        *raftlog.Log
+	engine     *engine.Engine
+	replicas   map[uint32]*replica
+	events     *mailbox[func()]
+	logWrites  *mailbox[[]logWrite]
+	inboxBytes atomic.Int64
+	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	workers  sync.WaitGroup
+
+	sessions  map[NodeID]*session
+	tickCount uint64
+	// dirty lists the replicas that may have work.
+	dirty []*replica
+	// queuedWrites holds the log writes of the current loop iteration.
+	queuedWrites  []logWrite
+	unsyncedBytes int
+	isFlushing    bool
+	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
+	hasDamagedState bool
+	// transferCount numbers the outgoing snapshots, of which activeTransferCount are in progress.
+	transferCount, activeTransferCount uint64
+	// closeDeadlineTick is zero until the node is being closed.
+	closeDeadlineTick uint64
+}
+
+// logReadError carries a failed log read out of Raft, which has no way to return it.
+type logReadError struct{ error }
+
+func openIncarnation(node *Node) (*incarnation, error) {
+	inc := &incarnation{
+		node: node, config: &node.config, id: rand.Uint64() | 1,
+		replicas: map[uint32]*replica{}, sessions: map[NodeID]*session{},
+		events: newMailbox[func()](), logWrites: newMailbox[[]logWrite](),
+	}
+	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
+	if err := inc.openDisk(); err != nil {
+		inc.stop(err)
+		inc.closeDisk()
+		return nil, err
+	}
+	return inc, nil
+}
+
+func (inc *incarnation) openDisk() error {
+	config, directory := inc.config, inc.node.directory
+	damagedNames, err := directory.listDamaged()
+	if err := errors.Join(err, directory.createState()); err != nil {
+		return err
+	}
+	inc.hasDamagedState = len(damagedNames) > 0
+	inc.log, err = raftlog.Open(raftlog.Options{
+		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, MaxSpareSegments: 2,
+	})
+	if err != nil {
+		return err
+	}
+	for _, shard := range inc.log.ListGroups() {
+		if shard >= uint64(len(inc.node.shards)) || inc.node.shards[shard] == nil {
+			return fmt.Errorf("%w: it holds shard %d, which Replicas does not assign to node %d", errIncompatible, shard, config.NodeID)
+		}
+	}
+	inc.engine, err = engine.Open(engine.Options{
+		FS: config.FS, Directory: directory.getPath(stateName, "engine"), StagingDirectory: directory.getPath(stateName, "staging"),
+		MemtableBytes: config.MemtableBytes, BlockCacheBytes: config.BlockCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
+	})
+	if err != nil {
+		return err
+	}
+	for _, hosted := range inc.node.hosted {
+		if err := inc.openReplica(hosted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// closeDisk ignores errors: nothing depends on closing, and the next incarnation verifies the files.
+func (inc *incarnation) closeDisk() {
+	for _, r := range inc.replicas {
+		_ = r.applier.store.Close()
+	}
+	if inc.engine != nil {
+		_ = inc.engine.Close()
+	}
+	if inc.log != nil {
+		_ = inc.log.Close()
+	}
+}
+
+// startWorker runs work in a goroutine that ends before the disk is closed. An error ends the incarnation.
+func (inc *incarnation) startWorker(work func() error) {
+	inc.workers.Go(func() {
+		if err := work(); err != nil {
+			inc.stop(err)
+		}
+	})
+}
+
+// runUntilStopped runs the incarnation and closes it. It returns nil if the node is being closed.
+func (inc *incarnation) runUntilStopped() error {
+	inc.startWorker(func() error { return inc.logWrites.consumeBatches(inc.lifetime.Done(), inc.writeLog) })
+	for _, r := range inc.replicas {
+		inc.startWorker(r.applier.runTasks)
+	}
+	inc.runLoop()
+	inc.stop(nil)
+	inc.node.stopServing()
+	inc.node.diskMutex.Lock()
+	inc.node.current.Store(nil)
+	inc.node.diskMutex.Unlock()
+	inc.workers.Wait()
+	defer inc.closeDisk()
+	if err := context.Cause(inc.lifetime); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	_ = inc.engine.Flush() // Only shortens the next start.
+	return nil
+}
+
+// runLoop is the Raft loop. Each iteration handles all queued events, and then produces at most one
+// log write for all shards and one frame for each peer.
+func (inc *incarnation) runLoop() {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case logReadError:
+			inc.stop(cause.error)
+		default:
+			panic(cause)
+		}
+	}()
+	ticker := time.NewTicker(inc.config.TickInterval)
+	defer ticker.Stop()
+	closing := inc.node.closing
+	for inc.handleTick(); !inc.isReadyToClose(); {
+		inc.processReplicas()
+		inc.flushOutput()
+		isTick := false
+		select {
+		case <-inc.lifetime.Done():
+			return
+		case <-closing:
+			closing = nil
+			inc.startClosing()
+		case <-ticker.C:
+			isTick = true
+		case <-inc.events.signal:
+		}
+		for _, event := range inc.events.takeAll() {
+			event()
+		}
+		if isTick {
+			inc.handleTick()
+		}
+	}
+}
+
+func (inc *incarnation) processReplicas() {
+	for _, r := range inc.dirty {
+		r.processReady()
+		r.isDirty = false
+	}
+	inc.dirty = inc.dirty[:0]
+}
+
+func (inc *incarnation) flushOutput() {
+	if len(inc.queuedWrites) > 0 {
+		inc.logWrites.pushItem(inc.queuedWrites)
+		inc.queuedWrites = nil
+	}
+	for _, s := range inc.sessions {
+		s.flushFrame()
+	}
+}
+
+func (inc *incarnation) handleTick() {
+	inc.tickCount++
+	for _, r := range inc.replicas {
+		r.handleTick()
+	}
+	inc.truncateLog()
+	inc.releaseDamagedState()
+}
+
+// releaseDamagedState ends the quarantine once every replica has been rebuilt.
+func (inc *incarnation) releaseDamagedState() {
+	if !inc.hasDamagedState {
+		return
+	}
+	replicas := slices.Collect(maps.Values(inc.replicas))
+	if slices.ContainsFunc(replicas, func(r *replica) bool { return !r.recovery.isCaughtUp }) {
+		return
+	}
+	inc.hasDamagedState = false
+	shouldRetain := slices.ContainsFunc(replicas, func(r *replica) bool { return r.recovery.hasIncompletePeer })
+	if shouldRetain {
+		inc.config.Logger.Warn("rebuilt while another replica had also lost data; the corrupt state is retained", "directory", inc.node.directory.getPath(retainedPrefix+"*"))
+	}
+	inc.startWorker(func() error { return inc.node.directory.releaseDamaged(shouldRetain) })
+}
+
+func (inc *incarnation) startClosing() {
+	inc.closeDeadlineTick = inc.tickCount + handoverTicks
+	for _, r := range inc.replicas {
+		r.startHandover(r.findSuccessor())
+	}
+}
+
+func (inc *incarnation) isReadyToClose() bool {
+	if inc.closeDeadlineTick == 0 {
+		return false
+	}
+	for _, r := range inc.replicas {
+		if r.leadership != nil && r.leadership.successor != 0 {
+			return inc.tickCount >= inc.closeDeadlineTick
+		}
+	}
+	return true
+}

@@ -1,0 +1,159 @@
+package storage
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// A handover waits up to drainTicks for the requests in progress, and is abandoned after handoverTicks.
+	drainTicks    = 4
+	handoverTicks = drainTicks + electionTicks + 1
+	// handoverRetryTicks separates the attempts of one leader, since each one interrupts service.
+	handoverRetryTicks = 10 * electionTicks
+	// stableTicks is how long the preferred replica must be a healthy follower before it asks to lead.
+	stableTicks = 2 * electionTicks
+	// stallPenaltyTicks extends that time after its disk has stalled.
+	stallPenaltyTicks = 20 * electionTicks
+	// maxSuccessorLag is the number of entries that a successor may have left to append or apply.
+	maxSuccessorLag = 256
+)
+
+// leadership is the state of a replica during one term as leader.
+type leadership struct {
+	term uint64
+	pipeline
+
+	// successor is the target of the handover in progress, or zero. No new requests are admitted during one.
+	successor         NodeID
+	isTransferStarted bool
+	// handoverTick is the start of the latest handover, or zero.
+	handoverTick uint64
+}
+
+// isReadyLeader requires an applied entry of the leader's own term, which implies all earlier commits.
+func (r *replica) isReadyLeader() bool {
+	return r.leadership != nil && r.log.applied.Term == r.leadership.term && r.leadership.successor == 0
+}
+
+// updateLeadership follows Raft's changes of leader, and advances a handover.
+func (r *replica) updateLeadership() {
+	status, tick := r.raft.BasicStatus(), r.incarnation.tickCount
+	isLeader := status.RaftState == raft.StateLeader
+	if r.leader != status.Lead {
+		r.leader, r.stableSinceTick = status.Lead, max(r.stableSinceTick, tick)
+	}
+	if r.leadership != nil && (!isLeader || status.GetTerm() != r.leadership.term) {
+		r.leadership = nil
+		r.publishStatus()
+		r.hosted.requests.failAll("leadership was lost")
+		for _, peer := range r.peers {
+			peer.cancelTransfer()
+		}
+	}
+	switch l := r.leadership; {
+	case l == nil && isLeader:
+		r.leadership = &leadership{term: status.GetTerm()}
+	case l == nil || l.successor == 0:
+	case l.isTransferStarted && status.LeadTransferee == 0:
+		l.successor = 0 // Raft has abandoned the transfer.
+	case !l.isTransferStarted && (r.hosted.requests.isEmpty() || tick >= l.handoverTick+drainTicks):
+		l.isTransferStarted = true
+		r.raft.TransferLeader(l.successor)
+	}
+}
+
+// getProgress returns the leader's record of a follower, and whether that follower is answering.
+func (r *replica) getProgress(peer *replicaPeer) (progress tracker.Progress, isLive bool) {
+	if r.leadership == nil || peer.heardTick == 0 || r.incarnation.tickCount > peer.heardTick+electionTicks {
+		return progress, false
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, visited tracker.Progress) {
+		if id == peer.session.peer {
+			progress = visited
+		}
+	})
+	return progress, true
+}
+
+// getSuccessorMatch returns the index that peer has acknowledged, or zero if it is unfit to take over.
+func (r *replica) getSuccessorMatch(peer *replicaPeer) uint64 {
+	progress, isLive := r.getProgress(peer)
+	if !isLive || progress.State != tracker.StateReplicate || progress.Match+maxSuccessorLag < r.log.last.Index {
+		return 0
+	}
+	return progress.Match
+}
+
+// findSuccessor returns the follower that is best placed to take over, or zero.
+func (r *replica) findSuccessor() (successor NodeID) {
+	var bestMatch uint64
+	for _, peer := range r.peers {
+		if match := r.getSuccessorMatch(peer); match > bestMatch {
+			successor, bestMatch = peer.session.peer, match
+		}
+	}
+	return successor
+}
+
+func (r *replica) startHandover(successor NodeID) {
+	if l := r.leadership; l != nil && l.successor == 0 && successor != 0 {
+		l.successor, l.isTransferStarted, l.handoverTick = successor, false, r.incarnation.tickCount
+		r.publishStatus()
+		r.markDirty()
+	}
+}
+
+func (r *replica) isHandoverAllowed() bool {
+	l := r.leadership
+	return l != nil && (l.handoverTick == 0 || r.incarnation.tickCount >= l.handoverTick+handoverRetryTicks)
+}
+
+func (r *replica) handleLeadershipRequest(peer *replicaPeer, term uint64) {
+	if r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 {
+		r.startHandover(peer.session.peer)
+	}
+}
+
+// isDiskStalled reports whether a log write or an apply has taken half of the request timeout.
+func (r *replica) isDiskStalled() bool {
+	inc := r.incarnation
+	if r.dispatchedIndex == r.log.applied.Index {
+		r.applyProgressTick = inc.tickCount
+	}
+	startTick := r.applyProgressTick
+	if len(r.unsynced) > 0 {
+		startTick = min(startTick, r.unsynced[0].startTick)
+	}
+	return inc.tickCount-startTick > max(electionTicks, uint64(inc.config.RequestTimeout/2/inc.config.TickInterval))
+}
+
+// balanceLeadership moves leadership away from a stalled disk and toward the preferred replica. That
+// replica asks for it, because only it knows that it has recovered and applied its log.
+func (r *replica) balanceLeadership() {
+	tick := r.incarnation.tickCount
+	switch {
+	case r.isDiskStalled():
+		r.stableSinceTick = tick + stallPenaltyTicks
+		if r.isHandoverAllowed() {
+			r.startHandover(r.findSuccessor())
+		}
+	case r.leader == 0:
+		r.campaignIfPreferred()
+	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick >= r.stableSinceTick+stableTicks &&
+		tick%heartbeatTicks == 0 && r.log.last.Index <= r.log.applied.Index+maxSuccessorLag:
+		r.raft.TransferLeader(r.incarnation.config.NodeID)
+	}
+}
+
+// campaignIfPreferred spares a group that has just started the election timeout. Its pre-votes do
+// not disturb an existing leader.
+func (r *replica) campaignIfPreferred() {
+	if !r.isPreferred || !r.canCampaign() || r.incarnation.tickCount > r.recovery.joinTick+electionTicks {
+		return
+	}
+	if status := r.raft.BasicStatus(); status.Lead == 0 && status.RaftState != raft.StateCandidate {
+		_ = r.raft.Campaign()
+		r.markDirty()
+	}
+}

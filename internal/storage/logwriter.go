@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+// maxUnsyncedBytes bounds the entries that wait for the node's disk. At the bound, its leaders
+// stop proposing and its followers drop appends.
+const maxUnsyncedBytes = 128 << 20
+
+// logWrite is an update on its way to the log writer.
+type logWrite struct {
+	replica *replica
+	update  raftlog.Update
+}
+
+// unsyncedWrite is the Raft loop's record of a logWrite.
+type unsyncedWrite struct {
+	// firstIndex is the index of its first entry, or math.MaxUint64. last is the end of the log after it.
+	firstIndex uint64
+	last       position
+	sizeBytes  int
+	startTick  uint64
+	// responses are the votes and acknowledgments that wait for it.
+	responses []*raftpb.Message
+}
+
+// writeLog runs on the log writer. One sync serves all updates that queued during the previous one.
+func (inc *incarnation) writeLog(batches [][]logWrite) error {
+	var updates []raftlog.Update
+	var replicas []*replica
+	hasTruncation := false
+	for _, batch := range batches {
+		for _, write := range batch {
+			updates = append(updates, write.update)
+			replicas = append(replicas, write.replica)
+			hasTruncation = hasTruncation || write.update.Truncate != nil
+		}
+	}
+	if err := inc.log.Write(updates, true); err != nil {
+		return err
+	}
+	inc.events.pushItem(func() {
+		for _, r := range replicas {
+			r.handleSyncedWrite()
+		}
+		if hasTruncation {
+			inc.truncateLog()
+		}
+	})
+	return nil
+}
+
+// writeUpdate applies update in memory and queues it for the disk.
+func (r *replica) writeUpdate(update raftlog.Update) {
+	inc := r.incarnation
+	update.Group = uint64(r.shard)
+	r.log.applyUpdate(&update)
+	write := unsyncedWrite{firstIndex: math.MaxUint64, last: r.log.last, sizeBytes: getEntriesBytes(update.Entries), startTick: inc.tickCount}
+	if len(update.Entries) > 0 {
+		write.firstIndex = update.Entries[0].GetIndex()
+	}
+	r.unsynced = append(r.unsynced, write)
+	inc.unsyncedBytes += write.sizeBytes
+	inc.queuedWrites = append(inc.queuedWrites, logWrite{replica: r, update: update})
+}
+
+// handleStorageAppend handles a MsgStorageAppend. The commit index is not stored: after a restart it
+// is the applied index.
+func (r *replica) handleStorageAppend(message *raftpb.Message) {
+	update := raftlog.Update{Entries: message.Entries}
+	if metadata := message.Snapshot.GetMetadata(); metadata != nil {
+		// The engine has installed the snapshot before Raft learned of it.
+		update.Reset = &position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
+		r.dispatchedIndex = metadata.GetIndex()
+	}
+	if message.Term != nil && (message.GetTerm() != r.log.term || message.GetVote() != r.log.vote) {
+		update.HardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote}
+	}
+	if len(update.Entries) > 0 || update.Reset != nil || update.HardState != nil {
+		r.writeUpdate(update)
+	}
+	for _, response := range message.Responses {
+		if response.GetFrom() == raft.LocalAppendThread || len(r.unsynced) == 0 {
+			r.routeMessage(response)
+		} else if last := &r.unsynced[len(r.unsynced)-1]; len(last.responses) < maxHeldResponses {
+			last.responses = append(last.responses, response)
+		}
+	}
+}
+
+// maxHeldResponses bounds the responses that accumulate behind a stalled write. Further ones are
+// dropped, and the sender repeats its request.
+const maxHeldResponses = 4096
+
+// handleSyncedWrite releases the responses of the oldest unsynced write.
+func (r *replica) handleSyncedWrite() {
+	write := r.unsynced[0]
+	r.unsynced[0], r.unsynced = unsyncedWrite{}, r.unsynced[1:]
+	r.incarnation.unsyncedBytes -= write.sizeBytes
+	r.synced = write.last
+	for _, response := range write.responses {
+		r.routeMessage(response)
+	}
+	r.trimTail()
+	r.updateCaughtUp()
+	r.markDirty()
+}
+
+func (r *replica) trimTail() {
+	if r.log.tailBytes <= minTailBytes {
+		return
+	}
+	firstUnsyncedIndex := uint64(math.MaxUint64)
+	for _, write := range r.unsynced {
+		if firstUnsyncedIndex = min(firstUnsyncedIndex, write.firstIndex); firstUnsyncedIndex <= r.log.getFirstTailIndex() {
+			return
+		}
+	}
+	r.log.trimTail(firstUnsyncedIndex)
+}

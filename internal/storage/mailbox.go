@@ -1,0 +1,63 @@
+package storage
+
+import "sync"
+
+// mailbox is a queue with many producers and one consumer, which takes all items at once. Each
+// producer bounds what it has outstanding.
+type mailbox[T any] struct {
+	// signal has an element if items were pushed since the consumer last received from it.
+	signal chan struct{}
+
+	mutex sync.Mutex
+	items []T
+	// taken is the slice that takeAll returned last, kept for reuse.
+	taken []T
+}
+
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{signal: make(chan struct{}, 1)} }
+
+// pushItem adds item and wakes the consumer.
+func (m *mailbox[T]) pushItem(item T) {
+	m.pushLazily(item)
+	select {
+	case m.signal <- struct{}{}:
+	default:
+	}
+}
+
+// pushLazily adds item for the next time that the consumer wakes.
+func (m *mailbox[T]) pushLazily(item T) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.items = append(m.items, item)
+}
+
+// takeAll returns the queued items in order. The slice is valid until the next call.
+func (m *mailbox[T]) takeAll() []T {
+	clear(m.taken)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.items, m.taken = m.taken[:0], m.items
+	return m.taken
+}
+
+// consumeBatches passes the queued items to handle until stop is closed or handle fails.
+func (m *mailbox[T]) consumeBatches(stop <-chan struct{}, handle func([]T) error) error {
+	for {
+		select {
+		case <-stop:
+			return nil
+		case <-m.signal:
+		}
+		for items := m.takeAll(); len(items) > 0; items = m.takeAll() {
+			if err := handle(items); err != nil {
+				return err
+			}
+			select {
+			case <-stop:
+				return nil
+			default:
+			}
+		}
+	}
+}

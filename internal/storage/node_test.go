@@ -1,0 +1,236 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/kvtest"
+)
+
+func openSingleNode(t *testing.T, config Config) *Node {
+	isReady := make(chan struct{}, 16)
+	config.OnLeaderChange = func(_ int, _ NodeID, isReadyLeader bool) {
+		if isReadyLeader {
+			isReady <- struct{}{}
+		}
+	}
+	node, err := Open(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, node.Close()) })
+	for range config.Replicas {
+		<-isReady
+	}
+	return node
+}
+
+func newSingleNodeConfig(t *testing.T) Config {
+	return Config{ClusterID: "cluster/a", NodeID: 1, DataDirectory: t.TempDir(), Replicas: [][]NodeID{{1}, {1}}, RequestTimeout: testTimeout}
+}
+
+func TestSingleReplicaConformance(t *testing.T) {
+	kvtest.Run(t, kvtest.Config{Store: openSingleNode(t, newSingleNodeConfig(t)), ShardCount: 2})
+}
+
+func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
+	t.Parallel()
+	config := newSingleNodeConfig(t)
+	node := openSingleNode(t, config)
+	_, err := execute(node, 1, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", Value: []byte("value")})
+	require.NoError(t, err)
+	_, err = Open(config)
+	require.ErrorContains(t, err, "in use")
+	require.NoError(t, node.Close())
+
+	createDirectory := func(fileName string) string {
+		directory := t.TempDir()
+		file, err := vfs.Default.Create(directory+"/"+fileName, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		return directory
+	}
+	for expected, adjust := range map[string]func(*Config){
+		`belongs to cluster "cluster%2Fa"`:  func(c *Config) { c.ClusterID = "b" },
+		"belongs to node 1":                 func(c *Config) { c.NodeID = 2 },
+		`contains "notes.txt"`:              func(c *Config) { c.DataDirectory = createDirectory("notes.txt") },
+		"format version 2":                  func(c *Config) { c.DataDirectory = createDirectory("jubilee-storage-v2-other") },
+		"holds shard 1":                     func(c *Config) { c.Replicas = [][]NodeID{{1}} },
+		"shard 1 has replicas [1]":          func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, testNetwork{} },
+		"expected 1 or 3 distinct":          func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
+		"parameter Network is nil":          func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 3}} },
+		"parameter MemtableBytes is 1":      func(c *Config) { c.MemtableBytes = 1 },
+		"parameter LogSegmentBytes is -1":   func(c *Config) { c.LogSegmentBytes = -1 },
+		"LostNodes [1] contains this node'": func(c *Config) { c.LostNodes = []NodeID{1} },
+	} {
+		adjusted := config
+		adjust(&adjusted)
+		_, err := Open(adjusted)
+		require.ErrorContains(t, err, expected)
+	}
+	results, err := execute(openSingleNode(t, config), 1, kv.Operation{Kind: kv.Get, Key: "key"})
+	require.NoError(t, err)
+	require.Equal(t, "value", string(results[0].Value))
+}
+
+func TestOpenLeavesCorruptSingleReplicaInPlace(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	config := newSingleNodeConfig(t)
+	config.FS, config.DataDirectory = disk, testDirectory
+	require.NoError(t, openSingleNode(t, config).Close())
+	corruptFiles(t, disk, "log", "segment")
+	_, err := Open(config)
+	require.ErrorContains(t, err, "corrupt")
+	require.Empty(t, listDirectories(t, disk, damagedPrefix))
+}
+
+func TestLeadershipFailsOverAndReturns(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createKeys(0, "key", 10)
+	c.isIsolated[1].Store(true)
+	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
+	require.ErrorIs(t, err, kv.ErrUnavailable)
+	require.NotContains(t, err.Error(), "RequestTimeout")
+	c.requireKeys(0, "key", 10)
+	c.isIsolated[1].Store(false)
+	c.waitUntilBalanced()
+	c.waitUntilIdentical()
+	require.Zero(t, c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "uncommitted"}).Version)
+}
+
+func TestCloseHandsOverLeadership(t *testing.T) {
+	c := startCluster(t, 1, func(config *Config) { config.TickInterval = 100 * time.Millisecond })
+	c.createKeys(0, "key", 10)
+	c.waitUntilIdentical()
+	var hasTransferred atomic.Bool
+	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
+		frame, _ := decodeFrame(message)
+		for _, raftMessage := range frame.RaftMessages {
+			hasTransferred.CompareAndSwap(false, raftpb.MessageType(raftMessage.Type) == raftpb.MsgTimeoutNow)
+		}
+		return true
+	}))
+	require.NoError(t, c.nodes[1].Load().Close())
+	require.True(t, hasTransferred.Load())
+	c.requireKeys(0, "key", 10)
+}
+
+// stallLog blocks the log writes of a node until the returned function is called.
+func (c *testCluster) stallLog(id NodeID) (resume func()) {
+	resumed := make(chan struct{})
+	c.diskHooks[id].Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/") {
+			<-resumed
+		}
+		return nil
+	}))
+	resume = sync.OnceFunc(func() { close(resumed) })
+	c.t.Cleanup(resume)
+	return resume
+}
+
+func TestOneStalledDiskDoesNotBlockTheGroup(t *testing.T) {
+	for name, id := range map[string]NodeID{"leader": 1, "follower": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			resume := c.stallLog(id)
+			c.createKeys(0, "key", 100)
+			resume()
+			c.waitUntilIdentical()
+		})
+	}
+}
+
+func TestWriteIsNotAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
+	c := startCluster(t, 1, func(config *Config) { config.RequestTimeout = quietPeriod })
+	c.stallLog(1)
+	c.stallLog(2)
+	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key"})
+	require.ErrorIs(t, err, kv.ErrUnavailable)
+}
+
+func TestShardWithoutQuorumDoesNotPinTheLog(t *testing.T) {
+	c := startCluster(t, 2)
+	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
+		frame, _ := decodeFrame(message)
+		kept := frame.RaftMessages[:0]
+		for _, raftMessage := range frame.RaftMessages {
+			if raftMessage.Shard != 0 {
+				kept = append(kept, raftMessage)
+			}
+		}
+		frame.RaftMessages = kept
+		if node := c.nodes[to].Load(); node != nil {
+			node.Receive(from, encodeFrame(frame))
+		}
+		return false
+	}))
+	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
+	require.ErrorIs(t, err, kv.ErrUnavailable)
+	c.createKeys(1, "key", 300)
+	c.waitUntil("the log is within its limit", func() bool { return c.getStatus(1).LogBytes <= c.config.LogRetentionBytes })
+	c.filter.Store(nil)
+	c.startNode(1, c.crashNode(1))
+	c.waitUntilBalanced()
+	c.waitUntilIdentical()
+	require.Zero(t, c.getStatus(1).DiskFailureCount)
+}
+
+func TestSnapshotSurvivesMessageFaultsAndRestarts(t *testing.T) {
+	c := startCluster(t, 1)
+	c.createKeys(0, "key", 50)
+	disk := c.crashNode(3)
+	deleted := c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "key0"})
+	c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "key0", ExpectedVersion: deleted.Version})
+	c.createKeys(0, "later", 150)
+	for _, id := range []NodeID{1, 2} {
+		c.waitUntil("the log is truncated", func() bool { return c.getStatus(id).Shards[0].FirstIndex > 100 })
+	}
+	var mutex sync.Mutex
+	var chunkCount atomic.Int64
+	random := rand.New(rand.NewPCG(1, 1))
+	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
+		frame, _ := decodeFrame(message)
+		if len(frame.SnapshotChunks)+len(frame.SnapshotAcks) == 0 {
+			return true
+		}
+		chunkCount.Add(int64(len(frame.SnapshotChunks)))
+		mutex.Lock()
+		defer mutex.Unlock()
+		if node := c.nodes[to].Load(); node != nil && random.IntN(4) == 0 {
+			time.AfterFunc(time.Duration(random.IntN(20))*time.Millisecond, func() { node.Receive(from, message) })
+		}
+		return random.IntN(5) > 0
+	}))
+	c.startNode(3, disk)
+	c.waitUntil("the transfer is in progress", func() bool { return chunkCount.Load() > 10 })
+	c.startNode(3, c.crashNode(3))
+	c.waitUntilCaughtUp(3)
+	c.startNode(3, c.crashNode(3))
+	c.waitUntilIdentical()
+	require.Zero(t, c.getStatus(3).DiskFailureCount)
+}
+
+func TestPendingRequestsAreBounded(t *testing.T) {
+	t.Parallel()
+	table := &requestTable{isAccepting: true}
+	var errs []error
+	add := func() bool {
+		return table.addRequest(&request{sizeBytes: maxPendingBytes / 2, onBatchDone: func(_ []kv.Result, err error) { errs = append(errs, err) }})
+	}
+	require.Equal(t, []bool{true, true, false}, []bool{add(), add(), add()})
+	table.failAll("test")
+	table.failAll("test")
+	require.Len(t, errs, 3)
+	require.ErrorIs(t, errs[0], kv.ErrUnavailable)
+	require.True(t, add())
+}

@@ -1,0 +1,311 @@
+package storage
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// Flow control of one Raft group.
+const (
+	maxAppendBytes       = 1 << 20
+	maxInflightAppends   = 512
+	maxInflightBytes     = 16 << 20
+	maxApplyingBytes     = 8 << 20
+	messageOverheadBytes = 64
+)
+
+// raftLogger discards Raft's log, which has several lines per election and shard. It still panics
+// on a violated invariant.
+var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// replica is this node's member of the Raft group of one shard.
+type replica struct {
+	// These fields are constant.
+	incarnation *incarnation
+	shard       uint32
+	hosted      *hostedShard
+	applier     *applier
+	isPreferred bool
+
+	peers    []*replicaPeer
+	recovery recovery
+	// raft is nil until recovery has heard from the peers.
+	raft    *raft.RawNode
+	isDirty bool
+
+	log      *replicaLog
+	unsynced []unsyncedWrite
+	// synced is the end of the log on disk.
+	synced position
+	// The applier has been given the entries through dispatchedIndex, and the engine's files contain
+	// those through flushedIndex.
+	dispatchedIndex, flushedIndex uint64
+	// applyProgressTick is the last tick at which the applier was idle or completed a task.
+	applyProgressTick uint64
+	hasQueuedChunk    bool
+
+	leader NodeID
+	// stableSinceTick is the last tick at which the leader changed or this replica was unfit to lead.
+	stableSinceTick uint64
+	// leadership is nil unless this replica is the leader.
+	leadership *leadership
+}
+
+// replicaPeer is what a replica knows of another replica of its shard.
+type replicaPeer struct {
+	session *session
+	// report is its answer to this replica's recovery, if that is still valid.
+	report *storagepb.StateReport
+	// heardTick is the tick of its last Raft message, or zero.
+	heardTick uint64
+	// deferredAppend is an append without entries, which waits for the next tick.
+	deferredAppend *raftpb.Message
+	transfer       *snapshotTransfer
+}
+
+func (inc *incarnation) openReplica(hosted *hostedShard) error {
+	config := inc.config
+	nodes := config.Replicas[hosted.requests.shard]
+	voters := slices.Sorted(slices.Values(nodes))
+	r := &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, isPreferred: nodes[0] == config.NodeID}
+	store := inc.engine.OpenShard(r.shard, int(config.KeyCacheBytes)/len(inc.node.hosted))
+	r.applier = &applier{replica: r, store: store, voters: voters, tasks: newMailbox[func() error]()}
+	inc.replicas[r.shard] = r
+
+	encodedState, err := store.GetState()
+	if err != nil {
+		return err
+	}
+	state, err := decodeShardState(encodedState)
+	if err != nil {
+		return err
+	}
+	if encodedState != nil && !slices.Equal(state.Voters, voters) {
+		return fmt.Errorf("%w: shard %d has replicas %v, but Replicas lists %v", errIncompatible, r.shard, state.Voters, voters)
+	}
+	applied := decodePosition(state.Applied)
+	if r.log, err = openReplicaLog(inc.log, uint64(r.shard), voters, applied); err != nil {
+		return err
+	}
+	r.applier.appliedIndex.Store(applied.Index)
+	r.synced, r.dispatchedIndex, r.flushedIndex = r.log.last, applied.Index, applied.Index
+	for _, id := range voters {
+		if id == config.NodeID {
+			continue
+		}
+		if inc.sessions[id] == nil {
+			inc.sessions[id] = &session{incarnation: inc, peer: id}
+		}
+		r.peers = append(r.peers, &replicaPeer{session: inc.sessions[id]})
+	}
+	return nil
+}
+
+func (r *replica) startRaft() {
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        r.incarnation.config.NodeID,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1, // routeMessage reduces this to heartbeatTicks.
+		Storage:                   r.log,
+		Applied:                   r.log.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    raftLogger,
+	})
+	if err != nil {
+		panic(err) // The configuration is constant.
+	}
+}
+
+func (r *replica) findPeer(id NodeID) *replicaPeer {
+	for _, peer := range r.peers {
+		if peer.session.peer == id {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.incarnation.dirty = append(r.incarnation.dirty, r)
+	}
+}
+
+// stepRaft ignores the errors of Step, which all mean that it dropped the message.
+func (r *replica) stepRaft(message *raftpb.Message) {
+	_ = r.raft.Step(message)
+	r.markDirty()
+}
+
+func (r *replica) handleTick() {
+	r.markDirty()
+	if !r.recovery.isCaughtUp {
+		r.advanceRecovery()
+	}
+	if r.raft == nil {
+		return
+	}
+	r.raft.Tick()
+	for _, peer := range r.peers {
+		if peer.deferredAppend != nil {
+			r.sendRaftMessage(peer, peer.deferredAppend)
+			peer.deferredAppend = nil
+		}
+		if peer.transfer != nil && r.incarnation.tickCount > peer.heardTick+transferTimeoutTicks {
+			peer.transfer.cancel()
+		}
+	}
+	r.balanceLeadership()
+}
+
+func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMessage) {
+	inc := r.incarnation
+	if r.raft == nil {
+		return
+	}
+	peer.heardTick = inc.tickCount
+	message := decodeRaftMessage(peer.session.peer, inc.config.NodeID, encoded)
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !r.canVoteFor(position{Index: encoded.Index, Term: encoded.LogTerm}) {
+			return
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+		if !r.canCampaign() {
+			return
+		}
+	case raftpb.MsgApp:
+		if inc.unsyncedBytes > maxUnsyncedBytes {
+			return
+		}
+	case raftpb.MsgTransferLeader:
+		r.handleLeadershipRequest(peer, encoded.Term)
+		return
+	}
+	r.stepRaft(message)
+}
+
+// processReady starts the waiting requests and carries out everything that Raft asks for.
+func (r *replica) processReady() {
+	for r.raft != nil {
+		r.updateLeadership()
+		r.startWaitingRequests()
+		if !r.raft.HasReady() {
+			break
+		}
+		ready := r.raft.Ready()
+		for _, message := range ready.Messages {
+			r.routeMessage(message)
+		}
+		r.finishConfirmedReads(ready.ReadStates)
+	}
+	r.publishStatus()
+}
+
+// routeMessage delivers a message that Raft produced.
+func (r *replica) routeMessage(message *raftpb.Message) {
+	inc := r.incarnation
+	switch message.GetTo() {
+	case raft.LocalAppendThread:
+		r.handleStorageAppend(message)
+		return
+	case raft.LocalApplyThread:
+		r.dispatchEntries(message)
+		return
+	case inc.config.NodeID:
+		r.stepRaft(message)
+		return
+	}
+	peer := r.findPeer(message.GetTo())
+	switch message.GetType() {
+	case raftpb.MsgSnap:
+		r.startSnapshotTransfer(peer, message.GetTerm())
+		return
+	case raftpb.MsgPreVote:
+		if !r.canCampaign() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		// The periodic heartbeats of all shards leave on the same ticks, and so share a frame.
+		if len(message.Context) == 0 && inc.tickCount%heartbeatTicks != 0 {
+			return
+		}
+	case raftpb.MsgApp:
+		// An empty append announces a commit index or probes for a lost append. The next one does both.
+		if len(message.Entries) == 0 {
+			peer.deferredAppend = message
+			return
+		}
+		peer.deferredAppend = nil
+	}
+	r.sendRaftMessage(peer, message)
+}
+
+func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
+	frame := peer.session.getFrame(messageOverheadBytes + getEntriesBytes(message.Entries))
+	frame.RaftMessages = append(frame.RaftMessages, encodeRaftMessage(r.shard, message))
+}
+
+// dispatchEntries passes the committed entries of a MsgStorageApply to the applier.
+func (r *replica) dispatchEntries(message *raftpb.Message) {
+	entries := message.Entries
+	last := getEntryPosition(entries[len(entries)-1])
+	r.dispatchedIndex = last.Index
+	proposals := r.takeProposals(entries)
+	// The loop needs to wake for the completion only if something waits for it.
+	isUrgent := last.Index < r.raft.BasicStatus().GetCommit() || getEntriesBytes(entries) > maxApplyingBytes/64 ||
+		(r.leadership != nil && !r.isReadyLeader())
+	onApplied := func() {
+		if last.Index > r.log.applied.Index {
+			r.log.applied = last
+		}
+		r.applyProgressTick = r.incarnation.tickCount
+		for _, response := range message.Responses {
+			r.stepRaft(response)
+		}
+		r.trimTail()
+	}
+	r.applier.tasks.pushItem(func() error {
+		if err := r.applier.applyEntries(entries, proposals); err != nil {
+			return err
+		}
+		if isUrgent {
+			r.incarnation.events.pushItem(onApplied)
+		} else {
+			r.incarnation.events.pushLazily(onApplied)
+		}
+		return nil
+	})
+}
+
+func (r *replica) publishStatus() {
+	status := ShardStatus{
+		Shard: int(r.shard), Role: RoleFollower, Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
+		CommitIndex: r.dispatchedIndex, AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
+	}
+	if r.raft != nil {
+		status.CommitIndex = r.raft.BasicStatus().GetCommit()
+	}
+	if r.leadership != nil {
+		status.Role = RoleLeader
+	} else if !r.recovery.isCaughtUp {
+		status.Role, status.WaitingFor = RoleRecovering, r.listMissingReports()
+	}
+	r.hosted.publishStatus(status, r.incarnation.config)
+}

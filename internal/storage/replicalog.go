@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+const (
+	// A replica keeps this many bytes of recent entries in memory, for a follower that lags a little.
+	// It keeps more while they are unapplied, and all that are unsynced.
+	minTailBytes = 1 << 20
+	maxTailBytes = 16 << 20
+	// entryOverheadBytes is what an entry in memory counts in addition to its data.
+	entryOverheadBytes = 128
+)
+
+// replicaLog is the raft.Storage of one replica: a tail in memory over the node's shared log.
+//
+// Raft treats an entry as stable as soon as it is in the tail, so a committed entry applies without
+// waiting for the local disk. Only the acknowledgments of the entry wait for its sync.
+type replicaLog struct {
+	disk   *raftlog.Log
+	group  uint64
+	voters []NodeID
+
+	term, vote uint64
+	// The log holds the entries in (truncated, last]. applied is in the engine's memtable or files.
+	truncated, applied, last position
+	// tail ends at last. Every entry before it has been written to disk.
+	tail      []*raftpb.Entry
+	tailBytes int
+}
+
+var _ raft.Storage = (*replicaLog)(nil)
+
+// openReplicaLog reconciles the log on disk with the engine, which has applied the entry at applied.
+func openReplicaLog(disk *raftlog.Log, group uint64, voters []NodeID, applied position) (*replicaLog, error) {
+	state, _ := disk.GetState(group)
+	if applied.Index < state.Truncated.Index {
+		return nil, fmt.Errorf("%w: the log of shard %d starts after index %d, but the engine has applied only index %d",
+			raftlog.ErrCorrupt, group, state.Truncated.Index, applied.Index)
+	}
+	l := &replicaLog{disk: disk, group: group, voters: voters, truncated: state.Truncated, applied: applied}
+	var err error
+	if term, termErr := disk.GetTerm(group, applied.Index); termErr != nil || term != applied.Term {
+		// The engine is ahead of the log: the log lost its end, or a snapshot was installed.
+		l.truncated, l.last = applied, applied
+		err = disk.Write([]raftlog.Update{{Group: group, Reset: &applied}}, true)
+	} else {
+		l.last.Index = state.LastIndex
+		l.last.Term, err = disk.GetTerm(group, state.LastIndex)
+	}
+	l.term, l.vote = max(state.HardState.GetTerm(), l.last.Term), state.HardState.GetVote()
+	return l, err
+}
+
+func getEntriesBytes(entries []*raftpb.Entry) int {
+	total := 0
+	for _, entry := range entries {
+		total += entryOverheadBytes + len(entry.Data)
+	}
+	return total
+}
+
+func (l *replicaLog) getFirstTailIndex() uint64 { return l.last.Index + 1 - uint64(len(l.tail)) }
+
+// applyUpdate makes an update visible before it is written to disk.
+func (l *replicaLog) applyUpdate(update *raftlog.Update) {
+	if update.Reset != nil {
+		l.truncated, l.applied, l.last = *update.Reset, *update.Reset, *update.Reset
+		l.tail, l.tailBytes = nil, 0
+	}
+	if entries := update.Entries; len(entries) > 0 {
+		keptCount := len(l.tail) - int(min(l.last.Index+1-entries[0].GetIndex(), uint64(len(l.tail))))
+		l.tailBytes += getEntriesBytes(entries) - getEntriesBytes(l.tail[keptCount:])
+		l.tail = slices.Replace(l.tail, keptCount, len(l.tail), entries...)
+		l.last = getEntryPosition(entries[len(entries)-1])
+	}
+	if update.Truncate != nil {
+		l.truncated = *update.Truncate
+	}
+	if update.HardState != nil {
+		l.term, l.vote = update.HardState.GetTerm(), update.HardState.GetVote()
+	}
+}
+
+// trimTail drops old entries from memory, but none from firstUnsyncedIndex on.
+func (l *replicaLog) trimTail(firstUnsyncedIndex uint64) {
+	for l.tailBytes > minTailBytes {
+		index := l.tail[0].GetIndex()
+		if index >= firstUnsyncedIndex || (index > l.applied.Index && l.tailBytes <= maxTailBytes) {
+			return
+		}
+		l.tailBytes -= getEntriesBytes(l.tail[:1])
+		l.tail[0], l.tail = nil, l.tail[1:]
+	}
+}
+
+func (l *replicaLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.applied.Index)}
+	return state, &raftpb.ConfState{Voters: l.voters}, nil
+}
+
+func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= l.truncated.Index {
+		return nil, raft.ErrCompacted
+	}
+	firstTailIndex := l.getFirstTailIndex()
+	if low < firstTailIndex {
+		entries, err := l.disk.ReadEntries(l.group, low, min(high, firstTailIndex), maxBytes)
+		if err != nil {
+			panic(logReadError{err})
+		}
+		return entries, nil
+	}
+	entries := l.tail[low-firstTailIndex : high-firstTailIndex]
+	var totalBytes uint64
+	for count := range entries {
+		if totalBytes += uint64(getEntriesBytes(entries[count : count+1])); totalBytes > maxBytes && count > 0 {
+			entries = entries[:count]
+			break
+		}
+	}
+	return slices.Clone(entries), nil
+}
+
+func (l *replicaLog) Term(index uint64) (uint64, error) {
+	switch firstTailIndex := l.getFirstTailIndex(); {
+	case index < l.truncated.Index:
+		return 0, raft.ErrCompacted
+	case index == l.truncated.Index:
+		return l.truncated.Term, nil
+	case index > l.last.Index:
+		return 0, raft.ErrUnavailable
+	case index >= firstTailIndex:
+		return l.tail[index-firstTailIndex].GetTerm(), nil
+	default:
+		return l.disk.GetTerm(l.group, index)
+	}
+}
+
+func (l *replicaLog) LastIndex() (uint64, error)  { return l.last.Index, nil }
+func (l *replicaLog) FirstIndex() (uint64, error) { return l.truncated.Index + 1, nil }
+
+// Snapshot returns metadata only. The transfer reads the engine, which is at least this recent.
+func (l *replicaLog) Snapshot() (*raftpb.Snapshot, error) { return l.newSnapshot(l.applied), nil }
+
+func (l *replicaLog) newSnapshot(at position) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: &raftpb.ConfState{Voters: l.voters}}}
+}

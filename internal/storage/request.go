@@ -1,0 +1,141 @@
+package storage
+
+import (
+	"container/list"
+	"fmt"
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// maxPendingBytes bounds the requests in progress on one shard. Further ones fail at once.
+	maxPendingBytes = 128 << 20
+	// operationOverheadBytes is what an operation counts in addition to its key and value.
+	operationOverheadBytes = 128
+)
+
+// request is one call of Submit or Scan.
+type request struct {
+	operations    []kv.Operation
+	mutationCount int
+	onBatchDone   func([]kv.Result, error)
+
+	scan       kv.ScanRequest
+	onScanDone func(kv.ScanResult, error) // Nil for a batch.
+
+	sizeBytes int
+	deadline  time.Time
+	// element is the request's position in its requestTable, and nil once it has completed.
+	element *list.Element
+}
+
+func (r *request) reportError(err error) {
+	if r.onScanDone != nil {
+		r.onScanDone(kv.ScanResult{}, err)
+	} else {
+		r.onBatchDone(nil, err)
+	}
+}
+
+func newUnavailableError(shard int, reason string) error {
+	return fmt.Errorf("%w: shard %d: %s", kv.ErrUnavailable, shard, reason)
+}
+
+// requestTable holds the requests in progress on one shard, oldest first. Whoever removes a request
+// calls its callback, so it is called exactly once whichever goroutine is stalled.
+type requestTable struct {
+	shard int
+
+	mutex        sync.Mutex
+	isAccepting  bool
+	pending      list.List
+	pendingBytes int
+}
+
+// addRequest registers r, or fails it and returns false.
+func (t *requestTable) addRequest(r *request) bool {
+	reason := ""
+	t.mutex.Lock()
+	switch {
+	case !t.isAccepting:
+		reason = reasonNotLeader
+	case t.pendingBytes+r.sizeBytes > maxPendingBytes:
+		reason = fmt.Sprintf("pending requests of %d bytes leave no capacity for %d bytes, limit %d", t.pendingBytes, r.sizeBytes, maxPendingBytes)
+	default:
+		r.element = t.pending.PushBack(r)
+		t.pendingBytes += r.sizeBytes
+	}
+	t.mutex.Unlock()
+	if reason != "" {
+		r.reportError(newUnavailableError(t.shard, reason))
+	}
+	return reason == ""
+}
+
+const reasonNotLeader = "this node is not the ready leader"
+
+// removeRequest returns true if the caller must now call the callback of r.
+func (t *requestTable) removeRequest(r *request) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if r.element == nil {
+		return false
+	}
+	t.removeLocked(r)
+	return true
+}
+
+func (t *requestTable) removeLocked(r *request) {
+	t.pending.Remove(r.element)
+	t.pendingBytes -= r.sizeBytes
+	r.element = nil
+}
+
+func (t *requestTable) completeBatch(r *request, results []kv.Result) {
+	if t.removeRequest(r) {
+		r.onBatchDone(results, nil)
+	}
+}
+
+func (t *requestTable) failRequests(requests []*request, reason string) {
+	for _, r := range requests {
+		if t.removeRequest(r) {
+			r.reportError(newUnavailableError(t.shard, reason))
+		}
+	}
+}
+
+// failOldest fails the requests up to the first one for which shouldFail is false.
+func (t *requestTable) failOldest(reason string, shouldFail func(*request) bool) {
+	var selected []*request
+	t.mutex.Lock()
+	for element := t.pending.Front(); element != nil && shouldFail(element.Value.(*request)); element = element.Next() {
+		selected = append(selected, element.Value.(*request))
+	}
+	t.mutex.Unlock()
+	t.failRequests(selected, reason)
+}
+
+func (t *requestTable) failAll(reason string) {
+	t.failOldest(reason, func(*request) bool { return true })
+}
+
+func (t *requestTable) isPending(r *request) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return r.element != nil
+}
+
+func (t *requestTable) isEmpty() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.pending.Len() == 0
+}
+
+func (t *requestTable) setAccepting(isAccepting bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isAccepting = isAccepting
+}

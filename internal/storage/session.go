@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+const (
+	// maxInboxBytes bounds the frames that wait for the Raft loop. Further ones are dropped.
+	maxInboxBytes = 256 << 20
+	// frameOverheadBytes is what a waiting frame counts in addition to its encoded size.
+	frameOverheadBytes = 512
+	// frameTargetBytes is the payload size at which a frame is sent before the loop iteration ends.
+	frameTargetBytes = 4 << 20
+)
+
+// session exchanges frames with one peer, and fences the messages of earlier incarnations of both
+// nodes. It guarantees:
+//
+//   - An accepted frame was sent after this incarnation started, because it names this incarnation.
+//   - Once an incarnation of the peer is accepted, no earlier one is accepted again. A new one must
+//     echo the current epoch, which was created when its predecessor was accepted, and which an
+//     incarnation that had ended by then cannot know.
+type session struct {
+	incarnation *incarnation
+	peer        NodeID
+	epoch       uint64
+	// peerIncarnation is the accepted incarnation, or zero. peerEpoch is its latest known epoch.
+	peerIncarnation, peerEpoch uint64
+
+	// frame collects the output of the current loop iteration. It is nil if there is none.
+	frame      *storagepb.Frame
+	frameBytes int
+}
+
+// getFrame returns the frame to which the caller adds a payload of about payloadBytes.
+func (s *session) getFrame(payloadBytes int) *storagepb.Frame {
+	if s.frameBytes >= frameTargetBytes {
+		s.flushFrame()
+	}
+	if s.frame == nil {
+		s.frame = &storagepb.Frame{}
+	}
+	s.frameBytes += payloadBytes
+	return s.frame
+}
+
+func (s *session) flushFrame() {
+	if s.frame != nil {
+		s.sendFrame(s.frame, &storagepb.Endpoint{Incarnation: s.peerIncarnation, Epoch: s.peerEpoch})
+		s.frame, s.frameBytes = nil, 0
+	}
+}
+
+func (s *session) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoint) {
+	frame.Sender = &storagepb.Endpoint{Incarnation: s.incarnation.id, Epoch: s.epoch}
+	frame.Recipient = recipient
+	s.incarnation.config.Network.Send(s.peer, encodeFrame(frame))
+}
+
+// acceptFrame reports whether the payload of frame may be used. If not, it answers with an empty
+// frame, from which a live sender learns this incarnation and its epoch.
+func (s *session) acceptFrame(frame *storagepb.Frame) bool {
+	inc := s.incarnation
+	switch isForThisIncarnation := frame.Recipient.GetIncarnation() == inc.id; {
+	case isForThisIncarnation && frame.Sender.Incarnation == s.peerIncarnation:
+		s.peerEpoch = max(s.peerEpoch, frame.Sender.Epoch)
+	case isForThisIncarnation && frame.Recipient.Epoch == s.epoch:
+		// What Raft produced from its knowledge of the old incarnation must not reach the new one.
+		inc.processReplicas()
+		s.flushFrame()
+		s.epoch++
+		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
+		s.getFrame(0) // Lets the peer accept this incarnation.
+		for _, r := range inc.replicas {
+			r.handlePeerRestart(s.peer)
+		}
+	default:
+		s.sendFrame(&storagepb.Frame{}, frame.Sender)
+		return false
+	}
+	return true
+}
+
+// enqueueFrame is safe for concurrent use.
+func (inc *incarnation) enqueueFrame(from NodeID, frame *storagepb.Frame, encodedBytes int) {
+	sizeBytes := int64(encodedBytes + frameOverheadBytes)
+	if inc.inboxBytes.Add(sizeBytes) > maxInboxBytes {
+		inc.inboxBytes.Add(-sizeBytes)
+		return
+	}
+	inc.events.pushItem(func() {
+		inc.inboxBytes.Add(-sizeBytes)
+		if s := inc.sessions[from]; s != nil && s.acceptFrame(frame) {
+			inc.dispatchFrame(from, frame)
+		}
+	})
+}
+
+func (inc *incarnation) dispatchFrame(from NodeID, frame *storagepb.Frame) {
+	dispatch := func(shard uint32, handle func(*replica, *replicaPeer)) {
+		if r := inc.replicas[shard]; r != nil {
+			if peer := r.findPeer(from); peer != nil {
+				handle(r, peer)
+			}
+		}
+	}
+	for _, shard := range frame.ReportRequests {
+		dispatch(shard, (*replica).sendReport)
+	}
+	for _, report := range frame.Reports {
+		dispatch(report.Shard, func(r *replica, peer *replicaPeer) { r.handleReport(peer, report) })
+	}
+	for _, message := range frame.RaftMessages {
+		dispatch(message.Shard, func(r *replica, peer *replicaPeer) { r.handleRaftMessage(peer, message) })
+	}
+	for _, chunk := range frame.SnapshotChunks {
+		dispatch(chunk.Shard, func(r *replica, peer *replicaPeer) { r.handleSnapshotChunk(peer, chunk) })
+	}
+	for _, ack := range frame.SnapshotAcks {
+		dispatch(ack.Shard, func(_ *replica, peer *replicaPeer) { peer.handleSnapshotAck(ack) })
+	}
+}

@@ -1,0 +1,225 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// maxOutgoingTransfers bounds the snapshots that a node sends at once. Raft retries the others.
+	maxOutgoingTransfers = 4
+	// transferTimeoutTicks is the silence of a follower after which its transfer is abandoned.
+	transferTimeoutTicks = 10 * electionTicks
+	// An unacknowledged chunk is sent again after a delay that doubles between these bounds.
+	minResendTicks = 4
+	maxResendTicks = 64
+)
+
+// snapshotTransfer is a snapshot being sent. It has one unacknowledged chunk at a time.
+type snapshotTransfer struct {
+	number uint64
+	cancel context.CancelFunc
+	acks   chan *storagepb.SnapshotAck
+}
+
+func (p *replicaPeer) cancelTransfer() {
+	if p.transfer != nil {
+		p.transfer.cancel()
+		p.transfer = nil
+	}
+}
+
+func (p *replicaPeer) handleSnapshotAck(ack *storagepb.SnapshotAck) {
+	if p.transfer != nil && p.transfer.number == ack.TransferNumber {
+		select {
+		case p.transfer.acks <- ack:
+		default: // The chunk will be sent and acknowledged again.
+		}
+	}
+}
+
+func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
+	inc := r.incarnation
+	peer.cancelTransfer()
+	if r.leadership == nil || r.leadership.term != term {
+		return
+	}
+	if inc.activeTransferCount >= maxOutgoingTransfers {
+		r.raft.ReportSnapshot(peer.session.peer, raft.SnapshotFailure)
+		return
+	}
+	inc.activeTransferCount++
+	inc.transferCount++
+	ctx, cancel := context.WithCancel(inc.lifetime)
+	transfer := &snapshotTransfer{number: inc.transferCount, cancel: cancel, acks: make(chan *storagepb.SnapshotAck, 16)}
+	peer.transfer = transfer
+	inc.startWorker(func() error {
+		defer cancel()
+		status := raft.SnapshotFailure
+		err := r.readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
+			chunk.Term, chunk.TransferNumber = term, transfer.number
+			ack := r.deliverChunk(ctx, peer, transfer, chunk)
+			if ack.GetIsComplete() {
+				status = raft.SnapshotFinish
+			}
+			return !ack.GetIsComplete() && ack.GetChunkCount() > 0
+		})
+		inc.events.pushItem(func() {
+			inc.activeTransferCount--
+			if peer.transfer == transfer {
+				peer.transfer = nil
+				r.raft.ReportSnapshot(peer.session.peer, status)
+			}
+		})
+		return err
+	})
+}
+
+// readSnapshot passes the applied state to consume in chunks, until it returns false. It is safe
+// for concurrent use.
+func (r *replica) readSnapshot(consume func(*storagepb.SnapshotChunk) bool) (err error) {
+	reader, err := r.applier.store.NewSnapshotReader()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	state, err := decodeShardState(reader.State)
+	if err != nil {
+		return err
+	}
+	for sequenceNumber := uint64(0); ; sequenceNumber++ {
+		page, err := reader.ReadPage(int(r.incarnation.config.SnapshotChunkBytes))
+		if err != nil {
+			return err
+		}
+		chunk := &storagepb.SnapshotChunk{Shard: r.shard, SequenceNumber: sequenceNumber, State: state, IsLast: !page.HasMore}
+		for _, entry := range page.Entries {
+			chunk.Records = append(chunk.Records, &storagepb.SnapshotRecord{Key: []byte(entry.Key), Version: uint64(entry.Version), Value: entry.Value})
+		}
+		if !consume(chunk) || chunk.IsLast {
+			return nil
+		}
+	}
+}
+
+// deliverChunk sends chunk until the follower answers it. It returns nil if the transfer is canceled.
+func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer *snapshotTransfer, chunk *storagepb.SnapshotChunk) *storagepb.SnapshotAck {
+	inc := r.incarnation
+	sizeBytes := chunk.SizeVT()
+	resend := time.After(0)
+	for delayTicks := minResendTicks; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case ack := <-transfer.acks:
+			if ack.IsComplete || ack.ChunkCount == 0 || ack.ChunkCount > chunk.SequenceNumber {
+				return ack
+			}
+		case <-resend:
+			inc.events.pushItem(func() {
+				if peer.transfer == transfer {
+					frame := peer.session.getFrame(sizeBytes)
+					frame.SnapshotChunks = append(frame.SnapshotChunks, chunk)
+				}
+			})
+			resend = time.After(time.Duration(delayTicks) * inc.config.TickInterval)
+			delayTicks = min(2*delayTicks, maxResendTicks)
+		}
+	}
+}
+
+// handleSnapshotChunk stages a chunk on the applier. A snapshot is committed state, so the engine
+// installs it whether or not Raft still wants it, and Raft learns of it afterwards.
+func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.SnapshotChunk) {
+	if r.raft == nil || r.hasQueuedChunk || chunk.Term < r.log.term {
+		return
+	}
+	r.hasQueuedChunk = true
+	inc, senderIncarnation := r.incarnation, peer.session.peerIncarnation
+	r.applier.tasks.pushItem(func() error {
+		ack, err := r.applier.stageChunk(chunk)
+		if err != nil {
+			return err
+		}
+		inc.events.pushItem(func() {
+			r.hasQueuedChunk = false
+			if peer.session.peerIncarnation != senderIncarnation {
+				return
+			}
+			if ack.IsComplete {
+				r.stepRaft(&raftpb.Message{
+					Type: raftpb.MsgSnap.Enum(), From: &peer.session.peer, To: &inc.config.NodeID, Term: &chunk.Term,
+					Snapshot: r.log.newSnapshot(decodePosition(chunk.State.GetApplied())),
+				})
+			}
+			frame := peer.session.getFrame(messageOverheadBytes)
+			frame.SnapshotAcks = append(frame.SnapshotAcks, ack)
+		})
+		return nil
+	})
+}
+
+// incomingSnapshot is the latest transfer that an applier has seen.
+type incomingSnapshot struct {
+	term, transferNumber uint64
+	index                uint64
+	// writer is nil, and chunkCount zero, unless the transfer is in progress.
+	writer     *engine.SnapshotWriter
+	chunkCount uint64
+}
+
+func (s *incomingSnapshot) discardFiles() {
+	if s.writer != nil {
+		s.writer.Discard()
+		s.writer, s.chunkCount = nil, 0
+	}
+}
+
+func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.SnapshotAck, error) {
+	ack := &storagepb.SnapshotAck{Shard: chunk.Shard, TransferNumber: chunk.TransferNumber}
+	incoming, index := &a.incoming, chunk.State.GetApplied().GetIndex()
+	order := cmp.Or(cmp.Compare(chunk.Term, incoming.term), cmp.Compare(chunk.TransferNumber, incoming.transferNumber))
+	if ack.IsComplete = index <= a.appliedIndex.Load(); ack.IsComplete || order < 0 {
+		return ack, nil
+	}
+	if order > 0 {
+		incoming.discardFiles()
+		writer, err := a.store.NewSnapshotWriter(encodeMessage(0, chunk.State))
+		if err != nil {
+			return nil, err
+		}
+		*incoming = incomingSnapshot{term: chunk.Term, transferNumber: chunk.TransferNumber, index: index, writer: writer}
+	}
+	if incoming.writer == nil || chunk.SequenceNumber != incoming.chunkCount {
+		ack.ChunkCount = incoming.chunkCount
+		return ack, nil
+	}
+	for _, record := range chunk.Records {
+		if err := incoming.writer.AddEntry(record.Key, kv.Version(record.Version), record.Value); err != nil {
+			return nil, err
+		}
+	}
+	incoming.chunkCount++
+	ack.ChunkCount, ack.IsComplete = incoming.chunkCount, chunk.IsLast
+	if !chunk.IsLast {
+		return ack, nil
+	}
+	defer incoming.discardFiles()
+	if err := a.store.InstallSnapshot(incoming.writer); err != nil {
+		return nil, err
+	}
+	a.appliedIndex.Store(index)
+	node := a.replica.incarnation.node
+	node.installedSnapshotCount.Add(1)
+	node.config.Logger.Info("installed a snapshot", "shard_id", chunk.Shard, "applied_index", index)
+	return ack, nil
+}

@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"math"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+// catchUpRetentionFactor is how far the log may exceed LogRetentionBytes for a live follower, such
+// as one that is receiving a snapshot and needs the entries after it.
+const catchUpRetentionFactor = 8
+
+// truncateLog releases the oldest segment while the log is over its size limit. An entry is
+// discarded only after the engine has flushed its effect.
+func (inc *incarnation) truncateLog() {
+	usage := inc.log.GetUsage()
+	logBytes := int64(usage.SegmentCount) * inc.config.LogSegmentBytes
+	if logBytes <= inc.config.LogRetentionBytes {
+		return
+	}
+	for _, pin := range usage.Pins {
+		r := inc.replicas[uint32(pin.Group)]
+		if logBytes <= catchUpRetentionFactor*inc.config.LogRetentionBytes && r.hasFollowerBefore(pin.Index) {
+			continue
+		}
+		switch index := min(pin.Index, r.log.applied.Index); {
+		case index > r.log.truncated.Index && index > r.flushedIndex:
+			inc.startFlush()
+		case index > r.log.truncated.Index:
+			term, _ := r.log.Term(index) // The index is within the log.
+			r.writeUpdate(raftlog.Update{Truncate: &position{Index: index, Term: term}})
+		case pin.Index > index && len(r.unsynced) == 0 && r.dispatchedIndex == r.log.applied.Index:
+			r.rewriteUnappliedEntries()
+		}
+	}
+}
+
+// startFlush makes everything that has been applied so far durable in the engine.
+func (inc *incarnation) startFlush() {
+	if inc.isFlushing {
+		return
+	}
+	inc.isFlushing = true
+	appliedIndexes := make(map[*replica]uint64, len(inc.replicas))
+	for _, r := range inc.replicas {
+		appliedIndexes[r] = r.log.applied.Index
+	}
+	inc.startWorker(func() error {
+		if err := inc.engine.Flush(); err != nil {
+			return err
+		}
+		inc.events.pushItem(func() {
+			inc.isFlushing = false
+			for r, index := range appliedIndexes {
+				r.flushedIndex = index
+			}
+			inc.truncateLog()
+		})
+		return nil
+	})
+}
+
+// rewriteUnappliedEntries copies the entries of a shard that cannot commit to the newest segment.
+// Otherwise they would keep all segments that the other shards have written since.
+func (r *replica) rewriteUnappliedEntries() {
+	var update raftlog.Update
+	for index := r.log.applied.Index + 1; index <= r.log.last.Index; {
+		entries, _ := r.log.Entries(index, r.log.last.Index+1, math.MaxUint64) // The range is within the log.
+		update.Entries = append(update.Entries, entries...)
+		index += uint64(len(entries))
+	}
+	if len(update.Entries) > 0 {
+		r.writeUpdate(update)
+	}
+}
+
+// hasFollowerBefore reports whether truncating through index would force a snapshot on a live follower.
+func (r *replica) hasFollowerBefore(index uint64) bool {
+	for _, peer := range r.peers {
+		if progress, isLive := r.getProgress(peer); isLive {
+			if position := max(progress.Match, progress.PendingSnapshot); position >= r.log.truncated.Index && position < index {
+				return true
+			}
+		}
+	}
+	return false
+}
