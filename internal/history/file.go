@@ -13,12 +13,14 @@ import (
 //
 // A file is fileMagic, the version byte, a header frame, event frames and a trailer frame. A frame
 // is the length and the CRC-32C of its payload, 4 bytes each, and the payload, whose first byte is
-// the frame type. Event frames are independent, so they are decoded in parallel.
+// the frame type. An event frame ends with its event count, in 4 bytes, and the trailer holds their
+// sum. Event frames are independent, so they are decoded in parallel.
 const FormatVersion = 1
 
 const (
 	fileMagic        = "JUBHIST"
 	framePrefixBytes = 8
+	eventCountBytes  = 4
 
 	frameHeader, frameEvents, frameTrailer = 1, 2, 3
 
@@ -72,6 +74,16 @@ func (f frame) openFrame(frameType byte) (decoder, error) {
 	return decoder{data: payload[1:]}, nil
 }
 
+// getEventCount returns the count that an event frame states, limited to what its size permits.
+func (f frame) getEventCount() int {
+	return min(int(binary.LittleEndian.Uint32(f.data[len(f.data)-eventCountBytes:])), len(f.data))
+}
+
+// getEvents returns the encoded events of an event frame.
+func (f frame) getEvents() []byte {
+	return f.data[framePrefixBytes+1 : max(len(f.data)-eventCountBytes, framePrefixBytes+1)]
+}
+
 // parsedFile is a file whose event frames are located but not yet verified.
 type parsedFile struct {
 	name       string
@@ -97,6 +109,13 @@ func parseFile(file File) (*parsedFile, error) {
 	parsed.options.Process = uint32(header.readUvarint())
 	parsed.options.ClockError = header.readTime()
 	parsed.options.StartTime = time.Unix(0, int64(header.readUint64()))
+	var actualCount uint64
+	for _, eventFrame := range parsed.frames {
+		actualCount += uint64(eventFrame.getEventCount())
+	}
+	if actualCount != parsed.eventCount {
+		return nil, fmt.Errorf("%w: frames hold %d events, the trailer states %d", ErrTruncated, actualCount, parsed.eventCount)
+	}
 	return parsed, errors.Join(header.err, trailer.err)
 }
 

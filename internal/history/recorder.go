@@ -119,6 +119,7 @@ func (r *Recorder) Close() error {
 
 func (r *Recorder) flushBuffer(buffer *eventBuffer) {
 	if buffer.eventCount > 0 {
+		buffer.frame = binary.LittleEndian.AppendUint32(buffer.frame, uint32(buffer.eventCount))
 		r.writeBytes(sealFrame(buffer.frame), buffer.eventCount)
 		buffer.eventCount = 0
 	}

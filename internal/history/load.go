@@ -1,0 +1,212 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
+)
+
+const (
+	eventsPerPartition = 8192
+	maxPartitionCount  = 1024
+)
+
+type eventIndex uint32
+
+// role is the part that an event has in the replay.
+type role uint8
+
+const (
+	roleNone role = iota
+	// roleSnapshot observed one state: it is a read, or a call that reported a false condition.
+	roleSnapshot
+	// roleCommitted is the one submission that stands for a committed transaction.
+	roleCommitted
+	// roleUncertain is a submission whose writes may have been applied, at any position.
+	roleUncertain
+)
+
+// eventRow is what the checker keeps of an event, in 64 bytes. The rest is decoded on demand.
+type eventRow struct {
+	// start and end bound the call in true time. With roleCommitted they are the first submission
+	// and the first acknowledgement of the transaction.
+	start, end time.Duration
+	// version is that of the event's ID, or 0 if it is not known to be committed.
+	version uint64
+	// low and high bound the positions that the event's keys admit.
+	low, high atomic.Uint64
+	// floor is the position that the session had reached at Invoke, through the event floorSource.
+	floor       uint64
+	floorSource eventIndex
+
+	offset            uint32 // In the events of the frame.
+	kind              Kind
+	outcome           Outcome
+	role              role
+	hasGaps, hasAfter bool
+}
+
+// loadedFrame is an event frame, with the conversion of its process's times.
+type loadedFrame struct {
+	frame
+	file       *parsedFile
+	firstEvent eventIndex
+	// startOffset and endOffset convert a time to a lower and an upper bound of true time.
+	startOffset, endOffset time.Duration
+}
+
+func newChecker(files []File) (*checker, error) {
+	c := &checker{resubmissions: map[eventIndex][]eventIndex{}, gaps: map[eventIndex][]interval{}}
+	var origin time.Time
+	fileNames := map[uint32]string{}
+	eventCount := 0
+	for index, file := range files {
+		parsed, err := parseFile(file)
+		if err != nil {
+			return nil, fmt.Errorf("read history %q: %w", file.Name, err)
+		}
+		options := parsed.options
+		if other, isUsed := fileNames[options.Process]; isUsed {
+			return nil, fmt.Errorf("read history %q: process %d is also that of %q", file.Name, options.Process, other)
+		}
+		fileNames[options.Process] = file.Name
+		if len(files) == 1 {
+			options.ClockError = 0
+		} else if options.ClockError == 0 {
+			return nil, fmt.Errorf("read history %q: ClockError is 0, but must be positive in a history of %d files", file.Name, len(files))
+		}
+		if index == 0 {
+			origin = options.StartTime
+		}
+		offset := options.StartTime.Sub(origin)
+		if offset.Abs() > maxTime {
+			return nil, fmt.Errorf("read history %q: start time differs by %v from that of %q", file.Name, offset, files[0].Name)
+		}
+		for _, frame := range parsed.frames {
+			c.frames = append(c.frames, loadedFrame{
+				frame, parsed, eventIndex(eventCount), offset - options.ClockError, offset + options.ClockError,
+			})
+			eventCount += frame.getEventCount()
+		}
+	}
+	if eventCount > math.MaxUint32 {
+		return nil, fmt.Errorf("read history: %d events exceed the limit %d", eventCount, math.MaxUint32)
+	}
+	c.partitionCount = min(1+eventCount/eventsPerPartition, maxPartitionCount)
+	c.workerCount = min(runtime.GOMAXPROCS(0), c.partitionCount)
+	c.rows = make([]eventRow, eventCount)
+	c.counts = make([]workerCounts, c.workerCount)
+	return c, nil
+}
+
+// decodeEvents verifies f and visits its events, with their offsets and those of their elements.
+func (f *loadedFrame) decodeEvents(visit func(index eventIndex, offset int, event *Event, elementOffsets []int)) error {
+	if _, err := f.openFrame(frameEvents); err != nil {
+		return fmt.Errorf("read history %q: %w", f.file.name, err)
+	}
+	input := decoder{data: f.getEvents()}
+	var event Event
+	for index := range f.getEventCount() {
+		offset := input.offset
+		if input.readEvent(&event); input.err != nil {
+			return fmt.Errorf("read history %q: event %d of the frame at offset %d: %w", f.file.name, index, f.offset, input.err)
+		}
+		visit(f.firstEvent+eventIndex(index), offset, &event, input.elementOffsets)
+	}
+	if input.offset != len(input.data) {
+		return fmt.Errorf("read history %q: frame at offset %d has data after its %d events", f.file.name, f.offset, f.getEventCount())
+	}
+	return nil
+}
+
+func (c *checker) loadEvents(ctx context.Context) error {
+	c.ids = newPartitioned(c.workerCount, c.partitionCount, compareIDRecords)
+	c.accesses = newPartitioned(c.workerCount, c.partitionCount, compareAccesses)
+	c.sessions = newPartitioned(c.workerCount, c.partitionCount, compareSessionRecords)
+	return runParallel(ctx, c.workerCount, len(c.frames), func(worker, frameIndex int) error {
+		frame := &c.frames[frameIndex]
+		return frame.decodeEvents(func(index eventIndex, offset int, event *Event, elementOffsets []int) {
+			row := &c.rows[index]
+			row.start, row.end = event.Invoke+frame.startOffset, event.Return+frame.endOffset
+			row.offset, row.kind, row.outcome, row.hasAfter = uint32(offset), event.Kind, event.Outcome, len(event.After) > 0
+			row.high.Store(infinity)
+			if event.Outcome == OutcomeOK {
+				row.version = event.Version
+			}
+			if event.Kind == KindRead && event.Outcome == OutcomeOK || event.Outcome == OutcomeFailedCondition {
+				row.role = roleSnapshot
+			}
+			if event.isSubmission() || event.Kind == KindSettle {
+				c.addIDRecord(worker, index, event.ID)
+			}
+			if event.Session != 0 {
+				session := sessionKey{frame.file.options.Process, event.Session}
+				c.sessions.addRecord(worker, mixBits(session.session^uint64(session.process)<<32),
+					sessionRecord{session, event.Invoke, event.Return, index})
+			}
+			visitElements(event, func(key string, kind accessKind, element int) {
+				hash := xxhash.Sum64String(key)
+				c.accesses.addRecord(worker, hash, access{uint32(hash), index, uint32(frameIndex), uint32(elementOffsets[element]), kind})
+			})
+			if event.Outcome == OutcomeFailedCondition && getFailedIndex(event) < 0 {
+				c.counts[worker].SkippedCount++
+			}
+		})
+	})
+}
+
+func (c *checker) addIDRecord(worker int, event eventIndex, id uuid.UUID) {
+	hash := xxhash.Sum64(id[:])
+	if id == uuid.Nil {
+		hash = mixBits(uint64(event))
+	}
+	c.ids.addRecord(worker, hash, idRecord{id, event})
+}
+
+// getFailedIndex returns the index of the condition that was false, or -1.
+func getFailedIndex(event *Event) int {
+	switch len(event.Conditions) {
+	case 0:
+		return -1
+	case 1:
+		return 0
+	default:
+		return max(event.FailedConditionIndex, -1)
+	}
+}
+
+// visitElements visits the writes of event, and the conditions and reads that state something about
+// a key. element counts the conditions, then the writes, then the reads.
+func visitElements(event *Event, visit func(key string, kind accessKind, element int)) {
+	for index := range event.Writes {
+		visit(event.Writes[index].Key, accessWrite, len(event.Conditions)+index)
+	}
+	if event.Outcome == OutcomeFailedCondition {
+		if index := getFailedIndex(event); index >= 0 {
+			visit(event.Conditions[index].Key, accessFalseCondition, index)
+		}
+		return
+	}
+	for index := range event.Conditions {
+		visit(event.Conditions[index].Key, accessCondition, index)
+	}
+	for index := range event.Reads {
+		visit(event.Reads[index].Key, accessRead, len(event.Conditions)+len(event.Writes)+index)
+	}
+}
+
+// decodeEvent returns the event with the given index, and the process that recorded it.
+func (c *checker) decodeEvent(index eventIndex) (*Event, uint32) {
+	frame := &c.frames[sort.Search(len(c.frames), func(i int) bool { return c.frames[i].firstEvent > index })-1]
+	input := decoder{data: frame.getEvents(), offset: int(c.rows[index].offset)}
+	event := &Event{}
+	input.readEvent(event)
+	return event, frame.file.options.Process
+}
