@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/topology"
+)
+
+// profileTransferTimeout is the time that `profile` waits in addition to --duration.
+const profileTransferTimeout = 30 * time.Second
+
+func init() {
+	registerCommand[statusCommand]("status", "Show nodes, shards, hot keys, undecided transactions and metadata counts.")
+	registerCommand[profileCommand]("profile", "Save a pprof profile of one storage node.")
+}
+
+func (f configFlag) newAdminClient() (*admin.Client, error) {
+	cluster, err := f.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(cluster)
+	return client, withExitCode(exitUsage, err)
+}
+
+type statusCommand struct {
+	configFlag
+	StatusRecords bool          `default:"true" negatable:"" help:"Count the status records, which scans all of them."`
+	Verbose       bool          `help:"List every shard, not only the degraded ones. With --json, add how often each protocol path ran."`
+	Timeout       time.Duration `default:"30s" help:"Longest time to wait for the nodes."`
+}
+
+func (c *statusCommand) Run(ctx context.Context, env *environment) error {
+	client, err := c.newAdminClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	status := client.GetClusterStatus(ctx, &admin.StatusOptions{CountStatusRecords: c.StatusRecords, IncludePathCounts: c.Verbose})
+	if status.ReachableNodeCount == 0 {
+		return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
+	}
+	return env.printResult(status, status.Format(c.Verbose))
+}
+
+type profileCommand struct {
+	configFlag
+	NodeID   topology.NodeID `name:"node-id" required:"" placeholder:"ID" help:"ID of the storage node."`
+	Kind     string          `default:"cpu" enum:"cpu,heap,allocs,goroutine" help:"Kind of profile: cpu, heap, allocs or goroutine."`
+	Duration time.Duration   `default:"10s" help:"Duration of a CPU profile."`
+	Output   string          `required:"" placeholder:"FILE" help:"File to write, for go tool pprof."`
+}
+
+func (c *profileCommand) Run(ctx context.Context, env *environment) error {
+	client, err := c.newAdminClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Duration+profileTransferTimeout)
+	defer cancel()
+	profile, err := client.GetProfile(ctx, c.NodeID, c.Kind, c.Duration)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.Output, profile, 0o600); err != nil {
+		return err
+	}
+	return env.printResult(map[string]any{"output": c.Output, "byte_count": len(profile)}, "wrote "+c.Output)
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/node"
+	"jubilee.example/jubilee/internal/topology"
+)
+
+func init() { registerCommand[storageCommand]("storage", "Run one storage node.") }
+
+type storageCommand struct {
+	configFlag
+	NodeID           topology.NodeID   `name:"node-id" required:"" placeholder:"ID" help:"ID of this node in storage_nodes."`
+	DataDirectory    string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
+	EnableFaultHooks bool              `help:"Let administrators inject network faults. For tests only."`
+	LostNodes        []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
+	ShutdownTimeout  time.Duration     `default:"10s" help:"Longest time to hand over leadership and close after SIGINT or SIGTERM."`
+}
+
+func (c *storageCommand) Run(ctx context.Context, env *environment) error {
+	cluster, err := c.loadConfig()
+	if err != nil {
+		return err
+	}
+	storageNode, err := node.Start(node.Config{
+		Cluster: cluster, NodeID: c.NodeID, DataDirectory: c.DataDirectory,
+		EnableFaultHooks: c.EnableFaultHooks, LostNodes: c.LostNodes, Logger: env.Logger,
+	})
+	if errors.Is(err, node.ErrInvalidConfig) {
+		return withExitCode(exitUsage, err)
+	} else if err != nil {
+		return fmt.Errorf("start storage node %d: %w", c.NodeID, err)
+	}
+	<-ctx.Done()
+	env.Logger.Info("storage node stopping", "node_id", c.NodeID)
+	closeErr := make(chan error, 1)
+	go func() { closeErr <- storageNode.Close() }()
+	select {
+	case err := <-closeErr:
+		return err
+	case <-time.After(c.ShutdownTimeout):
+		return fmt.Errorf("storage node %d did not stop within --shutdown-timeout %s", c.NodeID, c.ShutdownTimeout)
+	}
+}

@@ -1,0 +1,104 @@
+// Package admin implements the requests of administrators to storage nodes: status, profiles and
+// fault injection. They need the admin certificate.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
+)
+
+// Client sends requests to the storage nodes of one cluster. It is safe for concurrent use.
+type Client struct {
+	cluster   *topology.Config
+	placement *topology.Placement
+	transport *transport.Transport
+}
+
+// NewClient loads the admin certificate of cluster. It does not connect.
+func NewClient(cluster *topology.Config) (*Client, error) {
+	adminCredentials, err := credentials.Load(cluster, credentials.Identity{Role: credentials.RoleAdmin})
+	if err != nil {
+		return nil, err
+	}
+	return &Client{
+		cluster:   cluster,
+		placement: topology.NewPlacement(cluster),
+		transport: transport.New(transport.Config{Cluster: cluster, Credentials: adminCredentials}),
+	}, nil
+}
+
+// Close fails the requests in progress.
+func (c *Client) Close() error {
+	c.transport.Close()
+	return nil
+}
+
+// GetNodeStatus returns the status of one node. options may be nil.
+func (c *Client) GetNodeStatus(ctx context.Context, node topology.NodeID, options *StatusOptions) (*NodeStatus, error) {
+	reply, err := c.sendRequest(ctx, node, &Request{Body: &Request_GetStatus{GetStatus: options}})
+	if err != nil {
+		return nil, fmt.Errorf("get status of storage node %d: %w", node, err)
+	}
+	return reply.Status, nil
+}
+
+// SetFaults replaces the faults of a node that was started with --enable-fault-hooks. nil removes
+// them, and so does a restart.
+func (c *Client) SetFaults(ctx context.Context, node topology.NodeID, faults *Faults) error {
+	if _, err := c.sendRequest(ctx, node, &Request{Body: &Request_SetFaults{SetFaults: faults}}); err != nil {
+		return fmt.Errorf("set faults of storage node %d: %w", node, err)
+	}
+	return nil
+}
+
+// GetProfile returns a profile of a node in pprof format. kind is "cpu", which takes duration, or
+// the name of a runtime/pprof profile.
+func (c *Client) GetProfile(ctx context.Context, node topology.NodeID, kind string, duration time.Duration) ([]byte, error) {
+	if duration < 0 || duration > MaxProfileDuration {
+		return nil, fmt.Errorf("profile duration %s is outside the range 0s to %s", duration, MaxProfileDuration)
+	}
+	options := &ProfileOptions{Kind: kind, DurationMs: uint32(duration.Milliseconds())}
+	reply, err := c.sendRequest(ctx, node, &Request{Body: &Request_GetProfile{GetProfile: options}})
+	if err != nil {
+		return nil, fmt.Errorf("get %s profile of storage node %d: %w", kind, node, err)
+	}
+	return reply.Profile, nil
+}
+
+// sendRequest uses a new connection, so that a reply is lost only together with its connection.
+func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request *Request) (*Reply, error) {
+	replies := make(chan *Reply, 1)
+	connection, err := c.transport.Dial(ctx, node, func(connection *transport.Connection, frames []transport.Frame) {
+		reply := &Reply{}
+		if err := reply.UnmarshalVT(frames[0].Payload); err != nil {
+			connection.Refuse(fmt.Errorf("decode reply: %w", err))
+			return
+		}
+		select {
+		case replies <- reply:
+		default:
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	connection.Send(transport.ChannelAdmin, request, nil)
+	select {
+	case reply := <-replies:
+		if reply.Error != "" {
+			return nil, errors.New(reply.Error)
+		}
+		return reply, nil
+	case <-connection.GetContext().Done():
+		return nil, fmt.Errorf("connection failed: %w", context.Cause(connection.GetContext()))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,121 @@
+// Package gossip spreads each shard's settledTs (G7), and each node's estimate of wall time, among
+// the storage nodes. A node's cost does not depend on the number of nodes.
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/agenthost"
+	"jubilee.example/jubilee/internal/clustertime"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
+)
+
+const (
+	roundInterval = time.Second
+	// startupInterval replaces roundInterval for at most maxStartupRounds, until the time is known.
+	startupInterval   = 100 * time.Millisecond
+	maxStartupRounds  = 50
+	exchangesPerRound = 2
+	// maxExchangeBytes bounds a message. At the bound it carries a random range of the shards.
+	maxExchangeBytes = 4 << 20
+)
+
+// Network is the part of transport.Transport that a Gossiper uses.
+type Network interface {
+	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
+}
+
+// Gossiper is one node's side of the gossip. Receive may be called concurrently.
+type Gossiper struct {
+	network   Network
+	neighbors []topology.NodeID
+	settled   *agenthost.SettledTable
+	time      *clustertime.Estimator
+}
+
+// New returns the Gossiper of the node self. Every node must pass the same set of nodes.
+func New(self topology.NodeID, nodes []topology.NodeID, network Network, settled *agenthost.SettledTable, estimator *clustertime.Estimator) *Gossiper {
+	return &Gossiper{network: network, neighbors: findNeighbors(self, nodes), settled: settled, time: estimator}
+}
+
+// findNeighbors returns the nodes whose distance from self, on the ring of node IDs, is a power of
+// two. With n nodes, that limits a node to 2 log2(n) connections and a path to log2(n) steps.
+func findNeighbors(self topology.NodeID, nodes []topology.NodeID) (neighbors []topology.NodeID) {
+	ring := slices.Sorted(slices.Values(nodes))
+	index := slices.Index(ring, self)
+	for distance := 1; distance < len(ring); distance *= 2 {
+		neighbors = append(neighbors, ring[(index+distance)%len(ring)], ring[(index-distance+len(ring))%len(ring)])
+	}
+	slices.Sort(neighbors)
+	return slices.Compact(neighbors)
+}
+
+// Run starts exchanges until ctx ends.
+func (g *Gossiper) Run(ctx context.Context) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	for round := 0; ; round++ {
+		g.runRound(random)
+		interval := roundInterval
+		if round < maxStartupRounds && g.time.GetClusterTimeMs() == 0 {
+			interval = startupInterval
+		}
+		select {
+		case <-time.After(interval*3/4 + rand.N(interval/2)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Gossiper) runRound(random *rand.Rand) {
+	g.time.Update()
+	request := g.buildExchange(nil)
+	for _, index := range random.Perm(len(g.neighbors))[:min(exchangesPerRound, len(g.neighbors))] {
+		g.network.Send(g.neighbors[index], transport.ChannelGossip, request, nil)
+	}
+}
+
+// buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.
+func (g *Gossiper) buildExchange(peerVersions []agenthost.SettledVersion) *Exchange {
+	exchange := &Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs()}
+	shardCount := g.settled.GetShardCount()
+	firstShard, byteCount := rand.N(shardCount), 0
+	for offset := 0; offset < shardCount && byteCount < maxExchangeBytes; offset++ {
+		shard := (firstShard + offset) % shardCount
+		known := g.settled.Get(shard)
+		if known == nil || exchange.IsReply && !known.Version.IsNewerThan(peerVersions[shard]) {
+			continue
+		}
+		encoded := &Copy{Shard: uint32(shard), Epoch: known.Version.Epoch, Sequence: known.Version.Sequence, Settled: known.Settled}
+		exchange.Copies = append(exchange.Copies, encoded)
+		byteCount += encoded.SizeVT()
+	}
+	return exchange
+}
+
+// Receive merges the message in payload, which the node from sent, and returns the reply or nil.
+func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*Exchange, error) {
+	exchange := &Exchange{}
+	if err := exchange.UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("decode gossip: %w", err)
+	}
+	peerVersions := make([]agenthost.SettledVersion, g.settled.GetShardCount())
+	for _, received := range exchange.Copies {
+		if int(received.Shard) >= len(peerVersions) {
+			return nil, fmt.Errorf("gossip names shard %d, which is not below the shard count %d", received.Shard, len(peerVersions))
+		}
+		version := agenthost.SettledVersion{Epoch: received.Epoch, Sequence: received.Sequence}
+		peerVersions[received.Shard] = version
+		g.settled.Update(int(received.Shard), &agenthost.SettledCopy{Version: version, Settled: received.Settled})
+	}
+	g.time.Observe(from, exchange.TimeMs)
+	if exchange.IsReply {
+		return nil, nil
+	}
+	return g.buildExchange(peerVersions), nil
+}

@@ -1,0 +1,200 @@
+// Package node wires the transport, the bundled store and the shard agents into one storage node.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/agenthost"
+	"jubilee.example/jubilee/internal/clustertime"
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/gossip"
+	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
+)
+
+// ErrInvalidConfig marks the errors of Start that the configuration or the credentials cause.
+var ErrInvalidConfig = errors.New("invalid configuration")
+
+// Config configures a Node. Cluster, NodeID and DataDirectory are required.
+type Config struct {
+	Cluster       *topology.Config
+	NodeID        topology.NodeID
+	DataDirectory string
+	// EnableFaultHooks lets administrators inject network faults.
+	EnableFaultHooks bool
+	// LostNodes is storage.Config.LostNodes.
+	LostNodes []topology.NodeID
+	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
+	Listener net.Listener
+	// Logger defaults to discarding all records.
+	Logger *slog.Logger
+}
+
+// Node is a running storage node.
+type Node struct {
+	config    Config
+	startTime time.Time
+
+	transport   *transport.Transport
+	routes      *router.Table
+	store       lateBoundStore
+	agents      *agenthost.Host
+	clusterTime *clustertime.Estimator
+	gossiper    *gossip.Gossiper
+	adminServer *admin.Server
+
+	leaders      []atomic.Uint32 // By shard; 0 if unknown.
+	cutOffShards []atomic.Bool   // By shard.
+	faultsMutex  sync.Mutex      // Serializes SetFaults.
+
+	stopGossip  context.CancelFunc
+	gossipGroup sync.WaitGroup
+}
+
+// Start opens the data directory and serves until Close. It does not wait for other nodes.
+func Start(config Config) (*Node, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	self, nodeCredentials, err := loadIdentity(config)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	placement := topology.NewPlacement(config.Cluster)
+	n := newNode(config, placement, nodeCredentials)
+	store, err := storage.Open(n.newStorageConfig(placement))
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.store.Store(store)
+	listener := config.Listener
+	if listener == nil {
+		if listener, err = transport.Listen(self.GetListenAddress()); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	n.transport.Serve(listener)
+	var ctx context.Context
+	ctx, n.stopGossip = context.WithCancel(context.Background())
+	n.gossipGroup.Go(func() { n.gossiper.Run(ctx) })
+	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
+		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,
+		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
+		"fault_hooks", config.EnableFaultHooks, "lost_nodes", config.LostNodes)
+	return n, nil
+}
+
+func loadIdentity(config Config) (topology.Node, *credentials.Credentials, error) {
+	self, err := config.Cluster.GetStorageNode(config.NodeID)
+	if err != nil {
+		return self, nil, err
+	}
+	if slices.Contains(config.LostNodes, config.NodeID) {
+		return self, nil, fmt.Errorf("lost nodes %v include this node's id %d", config.LostNodes, config.NodeID)
+	}
+	if err := checkNodeIDs(config.Cluster, config.LostNodes); err != nil {
+		return self, nil, fmt.Errorf("lost nodes: %w", err)
+	}
+	nodeCredentials, err := credentials.Load(config.Cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: config.NodeID})
+	return self, nodeCredentials, err
+}
+
+func checkNodeIDs(cluster *topology.Config, nodes []topology.NodeID) error {
+	for _, node := range nodes {
+		if _, err := cluster.GetStorageNode(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newNode creates every component except the store.
+func newNode(config Config, placement *topology.Placement, nodeCredentials *credentials.Credentials) *Node {
+	cluster := config.Cluster
+	n := &Node{
+		config:       config,
+		startTime:    time.Now(),
+		clusterTime:  clustertime.New(len(cluster.StorageNodes), clustertime.NewSystemClock()),
+		leaders:      make([]atomic.Uint32, cluster.ShardCount),
+		cutOffShards: make([]atomic.Bool, cluster.ShardCount),
+		stopGossip:   func() {},
+	}
+	n.transport = transport.New(transport.Config{Cluster: cluster, Credentials: nodeCredentials, Handler: n.handleFrames, Logger: config.Logger})
+	n.routes = router.NewTable(placement, n.transport)
+	n.agents = agenthost.New(agenthost.Config{
+		Store:              &n.store,
+		ShardCount:         cluster.ShardCount,
+		IDRetention:        cluster.IDRetention,
+		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n} },
+		ExpectedAgentCount: len(placement.GetShards(config.NodeID))/topology.ReplicaCount + 1,
+		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
+		GetLeaderHint:      func(shard int) uint32 { return n.leaders[shard].Load() },
+		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
+		Logger:             config.Logger,
+	})
+	var nodeIDs []topology.NodeID
+	for _, node := range cluster.StorageNodes {
+		nodeIDs = append(nodeIDs, node.ID)
+	}
+	n.gossiper = gossip.New(config.NodeID, nodeIDs, n.transport, n.agents.GetSettledTable(), n.clusterTime)
+	n.adminServer = admin.NewServer(n)
+	return n
+}
+
+func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
+	replicas := make([][]storage.NodeID, placement.GetShardCount())
+	for shard := range replicas {
+		nodes := placement.GetReplicas(shard)
+		replicas[shard] = convertNodeIDs[storage.NodeID](nodes[:])
+	}
+	return storage.Config{
+		// With the fingerprint, the store refuses a directory that was written under another placement.
+		ClusterID:      fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
+		NodeID:         storage.NodeID(n.config.NodeID),
+		DataDirectory:  n.config.DataDirectory,
+		Replicas:       replicas,
+		Network:        raftNetwork{n.transport},
+		OnLeaderChange: n.handleLeaderChange,
+		Logger:         n.config.Logger,
+		LostNodes:      convertNodeIDs[storage.NodeID](n.config.LostNodes),
+	}
+}
+
+func convertNodeIDs[To, From topology.NodeID | storage.NodeID](nodes []From) (converted []To) {
+	for _, node := range nodes {
+		converted = append(converted, To(node))
+	}
+	return converted
+}
+
+func (n *Node) handleLeaderChange(shard int, leader storage.NodeID, isReadyLeader bool) {
+	n.leaders[shard].Store(uint32(leader))
+	if isReadyLeader {
+		n.agents.StartAgent(shard)
+	} else {
+		n.agents.StopAgent(shard)
+	}
+}
+
+// Close hands over the node's leaderships, while it still redirects requests, and then stops it.
+func (n *Node) Close() (err error) {
+	if store := n.store.Load(); store != nil {
+		err = store.Close()
+	}
+	n.stopGossip()
+	n.gossipGroup.Wait()
+	n.transport.Close()
+	n.adminServer.Wait()
+	n.agents.Close()
+	return err
+}
