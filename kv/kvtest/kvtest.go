@@ -1,0 +1,136 @@
+// Package kvtest checks an implementation of kv.Store against the contract in package kv.
+//
+// Run is the conformance suite for a healthy store. StartLoad records concurrent traffic and checks
+// it for linearizability; use it to test durability and consistency while you inject faults.
+package kvtest
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/kv"
+)
+
+const defaultTimeout = time.Minute
+
+// Config describes the store that Run checks.
+type Config struct {
+	// Store must be empty, ready to serve, and free of faults. Run leaves keys in it.
+	Store kv.Store
+	// ShardCount is the number of shards to use, from shard 0. It must be positive.
+	ShardCount int
+	// Timeout bounds the wait for one completion. The default is one minute.
+	Timeout time.Duration
+}
+
+// clause is one named check. Each check uses keys under its own prefix.
+type clause struct {
+	name  string
+	check func(*session)
+}
+
+var clauses = []clause{
+	{"AbsentKey", checkAbsentKey},
+	{"CompareAndSwap", checkCompareAndSwap},
+	{"CompareAndDelete", checkCompareAndDelete},
+	{"EmptyValue", checkEmptyValue},
+	{"VersionsNeverRepeat", checkVersionsNeverRepeat},
+	{"BinaryKeys", checkBinaryKeys},
+	{"ShardsAreIndependent", checkShardsAreIndependent},
+	{"BatchResultOrder", checkBatchResultOrder},
+	{"CompetingSwapsInOneBatch", checkCompetingSwapsInOneBatch},
+	{"GetRelaxed", checkGetRelaxed},
+	{"FinalGet", checkFinalGet},
+	{"ConcurrentFinalGets", checkConcurrentFinalGets},
+	{"ResultsAreStable", checkResultsAreStable},
+	{"ScanRange", checkScanRange},
+	{"ScanPages", checkScanPages},
+	{"ScanDuringWrites", checkScanDuringWrites},
+	{"LargestRequests", checkLargestRequests},
+	{"InvalidRequests", checkInvalidRequests},
+	{"Linearizability", checkLinearizability},
+}
+
+// Run checks each clause of the contract in a subtest of t.
+func Run(t *testing.T, config Config) {
+	t.Helper()
+	require.Positive(t, config.ShardCount, "parameter ShardCount")
+	for _, current := range clauses {
+		t.Run(current.name, func(t *testing.T) { current.run(t, config) })
+	}
+}
+
+func (c clause) run(t require.TestingT, config Config) {
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	s := &session{Assertions: require.New(t), config: config, prefix: c.name + "/", shard: config.ShardCount - 1}
+	s.caller.timeout = config.Timeout
+	c.check(s)
+	s.NoError(s.caller.getViolation())
+}
+
+// session gives one check blocking access to one shard.
+type session struct {
+	*require.Assertions
+	config Config
+	caller caller
+	prefix string
+	shard  int
+}
+
+func (s *session) formatKey(index int) string {
+	return fmt.Sprintf("%s%06d", s.prefix, index)
+}
+
+func (s *session) submitBatch(batch kv.Batch) []kv.Result {
+	results, err := s.caller.submitBatch(s.config.Store, s.shard, batch)
+	s.NoError(err, "Submit")
+	return results
+}
+
+func (s *session) submitOperations(operations ...kv.Operation) []kv.Result {
+	return s.submitBatch(kv.Batch{Operations: operations})
+}
+
+// mustSwap performs a CompareAndSwap that is expected to apply, and returns the new version.
+func (s *session) mustSwap(key string, expectedVersion kv.Version, value string) kv.Version {
+	result := s.submitOperations(newSwap(key, expectedVersion, value))[0]
+	s.False(result.Mismatch, "CompareAndSwap of key %q with its current version %d", key, expectedVersion)
+	s.NotZero(result.Version, "version of key %q after CompareAndSwap", key)
+	return result.Version
+}
+
+func (s *session) mustDelete(key string, expectedVersion kv.Version) {
+	result := s.submitOperations(newDelete(key, expectedVersion))[0]
+	s.False(result.Mismatch, "CompareAndDelete of key %q with its current version %d", key, expectedVersion)
+	s.Zero(result.Version, "version of key %q after CompareAndDelete", key)
+}
+
+func (s *session) requireMismatch(operation kv.Operation) {
+	s.True(s.submitOperations(operation)[0].Mismatch, "Mismatch for key %q with wrong version %d", operation.Key, operation.ExpectedVersion)
+}
+
+func (s *session) requireState(key string, expectedVersion kv.Version, expectedValue string) {
+	s.requireRead(s.submitOperations(newGet(key))[0], key, expectedVersion, expectedValue)
+}
+
+func (s *session) requireRead(actual kv.Result, key string, expectedVersion kv.Version, expectedValue string) {
+	s.False(actual.Mismatch, "Mismatch in a read of key %q", key)
+	s.Equal(expectedVersion, actual.Version, "version of key %q", key)
+	s.True(expectedValue == string(actual.Value), "value of key %q: expected %.64q, actual %.64q", key, expectedValue, actual.Value)
+}
+
+func newGet(key string) kv.Operation {
+	return kv.Operation{Kind: kv.Get, Key: key}
+}
+
+func newSwap(key string, expectedVersion kv.Version, value string) kv.Operation {
+	return kv.Operation{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: expectedVersion, Value: []byte(value)}
+}
+
+func newDelete(key string, expectedVersion kv.Version) kv.Operation {
+	return kv.Operation{Kind: kv.CompareAndDelete, Key: key, ExpectedVersion: expectedVersion}
+}
