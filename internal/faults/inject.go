@@ -15,7 +15,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/topology"
+)
+
+const (
+	// A node may be paused or dead, so each call to it is short.
+	callTimeout   = 2 * time.Second
+	retryInterval = 100 * time.Millisecond
 )
 
 // Process controls the process of one node.
@@ -34,12 +41,10 @@ type Node struct {
 	DataDirectory string
 }
 
-// Administrator reaches the storage nodes.
+// Administrator is the part of admin.Client that injection needs.
 type Administrator interface {
-	// SetNetworkFaults replaces the network faults of a node. A restart clears them.
-	SetNetworkFaults(ctx context.Context, node topology.NodeID, faults NetworkFaults) error
-	// WaitUntilHealthy waits until every replica votes and every shard serves requests.
-	WaitUntilHealthy(ctx context.Context) error
+	SetFaults(ctx context.Context, node topology.NodeID, faults *admin.Faults) error
+	GetClusterStatus(ctx context.Context, options *admin.StatusOptions) *admin.ClusterStatus
 }
 
 // Cluster is the target of the faults.
@@ -141,6 +146,23 @@ func (in *injector) injectFault(ctx context.Context, kind Kind, drawn fault, hol
 
 func (in *injector) drawDuration(random *rand.Rand) time.Duration {
 	return time.Duration((0.25 + 1.5*random.Float64()) * float64(in.options.Interval))
+}
+
+// retryCall repeats call until it succeeds. When ctx ends, it returns the last error.
+func retryCall(ctx context.Context, call func(context.Context) error) error {
+	for {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err := call(callContext)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(retryInterval):
+		}
+	}
 }
 
 // sleep waits for duration, or until the schedule ends.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -29,7 +30,7 @@ type fakeCluster struct {
 	rebuildEnd         time.Time
 	emptyCount         int
 	staleCount         int
-	settings           []NetworkFaults
+	settings           []*admin.Faults
 	isRecoveryDisabled bool
 }
 
@@ -38,7 +39,7 @@ type fakeProcess struct {
 	directory           string
 	startCount          int
 	isRunning, isPaused bool
-	faults              NetworkFaults
+	faults              *admin.Faults
 }
 
 func (p *fakeProcess) update(change func()) error {
@@ -49,7 +50,7 @@ func (p *fakeProcess) update(change func()) error {
 }
 
 func (p *fakeProcess) Kill() error {
-	return p.update(func() { p.isRunning, p.faults = false, NetworkFaults{} })
+	return p.update(func() { p.isRunning, p.faults = false, nil })
 }
 func (p *fakeProcess) Pause() error  { return p.update(func() { p.isPaused = true }) }
 func (p *fakeProcess) Resume() error { return p.update(func() { p.isPaused = false }) }
@@ -74,7 +75,7 @@ func (p *fakeProcess) Start() error {
 	})
 }
 
-func (c *fakeCluster) SetNetworkFaults(_ context.Context, node topology.NodeID, faults NetworkFaults) error {
+func (c *fakeCluster) SetFaults(_ context.Context, node topology.NodeID, faults *admin.Faults) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	process := c.processes[node]
@@ -86,12 +87,12 @@ func (c *fakeCluster) SetNetworkFaults(_ context.Context, node topology.NodeID, 
 	return nil
 }
 
-func (c *fakeCluster) WaitUntilHealthy(ctx context.Context) error {
-	if c.isRecoveryDisabled {
-		<-ctx.Done()
+func (c *fakeCluster) GetClusterStatus(context.Context, *admin.StatusOptions) *admin.ClusterStatus {
+	shard := admin.ShardReport{IsServing: true, VotingReplicaCount: topology.ReplicaCount}
+	if c.isRecoveryDisabled || time.Now().Before(c.rebuildEnd) {
+		shard.VotingReplicaCount--
 	}
-	time.Sleep(time.Until(c.rebuildEnd))
-	return ctx.Err()
+	return &admin.ClusterStatus{Shards: []admin.ShardReport{shard}}
 }
 
 func injectIntoFake(t *testing.T, fake *fakeCluster, kinds []Kind, seed uint64) (events []Event, err error) {
@@ -123,10 +124,7 @@ func TestAllKindsAreInjectedAndUndone(t *testing.T) {
 		assert.Equal(t, kindCounts[OldDisk], fake.staleCount)
 		for _, process := range fake.processes {
 			assert.True(t, process.isRunning && !process.isPaused)
-			assert.Zero(t, process.faults)
-		}
-		for _, setting := range fake.settings {
-			require.NoError(t, setting.Validate())
+			assert.Nil(t, process.faults)
 		}
 	}
 }

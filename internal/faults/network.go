@@ -4,43 +4,30 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/transport"
 )
-
-const (
-	// A node may be paused or dead, so each call to it is short.
-	callTimeout   = 500 * time.Millisecond
-	retryInterval = 100 * time.Millisecond
-)
-
-// NetworkFaults are the faults of one storage node. The zero value means none.
-type NetworkFaults struct {
-	transport.Faults
-	// CutShards lists the shards whose messages the node neither sends nor receives.
-	CutShards []int
-}
 
 func (in *injector) drawNetworkFault(kind Kind, random *rand.Rand) fault {
 	var description string
-	var common NetworkFaults
+	common := &admin.Faults{}
 	// A message passes the hooks of its sender and of its receiver, unless one of them is a client.
 	switch kind {
 	case Partition, OneWayPartition:
 		return in.drawPartition(kind, random)
 	case CutShard:
-		common.CutShards = []int{random.IntN(in.cluster.ShardCount)}
-		description = fmt.Sprintf("shard %d", common.CutShards[0])
+		common.CutOffShards = []uint32{random.Uint32N(uint32(in.cluster.ShardCount))}
+		description = fmt.Sprintf("shard %d", common.CutOffShards[0])
 	case Drop:
 		common.DropProbability = 0.005 + 0.1*random.Float64()
 		description = fmt.Sprintf("probability %.3f", common.DropProbability)
 	case Delay:
-		common.DelayProbability, common.MaxDelay = 0.01+0.2*random.Float64(), time.Duration(10<<random.IntN(7))*time.Millisecond
-		description = fmt.Sprintf("probability %.3f, up to %s", common.DelayProbability, common.MaxDelay)
+		common.DelayProbability, common.MaxDelayMs = 0.01+0.2*random.Float64(), 10<<random.IntN(7)
+		description = fmt.Sprintf("probability %.3f, up to %d ms", common.DelayProbability, common.MaxDelayMs)
 	case Duplicate:
 		common.DuplicateProbability = 0.05 + 0.3*random.Float64()
 		description = fmt.Sprintf("probability %.3f", common.DuplicateProbability)
@@ -48,10 +35,10 @@ func (in *injector) drawNetworkFault(kind Kind, random *rand.Rand) fault {
 		common.ReorderProbability = 0.05 + 0.3*random.Float64()
 		description = fmt.Sprintf("probability %.3f", common.ReorderProbability)
 	}
-	settings := map[topology.NodeID]NetworkFaults{}
+	settings := map[topology.NodeID]*admin.Faults{}
 	for _, node := range in.cluster.StorageNodes {
 		common.Seed = random.Uint64()
-		settings[node.ID] = common
+		settings[node.ID] = proto.CloneOf(common)
 	}
 	return in.newNetworkFault(description, settings)
 }
@@ -65,23 +52,23 @@ func (in *injector) drawPartition(kind Kind, random *rand.Rand) fault {
 	}
 	boundary := 1 + random.IntN(len(ids)-1)
 	senders, receivers := ids[:boundary], ids[boundary:]
-	senderFaults, receiverFaults := transport.Faults{BlockedDestinations: receivers}, transport.Faults{BlockedSources: senders}
+	senderFaults, receiverFaults := &admin.Faults{BlockedDestinations: receivers}, &admin.Faults{BlockedSources: senders}
 	description := fmt.Sprintf("from nodes %v to nodes %v", senders, receivers)
 	if kind == Partition {
 		senderFaults.BlockedSources, receiverFaults.BlockedDestinations = receivers, senders
 		description = fmt.Sprintf("between nodes %v and nodes %v", senders, receivers)
 	}
-	settings := map[topology.NodeID]NetworkFaults{}
+	settings := map[topology.NodeID]*admin.Faults{}
 	for _, id := range senders {
-		settings[id] = NetworkFaults{Faults: senderFaults}
+		settings[id] = senderFaults
 	}
 	for _, id := range receivers {
-		settings[id] = NetworkFaults{Faults: receiverFaults}
+		settings[id] = receiverFaults
 	}
 	return in.newNetworkFault(description, settings)
 }
 
-func (in *injector) newNetworkFault(description string, settings map[topology.NodeID]NetworkFaults) fault {
+func (in *injector) newNetworkFault(description string, settings map[topology.NodeID]*admin.Faults) fault {
 	return fault{description: description, inject: func(ctx context.Context, hold func()) error {
 		if err := in.applySettings(ctx, settings); err != nil {
 			return err
@@ -93,23 +80,15 @@ func (in *injector) newNetworkFault(description string, settings map[topology.No
 
 // applySettings sets the faults of every storage node. It retries each node until it answers, because
 // the process track may have killed or paused it.
-func (in *injector) applySettings(ctx context.Context, settings map[topology.NodeID]NetworkFaults) error {
+func (in *injector) applySettings(ctx context.Context, settings map[topology.NodeID]*admin.Faults) error {
 	var group errgroup.Group
 	for _, node := range in.cluster.StorageNodes {
 		group.Go(func() error {
-			for {
-				callContext, cancel := context.WithTimeout(ctx, callTimeout)
-				err := in.cluster.SetNetworkFaults(callContext, node.ID, settings[node.ID])
-				cancel()
-				if err == nil {
-					return nil
-				}
-				select {
-				case <-ctx.Done():
-					return fmt.Errorf("set the network faults of %s: %w", node.Name, err)
-				case <-time.After(retryInterval):
-				}
+			err := retryCall(ctx, func(ctx context.Context) error { return in.cluster.SetFaults(ctx, node.ID, settings[node.ID]) })
+			if err != nil {
+				return fmt.Errorf("set the network faults of %s: %w", node.Name, err)
 			}
+			return nil
 		})
 	}
 	return group.Wait()

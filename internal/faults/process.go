@@ -3,8 +3,11 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
+
+	"jubilee.example/jubilee/internal/topology"
 )
 
 func (in *injector) drawProcessFault(kind Kind, random *rand.Rand) fault {
@@ -37,8 +40,29 @@ func (in *injector) drawProcessFault(kind Kind, random *rand.Rand) fault {
 		if err != nil {
 			return err
 		}
-		return in.cluster.WaitUntilHealthy(ctx)
+		return in.waitUntilHealthy(ctx)
 	}}
+}
+
+// waitUntilHealthy waits until every replica votes and every shard serves requests.
+func (in *injector) waitUntilHealthy(ctx context.Context) error {
+	var lastErr error
+	_ = retryCall(ctx, func(callContext context.Context) error {
+		status := in.cluster.GetClusterStatus(callContext, nil)
+		for _, shard := range status.Shards {
+			if shard.IsServing && shard.VotingReplicaCount == topology.ReplicaCount {
+				continue
+			}
+			// The status of a call that ctx ended shows only unreachable nodes.
+			if lastErr == nil || ctx.Err() == nil {
+				lastErr = fmt.Errorf("the cluster did not recover within %s:\n%s", in.options.RecoveryTimeout, status.Format(false))
+			}
+			return lastErr
+		}
+		lastErr = nil
+		return nil
+	})
+	return lastErr
 }
 
 // runWhileKilled kills nodes, calls action, and restarts them.
@@ -63,7 +87,7 @@ func (in *injector) restoreOldDisk(ctx context.Context, node Node, hold func()) 
 	if err := runWhileKilled(func() error { return os.CopyFS(copyDirectory, os.DirFS(node.DataDirectory)) }, node); err != nil {
 		return err
 	}
-	if err := in.cluster.WaitUntilHealthy(ctx); err != nil {
+	if err := in.waitUntilHealthy(ctx); err != nil {
 		return err
 	}
 	hold()

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"jubilee.example/jubilee/internal/bench"
+	"jubilee.example/jubilee/internal/faults"
+	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/workload"
+)
+
+func init() {
+	registerCommand[benchCommand]("bench", "Run a workload, measure it and check every answer.")
+}
+
+// benchCommand's flags stay valid across releases, so that releases can be compared.
+type benchCommand struct {
+	Workload           string `required:"" group:"Workload" placeholder:"NAME" help:"One of boards, commits, reads, hot-list, hot-put, hot-update, churn, peer-mix, peer-write, peer-uniform."`
+	Seed               uint64 `group:"Workload" placeholder:"N" help:"Seed of the data, the traffic and the faults (default: random)."`
+	Keys               int    `group:"Workload" placeholder:"N" help:"Number of keys (default: 200,000 per storage node, 50,000 above 100 nodes, 500,000 in all for peer workloads)."`
+	Members            int    `group:"Workload" default:"1500" help:"Size of the hot list."`
+	KeysPerTransaction int    `group:"Workload" placeholder:"N" help:"Fixed number of keys in a transaction (default: the workload's distribution)."`
+	ValueBytes         int    `group:"Workload" placeholder:"N" help:"Fixed size of values (default: the workload's distribution)."`
+
+	Via            string        `group:"Load" default:"library" enum:"library,grpc,json" help:"Interface: library, grpc or json."`
+	IDs            string        `group:"Load" name:"ids" placeholder:"home|random" help:"Shard of status keys (default: home with the library, random otherwise)."`
+	Rate           float64       `group:"Load" placeholder:"R" help:"Transactions offered per second (default: search for the highest rate within the limits)."`
+	Duration       time.Duration `group:"Load" default:"60s" help:"Length of the timed run."`
+	Warmup         time.Duration `group:"Load" default:"5s" help:"Length of the untimed load before it."`
+	CommitP99Limit time.Duration `group:"Load" name:"commit-p99-limit" default:"50ms" help:"Commit latency limit of the search."`
+	ReadP99Limit   time.Duration `group:"Load" name:"read-p99-limit" default:"25ms" help:"Read latency limit of the search."`
+	Timeout        time.Duration `group:"Load" default:"5s" help:"Deadline of a transaction, from its scheduled start."`
+	MaxOutstanding int           `group:"Load" default:"8192" help:"Transactions in progress beyond which new ones are shed."`
+	Clients        int           `group:"Load" default:"2" help:"Number of library clients, or of connection pools per coordinator."`
+
+	Config       string        `group:"Cluster" placeholder:"FILE" help:"cluster.yaml of a running cluster (default: start a temporary cluster)."`
+	StorageNodes int           `group:"Cluster" default:"6" help:"Storage nodes of the temporary cluster."`
+	Coordinators int           `group:"Cluster" default:"2" help:"Coordinators of the temporary cluster."`
+	Shards       int           `group:"Cluster" placeholder:"N" help:"Shards of the temporary cluster (default: 5 per storage node)."`
+	IDRetention  time.Duration `group:"Cluster" default:"10m" help:"ID retention of the temporary cluster."`
+	StorageFlag  []string      `group:"Cluster" sep:"none" placeholder:"FLAG" help:"Extra argument for each storage node of the temporary cluster; repeatable."`
+	DataDir      string        `group:"Cluster" placeholder:"DIR" help:"Existing directory under which temporary files are created and deleted (default: the system's)."`
+
+	AbandonRate     *float64      `group:"Faults" placeholder:"R" help:"Commits abandoned per second (default: one transaction in 1,000, none in peer workloads)."`
+	SlowWriterDelay time.Duration `group:"Faults" placeholder:"DURATION" help:"Turn half of the abandoned commits into live writers that stall for up to this long."`
+	Faults          []string      `group:"Faults" placeholder:"KIND" help:"all, or any of kill, kill-all, kill-coordinator, pause, wipe, old-disk, cut-shard, partition, one-way-partition, drop, delay, duplicate, reorder."`
+	FaultInterval   time.Duration `group:"Faults" default:"2s" help:"Mean duration of a fault."`
+	RecoveryTimeout time.Duration `group:"Faults" default:"2m" help:"Longest wait for the cluster before and after the load, and after a fault."`
+
+	Progress   bool   `group:"Output" help:"Report throughput and latency for each second (implied by --faults)."`
+	History    string `group:"Output" placeholder:"FILE" help:"Keep the history in this new file."`
+	CPUProfile string `group:"Output" placeholder:"FILE" help:"Write a CPU profile of this process during the timed run."`
+	LogDir     string `group:"Output" placeholder:"DIR" help:"Copy the node logs of the temporary cluster to this new directory."`
+}
+
+func (c *benchCommand) Run(ctx context.Context, env *environment) error {
+	faultKinds, err := faults.ParseKinds(c.Faults)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	result, err := bench.Run(ctx, bench.Options{
+		Workload: workload.Config{
+			Name: c.Workload, Seed: c.Seed, KeyCount: c.Keys, MemberCount: c.Members,
+			KeysPerTransaction: c.KeysPerTransaction, ValueBytes: c.ValueBytes,
+		},
+		ConfigPath: c.Config,
+		Cluster: localcluster.Options{
+			Directory: c.DataDir, StorageNodeCount: c.StorageNodes, CoordinatorCount: c.Coordinators,
+			ShardCount: c.Shards, IDRetention: c.IDRetention, StorageArguments: c.StorageFlag,
+		},
+		Via: c.Via, IDs: c.IDs, ClientCount: c.Clients,
+		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, CommitLimit: c.CommitP99Limit, ReadLimit: c.ReadP99Limit,
+		Timeout: c.Timeout, MaxOutstanding: c.MaxOutstanding, RecoveryTimeout: c.RecoveryTimeout,
+		AbandonRate: c.AbandonRate, SlowWriterDelay: c.SlowWriterDelay, Faults: faultKinds, FaultInterval: c.FaultInterval,
+		HistoryPath: c.History, CPUProfilePath: c.CPUProfile, NodeLogDirectory: c.LogDir,
+		Log: env.Stderr, ShowProgress: c.Progress,
+	})
+	switch {
+	case errors.Is(err, bench.ErrViolation):
+		return withExitCode(exitViolation, err)
+	case errors.Is(err, bench.ErrInvalidOptions), errors.Is(err, localcluster.ErrInvalidOptions):
+		return withExitCode(exitUsage, err)
+	case err != nil:
+		return err
+	}
+	return env.printResult(result, result.String())
+}

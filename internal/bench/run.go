@@ -1,0 +1,221 @@
+// Package bench runs a workload against a cluster in an open loop, measures it, and checks every
+// answer. docs/benchmarks.md describes the method.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/workload"
+)
+
+// ErrViolation is matched by the error of a run in which an answer broke a promise.
+var ErrViolation = errors.New("consistency violation")
+
+// runner holds the state of one run.
+type runner struct {
+	options Options
+	logf    func(format string, arguments ...any)
+	// abort ends the run with an error.
+	abort context.CancelCauseFunc
+
+	cluster    *cluster
+	libraries  []*libraryDriver
+	drivers    []driver
+	recorder   *history.Recorder
+	settler    *settler
+	violations violationList
+
+	// generator and random belong to the goroutine that schedules transactions.
+	generator     *workload.Generator
+	random        *rand.Rand
+	lastSessionID atomic.Uint64
+}
+
+// Run preloads the data, offers the load, reads every key back and checks the history. It returns a
+// result only if the cluster served every key at the end and no answer broke a promise. After a
+// violation it keeps the history, whose path the error names.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	options.applyDefaults()
+	if err := options.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	r := &runner{options: options, logf: log.New(options.Log, "", 0).Printf}
+	if err := r.sizeWorkload(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	historyPath := options.HistoryPath
+	if historyPath == "" {
+		historyPath = filepath.Join(getParentDirectory(&options), fmt.Sprintf("jubilee-bench-%016x.history", rand.Uint64()))
+	}
+	var err error
+	if r.recorder, err = history.CreateRecorder(historyPath, history.RecorderOptions{Process: uint32(options.Workload.ProcessIndex)}); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	result, err := r.runOnCluster(ctx)
+	err = errors.Join(err, r.recorder.Close())
+	// A run that failed is checked too: a violation is the more important finding.
+	report, checkErr := r.checkHistory(ctx, historyPath)
+	if err == nil || errors.Is(checkErr, ErrViolation) {
+		err = errors.Join(checkErr, err)
+	}
+	if options.HistoryPath == "" && !errors.Is(err, ErrViolation) {
+		err = errors.Join(err, os.Remove(historyPath))
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.Report, result.CheckedTransactionCount = report, report.TransactionCount
+	return result, nil
+}
+
+// sizeWorkload checks the options against the size of the cluster, and creates the generator.
+func (r *runner) sizeWorkload() error {
+	config := &r.options.Workload
+	storageNodeCount, coordinatorCount, err := countNodes(&r.options)
+	if err != nil {
+		return err
+	}
+	if r.options.Via != ViaLibrary && coordinatorCount == 0 {
+		return fmt.Errorf("via %s needs a coordinator, but the cluster has none", r.options.Via)
+	}
+	if config.KeyCount == 0 {
+		config.KeyCount = workload.GetDefaultKeyCount(config.Name, storageNodeCount)
+	}
+	r.random = rand.New(rand.NewPCG(config.Seed, ^uint64(config.ProcessIndex)))
+	r.generator, err = workload.NewGenerator(*config)
+	return err
+}
+
+// runOnCluster performs every step that needs the cluster. When it returns, nothing records events.
+func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
+	config := r.options.Workload
+	r.logf("workload %s, seed %d, key prefix %s", config.Name, config.Seed, config.KeyPrefix)
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	if r.cluster, err = openCluster(ctx, &r.options, r.abort); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cluster.close()) }()
+	closeClients := sync.OnceFunc(r.closeClients)
+	defer closeClients()
+	if err := r.openClients(); err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, closeClients)
+	r.settler = newSettler(ctx, r.libraries[0].client, r.recorder)
+	defer r.settler.group.Wait()
+	defer r.abort(nil)
+
+	if err := r.preload(ctx); err != nil {
+		return nil, err
+	}
+	rate := r.options.Rate
+	if rate == 0 {
+		if rate, err = r.searchRate(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if result, err = r.runTimed(ctx, rate); err != nil {
+		return nil, err
+	}
+	if err := r.waitUntilSettled(ctx); err != nil {
+		return nil, err
+	}
+	return result, r.readBack(ctx)
+}
+
+func (r *runner) openClients() error {
+	for range r.options.ClientCount {
+		// Resubmissions, settlements and the preload come on top of the outstanding transactions.
+		maxInFlight := 2*r.options.MaxOutstanding + maxSettleCalls + batchConcurrency
+		client, err := jubilee.Open(r.cluster.configPath, jubilee.Options{MaxInFlight: maxInFlight})
+		if err != nil {
+			return err
+		}
+		library := &libraryDriver{client: client, ids: r.options.IDs}
+		r.libraries = append(r.libraries, library)
+		if r.options.Via == ViaLibrary {
+			r.drivers = append(r.drivers, library)
+			continue
+		}
+		services, err := r.cluster.newServiceClients(r.options.Via)
+		if err != nil {
+			return err
+		}
+		for _, service := range services {
+			r.drivers = append(r.drivers, &coordinatorDriver{client: service, ids: r.options.IDs, library: library})
+		}
+	}
+	return nil
+}
+
+func (r *runner) closeClients() {
+	for _, library := range r.libraries {
+		_ = library.client.Close() // The history already holds everything that the clients learned.
+	}
+}
+
+func (r *runner) searchRate(ctx context.Context) (float64, error) {
+	startTime := time.Now()
+	return rateSearch{
+		hasTimeFor: func(duration time.Duration) bool {
+			longestDrain := maxResubmissionDelay + r.options.SlowWriterDelay + r.options.Timeout
+			return time.Since(startTime)+probeWarmup+duration+longestDrain <= maxSearchDuration
+		},
+		runProbe: func(rate float64, duration time.Duration) (bool, error) {
+			meter := newMeter(time.Now().Add(probeWarmup), duration)
+			if err := r.offerLoad(ctx, rate, meter); err != nil {
+				return false, err
+			}
+			summary := meter.summarize()
+			isMet := r.options.meetsLimits(summary)
+			r.logf("probe %7.0f/s  %s  within the limits: %t", rate, summary.formatLine(), isMet)
+			return isMet, nil
+		},
+	}.findRate()
+}
+
+// checkHistory returns an error that matches ErrViolation if the checker or a direct assertion found one.
+func (r *runner) checkHistory(ctx context.Context, path string) (*history.Report, error) {
+	startTime := time.Now()
+	report, err := history.CheckFiles(ctx, path)
+	findings := r.violations.explanations
+	if err == nil && report.ViolationCount > 0 {
+		findings = append(findings, report.String())
+	}
+	if len(findings) > 0 {
+		return nil, errors.Join(err, fmt.Errorf("%w with seed %d; the history is in %s\n%s",
+			ErrViolation, r.options.Workload.Seed, path, strings.Join(findings, "\n")))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("check history: %w", err)
+	}
+	r.logf("checked %d transactions in %.1f s", report.TransactionCount, time.Since(startTime).Seconds())
+	return report, nil
+}
+
+// violationList keeps the first violations that the load asserts directly. It is safe for concurrent use.
+type violationList struct {
+	mutex        sync.Mutex
+	explanations []string
+}
+
+func (l *violationList) add(violation error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.explanations) < history.MaxExplainedViolations {
+		l.explanations = append(l.explanations, violation.Error())
+	}
+}

@@ -1,0 +1,72 @@
+package bench
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// searchModel runs a search in simulated time, in which every probe drains for drainDuration.
+func searchModel(t *testing.T, drainDuration time.Duration, isMet func(rate float64) bool) (float64, error) {
+	var elapsed time.Duration
+	rate, err := rateSearch{
+		hasTimeFor: func(duration time.Duration) bool {
+			return elapsed+probeWarmup+duration+drainDuration <= maxSearchDuration
+		},
+		runProbe: func(rate float64, duration time.Duration) (bool, error) {
+			elapsed += probeWarmup + duration + drainDuration
+			return isMet(rate), nil
+		},
+	}.findRate()
+	assert.LessOrEqual(t, elapsed, maxSearchDuration)
+	return rate, err
+}
+
+func TestSearchFindsTheCapacity(t *testing.T) {
+	for _, capacity := range []float64{20, 170, 1000, 7300, 300_000} {
+		rate, err := searchModel(t, time.Second, func(rate float64) bool { return rate <= capacity })
+		require.NoError(t, err)
+		assert.LessOrEqual(t, rate, capacity)
+		assert.GreaterOrEqual(t, rate, capacity/searchPrecision)
+	}
+}
+
+func TestSearchToleratesOneStallWhileDoubling(t *testing.T) {
+	probeCount := 0
+	rate, err := searchModel(t, 0, func(rate float64) bool {
+		probeCount++
+		return probeCount != 2 && rate <= 20_000
+	})
+	require.NoError(t, err)
+	assert.Greater(t, rate, 19_000.0)
+}
+
+func TestSearchReturnsAPassingRateWhenTimeEnds(t *testing.T) {
+	rate, err := searchModel(t, 30*time.Second, func(rate float64) bool { return rate <= 100_000 })
+	require.NoError(t, err)
+	assert.Equal(t, 16_000.0, rate)
+}
+
+func TestSearchFailsWithoutAPassingRate(t *testing.T) {
+	_, err := searchModel(t, 0, func(float64) bool { return false })
+	assert.ErrorIs(t, err, errNoRate)
+
+	_, err = rateSearch{
+		hasTimeFor: func(time.Duration) bool { return true },
+		runProbe:   func(float64, time.Duration) (bool, error) { return false, context.Canceled },
+	}.findRate()
+	assert.ErrorIs(t, err, context.Canceled)
+}
+
+func TestLimits(t *testing.T) {
+	var options Options
+	options.applyDefaults()
+	assert.True(t, options.meetsLimits(Summary{SucceededCount: 1, CommitP99Ms: 50, ReadP99Ms: 25, FailedFraction: 0.001}))
+	assert.False(t, options.meetsLimits(Summary{SucceededCount: 1, CommitP99Ms: 50.1}))
+	assert.False(t, options.meetsLimits(Summary{SucceededCount: 1, ReadP99Ms: 25.1}))
+	assert.False(t, options.meetsLimits(Summary{SucceededCount: 1, FailedFraction: 0.0011}))
+	assert.False(t, options.meetsLimits(Summary{}))
+}

@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/semaphore"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/history"
+)
+
+const (
+	// settleDelay leaves orphans to the cluster, so that a run measures how the cluster settles them.
+	// It is below the shortest ID retention.
+	settleDelay         = 3 * time.Second
+	settleTimeout       = time.Second
+	settleRetryInterval = 500 * time.Millisecond
+	// maxSettleCalls bounds the load that a backlog adds to a cluster that has just recovered.
+	maxSettleCalls = 1024
+	// maxPendingSettlements bounds memory in a long outage. Further outcomes stay unknown.
+	maxPendingSettlements = 100_000
+)
+
+// settler learns the outcomes of commits that ended as unknown, and records them.
+type settler struct {
+	// ctx bounds all settlements.
+	ctx          context.Context
+	client       *jubilee.Client
+	recorder     *history.Recorder
+	calls        *semaphore.Weighted
+	group        sync.WaitGroup
+	pendingCount atomic.Int64
+}
+
+func newSettler(ctx context.Context, client *jubilee.Client, recorder *history.Recorder) *settler {
+	return &settler{ctx: ctx, client: client, recorder: recorder, calls: semaphore.NewWeighted(maxSettleCalls)}
+}
+
+// scheduleSettlement settles id after settleDelay, and retries until it has an answer.
+func (s *settler) scheduleSettlement(id uuid.UUID) {
+	if s.pendingCount.Add(1) > maxPendingSettlements {
+		s.pendingCount.Add(-1)
+		return
+	}
+	s.group.Go(func() {
+		for delay := settleDelay; sleepContext(s.ctx, delay) == nil; delay = settleRetryInterval {
+			if s.settleID(id) == nil {
+				s.pendingCount.Add(-1)
+				return
+			}
+		}
+	})
+}
+
+func (s *settler) settleID(id uuid.UUID) error {
+	if err := s.calls.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
+	defer s.calls.Release(1)
+	ctx, cancel := context.WithTimeout(s.ctx, settleTimeout)
+	defer cancel()
+	event := history.Event{Kind: history.KindSettle, ID: id, Invoke: s.recorder.GetTime()}
+	result, err := s.client.NewSession().Settle(ctx, id)
+	if err != nil {
+		return err
+	}
+	event.Return, event.Version = s.recorder.GetTime(), uint64(result.Version)
+	switch result.Outcome {
+	case jubilee.OutcomeCommitted:
+		event.Outcome = history.OutcomeOK
+	case jubilee.OutcomeAborted:
+		event.Outcome = history.OutcomeAborted
+	case jubilee.OutcomeUndecided, jubilee.OutcomeExpired:
+		event.Outcome = history.OutcomeUnknown
+	}
+	s.recorder.Record(&event)
+	return nil
+}
+
+// sleepContext waits for duration, or returns the cause of the end of ctx.
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}
