@@ -37,6 +37,13 @@ func (l *Log) replaySegments() error {
 		if current.length < length && (!isLast || isKnownSynced(content, current.salt, current.length)) {
 			return fmt.Errorf("%w: segment %d, offset %d: a synced frame is invalid", ErrCorrupt, current.number, current.length)
 		}
+		if isLast {
+			// Linux marks the pages of a failed sync clean and keeps them readable, so only writing the
+			// tail again makes the next sync cover it.
+			if _, err := current.file.WriteAt(content[current.syncedLength:current.length], current.syncedLength); err != nil {
+				return fmt.Errorf("segment %d: %w", current.number, err)
+			}
+		}
 	}
 	for id, state := range l.groups {
 		if first := state.getFirstLocatedIndex(); first != state.truncated.Index+1 {
@@ -71,7 +78,8 @@ func (l *Log) openSegment(number uint64) error {
 	return nil
 }
 
-// replayFrames applies the frames of content up to the first invalid one, and sets current.length.
+// replayFrames applies the frames of content up to the first invalid one. It sets current.length,
+// and current.syncedLength to the prefix that the last frame knew to be synced.
 func (l *Log) replayFrames(current *segment, content []byte) error {
 	current.length = segmentHeaderBytes
 	payload, isValid := decodeFrame(content, current.salt, current.length)
@@ -88,6 +96,8 @@ func (l *Log) replayFrames(current *segment, content []byte) error {
 		return errors.New("the checkpoint differs from the state after the previous segment")
 	}
 	for {
+		header, _ := decodeFrameHeader(content, current.salt, current.length)
+		current.syncedLength = min(max(header.syncedLength, 0), current.length)
 		current.length += frameHeaderBytes + int64(len(payload))
 		if payload, isValid = decodeFrame(content, current.salt, current.length); !isValid {
 			return nil
