@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -52,10 +53,33 @@ func Parse(content []byte) (*Config, error) {
 	case !errors.Is(decoder.Decode(&yaml.Node{}), io.EOF):
 		return nil, errors.New("the file has content after the first YAML document")
 	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(content, &document); err != nil {
+		return nil, err
+	}
+	if node := findAmbiguousNumber(&document); node != nil {
+		return nil, quoteSourceLine(fmt.Sprintf("line %d: number %s is not a plain decimal integer", node.Line, node.Value), content)
+	}
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	return config, nil
+}
+
+var decimalPattern = regexp.MustCompile(`^-?(0|[1-9][0-9]*)$`)
+
+// findAmbiguousNumber returns a number that the YAML decoder would silently misread as an integer:
+// it truncates 2.000 to 2, and reads 015 as octal.
+func findAmbiguousNumber(node *yaml.Node) *yaml.Node {
+	if (node.Tag == "!!int" || node.Tag == "!!float") && !decimalPattern.MatchString(node.Value) {
+		return node
+	}
+	for _, child := range node.Content {
+		if number := findAmbiguousNumber(child); number != nil {
+			return number
+		}
+	}
+	return nil
 }
 
 // quoteSourceLine adds the source line, which names the field, to a message "line N: ...".
