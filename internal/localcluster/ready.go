@@ -5,19 +5,35 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"jubilee.example/jubilee/internal/admin"
 )
 
-const pollInterval = 25 * time.Millisecond
+const (
+	pollInterval = 25 * time.Millisecond
+	// checkTimeout bounds one readiness check, and so the delay until a node's exit is noticed.
+	checkTimeout = 2 * time.Second
+)
 
 // WaitUntilReady waits until every shard serves requests and every running coordinator is ready.
 // It fails at once if a node has exited unexpectedly.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	client, err := admin.NewClient(c.Config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
 	var exitErr error
-	err := pollUntilSuccess(ctx, func(ctx context.Context) error {
+	err = pollUntilSuccess(ctx, func(ctx context.Context) error {
 		for _, node := range c.GetNodes() {
 			if exitErr = node.GetExitError(); exitErr != nil {
 				return nil
 			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+		defer cancel()
+		if err := client.CheckReady(ctx); err != nil {
+			return err
 		}
 		return c.checkCoordinators(ctx)
 	})
