@@ -29,7 +29,7 @@ var testNodeIDs = []NodeID{1, 2, 3}
 
 // testCluster is three nodes with in-memory disks and a network that delivers at once or not at all.
 type testCluster struct {
-	t      *testing.T
+	t      testing.TB
 	config Config
 	disks  [4]*vfs.MemFS
 	// diskHooks run before each disk operation, and may block or fail it.
@@ -55,16 +55,21 @@ func (n testNetwork) Send(to NodeID, message []byte) {
 	}
 }
 
-// startCluster starts a cluster in which shard s prefers node s%3+1. Its logs and caches are tiny.
+// newCluster returns a cluster without running nodes, in which shard s prefers node s%3+1.
+func newCluster(t testing.TB, shardCount int, config Config) *testCluster {
+	for shard := range NodeID(shardCount) {
+		config.Replicas = append(config.Replicas, []NodeID{shard%3 + 1, (shard+1)%3 + 1, (shard+2)%3 + 1})
+	}
+	return &testCluster{t: t, config: config}
+}
+
+// startCluster starts a cluster whose logs and caches are tiny.
 func startCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *testCluster {
 	t.Parallel()
-	c := &testCluster{t: t, config: Config{
+	c := newCluster(t, shardCount, Config{
 		ClusterID: "test", DataDirectory: testDirectory, TickInterval: testTick, RequestTimeout: testTimeout,
 		LogSegmentBytes: 8 << 10, LogRetentionBytes: 32 << 10, MemtableBytes: 256 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 2 << 10,
-	}}
-	for shard := range NodeID(shardCount) {
-		c.config.Replicas = append(c.config.Replicas, []NodeID{shard%3 + 1, (shard+1)%3 + 1, (shard+2)%3 + 1})
-	}
+	})
 	for _, adjust := range adjustments {
 		adjust(&c.config)
 	}

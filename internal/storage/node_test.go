@@ -127,7 +127,7 @@ func TestCloseHandsOverLeadership(t *testing.T) {
 // stallLog blocks the log writes of a node until the returned function is called.
 func (c *testCluster) stallLog(id NodeID) (resume func()) {
 	resumed := make(chan struct{})
-	c.diskHooks[id].Store(new(func(operation errorfs.Op) error {
+	c.diskHooks[id].Store(new(func(operation errorfs.Op) error { //nolint:unparam // The signature is that of a disk hook.
 		if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/") {
 			<-resumed
 		}

@@ -16,7 +16,7 @@ import (
 const (
 	maxAppendBytes       = 1 << 20
 	maxInflightAppends   = 512
-	maxInflightBytes     = 16 << 20
+	maxInflightBytes     = 4 << 20
 	maxApplyingBytes     = 8 << 20
 	messageOverheadBytes = 64
 )

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/kv"
+)
+
+// startDiskCluster starts three nodes with default settings on the real file system.
+func startDiskCluster(b *testing.B, shardCount int) *testCluster {
+	c := newCluster(b, shardCount, Config{ClusterID: "benchmark"})
+	for _, id := range testNodeIDs {
+		config := c.config
+		config.NodeID, config.Network, config.DataDirectory = id, testNetwork{cluster: c, from: id}, b.TempDir()
+		node, err := Open(config)
+		require.NoError(b, err)
+		c.nodes[id].Store(node)
+		b.Cleanup(func() { require.NoError(b, node.Close()) })
+	}
+	c.waitUntilBalanced()
+	return c
+}
+
+// BenchmarkSubmit measures the three kinds of batch that shard agents submit, in a closed loop.
+func BenchmarkSubmit(b *testing.B) {
+	const shardCount = 15
+	get := kv.Operation{Kind: kv.Get, Key: "owner"}
+	newRandomBytes := func(count int) (data []byte) {
+		for len(data) < count {
+			data = binary.LittleEndian.AppendUint64(data, rand.Uint64())
+		}
+		return data
+	}
+	newCreation := func() kv.Operation {
+		return kv.Operation{Kind: kv.CompareAndSwap, Key: string(newRandomBytes(40)), Value: newRandomBytes(304)}
+	}
+	for name, newOperations := range map[string]func() []kv.Operation{
+		"relaxed": func() []kv.Operation { return []kv.Operation{{Kind: kv.GetRelaxed, Key: "owner"}} },
+		"get":     func() []kv.Operation { return []kv.Operation{get} },
+		"cas": func() []kv.Operation {
+			return []kv.Operation{newCreation(), newCreation(), newCreation(), newCreation(), get}
+		},
+	} {
+		for suffix, clientCount := range map[string]int{"/idle": 1, "/busy": 240} {
+			b.Run(name+suffix, func(b *testing.B) {
+				c := startDiskCluster(b, shardCount)
+				var frameCount, startedCount atomic.Int64
+				c.filter.Store(new(func(NodeID, NodeID, []byte) bool { return frameCount.Add(1) > 0 }))
+				latencies := make([]time.Duration, b.N)
+				var clients sync.WaitGroup
+				b.ResetTimer()
+				for client := range clientCount {
+					clients.Go(func() {
+						shard := client % shardCount
+						for index := startedCount.Add(1) - 1; index < int64(b.N); index = startedCount.Add(1) - 1 {
+							start := time.Now()
+							results, err := execute(c.nodes[c.config.Replicas[shard][0]].Load(), shard, newOperations()...)
+							if latencies[index] = time.Since(start); err != nil || results[0].Mismatch {
+								b.Errorf("batch on shard %d has a mismatch or error %v", shard, err)
+								return
+							}
+						}
+					})
+				}
+				clients.Wait()
+				b.StopTimer()
+				slices.Sort(latencies)
+				b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
+				b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
+				b.ReportMetric(float64(frameCount.Load())/float64(b.N), "frames/op")
+			})
+		}
+	}
+}
+
+// BenchmarkFailover measures the time from the loss of a leader to the next acknowledged write.
+func BenchmarkFailover(b *testing.B) {
+	c := startDiskCluster(b, 1)
+	var worst time.Duration
+	for b.Loop() {
+		start := time.Now()
+		c.isIsolated[1].Store(true)
+		c.createKeys(0, "key", 1)
+		worst = max(worst, time.Since(start))
+		b.StopTimer()
+		c.isIsolated[1].Store(false)
+		c.waitUntil("node 1 follows", func() bool { return c.getStatus(1).Shards[0].Role == RoleFollower })
+		c.waitUntilBalanced()
+		b.StartTimer()
+	}
+	b.ReportMetric(float64(worst.Milliseconds()), "max-ms")
+}

@@ -1,0 +1,56 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// recordingNetwork keeps every frame, so that a test can deliver any of them at any later time.
+type recordingNetwork struct{ frames [2][]*storagepb.Frame }
+
+func (n *recordingNetwork) Send(to NodeID, message []byte) {
+	frame, _ := decodeFrame(message)
+	n.frames[to] = append(n.frames[to], frame)
+}
+
+// The incarnations here are numbered in order, which the sessions do not exploit.
+func TestSessionNeverReturnsToAnEarlierIncarnation(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		network := &recordingNetwork{}
+		var sessions [2]*session
+		var incarnationCount uint64
+		restartNode := func(id NodeID) {
+			incarnationCount++
+			sessions[id] = &session{incarnation: &incarnation{id: incarnationCount, config: &Config{Network: network}}, peer: 1 - id}
+		}
+		deliverFrame := func(id NodeID, maxAge int) {
+			sessions[1-id].getFrame(0)
+			sessions[1-id].flushFrame()
+			frames, previous := network.frames[id], sessions[id].peerIncarnation
+			frame := frames[len(frames)-1-random.IntN(min(maxAge, len(frames)))]
+			if sessions[id].acceptFrame(frame) {
+				require.GreaterOrEqual(t, frame.Sender.Incarnation, previous, "seed %d", seed)
+				require.Equal(t, sessions[id].incarnation.id, frame.Recipient.Incarnation, "seed %d", seed)
+			}
+		}
+		restartNode(0)
+		restartNode(1)
+		for range 300 {
+			if id := random.Uint64N(2); random.IntN(25) == 0 {
+				restartNode(id)
+			} else {
+				deliverFrame(id, 1<<random.IntN(7))
+			}
+		}
+		for step := range NodeID(200) {
+			deliverFrame(step%2, 2)
+		}
+		require.Equal(t, sessions[0].incarnation.id, sessions[1].peerIncarnation, "seed %d", seed)
+		require.Equal(t, sessions[1].incarnation.id, sessions[0].peerIncarnation, "seed %d", seed)
+	}
+}
