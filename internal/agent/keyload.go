@@ -80,7 +80,33 @@ func (l *keyLoad) advance() {
 		a.scheduleAfter(a.config.RetryInterval, func() { a.loadKey(l.key) })
 		return
 	}
-	l.install()
+	if !l.removeDelayedVersions() {
+		l.install()
+	}
+}
+
+// removeDelayedVersions implements G6, and reports whether it started a CAS. The loaded record may
+// be older than the scan that let settledTs pass a version, which an earlier owner has resolved
+// meanwhile. Only the success of the CAS shows that the version came from a delayed CAS.
+func (l *keyLoad) removeDelayedVersions() bool {
+	a, k, loadedCount := l.agent, l.key, len(l.data.Versions)
+	l.data.Versions = slices.DeleteFunc(l.data.Versions, func(stored *record.Version) bool {
+		return stored.CommitTs == 0 && a.isFromDelayedCAS(k, stored)
+	})
+	if len(l.data.Versions) == loadedCount {
+		return false
+	}
+	l.data.Epoch = a.getEpoch()
+	a.writeRecord(k.storeKey, l.storeVersion, record.Encode(&l.data), func(result kv.Result) {
+		if result.Mismatch {
+			a.loadKey(k)
+			return
+		}
+		a.countPath(pathDelayedVersionDropped)
+		l.storeVersion = result.Version
+		l.advance()
+	})
+	return true
 }
 
 // install makes the loaded record the state of the key.
@@ -97,11 +123,6 @@ func (l *keyLoad) install() {
 	a.clock.Observe(data.BaseTs) // T1
 	for _, stored := range data.Versions {
 		a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))
-		if stored.CommitTs == 0 && a.isFromDelayedCAS(k, stored) {
-			a.countPath(pathDelayedVersionDropped)
-			a.requestWrite(k)
-			continue
-		}
 		a.restoreVersion(k, stored)
 	}
 	a.markChanged(k)

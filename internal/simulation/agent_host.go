@@ -21,6 +21,7 @@ type agentHost struct {
 	clusterTimeError time.Duration
 	// clusterTimeKnownAt is the simulated time until which there is no cluster time.
 	clusterTimeKnownAt time.Duration
+	startSequence      uint64
 	lastSettled        *record.Settled
 	lastSentClock      hlc.Timestamp
 	hasStopped         bool
@@ -29,6 +30,7 @@ type agentHost struct {
 // startAgent starts an agent that takes shard from the existing ones, which keep running.
 func (s *simulation) startAgent(shard int) *agentHost {
 	host := &agentHost{process: s.newProcess(fmt.Sprintf("agent%d.%d", shard, len(s.hosts[shard])), shard)}
+	host.startSequence = s.sequence
 	host.storeClient = storeClient{store: s.store, shard: shard, deliver: host.runStep}
 	if s.drawFault(0.5) {
 		host.clusterTimeError = s.drawDuration(-s.maxClusterTimeError, s.maxClusterTimeError)
@@ -183,5 +185,7 @@ func (h *agentHost) Scan(request kv.ScanRequest, done func(kv.ScanResult, error)
 	if h.isTracing() {
 		done = h.traceScan(request, done)
 	}
-	h.storeClient.Scan(request, done)
+	if h.interceptScan == nil || !h.interceptScan(h, request, done) {
+		h.storeClient.Scan(request, done)
+	}
 }

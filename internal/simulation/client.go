@@ -38,7 +38,7 @@ func (c *client) mergeToken(other *client) {
 }
 
 func (c *client) startCall() callContext {
-	return callContext{startSequence: c.nextSequence(), dependencyTs: c.dependencyTs}
+	return callContext{startSequence: c.nextSequence(), startTimeMs: c.getWallTimeMs(), dependencyTs: c.dependencyTs}
 }
 
 // observeTimestamp records that a result revealed the write with commitTs (T2).
@@ -127,7 +127,8 @@ func (c *client) checkConditionError(call callContext, conditions []writer.Condi
 	}
 	if afterID := record.ConvertUUID(failure.AfterID); afterID.IsValid() {
 		c.countPath("client: after-transaction not committed")
-		if !c.mayBeExpired(afterID) {
+		mayBeFromFuture := afterID.GetTimeMs() > call.startTimeMs+(c.agentConfig.IDFutureTolerance-c.maxClusterTimeError).Milliseconds()
+		if !mayBeFromFuture && !c.mayBeExpired(afterID) {
 			c.oracle.recordAborted(c.oracle.getTransaction(afterID))
 		}
 		return

@@ -83,12 +83,23 @@ func (s *simulation) checkLiveness() {
 }
 
 // isKeyAvailable reports whether key is on a healthy shard and has no unresolved version whose
-// status key is cut off.
+// status key is cut off. The agent may have loaded such a version before an earlier owner's
+// delayed CAS resolved it, so the states since its last write count too.
 func (s *simulation) isKeyAvailable(key string) bool {
-	return !s.isCut[record.GetKeyShard(key, s.shardCount)] &&
-		!slices.ContainsFunc(s.loadDataRecord(key).Versions, func(version *record.Version) bool {
-			return version.CommitTs == 0 && s.isCut[version.Attempt.Decode().ID.GetShard(s.shardCount)]
-		})
+	shard := record.GetKeyShard(key, s.shardCount)
+	epoch, isInDoubt := s.loadShardRecord(shard).Epoch, func(version *record.Version) bool {
+		return version.CommitTs == 0 && s.isCut[version.Attempt.Decode().ID.GetShard(s.shardCount)]
+	}
+	for _, state := range slices.Backward(s.store.getKey(shard, record.GetDataKey(key)).states) {
+		data := decodeValue[record.Data](s, state.value)
+		if slices.ContainsFunc(data.Versions, isInDoubt) {
+			return false
+		}
+		if data.Epoch == epoch || state.sequence < s.getNewestHost(shard).startSequence {
+			break
+		}
+	}
+	return !s.isCut[shard]
 }
 
 func (s *simulation) loadDataRecord(key string) *record.Data {

@@ -35,6 +35,7 @@ func (t *transaction) isAcknowledgedBefore(sequence uint64) bool {
 // callContext describes the start of a client call.
 type callContext struct {
 	startSequence uint64
+	startTimeMs   int64
 	// dependencyTs is the largest commit timestamp that the session had observed. The oracle
 	// derives it from the commits, not from the session token.
 	dependencyTs uint64

@@ -21,3 +21,29 @@ func TestAgentWithoutClusterTimeLeavesIDClockAlone(t *testing.T) {
 		s.InDelta(s.getWallTimeMs(), c.host.writer.NewID().GetTimeMs(), 10)
 	})
 }
+
+func TestLoadThatOverlapsFirstScanKeepsCommittedVersion(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reader, storeKey := s.addClient(), record.GetDataKey(s.keys[0])
+		reader.timeout = time.Hour
+		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
+		resolution := s.holdNextCAS(storeKey)()
+		s.getNewestHost(0).isCrashed = true
+		submitScan := s.holdNextScan(0)
+		s.takeOver(0)
+
+		// The new agent's Get sees the unresolved version, and its scan sees the folded record.
+		waitForGet := s.holdNextGet(storeKey)
+		waitForRead := s.startRead(reader, s.keys[0])
+		deliverGet := waitForGet().executeNow()
+		s.Positive(resolution.applyCASes())
+		submitScan()
+		s.runFor(200 * time.Millisecond)
+		waitForCAS := s.holdNextCAS(storeKey)
+		deliverGet()
+		removal := waitForCAS()
+		s.runFor(20 * time.Millisecond)
+		removal.submit()
+		s.Equal([]int64{1}, getCounters(waitForRead().Result.States))
+	})
+}

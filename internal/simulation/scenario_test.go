@@ -33,7 +33,7 @@ func runScenario(t *testing.T, script func(s *scenario), adjustments ...func(*ag
 		isPassed := t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			s := newScenario(t, seed, adjustments)
 			script(s)
-			s.interceptMessage, s.interceptBatch = nil, nil
+			s.interceptMessage, s.interceptBatch, s.interceptScan = nil, nil, nil
 			s.stopFaults()
 			s.checkLiveness()
 			s.requireNoViolation()
@@ -279,10 +279,19 @@ type heldBatch struct {
 // holdNextCAS takes out of transit the next batch that has a CAS of storeKey. The returned
 // function waits for that batch.
 func (s *scenario) holdNextCAS(storeKey string) func() *heldBatch {
+	return s.holdNextBatch(func(o kv.Operation) bool { return isCAS(o) && o.Key == storeKey })
+}
+
+// holdNextGet is holdNextCAS for a read.
+func (s *scenario) holdNextGet(storeKey string) func() *heldBatch {
+	return s.holdNextBatch(func(o kv.Operation) bool { return !isCAS(o) && o.Key == storeKey })
+}
+
+func (s *scenario) holdNextBatch(matches func(kv.Operation) bool) func() *heldBatch {
 	var held *heldBatch
 	next := s.interceptBatch
 	s.interceptBatch = func(host *agentHost, batch kv.Batch, done func([]kv.Result, error)) bool {
-		if held == nil && slices.ContainsFunc(batch.Operations, func(o kv.Operation) bool { return isCAS(o) && o.Key == storeKey }) {
+		if held == nil && slices.ContainsFunc(batch.Operations, matches) {
 			held = &heldBatch{host, batch, done}
 			return true
 		}
@@ -290,7 +299,7 @@ func (s *scenario) holdNextCAS(storeKey string) func() *heldBatch {
 	}
 	return func() *heldBatch {
 		s.t.Helper()
-		s.waitUntil("a CAS of "+formatStoreKey(storeKey)+" is submitted", func() bool { return held != nil })
+		s.waitUntil("a matching batch is submitted", func() bool { return held != nil })
 		return held
 	}
 }
@@ -308,5 +317,31 @@ func (b *heldBatch) applyCASes() (appliedCount int) {
 	return appliedCount
 }
 
+// executeNow executes the batch, and returns a function that delivers its results.
+func (b *heldBatch) executeNow() func() {
+	results := make([]kv.Result, len(b.batch.Operations))
+	for index, operation := range b.batch.Operations {
+		key := b.host.store.getKey(b.host.zone, operation.Key)
+		if results[index] = (kv.Result{Value: key.getCurrent().value, Version: key.getCurrent().version}); isCAS(operation) {
+			results[index] = b.host.store.applyCAS(key, operation)
+		}
+	}
+	return func() { b.host.runStep(func() { b.done(results, nil) }) }
+}
+
 // submit lets the batch proceed.
 func (b *heldBatch) submit() { b.host.storeClient.Submit(b.batch, b.done) }
+
+// holdNextScan takes the next scan of the data records of shard out of transit, and returns a
+// function that lets it proceed.
+func (s *scenario) holdNextScan(shard int) func() {
+	var submit func()
+	s.interceptScan = func(host *agentHost, request kv.ScanRequest, done func(kv.ScanResult, error)) bool {
+		if submit != nil || host != s.getNewestHost(shard) || request.Start != record.DataKeyPrefix {
+			return false
+		}
+		submit = func() { host.storeClient.Scan(request, done) }
+		return true
+	}
+	return func() { submit() }
+}

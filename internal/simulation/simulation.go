@@ -42,9 +42,10 @@ type simulation struct {
 	knownIDs   []record.ID
 	valueCount int64
 
-	// A scripted scenario sets these to take messages and batches out of transit, by returning true.
+	// A scripted scenario sets these to take messages and store requests out of transit, by returning true.
 	interceptMessage func(envelope) bool
 	interceptBatch   func(*agentHost, kv.Batch, func([]kv.Result, error)) bool
+	interceptScan    func(*agentHost, kv.ScanRequest, func(kv.ScanResult, error)) bool
 }
 
 func newSimulation(s *scheduler, p parameters) *simulation {
