@@ -36,13 +36,13 @@ func (s *Session) readStates(ctx context.Context, request ReadRequest) (writer.R
 }
 
 // ScanEntries iterates over the entries of key above pages.StartAfter, in name order. It reads
-// pages.Limit entries at a time, or 1,000 if that is 0, and ends after yielding an error.
+// pages.Limit entries at a time, and ends after yielding an error.
 //
 // Each page is a Read of its own, with conditions evaluated in its snapshot. An entry that exists
 // throughout the iteration is yielded once. For one snapshot of all pages, use RunReadOnly.
 func (s *Session) ScanEntries(ctx context.Context, key string, pages FieldRange, conditions ...Condition) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		page := FieldRange{StartAfter: pages.StartAfter, Limit: cmp.Or(pages.Limit, defaultPageSize)}
+		page := pages
 		for hasMore := true; hasMore; {
 			result, err := s.readStates(ctx, ReadRequest{Keys: []KeyRead{{Key: key, FieldRange: &page}}, Conditions: conditions})
 			if err != nil {
@@ -70,7 +70,7 @@ func convertKeyReads(reads []KeyRead) []*message.KeyRead {
 		}
 		if page := read.FieldRange; page != nil {
 			selection.Selection, selection.StartAfter = message.KeyRead_RANGE, page.StartAfter
-			selection.Limit = uint32(min(max(page.Limit, 0), record.MaxItemEntries))
+			selection.Limit = uint32(min(max(cmp.Or(page.Limit, defaultPageSize), 0), record.MaxItemEntries))
 		}
 	}
 	return pointers

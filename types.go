@@ -67,7 +67,7 @@ type KeyRead struct {
 	FieldRange *FieldRange
 }
 
-// FieldRange selects the first Limit names above StartAfter, in byte order. Limit must be positive.
+// FieldRange selects the first Limit names above StartAfter, in byte order. A Limit of 0 means 1,000.
 type FieldRange struct {
 	StartAfter string
 	Limit      int

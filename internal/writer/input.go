@@ -158,7 +158,7 @@ func validateSelection(selection *message.KeyRead) error {
 	case len(selection.Names) > 0:
 		return newInvalidError("fields and a field range cannot be combined")
 	case selection.Limit == 0:
-		return newInvalidError("field range limit is below the minimum 1")
+		return newInvalidError("field range limit must be positive")
 	case selection.StartAfter != "":
 		return validateName("field range start", selection.StartAfter)
 	}

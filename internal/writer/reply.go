@@ -92,7 +92,8 @@ func isValidOutcome(outcome *message.Outcome, mustBeDecided bool) bool {
 	return false
 }
 
-// getOutcome returns the outcome in the valid reply to a Begin, a Commit or a status query.
+// getOutcome returns the outcome in the valid reply to a Begin, a Commit or a status query, and
+// nil for other replies.
 func getOutcome(reply *message.Message) *message.Outcome {
 	if statusReply := reply.GetStatusReply(); statusReply != nil {
 		return statusReply.Outcomes[0]

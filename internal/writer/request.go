@@ -106,7 +106,12 @@ func (r *request) retransmit() {
 }
 
 func (r *request) handleFailure(failure *message.Failure) {
-	if failure.Reason == message.Failure_IN_PROGRESS {
+	isInProgress := failure.Reason == message.Failure_IN_PROGRESS
+	if failure.Reason == message.Failure_BLOCKED || isInProgress && failure.Key != "" {
+		r.task.blockage = &ShardError{Shard: int(failure.BlockingShard), BlockedKey: failure.Key}
+		r.task.blockedShard = r.getShard()
+	}
+	if isInProgress {
 		return
 	}
 	w := r.task.writer
@@ -121,13 +126,9 @@ func (r *request) handleFailure(failure *message.Failure) {
 		r.hasFailed, r.hasWaited = true, true
 		r.scheduleRetransmission(delay/2 + w.drawDuration(delay/2))
 	}
-	switch failure.Reason {
-	case message.Failure_NOT_OWNER:
-		return
-	case message.Failure_BLOCKED:
-		r.task.blockage = &ShardError{Shard: int(failure.BlockingShard), BlockedKey: failure.Key}
+	if failure.Reason != message.Failure_NOT_OWNER {
+		r.task.operation.handleFailure(r, failure)
 	}
-	r.task.operation.handleFailure(r, failure)
 }
 
 func (r *request) park() {

@@ -42,8 +42,9 @@ type task struct {
 	// timerAt is at or before the deadline, wakeAt and every retransmission.
 	timerAt   time.Duration
 	heapIndex int
-	// blockage is the latest BLOCKED failure.
+	// blockage is what a Read or Prepare on blockedShard last reported waiting for, or nil.
 	blockage          *ShardError
+	blockedShard      int
 	isOverParkedLimit bool
 	isDone            bool
 }

@@ -110,6 +110,9 @@ func (w *Writer) Receive(reply *message.Message) {
 	if !r.hasWaited {
 		w.latency.addSample(min(w.now-r.firstSentAt, 2*w.getTimeout()))
 	}
+	if r.task.blockedShard == r.getShard() && getOutcome(reply) == nil {
+		r.task.blockage = nil
+	}
 	r.retire()
 	w.markShardUp(r.getShard(), r.task)
 	r.task.operation.handleReply(r, reply)
