@@ -30,7 +30,7 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 		switch frame.Channel {
 		case transport.ChannelRaft:
 			if store := n.store.Load(); store != nil {
-				store.Receive(storage.NodeID(peerNode), slices.Clone(frame.Payload))
+				store.Receive(storage.NodeID(peerNode), frame.Payload)
 			}
 		case transport.ChannelGossip:
 			if reply, err := n.gossiper.Receive(peerNode, frame.Payload); err != nil {
