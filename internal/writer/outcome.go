@@ -37,9 +37,10 @@ func (q *OutcomeQuery) handleReply(_ *request, reply *message.Message) {
 }
 
 func (q *OutcomeQuery) handleFailure(r *request, failure *message.Failure) {
-	if failure.Reason == message.Failure_ID_FROM_FUTURE {
+	switch failure.Reason {
+	case message.Failure_ID_FROM_FUTURE:
 		q.cancel(newIDRangeError(q.id, failure.ClusterTimeMs, true))
-	} else if failure.Reason == message.Failure_INVALID {
+	case message.Failure_INVALID:
 		q.cancel(r.convertRefusal(failure))
 	}
 }

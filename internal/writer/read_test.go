@@ -1,0 +1,131 @@
+package writer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+)
+
+func TestReadRepeatsOnlyKeysBelowTheSnapshot(t *testing.T) {
+	h := newHarness(t)
+	h.session.RaiseToken(15)
+	read := h.startRead(2, 1, 0)
+	round := h.expectMessages("Read 0", "Read 1", "Read 2")
+	require.EqualValues(t, 15, round[0].Clock)
+	h.replyRead(round[0], 5, 29)
+	h.replyRead(round[1], 30, 40)
+	h.replyRead(round[2], 6, 30)
+	readAt := h.expectMessages("ReadAt 0")[0]
+	require.EqualValues(t, 30, readAt.GetRead().SnapshotTs)
+	h.replyRead(readAt, 28, 30)
+
+	require.NoError(t, read.Err)
+	states := read.Result.States
+	require.Equal(t, []uint64{6, 30, 28, 30}, []uint64{states[0].Version, states[1].Version, states[2].Version, h.session.GetToken()})
+	require.Equal(t, 2, read.Result.RoundCount)
+	h.requireIdle()
+}
+
+func TestReadRestartsWhenTheSnapshotIsTooOld(t *testing.T) {
+	h := newHarness(t)
+	read := h.startRead(0, 1)
+	round := h.expectMessages("Read 0", "Read 1")
+	h.replyRead(round[0], 5, 10)
+	h.replyRead(round[1], 30, 40)
+	h.replyFailure(h.expectMessages("ReadAt 0")[0], &message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
+	h.advanceTime(time.Millisecond)
+	for _, request := range h.expectMessages("Read 0", "Read 1") {
+		h.replyRead(request, 50, 60)
+	}
+	require.EqualValues(t, 50, read.Result.SnapshotTs)
+}
+
+func newTestTransaction(h *harness, options TransactionOptions) *Transaction {
+	transaction, err := NewTransaction(testShardCount, h.session, options)
+	require.NoError(h.t, err)
+	return transaction
+}
+
+func TestExtensionRevalidatesEarlierKeys(t *testing.T) {
+	h := newHarness(t)
+	transaction := newTestTransaction(h, TransactionOptions{IsReadOnly: true})
+	h.extendSnapshot(transaction, 0)
+	request := h.expectMessages("Read 0")[0]
+	require.Nil(t, request.GetRead().Reserver)
+	h.replyRead(request, 5, 10)
+
+	read := h.extendSnapshot(transaction, 1)
+	h.replyRead(h.expectMessages("Read 1")[0], 20, 40)
+	h.replyRead(h.expectMessages("ReadAt 0")[0], 5, 20)
+	require.EqualValues(t, 20, read.Result.SnapshotTs)
+
+	read = h.extendSnapshot(transaction, 2)
+	h.replyRead(h.expectMessages("Read 2")[0], 30, 40)
+	h.replyRead(h.expectMessages("ReadAt 0")[0], 25, 30)
+	require.ErrorIs(t, read.Err, ErrRestart)
+
+	transaction.Restart()
+	h.extendSnapshot(transaction, 0)
+	for _, request := range h.expectMessages("Read 0", "Read 1", "Read 2") {
+		h.replyRead(request, 30, 50)
+	}
+	require.EqualValues(t, 30, h.extendSnapshot(transaction, 2).Result.States[0].Version)
+	h.expectMessages()
+}
+
+func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
+	h := newHarness(t)
+	transaction := newTestTransaction(h, TransactionOptions{})
+	h.extendSnapshot(transaction, 0, 1)
+	reads := h.expectMessages("Read 0", "Read 1")
+	id := reads[0].GetRead().Reserver.Decode().ID
+	h.replyRead(reads[0], 5, 10)
+	h.replyRead(reads[1], 6, 10)
+	transaction.AddWrite(newPuts(0)[0])
+	commit := transaction.NewCommit()
+	h.startOperation(commit, nil)
+	round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
+	condition := round[2].GetPrepare().Keys[0].Conditions[0]
+	require.True(t, condition.Kind == record.Condition_VERSION_EQUALS && condition.Version == 6)
+	h.replyPrepare(round[1], newFailedPrepare(20))
+	h.expectMessages("Retract 0", "Retract 1")
+	require.True(t, commit.ShouldRestart())
+
+	transaction.Restart()
+	h.extendSnapshot(transaction, 0)
+	reads = h.expectMessages("Read 0", "Read 1")
+	require.Equal(t, []bool{true, false}, []bool{reads[0].GetRead().IsContended, reads[1].GetRead().IsContended})
+	h.replyRead(reads[0], 20, 30)
+	h.replyRead(reads[1], 6, 30)
+	transaction.AddWrite(newPuts(0)[0])
+	h.startOperation(transaction.NewCommit(), nil)
+	round = h.expectMessages("Begin 0", "Prepare 0") // This run did not use the prefetched key.
+	attempt := round[0].GetBegin().Attempt.Decode()
+	require.True(t, attempt.ID == id && attempt.Number == 2)
+	h.acceptFirstRound(round)
+	h.replyOutcome(h.expectMessages("Commit 0")[0], newCommittedOutcome(40))
+	release := h.expectMessages("Resolve 0", "Retract 1")[1].GetResolve().Attempt.Decode()
+	require.True(t, release.ID == id && release != attempt)
+}
+
+func TestClosureWithoutCommitReleasesItsReservations(t *testing.T) {
+	for _, cause := range []error{nil, errors.New("closure failed")} {
+		h := newHarness(t)
+		transaction := newTestTransaction(h, TransactionOptions{})
+		h.extendSnapshot(transaction, 3)
+		h.replyRead(h.expectMessages("Read 3")[0], 5, 10)
+		commit := transaction.NewCommit()
+		if cause != nil {
+			commit = transaction.NewRollback(cause)
+		}
+		h.startOperation(commit, nil)
+		h.expectMessages("Retract 3")
+		require.ErrorIs(t, commit.Err, cause)
+		h.requireIdle()
+	}
+}
