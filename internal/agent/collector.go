@@ -33,10 +33,7 @@ func (a *Agent) collectGarbage() {
 	if a.isScanned {
 		a.proposeSettled()
 	}
-	if timeMs := a.environment.GetClusterTimeMs(); timeMs != 0 {
-		a.proposedShard.IdHorizonMs = max(a.proposedShard.IdHorizonMs, timeMs-a.config.IDRetention.Milliseconds())
-	}
-	a.isShardDirty = true
+	a.proposeHorizon()
 	for element := a.activeKeys.Front(); element != nil; element = element.Next() {
 		if k := element.Value.(*keyState); k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
 			a.requestWrite(k)
@@ -69,6 +66,7 @@ func (a *Agent) proposeSettled() {
 	}
 	a.proposedShard.Settled = &record.Settled{SettledTs: settledTs, Exceptions: exceptions}
 	a.proposeCeiling(settledTs) // O2
+	a.isShardDirty = true
 }
 
 // collectStatusRecords implements G7. It bypasses the status cache: a cached record that was

@@ -19,7 +19,7 @@ type ownership struct {
 	storedShard, proposedShard   *record.Shard
 	shardVersion                 kv.Version
 	isShardDirty, isShardWriting bool
-	ceilingWaiters               []*task
+	shardWatchers                []*task // Woken when storedShard changes.
 }
 
 // readShardForTakeover implements O1.
@@ -87,7 +87,7 @@ func (a *Agent) passCeiling(t *task, timestamp hlc.Timestamp) bool {
 	}
 	a.countPath(pathCeilingWait)
 	a.proposeCeiling(timestamp)
-	a.ceilingWaiters = append(a.ceilingWaiters, t)
+	a.shardWatchers = append(a.shardWatchers, t)
 	return false
 }
 
@@ -97,6 +97,31 @@ func (a *Agent) proposeCeiling(timestamp hlc.Timestamp) {
 		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.config.CeilingLead))
 		a.isShardDirty = true
 	}
+}
+
+// proposeHorizon moves the proposed idHorizon up to the start of the retention period.
+func (a *Agent) proposeHorizon() {
+	if horizonMs := a.getRetentionStartMs(); horizonMs > a.proposedShard.IdHorizonMs {
+		a.proposedShard.IdHorizonMs, a.isShardDirty = horizonMs, true
+	}
+}
+
+// getRetentionStartMs is negative while there is no cluster time.
+func (a *Agent) getRetentionStartMs() int64 {
+	return a.environment.GetClusterTimeMs() - a.config.IDRetention.Milliseconds()
+}
+
+// passHorizon reports whether the stored idHorizon is current for id, so that an ID expires at the
+// end of its retention period and not at the next collection. If not, t is woken when it may be.
+func (a *Agent) passHorizon(t *task, id record.ID) bool {
+	if id.GetTimeMs() < a.storedShard.IdHorizonMs || id.GetTimeMs() >= a.getRetentionStartMs() {
+		return true
+	}
+	if !a.mayHaveExpired(id) {
+		a.proposeHorizon()
+	}
+	a.shardWatchers = append(a.shardWatchers, t)
+	return false
 }
 
 // maintainCeiling keeps the ceiling of a busy shard above the guards that it will grant. It returns
@@ -119,7 +144,7 @@ func (a *Agent) writeShard() {
 	shard := copyShard(a.proposedShard)
 	finish := func(version kv.Version) {
 		a.storedShard, a.shardVersion, a.isShardWriting = shard, version, false
-		a.wakeTasks(&a.ceilingWaiters)
+		a.wakeTasks(&a.shardWatchers)
 	}
 	a.writeRecord(record.ShardKey, a.shardVersion, record.Encode(shard), func(result kv.Result) {
 		if !result.Mismatch {

@@ -88,6 +88,9 @@ func (r *beginRequest) advance() {
 
 func (r *beginRequest) examineRecord() {
 	a, id := r.agent, r.attempt.ID
+	if !a.passHorizon(&r.task, id) {
+		return
+	}
 	status := a.getStatus(id)
 	isExpired, futureFailure := id.GetTimeMs() < a.storedShard.IdHorizonMs, a.checkFutureID(id)
 	// The record of a first attempt is nearly always absent, and the CAS validates that guess.
@@ -219,6 +222,9 @@ func (r *statusRequest) advance() {
 // examineRecord returns the outcome for query, or nil if the request must wait.
 func (r *statusRequest) examineRecord(query *message.StatusQuery) *message.Outcome {
 	a, attempt := r.agent, query.Attempt.Decode()
+	if !a.passHorizon(&r.task, attempt.ID) {
+		return nil
+	}
 	status := a.getStatus(attempt.ID)
 	canPromise := !query.ShouldAbort && a.canPromiseUndecided(status, r.body.ReadTs)
 	if isAnswerable := canPromise && status.isPending(attempt); !isAnswerable && !a.waitForStatus(&r.task, status) {
