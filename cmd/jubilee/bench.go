@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"jubilee.example/jubilee/internal/bench"
@@ -53,6 +54,25 @@ type benchCommand struct {
 	History    string `group:"Output" placeholder:"FILE" help:"Keep the history in this new file."`
 	CPUProfile string `group:"Output" placeholder:"FILE" help:"Write a CPU profile of this process during the timed run."`
 	LogDir     string `group:"Output" placeholder:"DIR" help:"Copy the node logs of the temporary cluster to this new directory."`
+}
+
+// Validate refuses the zeros that bench.Options would replace by defaults. kong calls it.
+func (c *benchCommand) Validate() error {
+	return errors.Join(
+		requirePositive("duration", c.Duration), requirePositive("timeout", c.Timeout),
+		requirePositive("commit-p99-limit", c.CommitP99Limit), requirePositive("read-p99-limit", c.ReadP99Limit),
+		requirePositive("fault-interval", c.FaultInterval), requirePositive("recovery-timeout", c.RecoveryTimeout),
+		requirePositive("id-retention", c.IDRetention), requirePositive("members", c.Members),
+		requirePositive("max-outstanding", c.MaxOutstanding), requirePositive("clients", c.Clients),
+		requirePositive("storage-nodes", c.StorageNodes),
+	)
+}
+
+func requirePositive[T int | time.Duration](flagName string, value T) error {
+	if value <= 0 {
+		return fmt.Errorf("--%s %v is not positive", flagName, value)
+	}
+	return nil
 }
 
 func (c *benchCommand) Run(ctx context.Context, env *environment) error {

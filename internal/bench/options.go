@@ -40,7 +40,7 @@ type Options struct {
 	ConfigPath string
 	// Cluster describes the temporary cluster. Its Directory is the parent of the run's own directory.
 	Cluster localcluster.Options
-	// NodeLogDirectory, if set, receives the logs of the temporary cluster before it is deleted.
+	// NodeLogDirectory, if set, names a new directory for the logs of the temporary cluster.
 	NodeLogDirectory string
 
 	// Via selects the interface. Default: ViaLibrary.

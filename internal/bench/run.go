@@ -55,6 +55,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := r.sizeWorkload(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
+	if err := prepareOutputs(&options); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
 	historyPath := options.HistoryPath
 	if historyPath == "" {
 		historyPath = filepath.Join(getParentDirectory(&options), fmt.Sprintf("jubilee-bench-%016x.history", rand.Uint64()))
@@ -78,6 +81,21 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	result.Report, result.CheckedTransactionCount = report, report.TransactionCount
 	return result, nil
+}
+
+// prepareOutputs creates the outputs that are written late, so that a wrong path fails before the preload.
+func prepareOutputs(options *Options) error {
+	if options.CPUProfilePath != "" {
+		if err := os.WriteFile(options.CPUProfilePath, nil, 0o600); err != nil {
+			return fmt.Errorf("create CPU profile: %w", err)
+		}
+	}
+	if options.NodeLogDirectory != "" {
+		if err := os.Mkdir(options.NodeLogDirectory, 0o700); err != nil {
+			return fmt.Errorf("create log directory: %w", err)
+		}
+	}
+	return nil
 }
 
 // sizeWorkload checks the options against the size of the cluster, and creates the generator.
@@ -202,7 +220,9 @@ func (r *runner) checkHistory(ctx context.Context, path string) (*history.Report
 	if err != nil {
 		return nil, fmt.Errorf("check history: %w", err)
 	}
-	r.logf("checked %d transactions in %.1f s", report.TransactionCount, time.Since(startTime).Seconds())
+	if report.TransactionCount > 0 {
+		r.logf("checked %d transactions in %.1f s", report.TransactionCount, time.Since(startTime).Seconds())
+	}
 	return report, nil
 }
 
