@@ -20,13 +20,12 @@ const (
 
 type eventIndex uint32
 
-// role is the part that an event has in the replay.
+// role is the part that an event has in the replay, or 0 if it has none.
 type role uint8
 
 const (
-	roleNone role = iota
 	// roleSnapshot observed one state: it is a read, or a call that reported a false condition.
-	roleSnapshot
+	roleSnapshot role = iota + 1
 	// roleCommitted is the one submission that stands for a committed transaction.
 	roleCommitted
 	// roleUncertain is a submission whose writes may have been applied, at any position.

@@ -240,7 +240,7 @@ func (g *modelGenerator) addCommit(event Event, now time.Duration) {
 	}
 	// The call times out, possibly before it takes effect.
 	lost := event
-	lost.Outcome, lost.Version, lost.Return = OutcomeUnknown, 0, event.Invoke+g.drawDelay()
+	lost.Outcome, lost.Version, lost.FailedConditionIndex, lost.Return = OutcomeUnknown, 0, 0, event.Invoke+g.drawDelay()
 	g.events = append(g.events, lost)
 	event.Session, event.Invoke = g.drawSession(), now+g.drawDelay()
 	event.Return = event.Invoke + g.drawDelay()

@@ -57,7 +57,17 @@ func (p *partitioned[T]) addRecord(worker int, hash uint64, record T) {
 
 // processPartitions sorts each partition and passes it to process, in parallel.
 func (p *partitioned[T]) processPartitions(ctx context.Context, process func(worker int, records []T)) error {
-	return runParallel(ctx, len(p.pending), len(p.sorted), func(worker, partition int) error {
+	// The largest partition, which holds a hot key, takes the longest and so starts first.
+	order, sizes := make([]int, len(p.sorted)), make([]int, len(p.sorted))
+	for partition := range order {
+		order[partition] = partition
+		for _, partitions := range p.pending {
+			sizes[partition] += len(partitions[partition])
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return sizes[b] - sizes[a] })
+	return runParallel(ctx, len(p.pending), len(order), func(worker, rank int) error {
+		partition := order[rank]
 		parts := make([][]T, len(p.pending))
 		for index, partitions := range p.pending {
 			parts[index], partitions[partition] = partitions[partition], nil

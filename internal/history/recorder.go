@@ -32,7 +32,9 @@ type RecorderOptions struct {
 type Recorder struct {
 	options RecorderOptions
 	buffers []eventBuffer
-	file    *os.File // Set if the Recorder owns its output.
+	// recentBuffers points into buffers. It keeps each processor on the buffer that is in its cache.
+	recentBuffers sync.Pool
+	file          *os.File // Set if the Recorder owns its output.
 
 	outputMutex sync.Mutex // Taken once per block.
 	output      io.Writer
@@ -85,11 +87,12 @@ func (r *Recorder) RecordHandOff(source Mark, session uint64) {
 
 // Record appends event to the history. Events may be recorded in any order.
 func (r *Recorder) Record(event *Event) {
-	buffer := &r.buffers[rand.N(len(r.buffers))]
-	if !buffer.TryLock() {
+	buffer, _ := r.recentBuffers.Get().(*eventBuffer)
+	if buffer == nil || !buffer.TryLock() {
 		buffer = &r.buffers[rand.N(len(r.buffers))]
 		buffer.Lock()
 	}
+	defer r.recentBuffers.Put(buffer)
 	defer buffer.Unlock()
 	if buffer.eventCount == 0 {
 		buffer.frame = startFrame(buffer.frame, frameEvents)
