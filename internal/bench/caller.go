@@ -67,8 +67,8 @@ func (c *caller) read(ctx context.Context, transaction *workload.Transaction) re
 }
 
 // commit submits transaction once, and has an unknown outcome settled later.
-func (c *caller) commit(ctx context.Context, kind history.Kind, id uuid.UUID, transaction *workload.Transaction) reply {
-	c.startEvent(kind)
+func (c *caller) commit(ctx context.Context, id uuid.UUID, transaction *workload.Transaction) reply {
+	c.startEvent(history.KindCommit)
 	result := c.session.commit(ctx, id, transaction)
 	c.recordEvent(transaction, &result)
 	if result.outcome == history.OutcomeUnknown {

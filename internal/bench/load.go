@@ -178,9 +178,9 @@ func (l *load) executeJob(current *caller, scheduled job) reply {
 	case transaction.Kind == workload.Read:
 		return current.read(ctx, transaction)
 	case transaction.IsAbandoned:
-		return r.newLibraryCaller().commit(commitfault.AttachFault(ctx, scheduled.fault), history.KindCommit, uuid.Nil, transaction)
+		return r.newLibraryCaller().commit(commitfault.AttachFault(ctx, scheduled.fault), uuid.Nil, transaction)
 	case !scheduled.isResubmitted:
-		return current.commit(ctx, history.KindCommit, uuid.Nil, transaction)
+		return current.commit(ctx, uuid.Nil, transaction)
 	}
 	id, err := r.drivers[current.driverIndex].newTransactionID(ctx, getHomeKey(r.options.IDs, transaction))
 	if err != nil {
@@ -192,7 +192,7 @@ func (l *load) executeJob(current *caller, scheduled job) reply {
 		time.Sleep(scheduled.resubmissionDelay)
 		ctx, cancel := context.WithTimeout(l.callContext, r.options.Timeout)
 		defer cancel()
-		other.commit(ctx, history.KindCommit, id, transaction)
+		other.commit(ctx, id, transaction)
 	})
-	return current.commit(ctx, history.KindCommit, id, transaction)
+	return current.commit(ctx, id, transaction)
 }
