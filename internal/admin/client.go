@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ func (c *Client) Close() error {
 
 // GetNodeStatus returns the status of one node. options may be nil.
 func (c *Client) GetNodeStatus(ctx context.Context, node topology.NodeID, options *StatusOptions) (*NodeStatus, error) {
-	reply, err := c.sendRequest(ctx, node, &Request{Body: &Request_GetStatus{GetStatus: options}})
+	reply, err := c.sendRequest(ctx, node, &Request{Body: &Request_GetStatus{GetStatus: cmp.Or(options, &StatusOptions{})}})
 	if err != nil {
 		return nil, fmt.Errorf("get status of storage node %d: %w", node, err)
 	}
@@ -51,7 +52,7 @@ func (c *Client) GetNodeStatus(ctx context.Context, node topology.NodeID, option
 // SetFaults replaces the faults of a node that was started with --enable-fault-hooks. nil removes
 // them, and so does a restart.
 func (c *Client) SetFaults(ctx context.Context, node topology.NodeID, faults *Faults) error {
-	if _, err := c.sendRequest(ctx, node, &Request{Body: &Request_SetFaults{SetFaults: faults}}); err != nil {
+	if _, err := c.sendRequest(ctx, node, &Request{Body: &Request_SetFaults{SetFaults: cmp.Or(faults, &Faults{})}}); err != nil {
 		return fmt.Errorf("set faults of storage node %d: %w", node, err)
 	}
 	return nil

@@ -84,7 +84,9 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 		c.queue = getBuffer()
 	}
 	var err error
-	*c.queue, err = appendFrame(*c.queue, channel, payload, size)
+	if *c.queue, err = appendFrame(*c.queue, channel, payload, size); err != nil {
+		c.transport.config.Logger.Error("message cannot be encoded", "error", err)
+	}
 	c.hasMessage = c.hasMessage || err == nil && channel != channelKeepalive
 	switch {
 	case c.isWriting:

@@ -113,7 +113,7 @@ func (f *faultInjector) send(connection *Connection, channel Channel, payload Pa
 			continue
 		}
 		encoded := make(Bytes, payload.SizeVT())
-		if _, err := payload.MarshalToSizedBufferVT(encoded); err != nil {
+		if marshalPayload(payload, encoded) != nil {
 			return false
 		}
 		connection.transport.runDelayed(delay, len(encoded), func() { connection.enqueue(channel, encoded, nil) })

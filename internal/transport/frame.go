@@ -92,10 +92,20 @@ func appendFrame(buffer []byte, channel Channel, payload Payload, size int) ([]b
 	buffer = slices.Grow(buffer, headerBytes+size)[:start+headerBytes+size]
 	binary.BigEndian.PutUint32(buffer[start:], uint32(size))
 	buffer[start+4] = byte(channel)
-	if _, err := payload.MarshalToSizedBufferVT(buffer[start+headerBytes:]); err != nil {
+	if err := marshalPayload(payload, buffer[start+headerBytes:]); err != nil {
 		return buffer[:start], err
 	}
 	return buffer, nil
+}
+
+// marshalPayload fails unless payload fills buffer, which may hold bytes of other connections.
+// vtprotobuf leaves a gap if a oneof holds a nil message.
+func marshalPayload(payload Payload, buffer []byte) error {
+	byteCount, err := payload.MarshalToSizedBufferVT(buffer)
+	if err == nil && byteCount != len(buffer) {
+		return fmt.Errorf("marshal %T: wrote %d bytes, but SizeVT is %d", payload, byteCount, len(buffer))
+	}
+	return err
 }
 
 // frameReader splits a byte stream into frames. It allocates memory only for bytes that have

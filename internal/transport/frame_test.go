@@ -89,6 +89,12 @@ func TestInvalidHeadersAreRefused(t *testing.T) {
 	}
 }
 
+func TestPayloadThatLeavesAGapIsNotSent(t *testing.T) {
+	buffer, err := appendFrame([]byte("earlier"), ChannelProtocol, Bytes("ab"), 3)
+	require.ErrorContains(t, err, "wrote 2 bytes, but SizeVT is 3")
+	require.Equal(t, "earlier", string(buffer))
+}
+
 func FuzzFrameReader(f *testing.F) {
 	f.Add(encodeFrames(f, Frame{ChannelRaft, []byte("first")}, Frame{}, Frame{ChannelProtocol, make([]byte, 3000)}), uint64(1))
 	f.Add(encodeHeader(MaxPayloadBytes, ChannelGossip), uint64(2))
