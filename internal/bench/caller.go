@@ -72,7 +72,7 @@ func (c *caller) commit(ctx context.Context, id uuid.UUID, transaction *workload
 	result := c.session.commit(ctx, id, transaction)
 	c.recordEvent(transaction, &result)
 	if result.outcome == history.OutcomeUnknown {
-		c.runner.settler.scheduleSettlement(result.id)
+		c.runner.settler.scheduleSettlement(result.id, c.event.Return-c.event.Invoke)
 	}
 	if result.failureClass == failureIDReused {
 		c.runner.violations.add(fmt.Errorf("P4 at most once: an identical resubmission was refused as different: %w", result.err))

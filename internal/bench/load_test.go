@@ -14,6 +14,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -149,6 +150,14 @@ func TestLoadAssertsResultsDirectly(t *testing.T) {
 		require.Len(t, r.violations.explanations, history.MaxExplainedViolations)
 		assert.Contains(t, r.violations.explanations[0], expected)
 	}
+}
+
+func TestSettlementWaitsForTheClusterButNotUntilExpiry(t *testing.T) {
+	assert.Equal(t, 3*time.Second, (&settler{idRetention: 10 * time.Minute}).getDelay(5*time.Second))
+	shortest := &settler{idRetention: topology.MinIDRetention}
+	assert.Equal(t, 3*time.Second, shortest.getDelay(0))
+	assert.Equal(t, time.Second, shortest.getDelay(2*time.Second))
+	assert.Zero(t, shortest.getDelay(4*time.Second))
 }
 
 func TestCPUOfUnknownAndRestartedNodesIsNamed(t *testing.T) {

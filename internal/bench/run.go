@@ -132,7 +132,7 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, closeClients)
-	r.settler = newSettler(ctx, r.libraries[0].client, r.recorder)
+	r.settler = newSettler(ctx, r.libraries[0].client, r.recorder, r.cluster.config.IDRetention)
 	defer r.settler.group.Wait()
 	defer r.abort(nil)
 

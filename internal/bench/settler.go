@@ -15,7 +15,6 @@ import (
 
 const (
 	// settleDelay leaves orphans to the cluster, so that a run measures how the cluster settles them.
-	// It is below the shortest ID retention.
 	settleDelay         = 3 * time.Second
 	settleTimeout       = time.Second
 	settleRetryInterval = 500 * time.Millisecond
@@ -31,23 +30,30 @@ type settler struct {
 	ctx          context.Context
 	client       *jubilee.Client
 	recorder     *history.Recorder
+	idRetention  time.Duration
 	calls        *semaphore.Weighted
 	group        sync.WaitGroup
 	pendingCount atomic.Int64
 }
 
-func newSettler(ctx context.Context, client *jubilee.Client, recorder *history.Recorder) *settler {
-	return &settler{ctx: ctx, client: client, recorder: recorder, calls: semaphore.NewWeighted(maxSettleCalls)}
+func newSettler(ctx context.Context, client *jubilee.Client, recorder *history.Recorder, idRetention time.Duration) *settler {
+	return &settler{ctx: ctx, client: client, recorder: recorder, idRetention: idRetention, calls: semaphore.NewWeighted(maxSettleCalls)}
 }
 
-// scheduleSettlement settles id after settleDelay, and retries until it has an answer.
-func (s *settler) scheduleSettlement(id uuid.UUID) {
+// getDelay returns settleDelay, or less if an ID of the given age would by then have used more than
+// 60% of its retention. For a new ID, 60% of the shortest retention is settleDelay.
+func (s *settler) getDelay(age time.Duration) time.Duration {
+	return min(settleDelay, max(0, s.idRetention/5*3-age))
+}
+
+// scheduleSettlement settles id after a delay, and retries until it has an answer.
+func (s *settler) scheduleSettlement(id uuid.UUID, age time.Duration) {
 	if s.pendingCount.Add(1) > maxPendingSettlements {
 		s.pendingCount.Add(-1)
 		return
 	}
 	s.group.Go(func() {
-		for delay := settleDelay; sleepContext(s.ctx, delay) == nil; delay = settleRetryInterval {
+		for delay := s.getDelay(age); sleepContext(s.ctx, delay) == nil; delay = settleRetryInterval {
 			if s.settleID(id) == nil {
 				s.pendingCount.Add(-1)
 				return
