@@ -210,7 +210,7 @@ type FieldRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exclusive lower bound. Empty for the first page.
 	StartAfter string `protobuf:"bytes,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
-	// The largest number of names to return. It must be positive.
+	// The largest number of names to return. 0 means 1,000.
 	Limit         int32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

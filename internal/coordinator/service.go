@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -62,6 +63,11 @@ func (s *service) Commit(ctx context.Context, call *connect.Request[jubileev1.Co
 	var result jubilee.CommitResult
 	token, err := s.runInSession(ctx, call.Msg.GetSessionToken(), func(session *jubilee.Session) (err error) {
 		result, err = session.Commit(ctx, request)
+		// out_of_range states that this call executed nothing, which is false if the ID expired after
+		// the call had sent its Commit message.
+		if errors.Is(err, jubilee.ErrIDOutOfRange) && len(session.GetUnknownCommits()) > 0 {
+			return &jubilee.OutcomeUnknownError{ID: request.ID, Cause: errors.New("the ID expired during the call")}
+		}
 		return err
 	})
 	if err != nil {
