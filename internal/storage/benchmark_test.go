@@ -18,35 +18,41 @@ import (
 func startDiskCluster(b *testing.B, shardCount int) *testCluster {
 	c := newCluster(b, shardCount, Config{ClusterID: "benchmark"})
 	for _, id := range testNodeIDs {
-		config := c.config
-		config.NodeID, config.Network, config.DataDirectory = id, testNetwork{cluster: c, from: id}, b.TempDir()
-		node, err := Open(config)
-		require.NoError(b, err)
-		c.nodes[id].Store(node)
-		b.Cleanup(func() { require.NoError(b, node.Close()) })
+		c.startDiskNode(id)
 	}
 	c.waitUntilBalanced()
 	return c
+}
+
+// startDiskNode starts a node with an empty directory.
+func (c *testCluster) startDiskNode(id NodeID) {
+	config := c.config
+	config.NodeID, config.Network, config.DataDirectory = id, testNetwork{cluster: c, from: id}, c.t.TempDir()
+	node, err := Open(config)
+	require.NoError(c.t, err)
+	c.nodes[id].Store(node)
+	c.t.Cleanup(func() { require.NoError(c.t, node.Close()) })
+}
+
+// newCreation returns a CAS that creates a random key of 40 bytes with a random value.
+func newCreation(valueBytes int) kv.Operation {
+	const keyBytes = 40
+	data := make([]byte, 0, keyBytes+valueBytes+8)
+	for len(data) < keyBytes+valueBytes {
+		data = binary.LittleEndian.AppendUint64(data, rand.Uint64())
+	}
+	return kv.Operation{Kind: kv.CompareAndSwap, Key: string(data[:keyBytes]), Value: data[keyBytes:][:valueBytes]}
 }
 
 // BenchmarkSubmit measures the three kinds of batch that shard agents submit, in a closed loop.
 func BenchmarkSubmit(b *testing.B) {
 	const shardCount = 15
 	get := kv.Operation{Kind: kv.Get, Key: "owner"}
-	newRandomBytes := func(count int) (data []byte) {
-		for len(data) < count {
-			data = binary.LittleEndian.AppendUint64(data, rand.Uint64())
-		}
-		return data
-	}
-	newCreation := func() kv.Operation {
-		return kv.Operation{Kind: kv.CompareAndSwap, Key: string(newRandomBytes(40)), Value: newRandomBytes(304)}
-	}
 	for name, newOperations := range map[string]func() []kv.Operation{
 		"relaxed": func() []kv.Operation { return []kv.Operation{{Kind: kv.GetRelaxed, Key: "owner"}} },
 		"get":     func() []kv.Operation { return []kv.Operation{get} },
 		"cas": func() []kv.Operation {
-			return []kv.Operation{newCreation(), newCreation(), newCreation(), newCreation(), get}
+			return []kv.Operation{newCreation(304), newCreation(304), newCreation(304), newCreation(304), get}
 		},
 	} {
 		for suffix, clientCount := range map[string]int{"/idle": 1, "/busy": 240} {
@@ -97,4 +103,28 @@ func BenchmarkFailover(b *testing.B) {
 		b.StartTimer()
 	}
 	b.ReportMetric(float64(worst.Milliseconds()), "max-ms")
+}
+
+// BenchmarkRebuild measures the rebuild of one replica with b.N MiB of incompressible data.
+func BenchmarkRebuild(b *testing.B) {
+	c := startDiskCluster(b, 1)
+	for range b.N {
+		operations := make([]kv.Operation, 1<<10)
+		for index := range operations {
+			operations[index] = newCreation(1<<10 - 40)
+		}
+		c.waitUntil("a node serves the batch", func() bool {
+			return slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
+				_, err := execute(c.nodes[id].Load(), 0, operations...)
+				return err == nil
+			})
+		})
+	}
+	require.NoError(b, c.nodes[3].Load().Close())
+	b.SetBytes(1 << 20)
+	b.ResetTimer()
+	c.startDiskNode(3)
+	c.waitUntilCaughtUp(3)
+	b.StopTimer()
+	b.ReportMetric(float64(c.getStatus(3).InstalledSnapshotCount), "snapshots")
 }

@@ -281,3 +281,15 @@ func TestServiceReturnsAfterAllDisksWereFull(t *testing.T) {
 		})
 	}
 }
+
+// Node 1 has never heard of the new node 3, so it would still accept messages of the old one.
+func TestReportIsUnusableUntilItsSenderHasFencedTheThirdReplica(t *testing.T) {
+	c := startCluster(t, 1)
+	c.filter.Store(new(func(from, to NodeID, _ []byte) bool { return from == 2 || to == 2 }))
+	c.startNode(3, c.crashNode(3))
+	c.startNode(2, c.crashNode(2))
+	time.Sleep(quietPeriod)
+	c.waitUntil("node 2 waits for node 1", func() bool { return slices.Contains(c.getStatus(2).Shards[0].WaitingFor, 1) })
+	c.filter.Store(nil)
+	c.waitUntilBalanced()
+}
