@@ -35,12 +35,12 @@ type slot struct {
 	lastError        error
 
 	publishedSettled *record.Settled
-	settledSequence  uint64
+	publishedVersion SettledVersion // Zero until the current agent has published.
 }
 
 func (s *slot) createAgent() {
 	config := &s.loop.host.config
-	s.createdAt = s.loop.elapsed
+	s.createdAt, s.publishedVersion = s.loop.elapsed, SettledVersion{}
 	s.agent = config.NewAgent(agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention), s)
 	s.markTouched()
 }
@@ -72,7 +72,7 @@ func (s *slot) flush() {
 	s.deadline = s.agent.Flush()
 	if err := s.agent.Err(); err != nil {
 		s.scheduleReplacement(err)
-	} else if settled := s.agent.GetSettled(); settled != nil && settled != s.publishedSettled {
+	} else if settled := s.agent.GetSettled(); settled != nil && settled != s.publishedSettled && s.agent.IsReady() {
 		s.publishSettled(settled)
 	}
 }
@@ -89,16 +89,20 @@ func (s *slot) scheduleReplacement(err error) {
 }
 
 func (s *slot) publishSettled(settled *record.Settled) {
+	host := s.loop.host
+	if host.config.IsShardCutOff(s.shard) {
+		return
+	}
 	s.publishedSettled = settled
-	s.settledSequence++
+	if s.publishedVersion.Epoch == 0 {
+		s.publishedVersion.Epoch = s.agent.GetStatistics().Epoch // Costly, and constant for a ready agent.
+	}
+	s.publishedVersion.Sequence++
 	withoutKeys := &record.Settled{SettledTs: settled.SettledTs}
 	for _, exception := range settled.Exceptions {
 		withoutKeys.Exceptions = append(withoutKeys.Exceptions, &record.Exception{Attempt: exception.Attempt, PrepareTs: exception.PrepareTs})
 	}
-	if host := s.loop.host; !host.config.IsShardCutOff(s.shard) {
-		version := SettledVersion{Epoch: s.agent.GetStatistics().Epoch, Sequence: s.settledSequence}
-		host.settled.Update(s.shard, &SettledCopy{Version: version, Settled: withoutKeys})
-	}
+	host.settled.Update(s.shard, &SettledCopy{Version: s.publishedVersion, Settled: withoutKeys})
 }
 
 func (s *slot) GetElapsed() time.Duration { return s.loop.elapsed }

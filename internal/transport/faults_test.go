@@ -15,10 +15,10 @@ import (
 
 const faultFrameCount = 200
 
-func sendNumberedFrames(sender *endpoint, node NodeID) (payloads []string) {
+func sendNumberedFrames(sender *endpoint) (payloads []string) {
 	for index := range faultFrameCount {
 		payloads = append(payloads, fmt.Sprintf("%04d", index))
-		sender.Send(node, ChannelProtocol, Bytes(payloads[index]), nil)
+		sender.Send(1, ChannelProtocol, Bytes(payloads[index]), nil)
 	}
 	return payloads
 }
@@ -53,17 +53,17 @@ func countUntilMarker(t *testing.T, administrator, node *endpoint) (count int) {
 
 func TestDropFault(t *testing.T) {
 	runInBothDirections(t, Faults{DropProbability: 0.25, Seed: 7}, func(t *testing.T, sender, receiver *endpoint) {
-		sendNumberedFrames(sender, 1)
+		sendNumberedFrames(sender)
 		require.InDelta(t, 0.75*faultFrameCount, countUntilMarker(t, sender, receiver), 0.1*faultFrameCount)
 		require.NoError(t, sender.SetFaults(Faults{}))
 		require.NoError(t, receiver.SetFaults(Faults{}))
-		require.Equal(t, sendNumberedFrames(sender, 1), receiver.receivePayloads(t, faultFrameCount))
+		require.Equal(t, sendNumberedFrames(sender), receiver.receivePayloads(t, faultFrameCount))
 	})
 }
 
 func TestDuplicateFault(t *testing.T) {
 	runInBothDirections(t, Faults{DuplicateProbability: 1}, func(t *testing.T, sender, receiver *endpoint) {
-		expected := slices.Sorted(slices.Values(slices.Repeat(sendNumberedFrames(sender, 1), 2)))
+		expected := slices.Sorted(slices.Values(slices.Repeat(sendNumberedFrames(sender), 2)))
 		require.Equal(t, expected, receiver.receivePayloads(t, 2*faultFrameCount))
 	})
 }
@@ -71,7 +71,7 @@ func TestDuplicateFault(t *testing.T) {
 func TestReorderAndDelayFaultsLoseNothing(t *testing.T) {
 	for _, faults := range []Faults{{ReorderProbability: 0.5}, {DelayProbability: 1, MaxDelay: 50 * time.Millisecond}} {
 		runInBothDirections(t, faults, func(t *testing.T, sender, receiver *endpoint) {
-			expected := sendNumberedFrames(sender, 1)
+			expected := sendNumberedFrames(sender)
 			actual := receiver.receivePayloads(t, faultFrameCount)
 			require.NotEqual(t, expected, actual)
 			require.ElementsMatch(t, expected, actual)
@@ -82,7 +82,7 @@ func TestReorderAndDelayFaultsLoseNothing(t *testing.T) {
 func TestBlockedPeers(t *testing.T) {
 	blocked := Faults{BlockedDestinations: []NodeID{1}, BlocksReceivingFromClients: true}
 	runInBothDirections(t, blocked, func(t *testing.T, sender, receiver *endpoint) {
-		sendNumberedFrames(sender, 1)
+		sendNumberedFrames(sender)
 		sender.Send(1, ChannelAdmin, Bytes("marker"), nil)
 		receiver.expectPayload(t, "marker").connection.Send(ChannelProtocol, Bytes("other direction"), nil)
 		sender.expectPayload(t, "other direction")

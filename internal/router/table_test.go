@@ -1,0 +1,149 @@
+package router
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
+)
+
+// tableFixture is a Table on a fake network and clock. Shard 0 has the replicas 1, 2 and 3, and
+// shard 6 the replicas 1, 3 and 2. Nodes 4 to 6 hold other shards.
+type tableFixture struct {
+	*Table
+	t            *testing.T
+	elapsed      time.Duration
+	failures     map[topology.NodeID]error
+	destinations []topology.NodeID
+}
+
+func newTableFixture(t *testing.T) *tableFixture {
+	cluster := &topology.Config{ShardCount: 12}
+	for _, id := range []topology.NodeID{1, 4, 2, 5, 3, 6} {
+		cluster.StorageNodes = append(cluster.StorageNodes, topology.Node{ID: id, Zone: string(rune('a' + len(cluster.StorageNodes)))})
+	}
+	f := &tableFixture{t: t, elapsed: time.Hour, failures: map[topology.NodeID]error{}}
+	f.Table = NewTable(topology.NewPlacement(cluster), fakeNetwork{f})
+	f.getElapsed = func() time.Duration { return f.elapsed }
+	require.Equal(t, [3]topology.NodeID{1, 2, 3}, f.placement.GetReplicas(0))
+	return f
+}
+
+type fakeNetwork struct{ fixture *tableFixture }
+
+func (n fakeNetwork) Send(node topology.NodeID, _ transport.Channel, _ transport.Payload, _ *transport.Batch) bool {
+	n.fixture.destinations = append(n.fixture.destinations, node)
+	return n.GetFailure(node) == nil
+}
+
+func (n fakeNetwork) GetFailure(node topology.NodeID) error { return n.fixture.failures[node] }
+
+const firstCopy, afterTimeout = false, true
+
+// expectDestinations sends a request for shard 0.
+func (f *tableFixture) expectDestinations(isRetry bool, expected ...topology.NodeID) {
+	f.t.Helper()
+	f.destinations = nil
+	f.Send(&message.Message{}, isRetry, nil)
+	require.ElementsMatch(f.t, expected, f.destinations)
+}
+
+func (f *tableFixture) observeSuccess(from topology.NodeID, shard uint32) {
+	f.Observe(from, []*message.Message{{Shard: shard, Body: &message.Message_Outcome{Outcome: &message.Outcome{}}}})
+}
+
+func (f *tableFixture) observeNotOwner(from, hint topology.NodeID) {
+	failure := &message.Failure{Reason: message.Failure_NOT_OWNER, OwnerNode: hint}
+	f.Observe(from, []*message.Message{{Body: &message.Message_Failure{Failure: failure}}})
+}
+
+func TestHintsMoveTheRoute(t *testing.T) {
+	f := newTableFixture(t)
+	f.expectDestinations(firstCopy, 1)
+	f.observeNotOwner(1, 1) // The leader's agent is not ready yet.
+	f.expectDestinations(firstCopy, 1)
+	f.observeNotOwner(1, 3)
+	f.observeNotOwner(1, 2) // A late reply of a former target.
+	f.expectDestinations(firstCopy, 3)
+	require.Equal(t, []int{0, 4, 10}, f.GetRoutedShards(3))
+	f.observeNotOwner(3, 0)
+	f.expectDestinations(firstCopy, 1)
+}
+
+func TestNodesOutsideTheShardAreNeverTargets(t *testing.T) {
+	f := newTableFixture(t)
+	f.observeSuccess(4, 0)
+	f.observeSuccess(99, 0)
+	f.observeSuccess(1, 99)
+	f.expectDestinations(firstCopy, 1)
+	f.observeNotOwner(1, 99)
+	f.expectDestinations(firstCopy, 2)
+	require.False(t, f.Send(&message.Message{Shard: 12}, firstCopy, nil))
+}
+
+func TestKilledLeaderIsSkipped(t *testing.T) {
+	f := newTableFixture(t)
+	f.failures[1] = errors.New("connection refused")
+	f.expectDestinations(firstCopy, 2)
+	f.observeNotOwner(2, 1) // The election has not started.
+	f.expectDestinations(firstCopy, 2)
+	f.observeNotOwner(2, 3)
+	f.expectDestinations(firstCopy, 3)
+	f.failures[2], f.failures[3] = f.failures[1], f.failures[1]
+	require.False(t, f.Send(&message.Message{}, firstCopy, nil))
+	delete(f.failures, 1)
+	f.expectDestinations(firstCopy, 1)
+}
+
+func TestManyTimeoutsMoveTheRouteOnce(t *testing.T) {
+	f := newTableFixture(t)
+	f.expectDestinations(afterTimeout, 2, 1)
+	for range 1000 {
+		f.expectDestinations(afterTimeout, 2)
+	}
+	f.elapsed += silenceThreshold
+	f.expectDestinations(afterTimeout, 3, 2)
+}
+
+func TestTimeoutKeepsATargetThatAnswersOtherShards(t *testing.T) {
+	f := newTableFixture(t)
+	f.observeSuccess(1, 6)
+	f.expectDestinations(afterTimeout, 1)
+}
+
+func TestPausedLeaderDoesNotAttractRequests(t *testing.T) {
+	f := newTableFixture(t)
+	f.expectDestinations(afterTimeout, 2, 1)
+	for range 5 {
+		f.elapsed += probeInterval
+		f.observeNotOwner(2, 1)
+		f.expectDestinations(firstCopy, 2, 1)
+	}
+	f.observeNotOwner(2, 0)
+	f.expectDestinations(firstCopy, 3)
+	f.observeNotOwner(3, 0)
+	f.expectDestinations(firstCopy, 2)
+	f.observeSuccess(2, 0)
+	f.elapsed += probeInterval
+	f.expectDestinations(firstCopy, 2)
+}
+
+func TestWronglySuspectedLeaderIsRestored(t *testing.T) {
+	for name, proveAlive := range map[string]func(*tableFixture){
+		"by its reply to the probe": func(f *tableFixture) { f.observeSuccess(1, 0) },
+		"by another shard's reply":  func(f *tableFixture) { f.observeSuccess(1, 6); f.observeNotOwner(2, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTableFixture(t)
+			f.expectDestinations(afterTimeout, 2, 1)
+			f.elapsed += probeInterval
+			proveAlive(f)
+			f.expectDestinations(firstCopy, 1)
+		})
+	}
+}
