@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -133,7 +134,7 @@ func (s *testServer) getOutcome(id string) *jubileev1.GetOutcomeResponse {
 }
 
 // requireError checks that the server sent an error with code, whose message has every fragment.
-func (s *testServer) requireError(err error, code connect.Code, fragments ...string) *connect.Error {
+func (s *testServer) requireError(err error, code connect.Code, fragments ...string) {
 	s.Helper()
 	var apiError *connect.Error
 	require.ErrorAs(s, err, &apiError)
@@ -142,11 +143,18 @@ func (s *testServer) requireError(err error, code connect.Code, fragments ...str
 	for _, fragment := range fragments {
 		require.Contains(s, apiError.Message(), fragment)
 	}
-	return apiError
 }
 
-func (s *testServer) requireDetail(apiError *connect.Error, expected proto.Message) {
+// getSessionTokens returns the values of the session token header of an error from the server.
+func getSessionTokens(err error) []string {
+	apiError, _ := errors.AsType[*connect.Error](err)
+	return apiError.Meta().Values(SessionTokenHeader)
+}
+
+func (s *testServer) requireDetail(err error, expected proto.Message) {
 	s.Helper()
+	var apiError *connect.Error
+	require.ErrorAs(s, err, &apiError)
 	require.Len(s, apiError.Details(), 1)
 	actual, err := apiError.Details()[0].Value()
 	require.NoError(s, err)

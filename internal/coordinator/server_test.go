@@ -26,9 +26,10 @@ func TestWrongAPITokenIsUnauthenticated(t *testing.T) {
 			options := s.clientOptions
 			options.APIToken = token
 			client := NewClient(options)
-			apiError := s.requireError(commitWrites(s, client, newPuts("card", 1, 1)...), connect.CodeUnauthenticated)
-			require.NotContains(s, apiError.Message(), token)
-			require.Empty(s, apiError.Meta().Get(SessionTokenHeader))
+			err := commitWrites(s, client, newPuts("card", 1, 1)...)
+			s.requireError(err, connect.CodeUnauthenticated)
+			require.NotContains(s, err.Error(), token)
+			require.Empty(s, getSessionTokens(err))
 			client.Close()
 		}
 		require.False(s, s.readItem("card0").GetExists())

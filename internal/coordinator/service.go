@@ -115,7 +115,7 @@ func (s *service) GetOutcome(ctx context.Context, call *connect.Request[jubileev
 	return connect.NewResponse(&jubileev1.GetOutcomeResponse{SessionToken: token, Outcome: outcome, Version: version}), nil
 }
 
-//nolint:revive,staticcheck // The generated service interface fixes the name.
+//nolint:revive // The generated service interface fixes the name.
 func (s *service) NewTransactionId(ctx context.Context, call *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error) {
 	id, err := s.client.NewTransactionID(ctx, call.Msg.GetHomeKey())
 	if err != nil {

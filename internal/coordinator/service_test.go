@@ -96,9 +96,9 @@ func TestConditionsGuardReadsAndCommits(t *testing.T) {
 					require.NoError(s, err, test.kind)
 					continue
 				}
-				apiError := s.requireError(err, connect.CodeFailedPrecondition, test.key)
-				s.requireDetail(apiError, &jubileev1.FailedCondition{Index: 1, Key: test.key, Field: test.field})
-				require.Len(s, apiError.Meta().Values(SessionTokenHeader), 1)
+				s.requireError(err, connect.CodeFailedPrecondition, test.key)
+				s.requireDetail(err, &jubileev1.FailedCondition{Index: 1, Key: test.key, Field: test.field})
+				require.Len(s, getSessionTokens(err), 1)
 			}
 			if test.isTrue {
 				commitCount++
@@ -148,7 +148,8 @@ func TestSettledIDIsAborted(t *testing.T) {
 		require.Equal(s, jubileev1.Outcome_OUTCOME_ABORTED, settled.GetOutcome())
 		require.Empty(s, settled.GetVersion())
 		_, err := s.commit(id, incrementViews)
-		require.NotEmpty(s, s.requireError(err, connect.CodeAborted).Meta().Get(SessionTokenHeader))
+		s.requireError(err, connect.CodeAborted)
+		require.Len(s, getSessionTokens(err), 1)
 		require.False(s, s.readItem("card").GetExists())
 	})
 }
@@ -159,7 +160,8 @@ func TestAfterTransactionIDsMustBeCommitted(t *testing.T) {
 		_, err := s.commit(committedID, createList)
 		require.NoError(s, err)
 		_, err = s.commit(newTransactionID(), fmt.Sprintf(`{"afterTransactionIds": [%q, %q], `, committedID, unsentID)+incrementViews[1:])
-		s.requireDetail(s.requireError(err, connect.CodeFailedPrecondition), &jubileev1.FailedCondition{Index: 1, AfterTransactionId: unsentID})
+		s.requireError(err, connect.CodeFailedPrecondition)
+		s.requireDetail(err, &jubileev1.FailedCondition{Index: 1, AfterTransactionId: unsentID})
 		require.Equal(s, jubileev1.Outcome_OUTCOME_ABORTED, s.getOutcome(unsentID).GetOutcome())
 		s.mustCommit(fmt.Sprintf(`{"afterTransactionIds": [%q], `, committedID) + incrementViews[1:])
 		require.EqualValues(s, 1, s.readItem("card").GetCounters()["views"])
@@ -267,8 +269,8 @@ func TestUnreachableShardIsNamed(t *testing.T) {
 		_, readErr := s.read(`{"keys": [{"key": "card"}]}`)
 		_, commitErr := s.commit(newTransactionID(), incrementViews)
 		for _, err := range []error{readErr, commitErr} {
-			apiError := s.requireError(err, connect.CodeUnavailable, fmt.Sprint("shard ", shard))
-			s.requireDetail(apiError, &jubileev1.UnavailableShard{Shard: int32(shard)})
+			s.requireError(err, connect.CodeUnavailable, fmt.Sprint("shard ", shard))
+			s.requireDetail(err, &jubileev1.UnavailableShard{Shard: int32(shard)})
 		}
 		require.False(s, s.readItem(s.findKeyOnShard("healthy", func(other int) bool { return other != shard })).GetExists())
 	})

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/topology"
 )
@@ -68,11 +69,13 @@ type Cluster struct {
 
 	options Options
 	lock    *flock.Flock
+	admin   *admin.Client
 }
 
 // Start creates or reopens a cluster, starts its nodes and returns once every shard and coordinator
 // serves requests. ctx bounds only the start. The caller must call Close.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	cluster := &Cluster{options: options}
 	if err := cluster.start(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
@@ -95,13 +98,22 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := os.MkdirAll(filepath.Join(c.Directory, "logs"), 0o700); err != nil {
 		return err
 	}
+	if c.admin, err = admin.NewClient(c.Config); err != nil {
+		return err
+	}
 	c.createNodes()
 	for _, node := range c.GetNodes() {
 		if err := node.Start(); err != nil {
 			return err
 		}
 	}
-	return c.WaitUntilReady(ctx)
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	if err := c.waitForAllReplicas(ctx); err != nil {
+		c.options.Logger.Warn("the cluster serves with reduced redundancy", "error", err)
+	}
+	return nil
 }
 
 func (c *Cluster) lockDirectory(ctx context.Context) (err error) {
@@ -201,7 +213,7 @@ func (c *Cluster) newNode(commandName string, entry topology.Node) *Node {
 		Command:        []string{c.options.BinaryPath, commandName, "--config", c.ConfigPath, "--node-id", fmt.Sprint(entry.ID)},
 		variables:      append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...),
 		killWithParent: c.options.KillWithParent || c.options.Directory == "",
-		logger:         cmp.Or(c.options.Logger, slog.New(slog.DiscardHandler)),
+		logger:         c.options.Logger,
 	}
 }
 
@@ -232,6 +244,9 @@ func (c *Cluster) Close() error {
 		}
 		group.Wait()
 		errs = append(errs, nodeErrors...)
+	}
+	if c.admin != nil {
+		errs = append(errs, c.admin.Close())
 	}
 	if c.lock != nil {
 		errs = append(errs, c.lock.Close())

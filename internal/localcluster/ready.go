@@ -7,32 +7,29 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/topology"
 )
 
 const (
-	pollInterval = 25 * time.Millisecond
-	// checkTimeout bounds one readiness check, and so the delay until a node's exit is noticed.
+	pollInterval = 50 * time.Millisecond
+	// checkTimeout bounds one request of a readiness check. A paused node costs this much per check.
 	checkTimeout = 2 * time.Second
+	// catchUpTimeout bounds the wait for the last replicas after a start. Rebuilding a large replica
+	// takes longer, and must not delay a cluster that serves.
+	catchUpTimeout = 5 * time.Second
 )
 
-// WaitUntilReady waits until every shard serves requests and every running coordinator is ready.
-// It fails at once if a node has exited unexpectedly.
+// WaitUntilReady waits until every shard serves requests, every reachable storage node knows the
+// cluster time, and every running coordinator is ready. It fails if a node has exited unexpectedly.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	client, err := admin.NewClient(c.Config)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
 	var exitErr error
-	err = pollUntilSuccess(ctx, func(ctx context.Context) error {
+	err := pollUntilSuccess(ctx, func(ctx context.Context) error {
 		for _, node := range c.GetNodes() {
 			if exitErr = node.GetExitError(); exitErr != nil {
 				return nil
 			}
 		}
-		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-		defer cancel()
-		if err := client.CheckReady(ctx); err != nil {
+		if err := c.checkStorageNodes(ctx); err != nil {
 			return err
 		}
 		return c.checkCoordinators(ctx)
@@ -43,7 +40,43 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return exitErr
 }
 
+// waitForAllReplicas gives every replica time to catch up, so that the cluster tolerates the loss
+// of a node as soon as Start returns.
+func (c *Cluster) waitForAllReplicas(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	return pollUntilSuccess(ctx, func(ctx context.Context) error {
+		for _, shard := range c.getStatus(ctx).Shards {
+			if shard.VotingReplicaCount < topology.ReplicaCount {
+				return fmt.Errorf("shard %d has %d of %d voting replicas", shard.Shard, shard.VotingReplicaCount, topology.ReplicaCount)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) getStatus(ctx context.Context) *admin.ClusterStatus {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return c.admin.GetClusterStatus(ctx, nil)
+}
+
+func (c *Cluster) checkStorageNodes(ctx context.Context) error {
+	status := c.getStatus(ctx)
+	if status.ServingShardCount < c.Config.ShardCount {
+		return fmt.Errorf("%d of %d shards serve, and %d of %d storage nodes answer",
+			status.ServingShardCount, c.Config.ShardCount, status.ReachableNodeCount, len(c.StorageNodes))
+	}
+	for _, node := range status.Nodes {
+		if node.Status != nil && node.Status.GetClusterTimeMs() == 0 {
+			return fmt.Errorf("storage node %d has no cluster time, which it needs to refuse expired IDs", node.ID)
+		}
+	}
+	return nil
+}
+
 func (c *Cluster) checkCoordinators(ctx context.Context) error {
+	client := &http.Client{Timeout: checkTimeout}
 	for _, node := range c.Coordinators {
 		if !node.IsRunning() {
 			continue
@@ -53,7 +86,7 @@ func (c *Cluster) checkCoordinators(ctx context.Context) error {
 			return err
 		}
 		request.Close = true
-		response, err := http.DefaultClient.Do(request)
+		response, err := client.Do(request)
 		if err != nil {
 			return err
 		}
@@ -65,16 +98,20 @@ func (c *Cluster) checkCoordinators(ctx context.Context) error {
 	return nil
 }
 
-// pollUntilSuccess repeats check until it returns nil. When ctx ends, it returns check's last error.
-func pollUntilSuccess(ctx context.Context, check func(context.Context) error) error {
+// pollUntilSuccess repeats check until it returns nil. When ctx ends, it returns the error of the
+// last check that ctx did not interrupt, if there is one.
+func pollUntilSuccess(ctx context.Context, check func(context.Context) error) (lastErr error) {
 	for {
 		err := check(ctx)
 		if err == nil {
 			return nil
 		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
 		select {
 		case <-ctx.Done():
-			return err
+			return lastErr
 		case <-time.After(pollInterval):
 		}
 	}

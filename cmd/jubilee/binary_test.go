@@ -1,0 +1,124 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// processTimeout bounds every wait for a process. Only a failing test reaches it.
+const processTimeout = 90 * time.Second
+
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "jubilee-binary-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
+	m.Run()
+}
+
+var buildBinary = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("go", "build", "-buildvcs=false", "-o", filepath.Join(binaryDirectory, "jubilee"), ".").CombinedOutput()
+})
+
+// getBinaryPath builds the jubilee executable on its first call.
+func getBinaryPath(t *testing.T) string {
+	t.Helper()
+	output, err := buildBinary()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(binaryDirectory, "jubilee")
+}
+
+type processOutput struct{ stdout, stderr string }
+
+// runBinary runs the executable until it exits, and checks its exit code.
+func runBinary(t *testing.T, expectedExitCode int, stdin string, arguments ...string) processOutput {
+	t.Helper()
+	binaryPath := getBinaryPath(t)
+	ctx, cancel := context.WithTimeout(t.Context(), processTimeout)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	process := exec.CommandContext(ctx, binaryPath, arguments...)
+	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	process.Stdin, process.Stdout, process.Stderr = strings.NewReader(stdin), &stdout, &stderr
+	err := process.Run()
+	require.Equal(t, expectedExitCode, process.ProcessState.ExitCode(), "%q: %v\n%s%s", arguments, err, &stdout, &stderr)
+	return processOutput{stdout: stdout.String(), stderr: stderr.String()}
+}
+
+func decodeObject(t *testing.T, text string) (object map[string]any) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(text), &object), text)
+	return object
+}
+
+// startProcessGroup starts process in a new process group, which is killed when the test ends.
+func startProcessGroup(t *testing.T, process *exec.Cmd) {
+	t.Helper()
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, process.Start())
+	t.Cleanup(func() {
+		if process.ProcessState == nil {
+			killProcessGroup(t, process)
+		}
+	})
+}
+
+func killProcessGroup(t *testing.T, process *exec.Cmd) {
+	t.Helper()
+	require.NoError(t, syscall.Kill(-process.Process.Pid, syscall.SIGKILL))
+	_ = process.Wait()
+}
+
+// upProcess is a running `jubilee up --json`.
+type upProcess struct {
+	upResult
+	process *exec.Cmd
+	line    string
+}
+
+func startUp(t *testing.T, directory string, flags ...string) *upProcess {
+	t.Helper()
+	arguments := append([]string{"up", "--json", "--data-dir", directory, "--base-port=0", "--start-timeout", processTimeout.String()}, flags...)
+	up := &upProcess{process: exec.Command(getBinaryPath(t), arguments...)}
+	up.process.Stderr = t.Output()
+	stdout, err := up.process.StdoutPipe()
+	require.NoError(t, err)
+	startProcessGroup(t, up.process)
+	up.line, err = bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal([]byte(up.line), &up.upResult))
+	return up
+}
+
+// runClient runs a client command against the cluster. Later flags override its long timeout.
+func (u *upProcess) runClient(t *testing.T, expectedExitCode int, stdin, command string, arguments ...string) processOutput {
+	t.Helper()
+	flags := []string{command, "--config", u.Config, fmt.Sprint("--timeout=", processTimeout/2)}
+	return runBinary(t, expectedExitCode, stdin, slices.Concat(flags, arguments)...)
+}
+
+func isProcessRunning(pid int) bool { return syscall.Kill(pid, 0) == nil }
+
+// killUpNode kills a child of `up`, and waits until `up` has collected it.
+func killUpNode(t *testing.T, node upNode) {
+	t.Helper()
+	require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return !isProcessRunning(node.PID) }, processTimeout, 10*time.Millisecond)
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/topology"
+)
+
+// runInProcess runs a command line in this process, and checks its exit code.
+func runInProcess(t *testing.T, expectedExitCode int, arguments ...string) processOutput {
+	t.Helper()
+	var stdout, stderr strings.Builder
+	exitCode := runCommandLine(t.Context(), arguments, strings.NewReader(""), &stdout, &stderr)
+	require.Equal(t, expectedExitCode, exitCode, "%q: %s", arguments, &stderr)
+	return processOutput{stdout: stdout.String(), stderr: stderr.String()}
+}
+
+func TestHelpListsExitCodesAndRunsNothing(t *testing.T) {
+	require.Contains(t, runInProcess(t, exitSuccess).stdout, "Exit codes: 0 success")
+	directory := filepath.Join(t.TempDir(), "cluster")
+	require.Contains(t, runInProcess(t, exitSuccess, "up", "--data-dir", directory, "--help").stdout, "JUBILEE_DATA_DIR")
+	require.NoDirExists(t, directory)
+}
+
+func TestUsageErrorsNameTheArgument(t *testing.T) {
+	directory := t.TempDir()
+	for commandLine, expected := range map[string]string{
+		"frobnicate":                                     "frobnicate",
+		"get key":                                        "--config",
+		"get key --config DIR/missing.yaml":              "missing.yaml",
+		"get a b --raw --config DIR/c":                   "--raw",
+		"get key --timeout=0s --config DIR/c":            "--timeout 0s",
+		"put key --config DIR/c":                         "--value-file",
+		"put key value --transaction-id= --config DIR/c": "--transaction-id",
+		"commit DIR/missing.json --config DIR/c":         "missing.json",
+		"settle 42 --config DIR/c":                       "UUIDv7",
+		"version --log-level=loud":                       "loud",
+		"up --data-dir=":                                 "--data-dir",
+		"up --data-dir DIR --storage-nodes=0":            "--storage-nodes 0 is below the minimum 3",
+		"up --data-dir DIR --shards=0":                   "--shards 0",
+		"up --data-dir DIR --shards=9000 --base-port=0":  "shard_count 9000",
+		"up --data-dir DIR --id-retention=4s":            "--id-retention 4s is below the minimum 5s",
+		"up --data-dir DIR --base-port=65534":            "base port 65534",
+		"init --output-dir DIR --storage-hosts a,b":      "storage_nodes has 2 nodes",
+		"init --output-dir DIR --storage-hosts a,b,a":    `"a:7500" is also the address`,
+		"coordinator --config DIR/c --max-calls=0":       "--max-calls 0",
+	} {
+		arguments := strings.Fields(commandLine + " --json")
+		for index := range arguments {
+			arguments[index] = strings.Replace(arguments[index], "DIR", directory, 1)
+		}
+		output := runInProcess(t, exitUsage, arguments...)
+		failure := decodeObject(t, output.stderr)
+		require.Equal(t, "invalid_argument", failure["code"], commandLine)
+		require.Contains(t, failure["message"], expected, commandLine)
+		require.Empty(t, output.stdout)
+	}
+	require.NoFileExists(t, filepath.Join(directory, topology.FileName))
+}
+
+func TestFlagsOverrideEnvironmentVariables(t *testing.T) {
+	t.Setenv("JUBILEE_CONFIG", "variable.yaml")
+	require.Contains(t, runInProcess(t, exitUsage, "get", "key").stderr, "variable.yaml")
+	require.Contains(t, runInProcess(t, exitUsage, "get", "key", "--config=flag.yaml").stderr, "flag.yaml")
+
+	t.Setenv("JUBILEE_JSON", "true")
+	t.Setenv("JUBILEE_CONFG", "secret")
+	output := runInProcess(t, exitSuccess, "version", "--log-format=json")
+	require.EqualValues(t, topology.FormatVersion, decodeObject(t, output.stdout)["config_format"])
+	require.Equal(t, "JUBILEE_CONFG", decodeObject(t, output.stderr)["name"])
+	require.NotContains(t, output.stderr, "secret")
+}
+
+func TestInitWritesHostsOnce(t *testing.T) {
+	arguments := []string{
+		"init", "--json", "--output-dir", filepath.Join(t.TempDir(), "cluster"), "--listen-host=0.0.0.0",
+		"--storage-hosts=db1@a,db2:9000@b,2001:db8::1", "--coordinator-hosts=db1",
+	}
+	path := decodeObject(t, runInProcess(t, exitSuccess, arguments...).stdout)["config"].(string)
+	config, err := topology.Load(path)
+	require.NoError(t, err)
+	require.Equal(t, 15, config.ShardCount)
+	require.Equal(t, []topology.Node{
+		{ID: 1, Address: "db1:7500", ListenAddress: "0.0.0.0:7500", Zone: "a"},
+		{ID: 2, Address: "db2:9000", ListenAddress: "0.0.0.0:9000", Zone: "b"},
+		{ID: 3, Address: "[2001:db8::1]:7500", ListenAddress: "0.0.0.0:7500"},
+	}, config.StorageNodes)
+
+	address, options, err := (&coordinatorCommand{
+		configFlag: configFlag{Config: path}, NodeID: 1, DefaultTimeout: processTimeout, ShutdownTimeout: processTimeout, MaxCalls: 1, MaxBufferedBytes: 1,
+	}).loadOptions()
+	require.NoError(t, err)
+	require.Equal(t, "0.0.0.0:7400", address)
+	require.NotNil(t, options.TLS, "a coordinator off loopback uses TLS")
+
+	require.Contains(t, runInProcess(t, exitUsage, arguments...).stderr, "does not overwrite")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), config.ClusterID)
+}
