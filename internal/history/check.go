@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 )
 
@@ -53,15 +51,22 @@ type finding struct {
 // CheckFiles checks the history that the files at paths form together. An error means that there
 // is no verdict; violations are in the Report.
 func CheckFiles(ctx context.Context, paths ...string) (*Report, error) {
-	files, err := readFiles(paths)
-	if err != nil {
-		return nil, err
+	files := make([]File, len(paths))
+	for index, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("read history: %w", err)
+		}
+		files[index] = File{Name: path, Data: data}
 	}
 	return Check(ctx, files...)
 }
 
 // Check is CheckFiles for files in memory.
 func Check(ctx context.Context, files ...File) (*Report, error) {
+	if len(files) == 0 {
+		return nil, errors.New("check history: no file was given")
+	}
 	c, err := newChecker(files)
 	if err != nil {
 		return nil, err
@@ -74,47 +79,6 @@ func Check(ctx context.Context, files ...File) (*Report, error) {
 		}
 	}
 	return c.buildReport(), nil
-}
-
-// ListWrittenKeys returns, sorted, every key that a submission in the files at paths writes.
-func ListWrittenKeys(ctx context.Context, paths ...string) ([]string, error) {
-	files, err := readFiles(paths)
-	if err != nil {
-		return nil, err
-	}
-	c, err := newChecker(files)
-	if err != nil {
-		return nil, err
-	}
-	keys := map[string]struct{}{}
-	err = runParallel(ctx, 1, len(c.frames), func(_, index int) error {
-		return c.frames[index].decodeEvents(func(_ eventIndex, _ int, event *Event, _ []int) {
-			for _, write := range event.Writes {
-				if _, isListed := keys[write.Key]; !isListed {
-					keys[strings.Clone(write.Key)] = struct{}{}
-				}
-			}
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return slices.Sorted(maps.Keys(keys)), nil
-}
-
-func readFiles(paths []string) ([]File, error) {
-	files := make([]File, len(paths))
-	for index, path := range paths {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return nil, fmt.Errorf("read history: %w", err)
-		}
-		files[index] = File{Name: path, Data: data}
-	}
-	if len(files) == 0 {
-		return nil, errors.New("read history: no file was given")
-	}
-	return files, nil
 }
 
 func (c *checker) judgeEvents(ctx context.Context) error {

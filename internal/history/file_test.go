@@ -54,6 +54,7 @@ func TestMalformedHistoriesAreErrors(t *testing.T) {
 	for expected, files := range map[string][]File{
 		"frames hold 0 events":                            {{Data: slices.Concat(file.Data[:frames[1].offset], frames[2].data)}},
 		"format version 9 is not the supported version 1": {{Data: []byte(fileMagic + "\x09")}},
+		"no file was given":                               nil,
 		"not a history file":                              {{Data: []byte("{}")}},
 		"process 0 is also that of":                       {file, file},
 		"event kind 0 is outside":                         encodeEvent(Event{}),
@@ -90,9 +91,7 @@ func TestConcurrentRecordingLosesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	require.Equal(t, writerCount*commitCount, report.CommitCount)
-	keys, err := ListWrittenKeys(t.Context(), path)
-	require.NoError(t, err)
-	require.Len(t, keys, writerCount)
+	require.Equal(t, writerCount, report.WrittenKeyCount)
 
 	_, err = CreateRecorder(path, RecorderOptions{})
 	require.ErrorIs(t, err, os.ErrExist)
