@@ -25,8 +25,8 @@ import (
 const (
 	defaultTimeout     = 10 * time.Second
 	defaultMaxInFlight = 16384
-	// maxStripeCount is small because each stripe learns latencies, hot keys and down shards alone.
-	maxStripeCount = 8
+	// maxStripeCount is a trade-off: each stripe learns latencies, hot keys and down shards alone.
+	maxStripeCount = 32
 )
 
 // ErrClosed is the cause in the error of a call during or after Close.
