@@ -1,0 +1,239 @@
+package storagetest
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/storage/faultfs"
+)
+
+const (
+	testTick        = 10 * time.Millisecond
+	electionTimeout = 10 * testTick
+	// testTimeout bounds each wait for progress. It is reached only if the cluster is stuck.
+	testTimeout       = time.Minute
+	dataDirectory     = "/data"
+	logRetentionBytes = 64 << 10
+)
+
+// In a cluster of three, nodeA is the preferred leader of shard 0.
+const nodeA, nodeB, nodeC nodeID = 1, 2, 3
+
+// clusterOptions describes a cluster. The defaults are three nodes and one shard of three replicas.
+type clusterOptions struct {
+	nodeCount, shardCount int
+	seed                  uint64
+	adjustConfig          func(*storage.Config)
+}
+
+// cluster is an in-process cluster. Its logs, memtables and caches are tiny, so that a short test
+// rotates segments, flushes tables and needs snapshots.
+type cluster struct {
+	t        *testing.T
+	options  clusterOptions
+	replicas [][]nodeID
+	ids      []nodeID
+	machines map[nodeID]*machine
+	network  *network
+}
+
+// startCluster starts a cluster, and waits until the preferred replica of each shard leads.
+func startCluster(t *testing.T, options clusterOptions) *cluster {
+	options.nodeCount, options.shardCount = cmp.Or(options.nodeCount, 3), cmp.Or(options.shardCount, 1)
+	c := &cluster{t: t, options: options, replicas: make([][]nodeID, options.shardCount), machines: make(map[nodeID]*machine)}
+	c.network = &network{
+		receive: c.deliverMessage, reportErrorf: t.Errorf, random: rand.New(rand.NewPCG(options.seed, 1)),
+		blocked: make(map[link]bool), leaders: make(map[shardTerm]nodeID),
+	}
+	for index := range options.nodeCount {
+		id := nodeID(index + 1)
+		c.ids = append(c.ids, id)
+		c.machines[id] = &machine{id: id, disk: faultfs.NewDisk(options.seed<<8 | id)}
+	}
+	for shard := range c.replicas {
+		for offset := range min(3, options.nodeCount) {
+			c.replicas[shard] = append(c.replicas[shard], c.ids[(shard+offset)%options.nodeCount])
+		}
+	}
+	t.Cleanup(func() { c.crashNodes(faultfs.DropUnsynced, c.ids...) })
+	c.startNodes(c.ids...)
+	c.waitUntilBalanced()
+	return c
+}
+
+func (c *cluster) deliverMessage(delivered message) {
+	if current := c.machines[delivered.to].process.Load(); current != nil {
+		current.node.Receive(delivered.from, delivered.data)
+	}
+}
+
+// openNode starts a process for the node, unless it has one.
+func (c *cluster) openNode(id nodeID) (err error) {
+	m := c.machines[id]
+	if m.process.Load() != nil {
+		return nil
+	}
+	started := &process{id: id, network: c.network}
+	config := storage.Config{
+		ClusterID: "test", NodeID: id, DataDirectory: dataDirectory, FS: m.disk.GetFS(), Replicas: c.replicas, Network: started,
+		Logger:       m.newLogger(c.t),
+		TickInterval: testTick, RequestTimeout: 5 * electionTimeout,
+		LogSegmentBytes: 16 << 10, LogRetentionBytes: logRetentionBytes, MemtableBytes: 128 << 10,
+		BlockCacheBytes: 64 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 8 << 10,
+	}
+	if c.options.adjustConfig != nil {
+		c.options.adjustConfig(&config)
+	}
+	if started.node, err = storage.Open(config); err == nil {
+		m.process.Store(started)
+	}
+	return err
+}
+
+func (c *cluster) startNodes(ids ...nodeID) {
+	c.t.Helper()
+	for _, id := range ids {
+		require.NoError(c.t, c.openNode(id), "start node %d", id)
+	}
+}
+
+// crashNodes suspends the disks of all the nodes, and then cuts the nodes off at the same instant.
+func (c *cluster) crashNodes(mode faultfs.CrashMode, ids ...nodeID) {
+	var suspended, closed sync.WaitGroup
+	suspended.Add(len(ids))
+	for _, id := range ids {
+		closed.Go(func() {
+			var crashed *process
+			err := c.machines[id].disk.Crash(mode, func() {
+				suspended.Done()
+				suspended.Wait()
+				// A node that acknowledges before its sync does so during this interval.
+				time.Sleep(testTick / 4)
+				if crashed = c.machines[id].process.Swap(nil); crashed != nil {
+					crashed.isDead.Store(true)
+				}
+			})
+			if crashed != nil {
+				err = cmp.Or(err, crashed.node.Close())
+			}
+			if err != nil {
+				c.t.Errorf("crash node %d: %v", id, err)
+			}
+		})
+	}
+	closed.Wait()
+}
+
+// closeNode shuts a node down gracefully.
+func (c *cluster) closeNode(id nodeID) {
+	if current := c.machines[id].process.Load(); current != nil {
+		require.NoError(c.t, current.node.Close())
+		c.machines[id].process.Store(nil)
+	}
+}
+
+// pauseNode freezes the Raft loop of a running node until resume is first called.
+func (c *cluster) pauseNode(id nodeID) (resume func()) {
+	paused := c.machines[id].process.Load()
+	paused.pauseMutex.Lock()
+	resume = sync.OnceFunc(paused.pauseMutex.Unlock)
+	c.t.Cleanup(resume)
+	return resume
+}
+
+func (c *cluster) isolateNode(id nodeID) {
+	c.network.blockLinks([]nodeID{id}, c.ids)
+	c.network.blockLinks(c.ids, []nodeID{id})
+}
+
+// removeFaults repairs the network and all disks, and starts the nodes that are down.
+func (c *cluster) removeFaults() {
+	c.network.setFilter(nil)
+	c.network.setFaults(messageFaults{})
+	c.network.unblockLinks()
+	c.setDiskFaults(faultfs.Faults{}, c.ids...)
+	c.startNodes(c.ids...)
+}
+
+func (c *cluster) setDiskFaults(faults faultfs.Faults, ids ...nodeID) {
+	for _, id := range ids {
+		c.machines[id].disk.SetFaults(faults)
+	}
+}
+
+// listStateFiles returns the non-empty files of a node whose path contains pattern.
+func (c *cluster) listStateFiles(id nodeID, pattern string) []faultfs.File {
+	files := c.machines[id].disk.ListFiles(dataDirectory + "/state")
+	return slices.DeleteFunc(files, func(file faultfs.File) bool { return file.SizeBytes == 0 || !strings.Contains(file.Path, pattern) })
+}
+
+func (c *cluster) describeNodes() string {
+	var description strings.Builder
+	for _, id := range c.ids {
+		fmt.Fprintf(&description, "node %d: %+v\n", id, c.machines[id].getStatus())
+	}
+	return description.String()
+}
+
+func (c *cluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("timeout waiting until %s:\n%s", description, c.describeNodes())
+		}
+	}
+}
+
+func (c *cluster) waitUntilVoting(ids ...nodeID) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.waitUntil(fmt.Sprintf("node %d votes", id), c.machines[id].isVoting)
+	}
+}
+
+// waitForLeader waits until one of candidates is the ready leader of shard 0, and returns it.
+func (c *cluster) waitForLeader(candidates ...nodeID) *machine {
+	c.t.Helper()
+	index := -1
+	c.waitUntil(fmt.Sprintf("one of nodes %v leads", candidates), func() bool {
+		index = slices.IndexFunc(candidates, func(id nodeID) bool { return c.machines[id].getShardStatus(0).IsReadyLeader })
+		return index >= 0
+	})
+	return c.machines[candidates[index]]
+}
+
+func (c *cluster) waitUntilBalanced() {
+	c.t.Helper()
+	c.waitUntilVoting(c.ids...)
+	for shard, ids := range c.replicas {
+		c.waitUntil(fmt.Sprintf("node %d leads shard %d", ids[0], shard), func() bool { return c.machines[ids[0]].getShardStatus(shard).IsReadyLeader })
+	}
+}
+
+// requireEqualReplicas waits until the replicas of each shard have applied the same entries, and
+// compares their contents.
+func (c *cluster) requireEqualReplicas() {
+	c.t.Helper()
+	for shard, ids := range c.replicas {
+		indexes, hashes := make([]uint64, len(ids)), make([]uint64, len(ids))
+		c.waitUntil(fmt.Sprintf("the replicas of shard %d have the same applied index", shard), func() bool {
+			for offset, id := range ids {
+				var err error
+				if indexes[offset], hashes[offset], err = c.machines[id].process.Load().node.HashReplica(shard); err != nil {
+					return false
+				}
+			}
+			return slices.Min(indexes) == slices.Max(indexes)
+		})
+		require.Equal(c.t, slices.Min(hashes), slices.Max(hashes), "hashes %x of shard %d on nodes %v at index %d", hashes, shard, ids, indexes[0])
+	}
+}

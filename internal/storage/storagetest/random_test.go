@@ -1,0 +1,164 @@
+package storagetest
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/faultfs"
+)
+
+var (
+	seedCount  = flag.Uint64("seeds", 4, "number of runs of TestRandomFaults")
+	firstSeed  = flag.Uint64("first-seed", 1, "seed of the first run of TestRandomFaults")
+	faultCount = flag.Int("faults", 16, "number of faults in each run of TestRandomFaults")
+)
+
+// TestRandomFaults overlaps faults of every kind under load.
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			options := clusterOptions{seed: seed, nodeCount: 3, shardCount: 1 + int(seed%3)}
+			if seed%4 == 0 {
+				options.nodeCount, options.shardCount = 5, 5
+			}
+			c := startCluster(t, options)
+			injector := &faultInjector{cluster: c, workload: c.startWorkload(), random: rand.New(rand.NewPCG(seed, 2)), images: make(map[nodeID][]faultfs.Image)}
+			for range *faultCount {
+				injector.injectRandomFault()
+			}
+			injector.workload.finishAndCheck()
+		})
+	}
+}
+
+// faultInjector injects faults that persist until a later one replaces or removes them. It keeps
+// within what three replicas tolerate: at most one node at a time lacks data that it had synced.
+type faultInjector struct {
+	*cluster
+	workload *workload
+	random   *rand.Rand
+	images   map[nodeID][]faultfs.Image
+	// dataLossNode is the node that last lost data. If hasLatentCorruption is set, it may find the
+	// damage at any later time.
+	dataLossNode        nodeID
+	hasLatentCorruption bool
+}
+
+var randomFaults = []struct {
+	name   string
+	weight int
+	inject func(*faultInjector, nodeID)
+}{
+	{"remove all faults", 4, func(f *faultInjector, _ nodeID) { f.removeFaults(); f.workload.waitForProgress() }},
+	{"lossy messages", 2, func(f *faultInjector, _ nodeID) { f.network.setFaults(lossyMessages) }},
+	{"isolate", 2, func(f *faultInjector, id nodeID) { f.network.unblockLinks(); f.isolateNode(id) }},
+	{"block outgoing", 1, func(f *faultInjector, id nodeID) { f.network.unblockLinks(); f.network.blockLinks([]nodeID{id}, f.ids) }},
+	{"block incoming", 1, func(f *faultInjector, id nodeID) { f.network.unblockLinks(); f.network.blockLinks(f.ids, []nodeID{id}) }},
+	{"block one link", 1, func(f *faultInjector, id nodeID) { f.network.blockLinks([]nodeID{id}, []nodeID{f.drawNode()}) }},
+	{"pause", 1, (*faultInjector).pauseBriefly},
+	{"crash", 1, func(f *faultInjector, id nodeID) { f.crashNodes(f.drawCrashMode(), id) }},
+	{"crash and restart", 3, func(f *faultInjector, id nodeID) { f.crashNodes(f.drawCrashMode(), id); f.restartNodes(id) }},
+	{"close and restart", 1, func(f *faultInjector, id nodeID) { f.closeNode(id); f.restartNodes(id) }},
+	{"power loss of all nodes", 2, func(f *faultInjector, _ nodeID) { f.crashNodes(f.drawCrashMode(), f.ids...); f.restartNodes(f.ids...) }},
+	{"disk fault", 3, (*faultInjector).injectDiskFault},
+	{"wipe", 1, func(f *faultInjector, id nodeID) { f.destroyData(id, func(m *machine) { m.disk.Wipe() }) }},
+	{"old copy", 2, func(f *faultInjector, id nodeID) { f.destroyData(id, f.restoreRandomImage) }},
+	{"corrupt file", 1, func(f *faultInjector, id nodeID) { f.destroyData(id, f.corruptRandomFile) }},
+}
+
+func (f *faultInjector) injectRandomFault() {
+	var candidates []int
+	for index, fault := range randomFaults {
+		candidates = append(candidates, slices.Repeat([]int{index}, fault.weight)...)
+	}
+	fault, id := randomFaults[candidates[f.random.IntN(len(candidates))]], f.drawNode()
+	f.images[id] = append(f.images[id], f.machines[id].disk.TakeImage())
+	f.t.Logf("%s fault %q, node %d", time.Now().Format("15:04:05.000"), fault.name, id)
+	fault.inject(f, id)
+	f.sleepRandomly()
+}
+
+// sleepRandomly favors short intervals, so that faults also interrupt the recovery from earlier ones.
+func (f *faultInjector) sleepRandomly() {
+	time.Sleep(time.Duration(f.random.Int64N(int64(testTick << f.random.IntN(8)))))
+}
+
+func (f *faultInjector) drawNode() nodeID {
+	return f.ids[f.random.IntN(len(f.ids))]
+}
+
+func (f *faultInjector) drawCrashMode() faultfs.CrashMode {
+	return faultfs.CrashMode(f.random.IntN(int(faultfs.CrashModeCount)))
+}
+
+// restartNodes leaves a node down if its disk fails during the start.
+func (f *faultInjector) restartNodes(ids ...nodeID) {
+	for _, id := range ids {
+		errorCount := f.machines[id].disk.GetErrorCount()
+		if err := f.openNode(id); f.machines[id].disk.GetErrorCount() == errorCount {
+			require.NoError(f.t, err, "start node %d", id)
+		}
+	}
+}
+
+func (f *faultInjector) pauseBriefly(id nodeID) {
+	duration := time.Duration(f.random.Int64N(int64(5 * electionTimeout)))
+	if f.machines[id].process.Load() != nil {
+		defer f.pauseNode(id)()
+		time.Sleep(duration)
+	}
+}
+
+func (f *faultInjector) injectDiskFault(id nodeID) {
+	faults := []faultfs.Faults{
+		{IsFull: true},
+		{SyncLatency: testTick},
+		{SyncLatency: electionTimeout},
+		{ReadErrorProbability: 0.02},
+		{WriteErrorProbability: 0.01},
+		{SyncErrorProbability: 0.02},
+		{FailingOperation: 1 + f.random.IntN(300)},
+	}
+	selected := faults[f.random.IntN(len(faults))]
+	f.t.Logf("%+v", selected)
+	f.setDiskFaults(selected, id)
+}
+
+// destroyData crashes a node and damages its disk. If another node may still lack data, it selects
+// that one instead.
+func (f *faultInjector) destroyData(id nodeID, damage func(*machine)) {
+	if f.dataLossNode != 0 && (f.hasLatentCorruption || !f.machines[f.dataLossNode].isVoting()) {
+		id = f.dataLossNode
+	}
+	f.dataLossNode = id
+	f.t.Logf("node %d loses data", id)
+	f.crashNodes(f.drawCrashMode(), id)
+	damage(f.machines[id])
+	f.restartNodes(id)
+}
+
+func (f *faultInjector) restoreRandomImage(m *machine) {
+	if images, draw := f.images[m.id], f.random.Float64(); len(images) > 0 {
+		m.disk.Restore(images[int(draw*float64(len(images)))])
+	}
+}
+
+func (f *faultInjector) corruptRandomFile(m *machine) {
+	f.hasLatentCorruption = true
+	m.isCorruptionExpected.Store(true)
+	fileDraw, offsetDraw := f.random.Float64(), f.random.Float64()
+	if files := f.listStateFiles(m.id, ""); len(files) > 0 {
+		file := files[int(fileDraw*float64(len(files)))]
+		offset := int64(offsetDraw * float64(file.SizeBytes))
+		f.t.Logf("corrupt %+v at offset %d", file, offset)
+		require.NoError(f.t, m.disk.CorruptFile(file.Path, offset))
+	}
+}

@@ -1,0 +1,170 @@
+package storagetest
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/kv/kvtest"
+)
+
+// startLoadedCluster starts a parallel test with three nodes, three shards and a workload.
+func startLoadedCluster(t *testing.T) (*cluster, *workload) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 3})
+	return c, c.startWorkload()
+}
+
+// TestConformanceOnThreeReplicas uses real files and the default sizes. Its long tick keeps a busy
+// machine from causing an election, which the suite would report as a failed request.
+func TestConformanceOnThreeReplicas(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	c := startCluster(t, clusterOptions{adjustConfig: func(config *storage.Config) {
+		*config = storage.Config{
+			ClusterID: config.ClusterID, NodeID: config.NodeID, Replicas: config.Replicas, Network: config.Network,
+			DataDirectory: vfs.Default.PathJoin(directory, fmt.Sprint(config.NodeID)), TickInterval: 500 * time.Millisecond, RequestTimeout: testTimeout,
+		}
+	}})
+	kvtest.Run(t, kvtest.Config{Store: c.machines[nodeA], ShardCount: 1})
+	c.requireEqualReplicas()
+	c.crashNodes(faultfs.KeepUnsynced, c.ids...)
+}
+
+func TestMessageFaults(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	c.network.setFaults(lossyMessages)
+	for _, id := range c.ids {
+		load.waitForProgress()
+		c.isolateNode(id)
+		load.waitForProgress()
+		c.network.unblockLinks()
+	}
+	load.finishAndCheck()
+}
+
+func TestServiceContinuesDuringOneWayPartitions(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	for _, direction := range [][2][]nodeID{{{nodeA}, c.ids}, {c.ids, {nodeA}}, {{nodeA}, {nodeB}}} {
+		c.waitUntilBalanced()
+		c.network.blockLinks(direction[0], direction[1])
+		time.Sleep(4 * electionTimeout)
+		load.waitForProgress()
+		c.network.unblockLinks()
+	}
+	load.finishAndCheck()
+}
+
+func TestLeaderFailoverAndBalance(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	for _, id := range c.ids {
+		c.crashNodes(faultfs.KeepUnsynced, id)
+		load.waitForProgress()
+		c.startNodes(id)
+		c.waitUntilBalanced()
+	}
+	load.finishAndCheck()
+}
+
+func TestRestartOfAllNodesNeedsNoOperator(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	for _, id := range c.ids {
+		c.closeNode(id)
+	}
+	c.startNodes(c.ids...)
+	load.waitForProgress()
+	load.finishAndCheck()
+}
+
+// TestRestartedReplicaVotesAgain removes the other follower or the leader after each restart, so
+// that progress needs the vote and the acknowledgments of the restarted replica.
+func TestRestartedReplicaVotesAgain(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	for _, id := range c.ids {
+		c.crashNodes(faultfs.DropUnsynced, id)
+		c.startNodes(id)
+		c.waitUntilVoting(c.ids...)
+		c.isolateNode(id%3 + 1)
+		load.waitForProgress()
+		c.network.unblockLinks()
+	}
+	load.finishAndCheck()
+}
+
+func TestSnapshotsAndLogTruncationUnderLoad(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	c.isolateNode(nodeC)
+	c.waitUntilLogsAreTruncated(nodeA, nodeB)
+	c.network.setFaults(lossyMessages)
+	c.network.unblockLinks()
+	c.waitUntil("node C has installed a snapshot of each shard", func() bool { return c.machines[nodeC].getStatus().InstalledSnapshotCount >= 3 })
+	load.finishAndCheck()
+	for _, id := range c.ids {
+		c.waitUntil("the log is within its retention limit", func() bool { return c.machines[id].getStatus().LogBytes <= logRetentionBytes })
+	}
+}
+
+// waitUntilLogsAreTruncated waits until the nodes have discarded every entry that exists now, and more.
+func (c *cluster) waitUntilLogsAreTruncated(ids ...nodeID) {
+	c.t.Helper()
+	const uncommittedMargin = 10
+	for shard := range c.replicas {
+		var commitIndex uint64
+		for _, m := range c.machines {
+			commitIndex = max(commitIndex, m.getShardStatus(shard).CommitIndex)
+		}
+		for _, id := range ids {
+			c.waitUntil("the log is truncated", func() bool { return c.machines[id].getShardStatus(shard).FirstIndex > commitIndex+uncommittedMargin })
+		}
+	}
+}
+
+var diskFaults = map[string]faultfs.Faults{
+	"read errors":  {ReadErrorProbability: 1},
+	"write errors": {WriteErrorProbability: 1},
+	"sync errors":  {SyncErrorProbability: 1},
+	"full":         {IsFull: true},
+}
+
+func TestFailingDisk(t *testing.T) {
+	for name, faults := range diskFaults {
+		t.Run(name, func(t *testing.T) {
+			c, load := startLoadedCluster(t)
+			for _, ids := range [][]nodeID{{nodeA}, c.ids} {
+				failureCounts := make(map[nodeID]uint64)
+				for _, id := range ids {
+					failureCounts[id] = c.machines[id].getStatus().DiskFailureCount
+				}
+				c.setDiskFaults(faults, ids...)
+				// The last of three nodes may never see its fault, because it has no I/O without a quorum.
+				c.waitUntil("the nodes report their disks and have tried to reopen them", func() bool {
+					maps.DeleteFunc(failureCounts, func(id nodeID, initialCount uint64) bool {
+						status := c.machines[id].getStatus()
+						return status.DiskError != "" && status.DiskFailureCount > initialCount+1
+					})
+					return len(failureCounts) <= len(ids)/2
+				})
+				if len(ids) == 1 {
+					load.waitForProgress()
+				}
+				c.removeFaults()
+				c.waitUntilVoting(c.ids...)
+			}
+			load.finishAndCheck()
+		})
+	}
+}
+
+func TestSlowDisk(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	c.setDiskFaults(faultfs.Faults{SyncLatency: 10 * electionTimeout}, nodeA)
+	for range 5 {
+		load.waitForProgress()
+	}
+	load.finishAndCheck()
+}
