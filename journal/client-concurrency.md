@@ -32,9 +32,9 @@ The first guess, at most 8, was too low. The limit is now 32, and never more tha
 each stripe learns latency, hot keys and down shards by itself.
 
 These figures do not show good scaling: on the same busy machine one core alone took 8.6 to 18 µs per
-read and 14 to 31 µs per commit, and eight cores were only 37% busy. A preempted mutex holder is the
-suspect; it has not been confirmed on an idle machine. A read makes 47 allocations and a commit 57, of
-which the echo router's replies are 30 and 24. In the profile, allocation is 16% of CPU time.
+read and 14 to 31 µs per commit, and eight cores with 8 stripes were only 37% busy. A preempted mutex holder is the
+suspect; it has not been confirmed on an idle machine. A read makes 47 allocations and a commit 57,
+counting the echo router's replies. In the profile, allocation is 16% of CPU time.
 
 ## Not tried
 

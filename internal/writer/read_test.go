@@ -31,6 +31,18 @@ func TestReadRepeatsOnlyKeysBelowTheSnapshot(t *testing.T) {
 	h.requireIdle()
 }
 
+func TestSnapshotCoversTheTokenAndMinSnapshotTs(t *testing.T) {
+	for _, bounds := range []struct{ token, minSnapshotTs uint64 }{{30, 5}, {5, 30}} {
+		h := newHarness(t)
+		h.session.RaiseToken(bounds.token)
+		h.startRead(0)
+		h.sendReply(h.expectMessages("Read 0")[0], &message.Message{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{
+			States: []*message.KeyState{{}}, MinSnapshotTs: bounds.minSnapshotTs, ValidUntilTs: 20,
+		}}})
+		require.EqualValues(t, 30, h.expectMessages("ReadAt 0")[0].GetRead().SnapshotTs)
+	}
+}
+
 func TestReadRestartsWhenTheSnapshotIsTooOld(t *testing.T) {
 	h := newHarness(t)
 	read := h.startRead(0, 1)
