@@ -46,8 +46,9 @@ with overlapping cases and late commits.
 ## Rate search
 
 Doubling uses 3 s probes and bisection 10 s probes. Bisection never looks above a failing rate, so a failure during doubling is
-probed twice. The search can still overestimate: on the busy machine, 8,000/s passed a 3 s probe and then failed the timed run. The
-result therefore has `meets_limits`, and a figure without it must not be quoted as a peak.
+probed twice. The first version trusted the bracket's lower end: 8,000/s passed a 3 s probe, all four longer probes above it failed,
+and so did the timed run at 8,000/s. A long probe now confirms that end first. The search can still overestimate, so the
+result has `meets_limits`, and a figure without it must not be quoted as a peak.
 
 ## Faults
 

@@ -32,16 +32,25 @@ type rateSearch struct {
 
 func (s rateSearch) findRate() (float64, error) {
 	passing, failing, err := s.bracketRate()
-	for err == nil && passing > 0 && failing/passing > searchPrecision && s.hasTimeFor(refineProbeDuration) {
-		rate := math.Round(math.Sqrt(passing * failing))
-		if rate == passing || rate == failing {
-			break
+	// A rate that passed only a short probe is confirmed by a long one. If that fails, the bracket moves down.
+	isConfirmed := false
+	for err == nil && passing > 0 && s.hasTimeFor(refineProbeDuration) {
+		rate := passing
+		if isConfirmed {
+			if rate = math.Round(math.Sqrt(passing * failing)); failing/passing <= searchPrecision || rate == passing || rate == failing {
+				break
+			}
 		}
 		var isMet bool
-		if isMet, err = s.runProbe(rate, refineProbeDuration); isMet {
-			passing = rate
-		} else {
+		switch isMet, err = s.runProbe(rate, refineProbeDuration); {
+		case isMet:
+			passing, isConfirmed = rate, true
+		case isConfirmed:
 			failing = rate
+		case rate/2 >= minProbeRate:
+			passing, failing = math.Round(rate/2), rate
+		default:
+			passing = 0
 		}
 	}
 	if err == nil && passing == 0 {

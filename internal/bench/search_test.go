@@ -10,7 +10,7 @@ import (
 )
 
 // searchModel runs a search in simulated time, in which every probe drains for drainDuration.
-func searchModel(t *testing.T, drainDuration time.Duration, isMet func(rate float64) bool) (float64, error) {
+func searchModel(t *testing.T, drainDuration time.Duration, isMet func(rate float64, duration time.Duration) bool) (float64, error) {
 	var elapsed time.Duration
 	rate, err := rateSearch{
 		hasTimeFor: func(duration time.Duration) bool {
@@ -18,7 +18,7 @@ func searchModel(t *testing.T, drainDuration time.Duration, isMet func(rate floa
 		},
 		runProbe: func(rate float64, duration time.Duration) (bool, error) {
 			elapsed += probeWarmup + duration + drainDuration
-			return isMet(rate), nil
+			return isMet(rate, duration), nil
 		},
 	}.findRate()
 	assert.LessOrEqual(t, elapsed, maxSearchDuration)
@@ -27,7 +27,7 @@ func searchModel(t *testing.T, drainDuration time.Duration, isMet func(rate floa
 
 func TestSearchFindsTheCapacity(t *testing.T) {
 	for _, capacity := range []float64{20, 170, 1000, 7300, 300_000} {
-		rate, err := searchModel(t, time.Second, func(rate float64) bool { return rate <= capacity })
+		rate, err := searchModel(t, time.Second, func(rate float64, _ time.Duration) bool { return rate <= capacity })
 		require.NoError(t, err)
 		assert.LessOrEqual(t, rate, capacity)
 		assert.GreaterOrEqual(t, rate, capacity/searchPrecision)
@@ -36,7 +36,7 @@ func TestSearchFindsTheCapacity(t *testing.T) {
 
 func TestSearchToleratesOneStallWhileDoubling(t *testing.T) {
 	probeCount := 0
-	rate, err := searchModel(t, 0, func(rate float64) bool {
+	rate, err := searchModel(t, 0, func(rate float64, _ time.Duration) bool {
 		probeCount++
 		return probeCount != 2 && rate <= 20_000
 	})
@@ -44,14 +44,22 @@ func TestSearchToleratesOneStallWhileDoubling(t *testing.T) {
 	assert.Greater(t, rate, 19_000.0)
 }
 
+func TestSearchRejectsARateThatOnlyAShortProbeSustains(t *testing.T) {
+	rate, err := searchModel(t, 0, func(rate float64, duration time.Duration) bool {
+		return rate <= 6000 || rate <= 9000 && duration == bracketProbeDuration
+	})
+	require.NoError(t, err)
+	assert.InDelta(t, 5850, rate, 150)
+}
+
 func TestSearchReturnsAPassingRateWhenTimeEnds(t *testing.T) {
-	rate, err := searchModel(t, 30*time.Second, func(rate float64) bool { return rate <= 100_000 })
+	rate, err := searchModel(t, 30*time.Second, func(rate float64, _ time.Duration) bool { return rate <= 100_000 })
 	require.NoError(t, err)
 	assert.Equal(t, 16_000.0, rate)
 }
 
 func TestSearchFailsWithoutAPassingRate(t *testing.T) {
-	_, err := searchModel(t, 0, func(float64) bool { return false })
+	_, err := searchModel(t, 0, func(float64, time.Duration) bool { return false })
 	assert.ErrorIs(t, err, errNoRate)
 
 	_, err = rateSearch{
