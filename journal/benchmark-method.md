@@ -1,7 +1,7 @@
 # How the benchmark generates, measures and injects
 
 Every later speed claim rests on this tool, so the question for each choice was: how could the number be better than the
-system? All measurements here come from a 32-core VM that other jobs kept at a load average of 40 to 75. They show behavior,
+system? All measurements here come from a 32-core VM that other jobs kept at a load average of up to 85. They show behavior,
 not speed.
 
 ## Open loop, and what counts
@@ -64,4 +64,5 @@ Overlapping, 28% of a 50 s run at 1,000/s failed, with no violation. A run with 
 - No cluster became ready. vtprotobuf sizes a oneof with a nil message as 3 bytes but writes 2, so admin requests began with a
   stale buffer byte. It was fixed in the admin client.
 - Goodput collapses under overload instead of leveling off. With 8,000/s offered, `boards` delivered 4,001/s and 55% failed, and
-  the client profile showed many restarted attempts. Other jobs competed for the CPU, so this needs a quiet machine.
+  the client profile showed many restarted attempts. With three nodes at `GOMAXPROCS=1` and 3,000/s offered, goodput fell from
+  1,839/s in the first second to about 650/s. Other jobs competed for the CPU in both runs, so the cause needs a quiet machine.
