@@ -1,3 +1,5 @@
+//go:build unix
+
 package storage
 
 import (
@@ -6,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -127,4 +130,19 @@ func BenchmarkRebuild(b *testing.B) {
 	c.waitUntilCaughtUp(3)
 	b.StopTimer()
 	b.ReportMetric(float64(c.getStatus(3).InstalledSnapshotCount), "snapshots")
+}
+
+// BenchmarkIdle reports the CPU use of one idle node with 15 replicas, excluding the transport.
+func BenchmarkIdle(b *testing.B) {
+	startDiskCluster(b, 15)
+	getCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	start := getCPUTime()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric(100*(getCPUTime()-start).Seconds()/b.Elapsed().Seconds()/float64(len(testNodeIDs)), "%core/node")
 }

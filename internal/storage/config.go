@@ -55,7 +55,7 @@ type Config struct {
 	// restarted replica then stops waiting for them. Writes that only they held are lost.
 	LostNodes []NodeID
 
-	// TickInterval is the unit of Raft timing: a heartbeat is sent every 2 ticks, and an election
+	// TickInterval is the unit of Raft timing: a heartbeat is sent every 3 ticks, and an election
 	// starts after 10 to 20 ticks without one. The default is 50 ms.
 	TickInterval time.Duration
 	// RequestTimeout bounds the time until a request fails with kv.ErrUnavailable. The default is 5 s.

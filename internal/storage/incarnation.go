@@ -17,7 +17,7 @@ import (
 
 // Raft timing, in ticks.
 const (
-	heartbeatTicks = 2
+	heartbeatTicks = 3
 	electionTicks  = 10
 )
 
@@ -137,6 +137,7 @@ func (inc *incarnation) runUntilStopped() error {
 	for _, r := range inc.replicas {
 		inc.startWorker(r.applier.runTasks)
 	}
+	inc.startWorker(inc.scrubEngine)
 	inc.runLoop()
 	inc.stop(nil)
 	inc.node.stopServing()

@@ -8,7 +8,7 @@ import (
 const (
 	// A handover waits up to drainTicks for the requests in progress, and is abandoned after handoverTicks.
 	drainTicks    = 4
-	handoverTicks = drainTicks + electionTicks + 1
+	handoverTicks = drainTicks + electionTicks + heartbeatTicks
 	// handoverRetryTicks separates the attempts of one leader, since each one interrupts service.
 	handoverRetryTicks = 10 * electionTicks
 	// stableTicks is how long the preferred replica must be a healthy follower before it asks to lead.

@@ -209,10 +209,7 @@ func TestCorruptStateIsKeptUntilTheRebuildCompletes(t *testing.T) {
 			c.waitUntil("node 2 has flushed", func() bool { return c.getStatus(2).Shards[0].FirstIndex > 1 })
 			c.isIsolated[3].Store(true)
 			c.startNode(2, corruptFiles(t, c.crashNode(2), directory, infix))
-			c.waitUntil("node 2 has detected the corruption", func() bool {
-				_, _, _ = c.nodes[2].Load().HashReplica(0)
-				return c.getStatus(2).DiskFailureCount > 0
-			})
+			c.waitUntil("node 2 has detected the corruption", func() bool { return c.getStatus(2).DiskFailureCount > 0 })
 			c.requireUnavailable(2)
 			require.Len(t, listDirectories(t, c.disks[2], damagedPrefix), 1)
 			c.isIsolated[3].Store(false)

@@ -21,6 +21,9 @@ const (
 	messageOverheadBytes = 64
 )
 
+// idleTicks is the time without an append after which a follower considers its shard idle.
+const idleTicks = 2 * electionTicks
+
 // raftLogger discards Raft's log, which has several lines per election and shard. It still panics
 // on a violated invariant.
 var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
@@ -52,6 +55,8 @@ type replica struct {
 	hasQueuedChunk    bool
 
 	leader NodeID
+	// appendTick is the tick at which an append last arrived.
+	appendTick uint64
 	// stableSinceTick is the last tick at which the leader changed or this replica was unfit to lead.
 	stableSinceTick uint64
 	// leadership is nil unless this replica is the leader.
@@ -67,7 +72,9 @@ type replicaPeer struct {
 	heardTick uint64
 	// deferredAppend is an append without entries, which waits for the next tick.
 	deferredAppend *raftpb.Message
-	transfer       *snapshotTransfer
+	// deferredHeartbeatResponse waits for the next heartbeat tick.
+	deferredHeartbeatResponse *raftpb.Message
+	transfer                  *snapshotTransfer
 }
 
 func (inc *incarnation) openReplica(hosted *hostedShard) error {
@@ -113,7 +120,7 @@ func (r *replica) startRaft() {
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.incarnation.config.NodeID,
 		ElectionTick:              electionTicks,
-		HeartbeatTick:             1, // routeMessage reduces this to heartbeatTicks.
+		HeartbeatTick:             heartbeatTicks,
 		Storage:                   r.log,
 		Applied:                   r.log.applied.Index,
 		AsyncStorageWrites:        true,
@@ -161,11 +168,19 @@ func (r *replica) handleTick() {
 	if r.raft == nil {
 		return
 	}
-	r.raft.Tick()
+	isHeartbeatTick := r.incarnation.tickCount%heartbeatTicks == 0
+	if r.leadership == nil {
+		r.raft.Tick()
+	} else if isHeartbeatTick {
+		// A leader takes its ticks in groups, so that the heartbeats of all shards share a frame.
+		for range heartbeatTicks {
+			r.raft.Tick()
+		}
+	}
 	for _, peer := range r.peers {
-		if peer.deferredAppend != nil {
-			r.sendRaftMessage(peer, peer.deferredAppend)
-			peer.deferredAppend = nil
+		r.sendDeferred(peer, &peer.deferredAppend)
+		if isHeartbeatTick {
+			r.sendDeferred(peer, &peer.deferredHeartbeatResponse)
 		}
 		if peer.transfer != nil && r.incarnation.tickCount > peer.heardTick+transferTimeoutTicks {
 			peer.transfer.cancel()
@@ -191,7 +206,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 			return
 		}
 	case raftpb.MsgApp:
-		if inc.unsyncedBytes > maxUnsyncedBytes {
+		if r.appendTick = inc.tickCount; inc.unsyncedBytes > maxUnsyncedBytes {
 			return
 		}
 	case raftpb.MsgTransferLeader:
@@ -241,9 +256,10 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 		if !r.canCampaign() {
 			return
 		}
-	case raftpb.MsgHeartbeat:
-		// The periodic heartbeats of all shards leave on the same ticks, and so share a frame.
-		if len(message.Context) == 0 && inc.tickCount%heartbeatTicks != 0 {
+	case raftpb.MsgHeartbeatResp:
+		// On an idle shard the response shares a frame with the heartbeats of this node's leaders.
+		if len(message.Context) == 0 && r.recovery.isCaughtUp && inc.tickCount > r.appendTick+idleTicks {
+			peer.deferredHeartbeatResponse = message
 			return
 		}
 	case raftpb.MsgApp:
@@ -255,6 +271,13 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 		peer.deferredAppend = nil
 	}
 	r.sendRaftMessage(peer, message)
+}
+
+func (r *replica) sendDeferred(peer *replicaPeer, slot **raftpb.Message) {
+	if *slot != nil {
+		r.sendRaftMessage(peer, *slot)
+		*slot = nil
+	}
 }
 
 func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {

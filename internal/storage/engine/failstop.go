@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -46,6 +47,13 @@ func (f failStopFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble names its current manifest in a marker file. It creates the manifest, creates the marker
+	// and removes the previous marker with no directory sync in between, so a power loss could keep a
+	// marker without its manifest, or no marker.
+	if strings.HasPrefix(f.PathBase(name), "marker.") {
+		f.syncParent(name)
+		defer f.syncParent(name)
+	}
 	if f.engine.getFailure() == nil {
 		file, err := f.FS.Create(name, category)
 		if err == nil {
@@ -54,6 +62,14 @@ func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		_ = f.engine.recordFailure(err)
 	}
 	return f.wrapFile(vfs.NewMem().Create("discarded", category))
+}
+
+func (f failStopFS) syncParent(name string) {
+	directory, err := f.OpenDir(f.PathDir(name))
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	_ = f.engine.recordFailure(err)
 }
 
 func (f failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

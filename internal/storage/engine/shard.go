@@ -33,8 +33,8 @@ func appendValue(buffer []byte, version kv.Version, value []byte) []byte {
 	return append(binary.LittleEndian.AppendUint64(buffer, uint64(version)), value...)
 }
 
-// Shard reads and writes the keys of one shard. GetCached and the snapshot constructors are safe for
-// concurrent use. One goroutine calls the other methods, and calls Commit before it becomes idle.
+// Shard reads and writes the keys of one shard. GetCached, Scan and the snapshot constructors are
+// safe for concurrent use. One goroutine calls the other methods, and calls Commit before it becomes idle.
 type Shard struct {
 	engine *Engine
 	number uint32

@@ -1,0 +1,49 @@
+package storage
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// The scrubber reads one page, of at most scrubPageEntries and 4 MiB, every scrubPageTicks.
+	scrubPageEntries = 8192
+	scrubPageTicks   = 5
+	scrubInterval    = 24 * time.Hour
+)
+
+// scrubEngine reads all keys after each start and then periodically, which verifies their checksums.
+// A follower otherwise reads little, and would find corruption only when its copy is needed.
+func (inc *incarnation) scrubEngine() error {
+	for {
+		for _, r := range inc.replicas {
+			for scan := (kv.ScanRequest{Limit: scrubPageEntries}); ; {
+				page, err := r.applier.store.Scan(scan)
+				if err != nil {
+					return err
+				}
+				if !page.HasMore {
+					break
+				}
+				scan.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
+				if !inc.awaitDelay(scrubPageTicks * inc.config.TickInterval) {
+					return nil
+				}
+			}
+		}
+		if !inc.awaitDelay(scrubInterval) {
+			return nil
+		}
+	}
+}
+
+// awaitDelay returns false if the incarnation ends before delay has passed.
+func (inc *incarnation) awaitDelay(delay time.Duration) bool {
+	select {
+	case <-inc.lifetime.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}
