@@ -44,5 +44,9 @@ cluster. With batches the CPU is equal. Both are kept: event loops pass a `Batch
 - Each batch ends with a `read` that returns EAGAIN before the goroutine parks. Avoiding it needs the whole reader
   inside one `RawConn.Read` callback.
 - Decoding without copying: messages outlive the read buffer, so this needs reference-counted buffers.
-- The default number of agent loops (one per 4 of GOMAXPROCS) is a guess. A comparison of 1, 2 and 6 was abandoned
-  because the machine's load average was above 100.
+
+## Number of agent loops: inconclusive
+
+The default, one per 4 of GOMAXPROCS, is a guess. `bench --workload boards --keys 30000 --rate 4000 --duration 5s`,
+alternating, gave 307, 572 and 668 transactions/s per core with 2 loops, and 288, 681 and 556 with 6. The load average
+was 70 to 80, and the spread between runs exceeds any difference. Repeat it on a quiet machine, with 1 loop too.
