@@ -14,7 +14,14 @@ Reading the source of Connect 1.21 showed these conflicts with the API's contrac
 | Replies are compressed if the client accepts gzip, as most do by default | CPU for values that often do not compress | Replies are never compressed |
 | protojson errors quote the input value | Stored values in errors and logs | Only the position and the field name are kept |
 
-`BenchmarkCodec` times the strict pass and gzip.
+`BenchmarkCodec`, on a request with six values of 500 random bytes (three runs on a heavily loaded 32-core machine):
+
+| Step | Time |
+|---|---|
+| Binary decoding alone | 6.3-6.5 µs |
+| Binary decoding with the strict pass | 7.7-7.8 µs |
+| Strict JSON decoding | 53-54 µs |
+| gzip of the same bytes, which a compressed reply would add | 88-113 µs |
 
 ## Decisions
 
@@ -30,7 +37,9 @@ Reading the source of Connect 1.21 showed these conflicts with the API's contrac
 - **An ID that expires after its Commit message was sent is `unavailable`**, not `out_of_range`, which claims that the call
   executed nothing.
 
-## Open
+## A wrong guess: a byte limit bounds memory
 
-Decoding amplifies: an empty write is 2 bytes on the wire and a struct of tens of bytes in memory, and the library's limit applies only
-after decoding. The wire-format pass could count elements; JSON has no such pass.
+An empty write is 2 bytes on the wire and about 80 in memory. One 32 MiB request of empty writes raised the coordinator's peak
+resident size from 32 MB to 1,365 MB and took 4.4 s to refuse. Counting list elements before decoding, with a limit of 2^20, gives 99 MB and 0.4 s
+(one run each). JSON is counted by a scan for commas inside arrays, which runs only on bodies above 1 MiB. A request just under the element limit still
+allocates about 80 MB (calculated) that the byte budget does not see.

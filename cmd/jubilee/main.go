@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
@@ -73,6 +74,10 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 	parsed, err := parser.Parse(arguments)
 	if hasPrintedHelp {
 		return exitSuccess
+	}
+	// kong replaces invalid bytes by U+FFFD, which would alter a value and merge distinct keys.
+	if index := slices.IndexFunc(arguments, func(argument string) bool { return !utf8.ValidString(argument) }); index >= 0 {
+		err = fmt.Errorf("argument %d is not valid UTF-8; a binary value needs --value-file", index+1)
 	}
 	env := newEnvironment(flags, stdin, stdout, stderr)
 	if err != nil {

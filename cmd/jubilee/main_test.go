@@ -30,6 +30,7 @@ func TestHelpListsExitCodesAndRunsNothing(t *testing.T) {
 func TestUsageErrorsNameTheArgument(t *testing.T) {
 	directory := t.TempDir()
 	for commandLine, expected := range map[string]string{
+		"put key a\xffb --config DIR/c":                  "argument 3 is not valid UTF-8",
 		"frobnicate":                                     "frobnicate",
 		"get key":                                        "--config",
 		"get key --config DIR/missing.yaml":              "missing.yaml",

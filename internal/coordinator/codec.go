@@ -15,6 +15,12 @@ import (
 // The codecs differ from those of Connect in refusing unknown fields: a condition that the
 // coordinator does not understand must never be ignored.
 
+// maxListElements bounds the memory of decoding, which turns an element of 2 bytes into a struct of
+// about 80. The library's request size limit admits fewer elements, but applies only after decoding.
+const maxListElements = 1 << 20
+
+var errTooManyElements = fmt.Errorf("the lists of the request exceed the limit of %d elements", maxListElements)
+
 type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
@@ -35,6 +41,9 @@ var jsonErrorPattern = regexp.MustCompile(`\((line \d+:\d+)\): ` +
 
 // DecodeJSON parses a request strictly. Its errors contain no value of the request.
 func DecodeJSON(data []byte, message proto.Message) error {
+	if len(data) > maxListElements && countArraySeparators(data) > maxListElements {
+		return errTooManyElements
+	}
 	err := protojson.Unmarshal(data, message)
 	if err == nil {
 		return nil
@@ -47,6 +56,30 @@ func DecodeJSON(data []byte, message proto.Message) error {
 		return fmt.Errorf("JSON %s: syntax error or value of the wrong type", match[1])
 	}
 	return fmt.Errorf("JSON %s: %.200s", match[1], strings.ToValidUTF8(match[2], "?"))
+}
+
+// countArraySeparators returns the number of commas between array elements in JSON text.
+func countArraySeparators(data []byte) (count int) {
+	var isArrayStack uint64 // One bit per open container. No request is 64 levels deep.
+	isInString := false
+	for index := 0; index < len(data); index++ {
+		switch character := data[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character == '[':
+			isArrayStack = isArrayStack<<1 | 1
+		case character == '{':
+			isArrayStack <<= 1
+		case character == ']' || character == '}':
+			isArrayStack >>= 1
+		case character == ',':
+			count += int(isArrayStack & 1)
+		}
+	}
+	return count
 }
 
 type binaryCodec struct{}
@@ -62,7 +95,8 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 
 func (binaryCodec) Unmarshal(data []byte, message any) error {
 	request := message.(proto.Message)
-	if err := validateWireFormat(data, request.ProtoReflect().Descriptor()); err != nil {
+	var elementCount int
+	if err := validateWireFormat(data, request.ProtoReflect().Descriptor(), &elementCount); err != nil {
 		return err
 	}
 	return proto.Unmarshal(data, request)
@@ -70,8 +104,8 @@ func (binaryCodec) Unmarshal(data []byte, message any) error {
 
 // validateWireFormat refuses what proto.Unmarshal would skip: unknown fields, fields of the wrong
 // wire type, and all but the last member of a oneof. Requests have only varint and length-delimited
-// fields, no recursive type, and at most one oneof per message.
-func validateWireFormat(data []byte, descriptor protoreflect.MessageDescriptor) error {
+// fields, no recursive type, and at most one oneof per message. It adds list elements to elementCount.
+func validateWireFormat(data []byte, descriptor protoreflect.MessageDescriptor, elementCount *int) error {
 	hasOneofMember := false
 	for len(data) > 0 {
 		number, wireType, length := protowire.ConsumeField(data)
@@ -82,6 +116,11 @@ func validateWireFormat(data []byte, descriptor protoreflect.MessageDescriptor) 
 		if field == nil || wireType != getWireType(field.Kind()) {
 			return fmt.Errorf("%s has no field number %d of wire type %d", descriptor.Name(), number, wireType)
 		}
+		if field.Cardinality() == protoreflect.Repeated {
+			if *elementCount++; *elementCount > maxListElements {
+				return errTooManyElements
+			}
+		}
 		if oneof := field.ContainingOneof(); oneof != nil {
 			if hasOneofMember {
 				return fmt.Errorf("oneof %s is set twice", oneof.FullName())
@@ -91,7 +130,7 @@ func validateWireFormat(data []byte, descriptor protoreflect.MessageDescriptor) 
 		if field.Kind() == protoreflect.MessageKind {
 			_, _, tagLength := protowire.ConsumeTag(data)
 			content, _ := protowire.ConsumeBytes(data[tagLength:])
-			if err := validateWireFormat(content, field.Message()); err != nil {
+			if err := validateWireFormat(content, field.Message(), elementCount); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/rand"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/api/jubileev1"
+)
+
+func TestTooManyElementsAreRefusedBeforeDecoding(t *testing.T) {
+	const count = maxListElements + 2
+	request := &jubileev1.CommitRequest{}
+	emptyWrite := []byte{5<<3 | 2, 0}
+	require.ErrorIs(t, binaryCodec{}.Unmarshal(bytes.Repeat(emptyWrite, count), request), errTooManyElements)
+	require.ErrorIs(t, DecodeJSON([]byte(`{"writes": [`+strings.Repeat("{},", count)+`{}]}`), request), errTooManyElements)
+	require.Empty(t, request.GetWrites())
+
+	require.NoError(t, DecodeJSON([]byte(`{"afterTransactionIds": ["\"`+strings.Repeat(",", count)+`"]}`), request))
+	require.Equal(t, 3, countArraySeparators([]byte(`{"a": [1, {"b": "],\\", "c": [2, 3]}, 4], "d": 5}`)))
+}
+
+// BenchmarkCodec times the steps of journal/coordinator-admission.md on six writes of 500 random bytes.
+func BenchmarkCodec(b *testing.B) {
+	request := &jubileev1.CommitRequest{TransactionId: newTransactionID(), Writes: newPuts("card/", 6, 500)}
+	for _, write := range request.GetWrites() {
+		rand.Read(write.GetPut().GetValue())
+	}
+	binary, err := binaryCodec{}.Marshal(request)
+	require.NoError(b, err)
+	text, err := jsonCodec{}.Marshal(request)
+	require.NoError(b, err)
+	compressor := gzip.NewWriter(io.Discard)
+	for name, step := range map[string]func() error{
+		"binary-lenient": func() error { return proto.Unmarshal(binary, &jubileev1.CommitRequest{}) },
+		"binary-strict":  func() error { return binaryCodec{}.Unmarshal(binary, &jubileev1.CommitRequest{}) },
+		"json-strict":    func() error { return jsonCodec{}.Unmarshal(text, &jubileev1.CommitRequest{}) },
+		"gzip": func() error {
+			compressor.Reset(io.Discard)
+			_, _ = compressor.Write(binary) // Close returns the error.
+			return compressor.Close()
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := step(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
