@@ -45,7 +45,7 @@ the memtables; and letting followers take the CAS outcome from the leader.
 | Heartbeat every 2 ticks, immediate responses | 0.96% of a core |
 | Every 3 ticks, aligned; idle responses share the heartbeat frame | 0.78% |
 
-One run each. A whole storage process, with TLS and agents, used 3.2% before and 3.6% after, on an
-overloaded machine, with 36 MB resident. That misses the 2% target, and the change did not show there:
-most of the cost is outside the Raft loop, or is the price of a wake-up on this VM. Stopping the ticks
-of idle groups is the next step.
+One run each. A whole storage process, with TLS and agents, used 3.2% before, and 3.6% and 2.6% in two
+runs after, on an overloaded machine, with 36 MB resident. That misses the 2% target, and the noise hides
+the change. Most of the cost is outside the Raft loop, or is the price of a wake-up on this VM. Stopping
+the ticks of idle groups is the next step.
