@@ -66,10 +66,16 @@ worker that sorts and replays the list. In the profile, the largest costs were c
 from the file (about 18 of 106 CPU seconds) and the sort of accesses (21). Splitting a hot key by field name, a radix sort,
 and copying hashes into the access records are the next steps; none was needed yet.
 
+Twenty million events took 30 s and 47 s, with both runs at once and a load average of 70 to 100. The processes peaked at
+18 GB and 22 GB, including the generator's buffer. That is less compact than planned: rows and access records come to
+about 230 B per event, and the rest is the file and slice growth that the collector has not yet returned. The scale
+target, 90 million events in 5 minutes, needs chunked buffers or several machines.
+
 ## Can it fail?
 
 The brute-force oracle compares events pairwise on full copies of the store. Of 15,000 small histories with stale reads
-and corruptions, 7,647 were valid, and the verdicts agreed on all. The one disagreement during development was the
+and corruptions, 7,647 were valid, and the verdicts agreed on all. They also agreed in one run of 200,000, and 50,000
+correct histories with faults raised no alarm. The one disagreement during development was the
 oracle's: it told an empty list from a nil one. `FuzzEvents` ran 1.1 million inputs without a failure.
 
 Three defects were also put into the real system with `go build -overlay`, at `1b17592`. Each ran `boards` for 8 s at
