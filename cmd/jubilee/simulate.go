@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -18,7 +19,7 @@ func init() {
 type simulateCommand struct {
 	Seed          uint64 `default:"1" help:"First seed. Without --seeds, the only one."`
 	Seeds         uint64 `default:"1" help:"Number of consecutive seeds. They run in parallel."`
-	Profile       string `default:"all" help:"Bias toward a group of rare paths: general, takeovers, conditions, retries, exceptions, sessions, chunks or partition. With all, each seed selects one."`
+	Profile       string `default:"all" help:"Bias toward a group of rare paths: general, takeovers, deposed, conditions, retries, exceptions, sessions, chunks or partition. With all, each seed selects one."`
 	Trace         bool   `help:"Write every event to standard error."`
 	Paths         bool   `help:"Print how often each path ran. --json always includes it."`
 	MaxViolations int    `default:"20" help:"Stop after this many violations; 0 means never."`
@@ -42,6 +43,10 @@ func (c *simulateCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	return cmp.Or(c.printReport(env, report), ctx.Err())
+}
+
+func (c *simulateCommand) printReport(env *environment, report simulation.Report) error {
 	result := simulateResult{report.SeedCount, len(report.Violations), append([]simulation.Violation{}, report.Violations...), report.PathCounts}
 	if err := env.printResult(result, c.formatResult(result)); err != nil {
 		return err
@@ -51,7 +56,7 @@ func (c *simulateCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitViolation, fmt.Errorf("%d of %d seeds have a violation; replay the first with --seed %d --profile %s --trace",
 			result.Violations, result.Seeds, first.Seed, first.Profile))
 	}
-	return ctx.Err()
+	return nil
 }
 
 func (c *simulateCommand) formatResult(result simulateResult) string {

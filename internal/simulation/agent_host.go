@@ -24,6 +24,7 @@ type agentHost struct {
 	startSequence      uint64
 	lastSettled        *record.Settled
 	lastSentClock      hlc.Timestamp
+	stall              stall
 	hasStopped         bool
 }
 
@@ -67,7 +68,7 @@ func (s *simulation) scheduleTakeovers() {
 func (s *simulation) scheduleClockSkew() {
 	s.schedule(s.drawDuration(0, 2*s.skewInterval), func() {
 		if s.areFaultsEnabled {
-			host := s.routeRequest(s.random.IntN(s.shardCount))
+			host := s.getNewestHost(s.random.IntN(s.shardCount))
 			clock := host.lastSentClock + hlc.ConvertDuration(s.drawDuration(0, s.maxSkew))
 			s.deliverMessage(envelope{sender: host.process, receiver: host.process, message: &message.Message{Clock: clock}})
 			s.scheduleClockSkew()
@@ -93,7 +94,7 @@ func (h *agentHost) replaceAfterFault() {
 }
 
 func (h *agentHost) scheduleReplacement() {
-	h.schedule(h.drawDuration(0, 10*time.Millisecond), func() {
+	h.schedule(h.drawDuration(0, 3*time.Millisecond), func() {
 		if h.getNewestHost(h.zone) == h {
 			h.startAgent(h.zone)
 		}
@@ -135,9 +136,6 @@ func (h *agentHost) handleStop(err error) {
 
 // GetClusterTimeMs implements agent.Environment.
 func (h *agentHost) GetClusterTimeMs() int64 {
-	if !h.areFaultsEnabled {
-		return h.getWallTimeMs()
-	}
 	if h.now < h.clusterTimeKnownAt {
 		return 0
 	}
@@ -161,7 +159,9 @@ func (h *agentHost) GetSettled(shard int) *record.Settled {
 
 // SendRequest implements agent.Environment.
 func (h *agentHost) SendRequest(request *message.Message, _ bool) {
-	h.sendMessage(envelope{sender: h.process, message: request})
+	if !h.isIsolated() {
+		h.sendMessage(envelope{sender: h.process, message: request})
+	}
 }
 
 // SendReply implements agent.Environment.
@@ -175,7 +175,7 @@ func (h *agentHost) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 	if h.isTracing() {
 		done = h.traceBatch(batch, done)
 	}
-	if h.interceptBatch == nil || !h.interceptBatch(h, batch, done) {
+	if isIntercepted := h.interceptBatch != nil && h.interceptBatch(h, batch, done); !isIntercepted && !h.stallBatch(batch, done) {
 		h.storeClient.Submit(batch, done)
 	}
 }

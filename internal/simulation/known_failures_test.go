@@ -414,16 +414,13 @@ func (s *scenario) postCardDuringRead(passesToken bool) []int64 {
 	s.advanceClock(0, time.Minute)
 	cardReads := s.holdMessages(func(e envelope) bool { return isSentBy(reader)(e) && e.message.Shard == 1 })
 	waitForRead := s.startRead(reader, s.keys[0], s.keys[1])
-	reader.host.pause()
-	s.runFor(30 * time.Millisecond)
+	s.runFor(10 * time.Millisecond)
 	s.requireCommit(remover, addCounter(s.keys[0], 1))
 	if passesToken {
 		poster.mergeToken(remover)
 	}
 	s.requireCommit(poster, addCounter(s.keys[1], 1))
 	cardReads.deliverAll()
-	s.runFor(20 * time.Millisecond)
-	reader.host.resume()
 	read := waitForRead()
 	s.NoError(read.Err)
 	return getCounters(read.Result.States)

@@ -26,6 +26,11 @@ func (s *simulation) stopFaults() {
 	if s.mayStoreFutureIDs {
 		s.skipToNewestID()
 	}
+	for _, hosts := range s.hosts {
+		for _, host := range hosts {
+			host.clusterTimeKnownAt, host.clusterTimeError = 0, 0
+		}
+	}
 	for _, p := range s.processes {
 		if !p.isCrashed {
 			p.resume()
@@ -238,9 +243,6 @@ func (s *simulation) loadItem(key string) item {
 	stored := item{exists: data.Exists, version: data.BaseTs, value: string(data.Value)}
 	for _, id := range listChunks(key, data) {
 		value := s.store.getValue(record.GetKeyShard(key, s.shardCount), record.GetChunkKey(id))
-		if value == nil {
-			s.reportViolation("final-state", "%s refers to the absent %s", key, formatStoreKey(record.GetChunkKey(id)))
-		}
 		s.countPath("liveness: stored chunk compared")
 		stored.overrideEntries(decodeValue[record.Chunk](s, value).Entries)
 	}

@@ -13,8 +13,40 @@ type networkFaults struct {
 	resolveDropRate float64
 	// staleRouteRate: a request goes to an agent that is not the newest of its shard.
 	staleRouteRate float64
+	staleRequests  requestClass
 	// encodeRate: a message is marshaled and unmarshaled, not passed by reference.
 	encodeRate float64
+	// clockLossRate: a message loses its clock. That cannot happen in production, but no promise
+	// depends on these clocks, and they hide the mistakes of the rules that it does depend on.
+	clockLossRate float64
+}
+
+// requestClass limits the requests that reach older agents. Most requests would move such an
+// agent's clock above its ceiling, after which it answers nothing.
+type requestClass int
+
+const (
+	allRequests requestClass = iota
+	firstReads
+	prepares
+	statusRequests
+	beginsAndCommits
+	requestClassCount
+)
+
+func (c requestClass) contains(request *message.Message) bool {
+	switch c {
+	case firstReads:
+		return request.GetRead() != nil && request.GetRead().SnapshotTs == 0
+	case prepares:
+		return request.GetPrepare() != nil
+	case statusRequests:
+		return request.GetStatus() != nil
+	case beginsAndCommits:
+		return request.GetBegin() != nil || request.GetCommit() != nil
+	default:
+		return true
+	}
 }
 
 const (
@@ -35,6 +67,9 @@ type envelope struct {
 func (s *simulation) sendMessage(e envelope) {
 	if s.drawChance(s.encodeRate) {
 		e.message = s.encodeAndDecode(e.message)
+	}
+	if m := e.message; s.drawFault(s.clockLossRate) {
+		e.message = &message.Message{Shard: m.Shard, RequestId: m.RequestId, Body: m.Body}
 	}
 	if s.interceptMessage != nil && s.interceptMessage(e) {
 		return
@@ -85,7 +120,7 @@ func (s *simulation) transmitMessage(e envelope, delay time.Duration) {
 func (s *simulation) deliverMessage(e envelope) {
 	receiver := e.receiver
 	if receiver == nil {
-		receiver = s.routeRequest(int(e.message.Shard)).process
+		receiver = s.routeRequest(e.message).process
 	}
 	receiver.runStep(func() {
 		if s.isTracing() {
@@ -95,9 +130,9 @@ func (s *simulation) deliverMessage(e envelope) {
 	})
 }
 
-func (s *simulation) routeRequest(shard int) *agentHost {
-	hosts := s.hosts[shard]
-	if len(hosts) > 1 && s.drawFault(s.staleRouteRate) {
+func (s *simulation) routeRequest(request *message.Message) *agentHost {
+	hosts := s.hosts[request.Shard]
+	if len(hosts) > 1 && s.drawFault(s.staleRouteRate) && s.staleRequests.contains(request) {
 		// Prefer an agent that has not noticed its successor.
 		index := len(hosts) - 2
 		for index > 0 && (!hosts[index].isRunning() || s.drawChance(0.2)) {
@@ -168,10 +203,10 @@ func (s *simulation) healPartition() {
 // schedulePartitions schedules a partition that heals during the fault phase and one that
 // outlasts it, as far as the parameters ask for them.
 func (s *simulation) schedulePartitions() {
-	start := s.drawDuration(20*time.Millisecond, s.faultDuration/3)
+	start := s.drawDuration(10*time.Millisecond, s.faultDuration/3)
 	if s.hasTemporaryPartition {
 		s.schedule(start, choose(s.scheduler, s.cutRandomShards, s.cutRandomLinks))
-		start += s.drawDuration(20*time.Millisecond, s.faultDuration/2)
+		start += s.drawDuration(10*time.Millisecond, s.faultDuration/2)
 		s.schedule(start, s.healPartition)
 	}
 	if s.hasLastingPartition {

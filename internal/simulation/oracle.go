@@ -19,9 +19,12 @@ type transaction struct {
 	// committed is the submission whose attempt the commit CAS named, or nil.
 	committed *submission
 	commitTs  uint64
-	// acknowledgeSequence is the first time at which a client heard that it committed, or 0.
-	acknowledgeSequence uint64
-	isReportedAborted   bool
+	// commitSequence is the time of the commit CAS, and acknowledgeSequence the first time at which
+	// a client heard of it. Each is 0 until then.
+	commitSequence, acknowledgeSequence uint64
+	// hasFinalAbort reports that the store has held an ABORTED record with the final attempt.
+	hasFinalAbort     bool
+	isReportedAborted bool
 }
 
 func (t *transaction) String() string {
@@ -129,10 +132,11 @@ func (o *oracle) replayKey(key string, names nameSet, timestamp uint64) (state i
 
 // recordStatusWrite runs for every CAS that stores a status record.
 func (o *oracle) recordStatusWrite(id record.ID, status *record.Status) {
+	t := o.getTransaction(id)
 	if status.State != record.Status_COMMITTED {
+		t.hasFinalAbort = t.hasFinalAbort || status.AttemptNumber == record.FinalAttemptNumber
 		return
 	}
-	t := o.getTransaction(id)
 	attempt := record.Attempt{ID: id, Number: status.AttemptNumber, Nonce: status.AttemptNonce}
 	switch {
 	case o.attempts[attempt] == nil:
@@ -147,7 +151,7 @@ func (o *oracle) recordStatusWrite(id record.ID, status *record.Status) {
 		o.reportViolation("abort-not-final", "%s commits after a client heard that it did not", formatAttempt(attempt))
 	default:
 		o.attempts[attempt].isCommitted = true
-		t.committed, t.commitTs = o.attempts[attempt], status.CommitTs
+		t.committed, t.commitTs, t.commitSequence = o.attempts[attempt], status.CommitTs, o.nextSequence()
 		o.recordCommit(t)
 	}
 }
@@ -220,7 +224,8 @@ func (o *oracle) checkRequestIdentity(t *transaction, request *submission, isReu
 func (o *oracle) recordFailedCondition(call callContext, key string, condition *record.Condition, token uint64) uint64 {
 	names, timestamp := getConditionNames(condition), uint64(0)
 	for _, write := range o.writes[key] {
-		if write.names&names != 0 && (write.isAcknowledgedBefore(call.startSequence) || write.commitTs <= call.dependencyTs) {
+		mayBeDependency := write.commitTs <= call.dependencyTs && write.commitSequence < call.startSequence
+		if write.names&names != 0 && (write.isAcknowledgedBefore(call.startSequence) || mayBeDependency) {
 			timestamp = write.commitTs
 		}
 	}

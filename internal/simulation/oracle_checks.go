@@ -88,8 +88,8 @@ func (o *oracle) checkCommit(t *transaction) {
 		}
 	}
 	for _, earlier := range request.unknownTransactions {
-		if earlier.commitTs >= t.commitTs && earlier != t {
-			o.reportViolation("session-order", "%v precedes %v, an earlier commit of its session", t, earlier)
+		if earlier != t && (earlier.commitTs >= t.commitTs || earlier.committed == nil && !earlier.hasFinalAbort) {
+			o.reportViolation("session-order", "%v does not follow the outcome of %v, an earlier commit of its session", t, earlier)
 		}
 	}
 	for _, key := range request.keys {

@@ -25,6 +25,9 @@ type workloadMix struct {
 	shortDeadlineRate float64
 	// handOffRate: a session merges the token of another session.
 	handOffRate float64
+	// newWriterRate: a call goes through a new writer, which has received no clock. In half of
+	// these cases the session is new too.
+	newWriterRate float64
 	// nameCount is the number of entryNames in use.
 	nameCount int
 	// stepInterval is the mean pause between two steps of a session.
@@ -39,6 +42,7 @@ type parameters struct {
 	workloadMix
 	networkFaults
 	storeFaults
+	stallFaults
 	// agentFaultRate and writerFaultRate are the probabilities, per step of a process, of a crash,
 	// a pause, or a jump or stop of its clock.
 	agentFaultRate, writerFaultRate float64
@@ -64,29 +68,31 @@ type parameters struct {
 func drawParameters(s *scheduler) parameters {
 	p := parameters{
 		shardCount: choose(s, 2, 2, 3, 4), keyCount: choose(s, 2, 2, 3, 5), sessionCount: choose(s, 2, 3, 4),
-		faultDuration: chooseMilliseconds(s, 250, 400),
+		faultDuration: chooseMilliseconds(s, 120, 200),
 		workloadMix: workloadMix{
 			readRate: choose(s, 0.2, 0.45), closureRate: choose(s, 0, 0.2, 0.5), settleRate: choose(s, 0.02, 0.1),
 			conditionRate: choose(s, 0, 0.1, 0.4), deleteRate: choose(s, 0.05, 0.3, 0.6), entryRate: choose(s, 0.3, 0.7, 1),
 			largeDeltaRate: choose(s, 0, 0, 0, 0.5), secondWriterRate: choose(s, 0, 0.1, 0.4),
-			shortDeadlineRate: choose(s, 0, 0.1, 0.3), handOffRate: choose(s, 0, 0.2),
-			nameCount: choose(s, 1, 2, 3, 6), stepInterval: chooseMilliseconds(s, 3, 15, 40),
+			shortDeadlineRate: choose(s, 0, 0.1, 0.3), handOffRate: choose(s, 0, 0.2), newWriterRate: choose(s, 0, 0.3, 0.8),
+			nameCount: choose(s, 1, 2, 3, 6), stepInterval: chooseMilliseconds(s, 1, 4, 12),
 		},
 		networkFaults: networkFaults{
-			dropRate: choose(s, 0, 0.01, 0.05), duplicateRate: choose(s, 0, 0.05, 0.3), delayRate: choose(s, 0, 0.02, 0.1),
+			dropRate: choose(s, 0, 0, 0.01, 0.04), duplicateRate: choose(s, 0, 0.05, 0.3), delayRate: choose(s, 0, 0.02, 0.1),
 			resolveDropRate: choose(s, 0, 0.5, 1), staleRouteRate: choose(s, 0.05, 0.2, 0.4), encodeRate: choose(s, 0, 0.05, 0.05, 1),
+			clockLossRate: choose(s, 0, 0, 1.0),
 		},
 		storeFaults: storeFaults{
 			splitBatchRate: choose(s, 0, 0.3, 1), slowStoreRate: choose(s, 0, 0.005, 0.03), storeErrorRate: choose(s, 0, 0.02, 0.1),
 			duplicateCASRate: choose(s, 0, 0.02, 0.1), lateCreateRate: choose(s, 0, 0.2, 0.8), staleReadRate: choose(s, 0.5, 1),
-			maxDelay: chooseMilliseconds(s, 40, 150, 300),
+			maxDelay: chooseMilliseconds(s, 20, 60, 120),
 		},
-		agentFaultRate: choose(s, 0, 0.002, 0.01), writerFaultRate: choose(s, 0, 0.01, 0.04),
+		stallFaults:    drawStallFaults(s, 0, 0, 0.03),
+		agentFaultRate: choose(s, 0, 0.001, 0.004), writerFaultRate: choose(s, 0, 0.005, 0.02),
 		lateFlushRate: choose(s, 0, 0.2, 0.8), duelRate: choose(s, 0, 0.3), staleSettledRate: choose(s, 0, 0.5),
 		maxClockRate: choose(s, 1, 1.1, 3), maxClockJump: chooseMilliseconds(s, 5, 100, 3000, 262_000),
-		maxClusterTimeError: chooseMilliseconds(s, 0, 0, 20, 300), takeoverInterval: chooseMilliseconds(s, 60, 200, 1000),
-		skewInterval: chooseMilliseconds(s, 10, 60, 1000), maxSkew: chooseMilliseconds(s, 5, 30, 1000),
-		minWriterTimeout: chooseMilliseconds(s, 6, 20), downTimeout: chooseMilliseconds(s, 30, 200),
+		maxClusterTimeError: chooseMilliseconds(s, 0, 0, 0, 10, 100), takeoverInterval: chooseMilliseconds(s, 30, 100, 1000),
+		skewInterval: chooseMilliseconds(s, 3, 20, 1000), maxSkew: chooseMilliseconds(s, 3, 20, 500),
+		minWriterTimeout: chooseMilliseconds(s, 3, 6), downTimeout: chooseMilliseconds(s, 15, 100),
 		hasTemporaryPartition: s.drawChance(0.2), hasLastingPartition: s.drawChance(0.1),
 	}
 	p.agentConfig = drawAgentConfig(s)
@@ -94,21 +100,21 @@ func drawParameters(s *scheduler) parameters {
 }
 
 func drawAgentConfig(s *scheduler) agent.Config {
-	config := agent.NewConfig(0, 0, 0, chooseMilliseconds(s, 50, 120, 400))
+	config := agent.NewConfig(0, 0, 0, chooseMilliseconds(s, 30, 80, 200))
 	config.IDFutureTolerance = chooseMilliseconds(s, 50, 1000)
-	config.GuardWindow = chooseMilliseconds(s, 15, 60, 300)
-	config.CeilingLead = config.GuardWindow + chooseMilliseconds(s, 20, 60, 300)
-	config.RequestTimeout = chooseMilliseconds(s, 40, 200)
-	config.RetryInterval = chooseMilliseconds(s, 6, 20)
-	config.MinBlockerTimeout = chooseMilliseconds(s, 2, 15, 50)
-	config.OrphanTimeout = chooseMilliseconds(s, 30, 150)
-	config.RewriteDelay = chooseMilliseconds(s, 1, 10, 80)
-	config.HistoryRetention = chooseMilliseconds(s, 1, 10, 60)
-	config.CollectInterval = chooseMilliseconds(s, 10, 30, 80)
-	config.ScanInterval = chooseMilliseconds(s, 40, 200)
-	config.ScanPageInterval = chooseMilliseconds(s, 1, 5)
+	config.GuardWindow = chooseMilliseconds(s, 6, 30, 200)
+	config.CeilingLead = config.GuardWindow + chooseMilliseconds(s, 10, 40, 300)
+	config.RequestTimeout = chooseMilliseconds(s, 20, 100)
+	config.RetryInterval = chooseMilliseconds(s, 2, 6)
+	config.MinBlockerTimeout = chooseMilliseconds(s, 1, 4, 15)
+	config.OrphanTimeout = chooseMilliseconds(s, 12, 60)
+	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
+	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)
+	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)
+	config.ScanInterval = chooseMilliseconds(s, 20, 100)
+	config.ScanPageInterval = chooseMilliseconds(s, 0, 2)
 	config.ScanPageSize = choose(s, 1, 2, 3, 64)
-	config.MaxPendingRequests = choose(s, 3, unlimited, unlimited, unlimited)
+	config.MaxPendingRequests = choose(s, 3, unlimited, unlimited, unlimited, unlimited, unlimited)
 	config.MaxKeyVersions = choose(s, 2, 4, unlimited, unlimited)
 	config.MaxExceptions = choose(s, 0, 1, unlimited, unlimited)
 	config.CacheBytes = choose(s, 0, 0, 1000, 1<<20)

@@ -129,7 +129,7 @@ func (p *process) injectFault() {
 		p.crash()
 	default:
 		p.pause()
-		p.schedule(p.drawDuration(5*time.Millisecond, p.maxDelay), p.resume)
+		p.schedule(choose(p.scheduler, p.drawLongDelay(p.maxDelay), p.drawDuration(0, p.maxDelay)), p.resume)
 	}
 }
 
@@ -163,7 +163,7 @@ func (p *process) resume() {
 	p.logEvent("%s resumes", p.name)
 	p.isPaused = false
 	for _, step := range p.deferredSteps {
-		p.schedule(p.drawDuration(0, 3*time.Millisecond), func() { p.runStep(step) })
+		p.schedule(p.drawDuration(0, time.Millisecond), func() { p.runStep(step) })
 	}
 	p.deferredSteps = nil
 	if p.clockRate == 0 {

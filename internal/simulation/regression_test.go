@@ -12,7 +12,6 @@ import (
 
 func TestAgentWithoutClusterTimeLeavesIDClockAlone(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.areFaultsEnabled = true // Every fault rate is 0.
 		s.getNewestHost(0).clusterTimeKnownAt = time.Hour
 		s.runFor(time.Second)
 		c, expiredID := s.addClient(), record.NewID(1, 0, 0).MoveToShard(0, s.shardCount)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Options selects the seeds of a run.
@@ -45,7 +46,9 @@ type Report struct {
 	PathCounts map[string]uint64
 }
 
-// Run simulates the selected seeds on GOMAXPROCS threads. If ctx ends first, the report covers the seeds that ran.
+// Run simulates the selected seeds on GOMAXPROCS threads. If ctx ends first, the report covers the
+// seeds that ran. After a violation of the kind "hang" a goroutine keeps running, so the caller
+// should exit.
 func Run(ctx context.Context, options Options) (Report, error) {
 	selected, err := selectProfiles(options.Profile)
 	if err != nil {
@@ -54,42 +57,104 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	if options.SeedCount == 0 {
 		return Report{}, errors.New("simulate: seed count is 0, but must be at least 1")
 	}
+	r := &runner{options: options, profiles: selected, report: Report{PathCounts: map[string]uint64{}}}
+	return r.runSeeds(ctx), nil
+}
+
+// runner distributes the seeds of one run over workers.
+type runner struct {
+	options      Options
+	profiles     []profile
+	startedCount atomic.Uint64
+	cancel       context.CancelFunc
+	mutex        sync.Mutex
+	report       Report
+}
+
+// worker runs one seed at a time.
+type worker struct {
+	seed atomic.Uint64
+	// eventCount increases with every event of every seed.
+	eventCount atomic.Uint64
+	pathCounts map[string]uint64
+	_          [64]byte // Keeps the counters of different workers in different cache lines.
+}
+
+func (r *runner) getProfile(seed uint64) *profile { return &r.profiles[seed%uint64(len(r.profiles))] }
+
+func (r *runner) runSeeds(ctx context.Context) Report {
+	ctx, r.cancel = context.WithCancel(ctx)
+	defer r.cancel()
 	workerCount := runtime.GOMAXPROCS(0)
-	if options.Trace != nil {
+	if r.options.Trace != nil {
 		workerCount = 1
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	report := Report{PathCounts: map[string]uint64{}}
-	var startedCount atomic.Uint64
-	var mutex sync.Mutex
-	var workers sync.WaitGroup
+	var watchers sync.WaitGroup
 	for range workerCount {
-		workers.Go(func() {
-			pathCounts := map[string]uint64{}
-			for ctx.Err() == nil {
-				index := startedCount.Add(1) - 1
-				if index >= options.SeedCount {
-					break
-				}
-				seed := options.FirstSeed + index
-				if violation := runSeed(seed, &selected[seed%uint64(len(selected))], options.Trace, pathCounts); violation != nil {
-					mutex.Lock()
-					if report.Violations = append(report.Violations, *violation); len(report.Violations) == options.MaxViolations {
-						cancel()
-					}
-					mutex.Unlock()
-				}
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for name, count := range pathCounts {
-				report.PathCounts[name] += count
-			}
-		})
+		watchers.Go(func() { r.superviseWorker(ctx) })
 	}
-	workers.Wait()
-	report.SeedCount = min(startedCount.Load(), options.SeedCount)
-	slices.SortFunc(report.Violations, func(a, b Violation) int { return cmp.Compare(a.Seed, b.Seed) })
-	return report, nil
+	watchers.Wait()
+	r.report.SeedCount = min(r.startedCount.Load(), r.options.SeedCount)
+	slices.SortFunc(r.report.Violations, func(a, b Violation) int { return cmp.Compare(a.Seed, b.Seed) })
+	return r.report
+}
+
+// One event may take hangCheckCount times hangCheckInterval. Counting checks, not elapsed time,
+// tolerates a suspended process.
+const (
+	hangCheckInterval = 100 * time.Millisecond
+	hangCheckCount    = 50
+)
+
+// superviseWorker runs a worker until it has ended, or is stuck in one event. An endless loop in
+// the simulated code would otherwise allocate until the machine has no memory.
+func (r *runner) superviseWorker(ctx context.Context) {
+	w, ended := &worker{pathCounts: map[string]uint64{}}, make(chan struct{})
+	go func() {
+		defer close(ended)
+		r.runWorker(ctx, w)
+	}()
+	ticker := time.NewTicker(hangCheckInterval)
+	defer ticker.Stop()
+	for lastCount, unchangedCount := uint64(0), 0; unchangedCount < hangCheckCount; unchangedCount++ {
+		select {
+		case <-ended:
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			for name, count := range w.pathCounts {
+				r.report.PathCounts[name] += count
+			}
+			return
+		case <-ticker.C:
+		}
+		// The reader of a trace may block the worker for any time.
+		if count := w.eventCount.Load(); count != lastCount || r.options.Trace != nil {
+			lastCount, unchangedCount = count, 0
+		}
+	}
+	seed := w.seed.Load()
+	r.addViolation(Violation{seed, r.getProfile(seed).name, "hang", fmt.Sprintf("one event has run for %v", hangCheckCount*hangCheckInterval)})
+	r.cancel()
+}
+
+func (r *runner) runWorker(ctx context.Context, w *worker) {
+	for ctx.Err() == nil {
+		index := r.startedCount.Add(1) - 1
+		if index >= r.options.SeedCount {
+			return
+		}
+		seed := r.options.FirstSeed + index
+		w.seed.Store(seed)
+		if violation := w.runSeed(seed, r.getProfile(seed), r.options.Trace); violation != nil {
+			r.addViolation(*violation)
+		}
+	}
+}
+
+func (r *runner) addViolation(violation Violation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.report.Violations = append(r.report.Violations, violation); len(r.report.Violations) == r.options.MaxViolations {
+		r.cancel()
+	}
 }

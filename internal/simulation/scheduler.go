@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type scheduler struct {
 	// events is a binary heap. container/heap would allocate for every event.
 	events     []event
 	eventCount uint64
+	// progress lets another goroutine see that events are running.
+	progress *atomic.Uint64
 	// areFaultsEnabled is false after the fault phase.
 	areFaultsEnabled bool
 	trace            io.Writer
@@ -41,6 +44,7 @@ func newScheduler(seed uint64, pathCounts map[string]uint64) *scheduler {
 		random:     rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)),
 		events:     make([]event, 0, 128),
 		pathCounts: pathCounts,
+		progress:   new(atomic.Uint64),
 	}
 }
 
@@ -78,6 +82,7 @@ func (s *scheduler) runNextEvent() {
 	s.events = s.events[:count]
 	s.now = first.time
 	s.eventCount++
+	s.progress.Add(1)
 	first.callback()
 }
 
@@ -131,12 +136,12 @@ func (s *scheduler) drawDuration(low, high time.Duration) time.Duration {
 
 // drawLatency returns the delay of one message that no fault affects.
 func (s *scheduler) drawLatency() time.Duration {
-	return s.drawDuration(300*time.Microsecond, 2*time.Millisecond)
+	return s.drawDuration(50*time.Microsecond, 600*time.Microsecond)
 }
 
 // drawLongDelay returns a delay up to limit. Delays of a few latencies are the most frequent.
 func (s *scheduler) drawLongDelay(limit time.Duration) time.Duration {
-	return s.drawDuration(2*time.Millisecond, choose(s, 12*time.Millisecond, 40*time.Millisecond, limit, limit))
+	return s.drawDuration(time.Millisecond/2, choose(s, 3*time.Millisecond, 3*time.Millisecond, 12*time.Millisecond, limit))
 }
 
 func choose[T any](s *scheduler, values ...T) T { return values[s.random.IntN(len(values))] }

@@ -84,11 +84,27 @@ func (s *simulation) observeWrite(key *storedKey, value []byte) {
 	if s.isTracing() {
 		s.logEvent("store%d: %s v%d = %s", key.shard, formatStoreKey(key.key), key.getCurrent().version, formatStoredValue(key.key, value))
 	}
+	switch prefix := key.key[:1]; {
+	case prefix == record.StatusKeyPrefix && value != nil:
+		s.oracle.recordStatusWrite(parseStatusKey(key.key), decodeValue[record.Status](s, value))
+	case prefix == record.DataKeyPrefix:
+		s.checkChunks(key.key[1:], key.shard)
+	case prefix == record.ChunkKeyPrefix && value == nil:
+		id, _ := record.ParseChunkKey(key.key)
+		s.checkChunks(id.Key, key.shard)
+	}
 	if value == nil {
 		// An agent that resumes now holds a view of records that have since been collected.
 		s.resumeAgents(key.shard, 0.1)
-	} else if key.key[:1] == record.StatusKeyPrefix {
-		s.oracle.recordStatusWrite(parseStatusKey(key.key), decodeValue[record.Status](s, value))
+	}
+}
+
+// checkChunks requires every chunk that the data record of key refers to.
+func (s *simulation) checkChunks(key string, shard int) {
+	for _, id := range listChunks(key, s.loadDataRecord(key)) {
+		if s.store.getValue(shard, record.GetChunkKey(id)) == nil {
+			s.reportViolation("missing-chunk", "%s refers to the absent %s", key, formatStoreKey(record.GetChunkKey(id)))
+		}
 	}
 }
 
@@ -115,10 +131,10 @@ func (s *simulation) mayBeExpired(id record.ID) bool {
 	return id.GetTimeMs() < s.getWallTimeMs()+(s.maxClusterTimeError-s.agentConfig.IDRetention).Milliseconds()
 }
 
-// runSeed runs one seed and returns its first violation, or nil. It adds to pathCounts.
-func runSeed(seed uint64, selected *profile, trace io.Writer, pathCounts map[string]uint64) *Violation {
-	s := newScheduler(seed, pathCounts)
-	s.trace, s.areFaultsEnabled = trace, true
+// runSeed runs one seed and returns its first violation, or nil.
+func (w *worker) runSeed(seed uint64, selected *profile, trace io.Writer) *Violation {
+	s := newScheduler(seed, w.pathCounts)
+	s.trace, s.areFaultsEnabled, s.progress = trace, true, &w.eventCount
 	func() {
 		defer func() {
 			if failure := recover(); failure != nil {

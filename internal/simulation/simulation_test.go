@@ -5,6 +5,7 @@ import (
 	"flag"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -25,6 +26,49 @@ func TestSelectedSeeds(t *testing.T) {
 	if len(report.Violations) > 0 {
 		t.Fatal(report.Violations[0])
 	}
+}
+
+// TestQuickSeeds is the fixed set that every test run checks.
+func TestQuickSeeds(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 450, Profile: AllProfiles})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.EqualValues(t, 450, report.SeedCount)
+
+	// The agent lists all its paths. A chunk can be missing only at a deposed agent, which stops first.
+	const unreachablePath = "agent: L2 chunk missing at load"
+	require.Contains(t, report.PathCounts, "agent: G2 late duplicate dropped")
+	for name, count := range report.PathCounts {
+		assert.True(t, count > 0 || name == unreachablePath, "the path %q never ran", name)
+	}
+	for _, name := range expectedPaths {
+		assert.Positive(t, report.PathCounts[name], "the path %q never ran", name)
+	}
+}
+
+// expectedPaths holds the paths that are absent from the counts unless they run.
+var expectedPaths = []string{
+	"client: ID retried after an unknown outcome", "client: ID reused with different writes",
+	"client: after-transaction not committed", "client: closure restarted by a read", "client: closure restarted by its commit",
+	"client: commit aborted", "client: commit held back by an unknown commit", "client: commit outcome unknown",
+	"client: commit succeeded", "client: condition failed", "client: outcome query returned ABORTED",
+	"client: outcome query returned COMMITTED", "client: outcome query returned EXPIRED",
+	"client: outcome query returned UNDECIDED", "client: read completed", "client: read needed several rounds",
+	"client: second writer of one ID", "client: token handed off", "client: write refused as a possible overflow",
+	"fault: clock jumped", "fault: clock stopped", "fault: deposed agent took the shard back", "fault: process crashed",
+	"fault: process paused", "fault: store requests stalled", "fault: takeover from a running agent",
+	"liveness: partition-progress", "liveness: progress", "liveness: stored chunk compared",
+	"network: message dropped", "network: message duplicated", "network: request routed to an older agent",
+	"oracle: transaction committed",
+	"partition: healthy shards collected", "partition: one-way links cut", "partition: several shards cut off",
+	"store: CAS executed twice", "store: CAS of a failed batch applied", "store: GetRelaxed returned an old state",
+	"store: late CAS recreated a deleted key", "store: request failed",
+	"writer: C1 retry found COMMITTED", "writer: C5 min above max", "writer: C8 attempt retracted", "writer: C9 outcome unknown",
+	"writer: R4 ReadAt", "writer: R4 restart: snapshot too old", "writer: R5 restart: key changed", "writer: R6 conflict",
+	"writer: T2 unknown commit settled", "writer: T3 generated ID replaced", "writer: T4 attempt superseded",
+	"writer: attempt retried", "writer: attempt waited for a down shard", "writer: request timed out",
+	"writer: shard marked down", "writer: shard probed",
 }
 
 func TestSeedsAreReproducible(t *testing.T) {
@@ -55,9 +99,18 @@ func TestSeedsAreReproducible(t *testing.T) {
 
 func TestPanicIsViolationWithSeed(t *testing.T) {
 	broken := profile{"broken", func(*scheduler, *parameters) { panic("injected") }}
-	violation := runSeed(7, &broken, nil, map[string]uint64{})
+	violation := new(worker).runSeed(7, &broken, nil)
 	require.Equal(t, "panic", violation.Kind)
 	require.Contains(t, violation.String(), "seed 7, profile broken: panic: injected")
+}
+
+func TestEndlessEventIsViolation(t *testing.T) {
+	t.Parallel()
+	stuck := profile{"stuck", func(*scheduler, *parameters) { select {} }}
+	r := &runner{options: Options{FirstSeed: 7, SeedCount: 1}, profiles: []profile{stuck}}
+	report := r.runSeeds(t.Context())
+	require.Len(t, report.Violations, 1)
+	require.Contains(t, report.Violations[0].String(), "seed 7, profile stuck: hang")
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {

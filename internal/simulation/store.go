@@ -121,7 +121,7 @@ func (s *store) releaseLateCreate(key *storedKey, probability float64) {
 		return
 	}
 	index := s.random.IntN(len(key.lateCreates))
-	s.scheduleLateCAS(key, key.lateCreates[index], s.drawDuration(0, chooseMilliseconds(s.scheduler, 2, 10, 40)))
+	s.scheduleLateCAS(key, key.lateCreates[index], s.drawDuration(0, chooseMilliseconds(s.scheduler, 1, 4, 20)))
 	if s.drawChance(0.7) {
 		key.lateCreates = slices.Delete(key.lateCreates, index, index+1)
 	}

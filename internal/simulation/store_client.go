@@ -78,7 +78,7 @@ func (c *storeClient) failBatch(batch kv.Batch, done func([]kv.Result, error)) {
 
 func (c *storeClient) scheduleFailure(done func(error)) {
 	c.countPath("store: request failed")
-	c.schedule(c.drawDuration(time.Millisecond, 8*time.Millisecond), func() {
+	c.schedule(c.drawDuration(time.Millisecond/4, 3*time.Millisecond), func() {
 		c.deliver(func() { done(fmt.Errorf("shard %d: %w", c.shard, kv.ErrUnavailable)) })
 	})
 }

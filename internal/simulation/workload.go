@@ -13,6 +13,8 @@ import (
 	"jubilee.example/jubilee/internal/writer"
 )
 
+const workloadCallTimeout = 60 * time.Millisecond
+
 // startWorkload starts the sessions. Each runs random calls until the fault phase ends.
 func (s *simulation) startWorkload() {
 	var host *writerHost
@@ -57,6 +59,21 @@ func (c *client) runRandomCall() {
 	if !c.areFaultsEnabled {
 		return
 	}
+	if c.drawChance(c.newWriterRate) {
+		c.moveToNewWriter()
+	} else {
+		c.startRandomCall()
+	}
+}
+
+func (c *client) moveToNewWriter() {
+	if c.host = c.startReplaceableWriter(); c.drawChance(0.5) {
+		c.session, c.dependencyTs, c.unknownTransactions = &writer.Session{}, 0, nil
+	}
+	c.host.runStep(c.startRandomCall)
+}
+
+func (c *client) startRandomCall() {
 	if c.drawChance(c.handOffRate) {
 		c.countPath("client: token handed off")
 		c.mergeToken(choose(c.scheduler, c.clients...))
@@ -73,8 +90,8 @@ func (c *client) runRandomCall() {
 }
 
 func (c *client) drawTimeout() {
-	if c.timeout = defaultCallTimeout; c.drawChance(c.shortDeadlineRate) {
-		c.timeout = c.drawDuration(time.Millisecond, 25*time.Millisecond)
+	if c.timeout = workloadCallTimeout; c.drawChance(c.shortDeadlineRate) {
+		c.timeout = c.drawDuration(0, 8*time.Millisecond)
 	}
 }
 
