@@ -103,9 +103,15 @@ func (f failStopFS) Lock(name string) (io.Closer, error) {
 	return lock, f.observeError(err)
 }
 
+// List reports a directory that it cannot read as empty, which is harmless once mutations are
+// discarded. pebble.Open lists its directory after it has started compactions, and an error there
+// frees the caches that they use.
 func (f failStopFS) List(name string) ([]string, error) {
 	names, err := f.FS.List(name)
-	return names, f.observeError(err)
+	if f.observeError(err) != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
 }
 
 func (f failStopFS) Stat(name string) (vfs.FileInfo, error) {

@@ -76,3 +76,23 @@ func runUntilFailure(t *testing.T, disk *faultfs.Disk, random *rand.Rand, candid
 		}
 	}
 }
+
+// TestCrashAtEachOperationOfOpen covers the directory operations of a rotation, which random crash
+// points seldom hit. Each crash keeps a random half of the unsynced changes, so it is repeated.
+func TestCrashAtEachOperationOfOpen(t *testing.T) {
+	const repetitionCount = 20
+	disk := faultfs.NewDisk(1)
+	log := openLog(t, disk)
+	appendEntries(t, log, 1, 1, 10, testSegmentBytes/4)
+	truncateEntries(t, log, 1, 6, true)
+	expected, image := readModel(t, log), disk.TakeImage()
+	for attempt, isInterrupted := 0, true; isInterrupted; attempt++ {
+		disk.Restore(image)
+		disk.SetFaults(faultfs.Faults{FailingOperation: 1 + attempt/repetitionCount})
+		_, err := Open(newOptions(disk))
+		isInterrupted = err != nil
+		disk.SetFaults(faultfs.Faults{})
+		require.NoError(t, disk.Crash(faultfs.DropRandomBlocks, nil))
+		require.Equal(t, expected, readModel(t, openLog(t, disk)))
+	}
+}

@@ -99,6 +99,7 @@ func TestKnownFailure26ReplayedReadConfirmation(t *testing.T) {
 // In ScyllaDB and Cassandra a write that one replica had accepted surfaced after a read had missed it.
 // Whatever the other two decide must hold under every later leader, for reads and for mismatches.
 func TestKnownFailure27HalfAcceptedSwap(t *testing.T) {
+	t.Parallel()
 	for acceptingFollowerCount := range 2 {
 		t.Run(fmt.Sprintf("accepting_followers=%d", acceptingFollowerCount), func(t *testing.T) {
 			c, leader, followers, version := startScriptedCluster(t)
@@ -123,6 +124,7 @@ func TestKnownFailure27HalfAcceptedSwap(t *testing.T) {
 // etcd lost data when it crashed between its log, its applied index and its reply. The sync latency
 // widens the interval in which a write is in the log but not durable.
 func TestKnownFailure28CrashBetweenLogApplyAndReply(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
 			t.Parallel()
@@ -142,8 +144,10 @@ func TestKnownFailure28CrashBetweenLogApplyAndReply(t *testing.T) {
 // Fabric and NuRaft panicked or rolled back commits when a member returned under its old identity
 // without its log.
 func TestKnownFailure29LostDiskWithSameIdentity(t *testing.T) {
+	t.Parallel()
 	t.Run("wiped", func(t *testing.T) { checkStalePair(t, wipeDisk, false) })
 	t.Run("corrupt", func(t *testing.T) { checkStalePair(t, corruptFiles("segment-", 0), false) })
+	t.Run("wiped while C was down", func(t *testing.T) { checkStalePair(t, wipeDisk, true) })
 	t.Run("leader remembers its acknowledgments", func(t *testing.T) {
 		c, _, followers, _ := startScriptedCluster(t)
 		c.requireEqualReplicas()

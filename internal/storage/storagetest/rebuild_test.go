@@ -69,6 +69,7 @@ func TestEmptyDiskIsRebuilt(t *testing.T)   { checkRebuild(t, wipeDisk) }
 func TestOldDiskCopyIsRebuilt(t *testing.T) { checkRebuild(t, restoreOldImage) }
 
 func TestCorruptFileIsRebuilt(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		damage dataLoss
 		// Damage is not always reported: it may hit bytes that are unused or that look like a torn write.
@@ -76,7 +77,7 @@ func TestCorruptFileIsRebuilt(t *testing.T) {
 	}{
 		"log header":   {corruptFiles("segment-", 0), true},
 		"log frame":    {corruptFiles("segment-", 0.5), false},
-		"table block":  {corruptFiles(".sst", 0.3), false},
+		"table block":  {corruptFiles(".sst", 0.3), true},
 		"table footer": {corruptFiles(".sst", 0.99999), true},
 		"manifest":     {corruptFiles("MANIFEST-", 0.5), false},
 		"options":      {corruptFiles("OPTIONS-", 0.01), false},
@@ -90,6 +91,7 @@ func TestCorruptFileIsRebuilt(t *testing.T) {
 }
 
 func TestMissingFileIsRebuilt(t *testing.T) {
+	t.Parallel()
 	for name, pattern := range map[string]string{
 		"log": "/log/", "segments": "segment-", "engine": "/engine/", "tables": ".sst", "manifest": "MANIFEST-", "manifest marker": "marker.manifest",
 	} {
@@ -136,6 +138,7 @@ func checkStalePair(t *testing.T, damage dataLoss, shouldRestartC bool) {
 }
 
 func TestOldCopyAndLaggingReplicaWaitForCurrentDisk(t *testing.T) {
+	t.Parallel()
 	t.Run("C was cut off", func(t *testing.T) { checkStalePair(t, restoreOldImage, false) })
 	t.Run("C was down", func(t *testing.T) { checkStalePair(t, restoreOldImage, true) })
 }
@@ -147,6 +150,10 @@ func TestRestartedReplicaVotesWithinFiveSeconds(t *testing.T) {
 		c := startCluster(t, clusterOptions{shardCount: 3, adjustConfig: func(config *storage.Config) {
 			config.TickInterval, config.RequestTimeout = 0, 0
 		}})
+		// A crash sleeps while it holds a mutex. If a running node waits for it, the simulated clock stops.
+		for _, id := range c.ids {
+			defer c.closeNode(id)
+		}
 		c.network.setFaults(messageFaults{maxDelay: 10 * time.Millisecond})
 		for _, ids := range [][]nodeID{{nodeA}, {nodeB}, c.ids} {
 			value := fmt.Sprint(ids)

@@ -132,6 +132,7 @@ var diskFaults = map[string]faultfs.Faults{
 }
 
 func TestFailingDisk(t *testing.T) {
+	t.Parallel()
 	for name, faults := range diskFaults {
 		t.Run(name, func(t *testing.T) {
 			c, load := startLoadedCluster(t)
