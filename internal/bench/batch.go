@@ -27,7 +27,7 @@ func (r *runner) preload(ctx context.Context) error {
 		var id uuid.UUID
 		return func(ctx context.Context) (err error) {
 			if id == uuid.Nil {
-				if id, err = r.libraries[0].newTransactionID(ctx, ""); err != nil {
+				if id, err = r.drivers[0].newTransactionID(ctx, ""); err != nil {
 					return err
 				}
 			}

@@ -23,6 +23,9 @@ type caller struct {
 // newLibraryCaller returns a caller with no history that uses the library, whatever Options.Via is.
 func (r *runner) newLibraryCaller() *caller {
 	sessionID := r.lastSessionID.Add(1)
+	if r.options.System != nil {
+		return &caller{runner: r, session: systemDriver{r.options.System}, sessionID: sessionID}
+	}
 	library := r.libraries[sessionID%uint64(len(r.libraries))]
 	return &caller{runner: r, session: library.newSession(), sessionID: sessionID}
 }
@@ -71,7 +74,7 @@ func (c *caller) commit(ctx context.Context, id uuid.UUID, transaction *workload
 	c.startEvent(history.KindCommit)
 	result := c.session.commit(ctx, id, transaction)
 	c.recordEvent(transaction, &result)
-	if result.outcome == history.OutcomeUnknown {
+	if result.outcome == history.OutcomeUnknown && result.id != uuid.Nil {
 		c.runner.settler.scheduleSettlement(result.id, c.event.Return-c.event.Invoke)
 	}
 	if result.failureClass == failureIDReused {

@@ -32,10 +32,16 @@ type cpuSample struct {
 
 // sampleCPU reads the nodes of a temporary cluster from the operating system, and the storage nodes
 // of any other from their status. Coordinators have no status.
-func (c *cluster) sampleCPU(ctx context.Context) cpuSample {
+func (r *runner) sampleCPU(ctx context.Context) cpuSample {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	sample := cpuSample{benchSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}
+	if r.options.GetServerCPUTime != nil {
+		cpuTime, err := r.options.GetServerCPUTime()
+		sample.storageNodes = []processCPU{{name: "servers", seconds: cpuTime.Seconds(), isKnown: err == nil}}
+		return sample
+	}
+	c := r.cluster
 	if c.local != nil {
 		sample.storageNodes = convertSlice(c.local.StorageNodes, readLocalCPU)
 		sample.coordinators = convertSlice(c.local.Coordinators, readLocalCPU)

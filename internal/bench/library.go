@@ -30,6 +30,10 @@ func (d *libraryDriver) newTransactionID(ctx context.Context, homeKey string) (u
 	return d.client.NewTransactionID(ctx, homeKey)
 }
 
+func (d *libraryDriver) settleID(ctx context.Context, id uuid.UUID) (jubilee.OutcomeResult, error) {
+	return d.client.NewSession().Settle(ctx, id)
+}
+
 type librarySession struct {
 	driver  *libraryDriver
 	session *jubilee.Session

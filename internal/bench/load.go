@@ -94,7 +94,7 @@ func (r *runner) generateJob(scheduledTime time.Time) job {
 	switch {
 	case transaction.IsAbandoned:
 		scheduled.fault = drawCommitFault(r.random, len(transaction.Writes), r.options.SlowWriterDelay)
-	case transaction.Kind == workload.Commit && r.random.IntN(resubmissionPeriod) == 0:
+	case transaction.Kind == workload.Commit && r.random.IntN(resubmissionPeriod) == 0 && r.options.System == nil:
 		scheduled.isResubmitted = true
 		if r.random.IntN(2) == 0 { // The other half races with the first submission.
 			scheduled.resubmissionDelay = time.Duration(r.random.Int64N(int64(maxResubmissionDelay)))

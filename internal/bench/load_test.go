@@ -170,3 +170,22 @@ func TestCPUOfUnknownAndRestartedNodesIsNamed(t *testing.T) {
 	})
 	assert.Equal(t, CPUUsage{Bench: 4, StorageNodes: 5, NotCounted: []string{"restarted", "silent"}}, actual)
 }
+
+func TestClosedLoopKeepsItsConcurrency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake := &fakeDriver{getLatency: newConstantLatency(10 * time.Millisecond), submissionCounts: map[uuid.UUID]int{}}
+		startTime := time.Now()
+		options := Options{
+			Workload:         workload.Config{Name: "peer-mix", KeyCount: 1000, Seed: 1},
+			GetServerCPUTime: func() (time.Duration, error) { return 3 * time.Since(startTime), nil },
+		}
+		options.applyDefaults()
+		r := &runner{options: options, logf: t.Logf, drivers: []driver{fake}, recorder: history.NewRecorder(io.Discard, history.RecorderOptions{})}
+		require.NoError(t, r.sizeWorkload())
+		result, err := r.runClosedLoop(t.Context(), 20)
+		require.NoError(t, err)
+		assert.InEpsilon(t, 2000, result.TransactionsPerSecond, 0.01)
+		assert.InDelta(t, 10, result.ReadP99Ms, 0.01)
+		assert.InDelta(t, 30, result.CPU.StorageNodes, 0.01)
+	})
+}

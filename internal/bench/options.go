@@ -43,6 +43,11 @@ type Options struct {
 	// NodeLogDirectory, if set, names a new directory for the logs of the temporary cluster.
 	NodeLogDirectory string
 
+	// System, if set, is measured instead of a Jubilee cluster. It needs Workload.KeyCount and GetServerCPUTime.
+	System System
+	// GetServerCPUTime, if set, returns the total of all servers, and replaces the figures of the nodes.
+	GetServerCPUTime func() (time.Duration, error)
+
 	// Via selects the interface. Default: ViaLibrary.
 	Via string
 	// IDs selects the shard of status keys. The default is what needs no extra call: IDsHome with
@@ -53,6 +58,8 @@ type Options struct {
 
 	// Rate is the number of transactions offered per second. Default: the result of a search.
 	Rate float64
+	// SearchDuration bounds the search, whose probes scale with it. Default: 3 minutes.
+	SearchDuration time.Duration
 	// Duration is the length of the timed run. Default: 60 s.
 	Duration time.Duration
 	// Warmup is the length of the untimed load before it. Default: none.
@@ -65,6 +72,12 @@ type Options struct {
 	MaxOutstanding int
 	// RecoveryTimeout bounds each wait for the cluster outside the load. Default: 2 minutes.
 	RecoveryTimeout time.Duration
+
+	// ClosedLoopConcurrencies adds one closed-loop run per element after the timed run. With them, a
+	// search that finds no rate is not an error: the timed run offers the first rate of the search.
+	ClosedLoopConcurrencies []int
+	// ClosedLoopDuration is the length of each. Default: 10 s.
+	ClosedLoopDuration time.Duration
 
 	// AbandonRate, if not nil, replaces the workload's share of abandoned commits by this many per second.
 	AbandonRate *float64
@@ -100,6 +113,8 @@ func (o *Options) applyDefaults() {
 	o.IDs = cmp.Or(o.IDs, IDsRandom)
 	o.ClientCount = cmp.Or(o.ClientCount, 2)
 	o.Duration = cmp.Or(o.Duration, time.Minute)
+	o.SearchDuration = cmp.Or(o.SearchDuration, maxSearchDuration)
+	o.ClosedLoopDuration = cmp.Or(o.ClosedLoopDuration, 10*time.Second)
 	o.CommitLimit = cmp.Or(o.CommitLimit, 50*time.Millisecond)
 	o.ReadLimit = cmp.Or(o.ReadLimit, 25*time.Millisecond)
 	o.Timeout = cmp.Or(o.Timeout, 5*time.Second)
@@ -116,7 +131,7 @@ func (o *Options) validate() error {
 	for name, value := range map[string]time.Duration{
 		"duration": o.Duration, "warmup": o.Warmup, "commit limit": o.CommitLimit, "read limit": o.ReadLimit,
 		"timeout": o.Timeout, "recovery timeout": o.RecoveryTimeout, "slow writer delay": o.SlowWriterDelay,
-		"fault interval": o.FaultInterval,
+		"fault interval": o.FaultInterval, "search duration": o.SearchDuration, "closed-loop duration": o.ClosedLoopDuration,
 	} {
 		if value < 0 {
 			return fmt.Errorf("%s %s is negative", name, value)
@@ -136,6 +151,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("client count %d is outside 1 to %d", o.ClientCount, maxClientCount)
 	case o.MaxOutstanding < 1:
 		return fmt.Errorf("max outstanding %d is below 1", o.MaxOutstanding)
+	case slices.ContainsFunc(o.ClosedLoopConcurrencies, func(count int) bool { return count < 1 || count > o.MaxOutstanding }):
+		return fmt.Errorf("closed-loop concurrencies %v are outside 1 to %d", o.ClosedLoopConcurrencies, o.MaxOutstanding)
+	case o.System != nil && (o.GetServerCPUTime == nil || len(o.Faults) > 0):
+		return errors.New("option System needs GetServerCPUTime, and supports no faults")
 	case len(o.Faults) > 0 && o.ConfigPath != "":
 		return fmt.Errorf("faults are injected only into a temporary cluster, not into that of config %q", o.ConfigPath)
 	case slices.Contains(o.Faults, faults.KillCoordinator) && len(o.Faults) == 1 && o.Cluster.CoordinatorCount == 0:

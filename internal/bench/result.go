@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"jubilee.example/jubilee/internal/faults"
 	"jubilee.example/jubilee/internal/history"
@@ -60,6 +61,14 @@ type CPUUsage struct {
 
 func (u CPUUsage) getTotal() float64 { return u.Bench + u.StorageNodes + u.Coordinators }
 
+// getPerCoreRate returns the transactions per core-second, or 0 if no CPU time was measured.
+func (u CPUUsage) getPerCoreRate(rate float64, duration time.Duration) float64 {
+	if u.getTotal() == 0 {
+		return 0
+	}
+	return rate * duration.Seconds() / u.getTotal()
+}
+
 // Result describes a run with no violation.
 type Result struct {
 	Workload         string  `json:"workload"`
@@ -86,6 +95,8 @@ type Result struct {
 
 	Faults   []faults.Event `json:"faults,omitempty"`
 	Timeline []Second       `json:"timeline,omitempty"`
+
+	ClosedLoops []ClosedLoopResult `json:"closed_loops,omitempty"`
 }
 
 // String returns the result as a table.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -122,6 +123,11 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 	r.logf("workload %s, seed %d, key prefix %s", config.Name, config.Seed, config.KeyPrefix)
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
+	if system := r.options.System; system != nil {
+		r.drivers = []driver{systemDriver{system}}
+		r.settler = newSettler(ctx, system.Settle, r.recorder, math.MaxInt64)
+		return r.runSteps(ctx)
+	}
 	if r.cluster, err = openCluster(ctx, &r.options, r.abort); err != nil {
 		return nil, err
 	}
@@ -132,7 +138,11 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, closeClients)
-	r.settler = newSettler(ctx, r.libraries[0].client, r.recorder, r.cluster.config.IDRetention)
+	r.settler = newSettler(ctx, r.libraries[0].settleID, r.recorder, r.cluster.config.IDRetention)
+	return r.runSteps(ctx)
+}
+
+func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
 	defer r.settler.group.Wait()
 	defer r.abort(nil)
 
@@ -141,12 +151,21 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 	}
 	rate := r.options.Rate
 	if rate == 0 {
-		if rate, err = r.searchRate(ctx); err != nil {
+		if rate, err = r.searchRate(ctx); errors.Is(err, errNoRate) && len(r.options.ClosedLoopConcurrencies) > 0 {
+			rate = firstProbeRate
+		} else if err != nil {
 			return nil, err
 		}
 	}
 	if result, err = r.runTimed(ctx, rate); err != nil {
 		return nil, err
+	}
+	for _, concurrency := range r.options.ClosedLoopConcurrencies {
+		closedLoop, err := r.runClosedLoop(ctx, concurrency)
+		if err != nil {
+			return nil, err
+		}
+		result.ClosedLoops = append(result.ClosedLoops, closedLoop)
 	}
 	if err := r.waitUntilSettled(ctx); err != nil {
 		return nil, err
@@ -187,13 +206,16 @@ func (r *runner) closeClients() {
 
 func (r *runner) searchRate(ctx context.Context) (float64, error) {
 	startTime := time.Now()
+	scaleDuration := func(duration time.Duration) time.Duration {
+		return time.Duration(float64(duration) * r.options.SearchDuration.Seconds() / maxSearchDuration.Seconds())
+	}
 	return rateSearch{
 		hasTimeFor: func(duration time.Duration) bool {
 			longestDrain := maxResubmissionDelay + r.options.SlowWriterDelay + r.options.Timeout
-			return time.Since(startTime)+probeWarmup+duration+longestDrain <= maxSearchDuration
+			return time.Since(startTime)+scaleDuration(probeWarmup+duration+longestDrain) <= r.options.SearchDuration
 		},
 		runProbe: func(rate float64, duration time.Duration) (bool, error) {
-			meter := newMeter(time.Now().Add(probeWarmup), duration)
+			meter := newMeter(time.Now().Add(scaleDuration(probeWarmup)), scaleDuration(duration))
 			if err := r.offerLoad(ctx, rate, meter); err != nil {
 				return false, err
 			}
@@ -208,7 +230,10 @@ func (r *runner) searchRate(ctx context.Context) (float64, error) {
 // checkHistory returns an error that matches ErrViolation if the checker or a direct assertion found one.
 func (r *runner) checkHistory(ctx context.Context, path string) (*history.Report, error) {
 	startTime := time.Now()
-	report, err := history.CheckFiles(ctx, path)
+	report, err := &history.Report{}, error(nil)
+	if r.options.System == nil || r.options.System.HasVersions() {
+		report, err = history.CheckFiles(ctx, path)
+	}
 	findings := r.violations.explanations
 	if err == nil && report.ViolationCount > 0 {
 		findings = append(findings, report.String())

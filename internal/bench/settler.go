@@ -28,7 +28,7 @@ const (
 type settler struct {
 	// ctx bounds all settlements.
 	ctx          context.Context
-	client       *jubilee.Client
+	settle       settleFunction
 	recorder     *history.Recorder
 	idRetention  time.Duration
 	calls        *semaphore.Weighted
@@ -36,8 +36,10 @@ type settler struct {
 	pendingCount atomic.Int64
 }
 
-func newSettler(ctx context.Context, client *jubilee.Client, recorder *history.Recorder, idRetention time.Duration) *settler {
-	return &settler{ctx: ctx, client: client, recorder: recorder, idRetention: idRetention, calls: semaphore.NewWeighted(maxSettleCalls)}
+type settleFunction func(ctx context.Context, id uuid.UUID) (jubilee.OutcomeResult, error)
+
+func newSettler(ctx context.Context, settle settleFunction, recorder *history.Recorder, idRetention time.Duration) *settler {
+	return &settler{ctx: ctx, settle: settle, recorder: recorder, idRetention: idRetention, calls: semaphore.NewWeighted(maxSettleCalls)}
 }
 
 // getDelay returns settleDelay, or less if an ID of the given age would by then have used more than
@@ -70,7 +72,7 @@ func (s *settler) settleID(id uuid.UUID) error {
 	ctx, cancel := context.WithTimeout(s.ctx, settleTimeout)
 	defer cancel()
 	event := history.Event{Kind: history.KindSettle, ID: id, Invoke: s.recorder.GetTime()}
-	result, err := s.client.NewSession().Settle(ctx, id)
+	result, err := s.settle(ctx, id)
 	if err != nil {
 		return err
 	}

@@ -19,8 +19,10 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 	result := &Result{
 		Workload: options.Workload.Name, Via: options.Via, IDs: options.IDs, Seed: options.Workload.Seed,
 		KeyPrefix: options.Workload.KeyPrefix, KeyCount: options.Workload.KeyCount,
-		StorageNodeCount: len(r.cluster.config.StorageNodes), ShardCount: r.cluster.config.ShardCount,
 		OfferedRate: rate, DurationSeconds: options.Duration.Seconds(),
+	}
+	if r.cluster != nil {
+		result.StorageNodeCount, result.ShardCount = len(r.cluster.config.StorageNodes), r.cluster.config.ShardCount
 	}
 	r.logf("offering %.0f transactions/s: %s of warm-up, then %s timed", rate, options.Warmup, options.Duration)
 	meter := newMeter(time.Now().Add(options.Warmup), options.Duration)
@@ -55,9 +57,7 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 	}
 	result.Summary = meter.summarize()
 	result.MeetsLimits = options.meetsLimits(result.Summary)
-	if total := result.CPU.getTotal(); total > 0 {
-		result.TransactionsPerCoreSecond = result.TransactionsPerSecond * result.DurationSeconds / total
-	}
+	result.TransactionsPerCoreSecond = result.CPU.getPerCoreRate(result.TransactionsPerSecond, options.Duration)
 	return result, nil
 }
 
@@ -74,11 +74,11 @@ func (r *runner) measureCPU(ctx context.Context, endTime time.Time) (usage CPUUs
 		}
 		defer pprof.StopCPUProfile()
 	}
-	before := r.cluster.sampleCPU(ctx)
+	before := r.sampleCPU(ctx)
 	if err := sleepContext(ctx, time.Until(endTime)); err != nil {
 		return usage, err
 	}
-	return subtractSamples(r.cluster.sampleCPU(ctx), before), nil
+	return subtractSamples(r.sampleCPU(ctx), before), nil
 }
 
 // reportProgress logs and returns the transactions that end in each second of the window of meter.

@@ -49,9 +49,15 @@ func AttachFault(ctx context.Context, fault Fault) context.Context {
 	return context.WithValue(ctx, contextKey{}, fault)
 }
 
+// GetFault returns the fault that ctx carries, if any.
+func GetFault(ctx context.Context) (fault Fault, hasFault bool) {
+	fault, hasFault = ctx.Value(contextKey{}).(Fault)
+	return fault, hasFault
+}
+
 // NewFilter returns the filter for one call, or nil if ctx has no fault.
 func NewFilter(ctx context.Context) *Filter {
-	fault, hasFault := ctx.Value(contextKey{}).(Fault)
+	fault, hasFault := GetFault(ctx)
 	if !hasFault {
 		return nil
 	}
