@@ -138,6 +138,9 @@ func (r *readRequest) checkHistory() bool {
 	if r.body.SnapshotTs != 0 {
 		r.fail(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
 	} else {
+		for _, pin := range r.pins { // The next read timestamp is then in every history, so this cannot loop.
+			r.agent.clock.Observe(pin.key.base.GetFloorTs())
+		}
 		r.phase = readLoading
 		r.agent.wakeTask(&r.task)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -99,12 +100,19 @@ func (r *runner) runSeeds(ctx context.Context) Report {
 	return r.report
 }
 
-// One event may take hangCheckCount times hangCheckInterval. Counting checks, not elapsed time,
-// tolerates a suspended process.
+// One event may take hangCheckCount times hangCheckInterval, or a tenth of that while the live heap
+// exceeds hangHeapBytes. Counting checks, not elapsed time, tolerates a suspended process.
 const (
 	hangCheckInterval = 100 * time.Millisecond
 	hangCheckCount    = 50
+	hangHeapBytes     = 512 << 20
 )
+
+func isHanging(unchangedCount int) bool {
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(liveHeap)
+	return unchangedCount >= hangCheckCount || unchangedCount >= hangCheckCount/10 && liveHeap[0].Value.Uint64() > hangHeapBytes
+}
 
 // superviseWorker runs a worker until it has ended, or is stuck in one event. An endless loop in
 // the simulated code would otherwise allocate until the machine has no memory.
@@ -116,7 +124,7 @@ func (r *runner) superviseWorker(ctx context.Context) {
 	}()
 	ticker := time.NewTicker(hangCheckInterval)
 	defer ticker.Stop()
-	for lastCount, unchangedCount := uint64(0), 0; unchangedCount < hangCheckCount; unchangedCount++ {
+	for lastCount, unchangedCount := uint64(0), 0; !isHanging(unchangedCount); unchangedCount++ {
 		select {
 		case <-ended:
 			r.mutex.Lock()
@@ -133,7 +141,7 @@ func (r *runner) superviseWorker(ctx context.Context) {
 		}
 	}
 	seed := w.seed.Load()
-	r.addViolation(Violation{seed, r.getProfile(seed).name, "hang", fmt.Sprintf("one event has run for %v", hangCheckCount*hangCheckInterval)})
+	r.addViolation(Violation{seed, r.getProfile(seed).name, "hang", "one event does not end"})
 	r.cancel()
 }
 

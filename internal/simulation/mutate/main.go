@@ -131,7 +131,7 @@ func checkMutation(ctx context.Context, m mutation, original, directory string) 
 
 func getSearchArguments(profile, seed string, count uint64) []string {
 	return []string{
-		"-test.run", "^TestSelectedSeeds$", "-simulation.profile", profile,
+		"-test.run", "^TestSelectedSeeds$", "-test.timeout", "15m", "-simulation.profile", profile,
 		"-simulation.seed", seed, "-simulation.seeds", strconv.FormatUint(count, 10),
 	}
 }
@@ -170,7 +170,7 @@ func buildTests(ctx context.Context, directory string, edits []edit) (string, er
 // runTests runs a test executable on one core.
 func runTests(ctx context.Context, executable string, arguments []string) (output string, hasFailed bool, err error) {
 	command := exec.CommandContext(ctx, executable, arguments...)
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800")
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 	combined, err := command.CombinedOutput()
 	if _, isExit := errors.AsType[*exec.ExitError](err); isExit && ctx.Err() == nil {
 		return string(combined), true, nil
