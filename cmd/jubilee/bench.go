@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,12 +29,14 @@ type benchCommand struct {
 	Via            string        `group:"Load" default:"library" enum:"library,grpc,json" help:"Interface: library, grpc or json."`
 	IDs            string        `group:"Load" name:"ids" placeholder:"home|random" help:"Shard of status keys (default: home with the library, random otherwise)."`
 	Rate           float64       `group:"Load" placeholder:"R" help:"Transactions offered per second (default: search for the highest rate within the limits)."`
+	LoadFactor     float64       `group:"Load" default:"1" help:"Factor on the given or searched rate in the timed run."`
+	SearchDuration time.Duration `group:"Load" default:"3m" help:"Longest time for the search; its probes scale with it."`
 	Duration       time.Duration `group:"Load" default:"60s" help:"Length of the timed run."`
 	Warmup         time.Duration `group:"Load" default:"5s" help:"Length of the untimed load before it."`
 	CommitP99Limit time.Duration `group:"Load" name:"commit-p99-limit" default:"50ms" help:"Commit latency limit of the search."`
 	ReadP99Limit   time.Duration `group:"Load" name:"read-p99-limit" default:"25ms" help:"Read latency limit of the search."`
 	Timeout        time.Duration `group:"Load" default:"5s" help:"Deadline of a transaction, from its scheduled start."`
-	MaxOutstanding int           `group:"Load" default:"8192" help:"Transactions in progress beyond which new ones are shed."`
+	MaxOutstanding *int          `group:"Load" placeholder:"N" help:"Transactions in progress beyond which new ones are shed (default: 8192, or 65536 with --scenario)."`
 	Clients        int           `group:"Load" default:"2" help:"Number of library clients, or of connection pools per coordinator."`
 
 	Config       string        `group:"Cluster" placeholder:"FILE" help:"cluster.yaml of a running cluster (default: start a temporary cluster)."`
@@ -46,6 +49,7 @@ type benchCommand struct {
 
 	AbandonRate     *float64      `group:"Faults" placeholder:"R" help:"Commits abandoned per second (default: one transaction in 1,000, none in peer workloads)."`
 	SlowWriterDelay time.Duration `group:"Faults" placeholder:"DURATION" help:"Turn half of the abandoned commits into live writers that stall for up to this long."`
+	Scenario        string        `group:"Faults" placeholder:"NAME" help:"One of overload, orphans, client-crash, cut-shard, kill, pause: apply it to the middle third of the timed run, and compare the thirds."`
 	Faults          []string      `group:"Faults" placeholder:"KIND" help:"all, or any of kill, kill-all, kill-coordinator, pause, wipe, old-disk, cut-shard, partition, one-way-partition, drop, delay, duplicate, reorder."`
 	FaultInterval   time.Duration `group:"Faults" default:"2s" help:"Mean duration of a fault."`
 	RecoveryTimeout time.Duration `group:"Faults" default:"2m" help:"Longest wait for the cluster before and after the load, and after a fault."`
@@ -63,12 +67,13 @@ func (c *benchCommand) Validate() error {
 		requirePositive("commit-p99-limit", c.CommitP99Limit), requirePositive("read-p99-limit", c.ReadP99Limit),
 		requirePositive("fault-interval", c.FaultInterval), requirePositive("recovery-timeout", c.RecoveryTimeout),
 		requirePositive("id-retention", c.IDRetention), requirePositive("members", c.Members),
-		requirePositive("max-outstanding", c.MaxOutstanding), requirePositive("clients", c.Clients),
-		requirePositive("storage-nodes", c.StorageNodes),
+		requirePositive("max-outstanding", *cmp.Or(c.MaxOutstanding, new(1))), requirePositive("clients", c.Clients),
+		requirePositive("storage-nodes", c.StorageNodes), requirePositive("load-factor", c.LoadFactor),
+		requirePositive("search-duration", c.SearchDuration),
 	)
 }
 
-func requirePositive[T int | time.Duration](flagName string, value T) error {
+func requirePositive[T int | float64 | time.Duration](flagName string, value T) error {
 	if value <= 0 {
 		return fmt.Errorf("--%s %v is not positive", flagName, value)
 	}
@@ -92,8 +97,9 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 		},
 		Via: c.Via, IDs: c.IDs, ClientCount: c.Clients,
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, CommitLimit: c.CommitP99Limit, ReadLimit: c.ReadP99Limit,
-		Timeout: c.Timeout, MaxOutstanding: c.MaxOutstanding, RecoveryTimeout: c.RecoveryTimeout,
+		Timeout: c.Timeout, MaxOutstanding: *cmp.Or(c.MaxOutstanding, new(0)), RecoveryTimeout: c.RecoveryTimeout,
 		AbandonRate: c.AbandonRate, SlowWriterDelay: c.SlowWriterDelay, Faults: faultKinds, FaultInterval: c.FaultInterval,
+		Scenario: c.Scenario, LoadFactor: c.LoadFactor, SearchDuration: c.SearchDuration,
 		HistoryPath: c.History, CPUProfilePath: c.CPUProfile, NodeLogDirectory: c.LogDir,
 		Log: env.Stderr, ShowProgress: c.Progress,
 	})

@@ -81,7 +81,7 @@ func (c *cluster) startLocal(ctx context.Context, options *Options) (err error) 
 		return err
 	}
 	localOptions := options.Cluster
-	localOptions.Directory, localOptions.KillWithParent, localOptions.EnableFaultHooks = c.directory, true, len(options.Faults) > 0
+	localOptions.Directory, localOptions.KillWithParent, localOptions.EnableFaultHooks = c.directory, true, len(options.Faults) > 0 || options.Scenario == ScenarioCutShard
 	ctx, cancel := context.WithTimeout(ctx, options.RecoveryTimeout)
 	defer cancel()
 	if c.local, err = localcluster.Start(ctx, localOptions); err != nil {

@@ -204,3 +204,16 @@ func encodeWrite(write workload.Write) *jubileev1.Write {
 	}
 	return encoded
 }
+
+// decodeUnavailableShard returns the shard that the error of a coordinator names.
+func decodeUnavailableShard(err error) (shard int, isNamed bool) {
+	if apiError, isAPIError := errors.AsType[*connect.Error](err); isAPIError {
+		for _, detail := range apiError.Details() {
+			value, _ := detail.Value() // An unknown detail names no shard.
+			if unavailable, isShard := value.(*jubileev1.UnavailableShard); isShard {
+				return int(unavailable.Shard), true
+			}
+		}
+	}
+	return 0, false
+}

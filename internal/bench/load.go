@@ -68,7 +68,10 @@ func (r *runner) offerLoad(ctx context.Context, rate float64, meter *meter) erro
 			}
 			continue
 		}
-		stepCount := 1
+		stepCount, currentRate := 1, rate
+		if meter.scenario != nil {
+			currentRate = meter.scenario.shapeLoad(rate, next)
+		}
 		if now.Sub(next) >= r.options.Timeout {
 			meter.addUnstarted(failureShed, 1, next)
 		} else if worker := l.takeWorker(&workers); worker == nil {
@@ -76,9 +79,12 @@ func (r *runner) offerLoad(ctx context.Context, rate float64, meter *meter) erro
 		} else {
 			scheduled := r.generateJob(next)
 			stepCount = scheduled.transaction.CountSteps()
+			if meter.scenario != nil {
+				meter.scenario.countJob(scheduled.transaction)
+			}
 			worker <- scheduled
 		}
-		gap := r.random.ExpFloat64() * float64(stepCount) / rate
+		gap := r.random.ExpFloat64() * float64(stepCount) / currentRate
 		next = next.Add(time.Duration(min(gap, meter.end.Sub(next).Seconds()+1) * float64(time.Second)))
 	}
 	for _, worker := range workers {

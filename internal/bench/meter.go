@@ -16,6 +16,7 @@ const maxRecordedLatency = 10 * time.Minute
 // tally counts transactions. The histograms hold the latencies of successful ones, in microseconds.
 type tally struct {
 	commitLatencies, readLatencies *hdrhistogram.Histogram
+	refusalLatencies               *hdrhistogram.Histogram
 	oneRoundReadCount              int64
 	falseConditionCount            int64
 	abandonedCount                 int64
@@ -24,7 +25,7 @@ type tally struct {
 
 func newTally() *tally {
 	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 3) }
-	return &tally{commitLatencies: newHistogram(), readLatencies: newHistogram(), failureCounts: map[string]int64{}}
+	return &tally{commitLatencies: newHistogram(), readLatencies: newHistogram(), refusalLatencies: newHistogram(), failureCounts: map[string]int64{}}
 }
 
 func (t *tally) addReply(transaction *workload.Transaction, result *reply, latency time.Duration) {
@@ -35,7 +36,9 @@ func (t *tally) addReply(transaction *workload.Transaction, result *reply, laten
 	case result.outcome == history.OutcomeFailedCondition:
 		t.falseConditionCount++
 	case result.outcome != history.OutcomeOK:
-		t.failureCounts[result.failureClass]++
+		if t.failureCounts[result.failureClass]++; result.failureClass == failureOverloaded {
+			_ = t.refusalLatencies.RecordValue(microseconds)
+		}
 	case transaction.Kind != workload.Read:
 		_ = t.commitLatencies.RecordValue(microseconds) // The value is in range.
 	default:
@@ -61,6 +64,7 @@ func (t *tally) summarize(duration time.Duration) Summary {
 		ReadP50Ms:             getMilliseconds(t.readLatencies, 50),
 		ReadP99Ms:             getMilliseconds(t.readLatencies, 99),
 		ReadMaxMs:             getMilliseconds(t.readLatencies, 100),
+		RefusalP99Ms:          getMilliseconds(t.refusalLatencies, 99),
 		OneRoundReadFraction:  float64(t.oneRoundReadCount) / float64(max(1, readCount)),
 		SucceededCount:        commitCount + readCount,
 		FalseConditionCount:   t.falseConditionCount,
@@ -80,6 +84,8 @@ func (t *tally) summarize(duration time.Duration) Summary {
 // they end. Throughput counts the successes that ended in the window, as its CPU time does.
 type meter struct {
 	start, end time.Time
+	// scenario, if set, shapes the load and also receives every result.
+	scenario *scenario
 
 	mutex                    sync.Mutex
 	scheduled                *tally
@@ -97,6 +103,9 @@ func (m *meter) isInWindow(instant time.Time) bool {
 }
 
 func (m *meter) addReply(transaction *workload.Transaction, result *reply, scheduledTime, endTime time.Time) {
+	if m.scenario != nil {
+		m.scenario.addReply(transaction, result, scheduledTime, endTime)
+	}
 	latency := endTime.Sub(scheduledTime)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -119,6 +128,9 @@ func (m *meter) addReply(transaction *workload.Transaction, result *reply, sched
 
 // addUnstarted counts as failed count transactions that never started.
 func (m *meter) addUnstarted(failureClass string, count int64, scheduledTime time.Time) {
+	if m.scenario != nil && failureClass == failureShed {
+		m.scenario.addShed(scheduledTime)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.interval != nil {

@@ -58,6 +58,8 @@ type Options struct {
 
 	// Rate is the number of transactions offered per second. Default: the result of a search.
 	Rate float64
+	// LoadFactor multiplies that rate in the timed run. Default: 1.
+	LoadFactor float64
 	// SearchDuration bounds the search, whose probes scale with it. Default: 3 minutes.
 	SearchDuration time.Duration
 	// Duration is the length of the timed run. Default: 60 s.
@@ -68,7 +70,8 @@ type Options struct {
 	CommitLimit, ReadLimit time.Duration
 	// Timeout bounds a transaction, from its scheduled start. Default: 5 s.
 	Timeout time.Duration
-	// MaxOutstanding bounds the transactions in progress; further ones are shed. Default: 8,192.
+	// MaxOutstanding bounds the transactions in progress; further ones are shed. Default: 8,192, or
+	// 65,536 with a Scenario.
 	MaxOutstanding int
 	// RecoveryTimeout bounds each wait for the cluster outside the load. Default: 2 minutes.
 	RecoveryTimeout time.Duration
@@ -84,6 +87,8 @@ type Options struct {
 	// SlowWriterDelay, if positive, turns half of the abandoned commits into live writers that hold
 	// back their commit message for a random time up to it.
 	SlowWriterDelay time.Duration
+	// Scenario, if set, is one of the Scenario constants. It needs a temporary cluster.
+	Scenario string
 	// Faults are injected during the timed run. They need a temporary cluster.
 	Faults []faults.Kind
 	// FaultInterval is the mean duration of a fault. Default: 2 s.
@@ -118,6 +123,10 @@ func (o *Options) applyDefaults() {
 	o.CommitLimit = cmp.Or(o.CommitLimit, 50*time.Millisecond)
 	o.ReadLimit = cmp.Or(o.ReadLimit, 25*time.Millisecond)
 	o.Timeout = cmp.Or(o.Timeout, 5*time.Second)
+	o.LoadFactor = cmp.Or(o.LoadFactor, 1)
+	if o.Scenario != "" {
+		o.MaxOutstanding = cmp.Or(o.MaxOutstanding, scenarioMaxOutstanding)
+	}
 	o.MaxOutstanding = cmp.Or(o.MaxOutstanding, 8192)
 	o.RecoveryTimeout = cmp.Or(o.RecoveryTimeout, 2*time.Minute)
 	o.FaultInterval = cmp.Or(o.FaultInterval, 2*time.Second)
@@ -149,6 +158,12 @@ func (o *Options) validate() error {
 		return fmt.Errorf("abandon rate %g is outside 0 to %d", *o.AbandonRate, maxRate)
 	case o.ClientCount < 1 || o.ClientCount > maxClientCount:
 		return fmt.Errorf("client count %d is outside 1 to %d", o.ClientCount, maxClientCount)
+	case o.LoadFactor <= 0 || !isValidRate(max(o.Rate, 1)*o.LoadFactor):
+		return fmt.Errorf("load factor %g is not positive, or gives a rate above %d", o.LoadFactor, maxRate)
+	case o.Scenario != "" && !slices.Contains(scenarioNames, o.Scenario):
+		return fmt.Errorf("scenario %q is not one of %v", o.Scenario, scenarioNames)
+	case o.Scenario != "" && (o.ConfigPath != "" || o.System != nil || len(o.Faults) > 0):
+		return fmt.Errorf("scenario %s needs a temporary cluster without other faults", o.Scenario)
 	case o.MaxOutstanding < 1:
 		return fmt.Errorf("max outstanding %d is below 1", o.MaxOutstanding)
 	case slices.ContainsFunc(o.ClosedLoopConcurrencies, func(count int) bool { return count < 1 || count > o.MaxOutstanding }):

@@ -21,7 +21,9 @@ type Summary struct {
 	ReadP50Ms             float64 `json:"read_p50_ms"`
 	ReadP99Ms             float64 `json:"read_p99_ms"`
 	ReadMaxMs             float64 `json:"read_max_ms"`
-	OneRoundReadFraction  float64 `json:"one_round_read_fraction"`
+	// RefusalP99Ms covers the calls that failed as overloaded.
+	RefusalP99Ms         float64 `json:"refusal_p99_ms"`
+	OneRoundReadFraction float64 `json:"one_round_read_fraction"`
 	// FailedFraction is FailedCount over all transactions that were not abandoned on purpose.
 	FailedFraction      float64 `json:"failed_fraction"`
 	SucceededCount      int64   `json:"succeeded"`
@@ -93,8 +95,9 @@ type Result struct {
 	ViolationCount          int             `json:"violations"`
 	Report                  *history.Report `json:"check"`
 
-	Faults   []faults.Event `json:"faults,omitempty"`
-	Timeline []Second       `json:"timeline,omitempty"`
+	Scenario *ScenarioResult `json:"scenario,omitempty"`
+	Faults   []faults.Event  `json:"faults,omitempty"`
+	Timeline []Second        `json:"timeline,omitempty"`
 
 	ClosedLoops []ClosedLoopResult `json:"closed_loops,omitempty"`
 }
@@ -122,6 +125,9 @@ func (r *Result) String() string {
 		r.CPU.Bench/r.DurationSeconds, r.CPU.StorageNodes/r.DurationSeconds, r.CPU.Coordinators/r.DurationSeconds)
 	if len(r.CPU.NotCounted) > 0 {
 		addRow("", "not fully counted: %s", strings.Join(r.CPU.NotCounted, ", "))
+	}
+	if r.Scenario != nil {
+		r.Scenario.addRows(addRow)
 	}
 	addRow("checked", "%d transactions, %d violations, %d outcomes still unknown", r.CheckedTransactionCount, r.ViolationCount, r.Report.UnknownCount)
 	return strings.TrimSuffix(text.String(), "\n")

@@ -157,7 +157,7 @@ func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
 			return nil, err
 		}
 	}
-	if result, err = r.runTimed(ctx, rate); err != nil {
+	if result, err = r.runTimed(ctx, rate*r.options.LoadFactor); err != nil {
 		return nil, err
 	}
 	for _, concurrency := range r.options.ClosedLoopConcurrencies {
@@ -177,6 +177,9 @@ func (r *runner) openClients() error {
 	for range r.options.ClientCount {
 		// Resubmissions, settlements and the preload come on top of the outstanding transactions.
 		maxInFlight := 2*r.options.MaxOutstanding + maxSettleCalls + batchConcurrency
+		if r.options.Scenario != "" {
+			maxInFlight = 0 // The library's default is part of what a scenario measures.
+		}
 		client, err := jubilee.Open(r.cluster.configPath, jubilee.Options{MaxInFlight: maxInFlight})
 		if err != nil {
 			return err

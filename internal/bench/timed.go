@@ -25,7 +25,14 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 		result.StorageNodeCount, result.ShardCount = len(r.cluster.config.StorageNodes), r.cluster.config.ShardCount
 	}
 	r.logf("offering %.0f transactions/s: %s of warm-up, then %s timed", rate, options.Warmup, options.Duration)
+	var phases *scenario
+	if options.Scenario != "" {
+		phases = r.newScenario(ctx)
+	}
 	meter := newMeter(time.Now().Add(options.Warmup), options.Duration)
+	if phases != nil {
+		phases.attachTo(meter)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.offerLoad(ctx, rate, meter) })
 	if sleepContext(ctx, time.Until(meter.start)) == nil {
@@ -42,6 +49,9 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 				return nil
 			})
 		}
+		if phases != nil {
+			group.Go(func() error { return phases.run(ctx) })
+		}
 		if len(options.Faults) > 0 {
 			group.Go(func() (err error) {
 				result.Faults, err = faults.Inject(ctx, r.cluster.newFaultTarget(), faults.Options{
@@ -55,7 +65,9 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	result.Summary = meter.summarize()
+	if result.Summary = meter.summarize(); phases != nil {
+		result.Scenario = phases.summarize()
+	}
 	result.MeetsLimits = options.meetsLimits(result.Summary)
 	result.TransactionsPerCoreSecond = result.CPU.getPerCoreRate(result.TransactionsPerSecond, options.Duration)
 	return result, nil
