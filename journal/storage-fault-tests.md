@@ -35,4 +35,41 @@ test did not cause. That check found the bug in `bugs-storage-faults.md` within 
 of its four cases timed out. The node was right: once the other two had failed it had no quorum, did no
 I/O, and never met its fault. The test now waits for two of the three.
 
-MUTATION_RESULTS
+`TestRestartedReplicaVotesWithinFiveSeconds` runs on the simulated clock of `testing/synctest`, so that it
+asserts timers and not the speed of the machine. It hung once: a simulated crash sleeps while it holds a mutex,
+and the clock does not advance while a goroutine waits for a mutex. That test now closes its nodes instead.
+The other tests use real time for the same reason.
+
+## Can the tests fail?
+
+Each change below was applied alone with `go test -overlay`.
+
+| Change | Detected by |
+|---|---|
+| A restarted replica waits for one report, not two | `TestOldCopyAndLaggingReplicaWaitForCurrentDisk` |
+| A restarted replica ignores the reported log positions | `TestRandomFaults` |
+| The leader keeps a restarted follower's acknowledgments | A Raft panic in the `TestKnownFailure` tests |
+| The log is not synced | `TestKnownFailure28...`, `TestKnownFailure29...` |
+| An append is acknowledged before its sync | `TestKnownFailure28...` |
+| The log is truncated before the engine has flushed | `TestKnownFailure28...` |
+| A read is not confirmed by a quorum | `TestKnownFailure25...`, `TestKnownFailure26...` |
+| Log: no sync before a rotation | `TestCrashRecoversPrefixOfWrites` |
+| Log: segments are retired before the truncation is synced | `TestCrashRecoversPrefixOfWrites` |
+| Log: any later frame proves corruption | `TestFrameAfterTornFrameIsNeverReplayed` and two others |
+| Log: the salt is constant | `TestStaleFramesOfRecycledSegmentAreIgnored` and two others |
+| Log: a new segment's name is not synced before its marker | At first nothing; `TestCrashAtEachOperationOfOpen` was added for it |
+
+Random crash points seldom hit a window of one or two operations. Failing each operation in turn does, and
+it is also how both bugs in `bugs-storage-faults.md` are reproduced.
+
+## Long run
+
+After both fixes, `TestRandomFaults -first-seed 2000 -seeds 900 -faults 40` passed in about five minutes:
+36,000 faults, of which 5,577 wiped, restored or corrupted a disk; 26 million checked operations; 14,189
+installed snapshots; 674 reports of corruption, all on damaged nodes. No run, before or after the fixes,
+returned a wrong answer or lost an acknowledged write.
+
+## What the simulated disk does not model
+
+An unsynced removal always reappears after a crash, so a removal cannot overtake an earlier creation. A failed
+sync loses no cached pages. Reads never return wrong bytes unless a test damages the file.
