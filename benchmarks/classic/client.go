@@ -1,0 +1,106 @@
+// Package classic implements the established design for transactions over a CAS store, as a
+// comparison for Jubilee: clients swap the records themselves, a key has at most one tentative
+// version, a status record is the commit point, reads are validated by reading again, conflicts are
+// retried with backoff, and whoever meets an expired tentative version recovers it.
+// docs/comparisons.md lists the differences from Percolator and ScalarDB.
+package classic
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/bench"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/workload"
+)
+
+// connectionCount is the number of connections per node. It equals the default client count of bench.
+const connectionCount = 2
+
+// Options tunes a Client. A zero field selects its default; journal/classic-design.md has the measurements.
+type Options struct {
+	// Expiry is the age at which an undecided tentative version may be aborted. Default: 25 ms.
+	Expiry time.Duration
+	// MaxBackoff bounds the random delay after a conflict, which doubles from minBackoff. Default: 8 ms.
+	MaxBackoff time.Duration
+}
+
+// Client implements bench.System. Its calls share only connections, routes and the witness, so it
+// behaves like many independent application servers.
+type Client struct {
+	options Options
+	stores  []*storeClient
+	witness witness
+}
+
+// caller executes one call of a Client.
+type caller struct {
+	*Client
+	store *storeClient
+	// roundCount is the number of store rounds that the call has waited for.
+	roundCount int
+}
+
+// NewClient returns a client of a cluster whose nodes run RunNode.
+func NewClient(cluster *topology.Config, options Options) (*Client, error) {
+	options.Expiry = cmp.Or(options.Expiry, 25*time.Millisecond)
+	options.MaxBackoff = cmp.Or(options.MaxBackoff, 8*time.Millisecond)
+	if options.Expiry < 0 || options.MaxBackoff < 0 {
+		return nil, fmt.Errorf("expiry %s or maximum backoff %s is negative", options.Expiry, options.MaxBackoff)
+	}
+	c := &Client{options: options}
+	for range connectionCount {
+		store, err := newStoreClient(cluster)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.stores = append(c.stores, store)
+	}
+	return c, nil
+}
+
+// Close closes the connections.
+func (c *Client) Close() {
+	for _, store := range c.stores {
+		store.transport.Close()
+	}
+}
+
+func (c *Client) newCaller() *caller {
+	return &caller{Client: c, store: c.stores[rand.N(len(c.stores))]}
+}
+
+// HasVersions implements bench.System.
+func (c *Client) HasVersions() bool { return true }
+
+// Execute implements bench.System.
+func (c *Client) Execute(ctx context.Context, transaction *workload.Transaction) (bench.SystemResult, error) {
+	if slices.ContainsFunc(transaction.Reads, func(selector workload.Selector) bool { return selector.RangeLimit > 0 }) {
+		return bench.SystemResult{}, fmt.Errorf("%w: read a range of fields: %w", jubilee.ErrNotCommitted, errors.ErrUnsupported)
+	}
+	if transaction.Kind == workload.Read {
+		return c.newCaller().readSnapshot(ctx, transaction.Reads)
+	}
+	return c.newCaller().commitTransaction(ctx, transaction)
+}
+
+// Settle implements bench.System. It leaves the tentative versions to lazy recovery.
+func (c *Client) Settle(ctx context.Context, id uuid.UUID) (jubilee.OutcomeResult, error) {
+	switch decided, err := c.newCaller().decideStatus(ctx, id, statusAborted); {
+	case err != nil:
+		return jubilee.OutcomeResult{}, err
+	case decided == statusCommitted:
+		return jubilee.OutcomeResult{Outcome: jubilee.OutcomeCommitted, Version: c.witness.observeCommit(id)}, nil
+	default:
+		return jubilee.OutcomeResult{Outcome: jubilee.OutcomeAborted}, nil
+	}
+}
