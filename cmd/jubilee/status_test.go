@@ -35,6 +35,14 @@ func TestStatusAndProfileCommands(t *testing.T) {
 	require.Contains(t, up.runClient(t, exitFailure, "", "status").stderr, "none of the 3 storage nodes answered")
 }
 
+func TestSetFaultsReportsEachNodeThatRefuses(t *testing.T) {
+	up := startUp(t, filepath.Join(t.TempDir(), "cluster"), "--shards=3")
+	require.Contains(t, up.runClient(t, exitUsage, "", "set-faults", "--node-ids=1", `{"cut_shards": [1]}`).stderr, `unknown field "cut_shards"`)
+	text := up.runClient(t, exitFailure, "", "set-faults", "--node-ids=1,3", `{"cut_off_shards": [1]}`).stderr
+	require.Contains(t, text, "storage node 1: fault hooks are disabled")
+	require.Contains(t, text, "storage node 3: fault hooks are disabled")
+}
+
 func TestStorageRefusesInvalidNodeIDs(t *testing.T) {
 	configPath, dataDirectory := transporttest.NewCluster(t, 3, 3).ConfigPath, filepath.Join(t.TempDir(), "data")
 	for expected, flags := range map[string][]string{
