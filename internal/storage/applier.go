@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -8,14 +9,20 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/storagepb"
-	"jubilee.example/jubilee/kv"
 )
 
-// maxQueuedReads bounds the reads that wait for the applier of one shard. Further ones fail at once.
-const maxQueuedReads = 1 << 16
+// The Raft loop applies a batch of committed entries itself if it is within these bounds.
+const (
+	maxInlineEntries = 16
+	maxInlineBytes   = 1 << 20
+)
 
-// applier is the goroutine that performs the engine I/O of one replica: it applies committed
-// entries, serves the reads that miss the cache, and stages incoming snapshots. It runs its tasks in order.
+// errNeedsDisk means that an entry cannot be applied without I/O.
+var errNeedsDisk = errors.New("entry needs disk I/O")
+
+// applier applies the committed entries of one replica. The Raft loop calls it directly while that
+// needs no I/O. Otherwise it passes the work to the applier's goroutine, which runs its tasks in
+// order and also stages incoming snapshots.
 type applier struct {
 	// replica gives access to its constant fields only.
 	replica *replica
@@ -23,9 +30,13 @@ type applier struct {
 	voters  []NodeID
 	tasks   *mailbox[func() error]
 	// appliedIndex is the last entry whose effect every read observes. A snapshot can put it ahead of Raft.
-	appliedIndex    atomic.Uint64
-	queuedReadCount atomic.Int64
-	incoming        incomingSnapshot
+	appliedIndex atomic.Uint64
+	incoming     incomingSnapshot
+
+	// These buffers are reused for each entry.
+	writes  []commandWrite
+	bases   []engine.Lookup
+	records []engine.Record
 }
 
 func decodeShardState(encoded []byte) (*storagepb.ShardState, error) {
@@ -38,130 +49,145 @@ func decodeShardState(encoded []byte) (*storagepb.ShardState, error) {
 
 func (a *applier) runTasks() error {
 	defer a.incoming.discardFiles()
-	return a.tasks.consumeBatches(a.replica.incarnation.lifetime.Done(), func(tasks []func() error) error {
-		for _, task := range tasks {
-			if err := task(); err != nil {
-				return err
-			}
-		}
-		return a.store.Commit(nil)
-	})
+	return a.tasks.consumeBatches(a.replica.incarnation.lifetime.Done(), runTasks)
 }
 
-// applyEntries applies entries in one engine batch. proposals is nil, or holds the requests of each entry.
-func (a *applier) applyEntries(entries []*raftpb.Entry, proposals [][]*request) error {
-	var last *raftpb.Entry
-	for offset, entry := range entries {
-		var requests []*request
-		if proposals != nil {
-			requests = proposals[offset]
-		}
-		if entry.GetIndex() <= a.appliedIndex.Load() {
-			a.replica.hosted.requests.failRequests(requests, "a snapshot superseded the entry")
-			continue
-		}
-		results, err := a.applyCommand(entry, requests != nil)
-		if err != nil {
-			return fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), a.replica.shard, err)
-		}
-		a.appliedIndex.Store(entry.GetIndex())
-		last = entry
-		// The entry is durable in the logs of a majority, so the results need not wait for the engine.
-		for _, proposed := range requests {
-			if err := a.completeBatch(proposed, results[:proposed.mutationCount]); err != nil {
-				return err
-			}
-			results = results[proposed.mutationCount:]
-		}
-	}
-	if last == nil {
-		return nil
-	}
-	if last.GetIndex() >= a.incoming.index {
-		a.incoming.discardFiles()
-	}
-	return a.store.Commit(encodeMessage(0, &storagepb.ShardState{Applied: encodePosition(getEntryPosition(last)), Voters: a.voters}))
-}
-
-// applyCommand returns the result of each mutation of entry.
-func (a *applier) applyCommand(entry *raftpb.Entry, isProposer bool) ([]kv.Result, error) {
-	if entry.GetType() != raftpb.EntryNormal {
-		return nil, fmt.Errorf("entry type %v is not supported", entry.GetType())
-	}
-	mutations, err := decodeCommand(entry.Data)
-	if err != nil {
-		return nil, err
-	}
-	results := make([]kv.Result, len(mutations))
-	for index, mutation := range mutations {
-		version := kv.Version(entry.GetIndex()<<mutationIndexBits | uint64(index))
-		if mutation.IsDelete {
-			version = 0
-		}
-		isSwapped, err := a.store.CompareAndSwap(string(mutation.Key), kv.Version(mutation.ExpectedVersion), version, mutation.Value, isProposer)
-		if err != nil {
-			return nil, err
-		}
-		if results[index].Mismatch = !isSwapped; isSwapped {
-			results[index].Version = version
-		}
-	}
-	return results, nil
-}
-
-// completeBatch evaluates the reads of a batch, whose mutations had mutationResults, and completes it.
-func (a *applier) completeBatch(batch *request, mutationResults []kv.Result) error {
-	results := make([]kv.Result, len(batch.operations))
-	for index, operation := range batch.operations {
-		var err error
-		if isMutation(operation) {
-			results[index], mutationResults = mutationResults[0], mutationResults[1:]
-		} else if results[index], err = a.store.Get(operation.Key); err != nil {
+func runTasks(tasks []func() error) error {
+	for _, task := range tasks {
+		if err := task(); err != nil {
 			return err
 		}
 	}
-	a.replica.hosted.requests.completeBatch(batch, results)
 	return nil
 }
 
-// startRead serves a scan or a batch of reads from a state that includes the entry at minIndex, which
-// the applier must already have been given. It is safe for concurrent use and performs no I/O.
-func (a *applier) startRead(read *request, minIndex uint64) {
-	table := &a.replica.hosted.requests
-	if read.onScanDone == nil && a.appliedIndex.Load() >= minIndex {
-		if results, ok := a.readCached(read.operations); ok {
-			table.completeBatch(read, results)
+// dispatchEntries applies the committed entries of a MsgStorageApply, now or on the applier's goroutine.
+func (r *replica) dispatchEntries(message *raftpb.Message) {
+	inc, a, entries := r.incarnation, r.applier, message.Entries
+	r.dispatchedIndex = entries[len(entries)-1].GetIndex()
+	proposals := r.listProposals(entries)
+	isApplierIdle := r.queuedApplyCount == 0 && !r.hasQueuedChunk && a.incoming.writer == nil
+	if isApplierIdle && len(entries) <= maxInlineEntries && getEntriesBytes(entries) <= maxInlineBytes {
+		// Any other error recurs on the goroutine, which ends the incarnation.
+		if a.applyEntries(entries, proposals, false) == nil {
+			r.finishApply(message)
 			return
 		}
 	}
-	if a.queuedReadCount.Add(1) > maxQueuedReads {
-		a.queuedReadCount.Add(-1)
-		table.failRequests([]*request{read}, fmt.Sprintf("%d reads are waiting for the disk", maxQueuedReads))
-		return
-	}
+	r.queuedApplyCount++
 	a.tasks.pushItem(func() error {
-		a.queuedReadCount.Add(-1)
-		if !table.isPending(read) {
-			return nil
+		if err := a.applyEntries(entries, proposals, true); err != nil {
+			return err
 		}
-		if read.onScanDone == nil {
-			return a.completeBatch(read, nil)
+		if a.appliedIndex.Load() >= a.incoming.index {
+			a.incoming.discardFiles()
 		}
-		page, err := a.store.Scan(read.scan)
-		if err == nil && table.removeRequest(read) {
-			read.onScanDone(page, nil)
-		}
-		return err
+		inc.events.pushItem(func() {
+			r.queuedApplyCount--
+			r.finishApply(message)
+		})
+		return nil
 	})
 }
 
-func (a *applier) readCached(operations []kv.Operation) ([]kv.Result, bool) {
-	results := make([]kv.Result, len(operations))
-	for index, operation := range operations {
-		var isCached bool
-		if results[index], isCached = a.store.GetCached(operation.Key); !isCached {
-			return nil, false
+func (r *replica) finishApply(message *raftpb.Message) {
+	last := getEntryPosition(message.Entries[len(message.Entries)-1])
+	if last.Index > r.log.applied.Index {
+		r.log.applied = last
+	}
+	if r.leadership != nil {
+		r.leadership.removeAppliedProposals(last.Index)
+	}
+	r.applyProgressTick = r.incarnation.tickCount
+	for _, response := range message.Responses {
+		r.stepRaft(response)
+	}
+	r.trimTail()
+	if shouldFlush, _ := r.applier.store.GetPressure(); shouldFlush {
+		r.startFlush()
+	}
+}
+
+// applyEntries applies the entries that are not yet applied, and completes the requests of
+// proposals, which belong to some of them. Unless canBlock is set, it stops at errNeedsDisk.
+func (a *applier) applyEntries(entries []*raftpb.Entry, proposals []*proposal, canBlock bool) error {
+	for _, entry := range entries {
+		var own *proposal
+		if len(proposals) > 0 && proposals[0].index == entry.GetIndex() {
+			own, proposals = proposals[0], proposals[1:]
+		}
+		if entry.GetIndex() > a.appliedIndex.Load() {
+			if err := a.applyEntry(entry, own, canBlock); err != nil {
+				return fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), a.replica.shard, err)
+			}
+		}
+		if own != nil {
+			// The entry is durable in the logs of a majority, so the results need not wait for a flush.
+			for _, proposed := range own.requests {
+				a.replica.hosted.requests.completeBatch(proposed)
+			}
 		}
 	}
-	return results, true
+	return nil
+}
+
+// applyEntry has no effect if it fails. own is the entry's proposal, or nil.
+func (a *applier) applyEntry(entry *raftpb.Entry, own *proposal, canBlock bool) error {
+	if _, isFull := a.store.GetPressure(); isFull {
+		if !canBlock {
+			return errNeedsDisk
+		}
+		if err := a.store.Flush(); err != nil {
+			return err
+		}
+	}
+	state := encodeMessage(0, &storagepb.ShardState{Applied: encodePosition(getEntryPosition(entry)), Voters: a.voters})
+	if own != nil {
+		a.store.Apply(own.records, state)
+	} else {
+		defer a.clearBuffers()
+		if err := a.buildRecords(entry, canBlock); err != nil {
+			return err
+		}
+		a.store.Apply(a.records, state)
+	}
+	a.appliedIndex.Store(entry.GetIndex())
+	return nil
+}
+
+// buildRecords sets records to what entry writes.
+func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
+	if entry.GetType() != raftpb.EntryNormal {
+		return fmt.Errorf("entry type %v is not supported", entry.GetType())
+	}
+	if a.writes, err = decodeCommand(a.writes, entry.Data); err != nil {
+		return err
+	}
+	bases := engine.LookupSet{Lookups: a.bases}
+	for index := range a.writes {
+		if a.writes[index].kind == writeDelta {
+			bases.AddKey(a.writes[index].key)
+		}
+	}
+	if a.bases = bases.Lookups; canBlock {
+		err = a.store.Load(&bases)
+	} else if !a.store.FindCached(&bases) {
+		err = errNeedsDisk
+	}
+	for index := 0; index < len(a.writes) && err == nil; index++ {
+		var base, record engine.Record
+		if a.writes[index].kind == writeDelta {
+			base, bases.Lookups = bases.Lookups[0].Record, bases.Lookups[1:]
+		}
+		record, err = a.writes[index].buildRecord(getWriteVersion(entry.GetIndex(), index), base)
+		a.records = append(a.records, record)
+	}
+	return err
+}
+
+func (a *applier) clearBuffers() {
+	clear(a.writes)
+	clear(a.bases)
+	clear(a.records)
+	a.writes, a.bases, a.records = a.writes[:0], a.bases[:0], a.records[:0]
 }

@@ -68,7 +68,7 @@ func startCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *t
 	t.Parallel()
 	c := newCluster(t, shardCount, Config{
 		ClusterID: "test", DataDirectory: testDirectory, TickInterval: testTick, RequestTimeout: testTimeout,
-		LogSegmentBytes: 8 << 10, LogRetentionBytes: 32 << 10, MemtableBytes: 256 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 2 << 10,
+		LogSegmentBytes: 8 << 10, LogRetentionBytes: 32 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 2 << 10,
 	})
 	for _, adjust := range adjustments {
 		adjust(&c.config)

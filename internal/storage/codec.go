@@ -19,10 +19,6 @@ const (
 	formatVersion = 1
 	// A frame starts with formatVersion and the CRC-32C of the rest.
 	frameHeaderBytes = 5
-	// mutationIndexBits is the width of a mutation's index within its entry. The version that a
-	// mutation assigns is the entry's index followed by these bits, so it never repeats.
-	mutationIndexBits = 16
-	maxEntryMutations = 1 << mutationIndexBits
 	// readContextBytes is the size of the context that Raft puts in a heartbeat to confirm reads.
 	readContextBytes = 8
 )
@@ -62,44 +58,6 @@ func encodeMessage(headerBytes int, message interface {
 
 func isMutation(operation kv.Operation) bool {
 	return operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete
-}
-
-// encodeCommand encodes the mutations of requests, in order.
-func encodeCommand(requests []*request) []byte {
-	var command storagepb.Command
-	for _, request := range requests {
-		for _, operation := range request.operations {
-			if !isMutation(operation) {
-				continue
-			}
-			mutation := &storagepb.Mutation{Key: []byte(operation.Key), ExpectedVersion: uint64(operation.ExpectedVersion)}
-			if mutation.IsDelete = operation.Kind == kv.CompareAndDelete; !mutation.IsDelete {
-				mutation.Value = operation.Value
-			}
-			command.Mutations = append(command.Mutations, mutation)
-		}
-	}
-	data := encodeMessage(1, &command)
-	data[0] = formatVersion
-	return data
-}
-
-// decodeCommand returns mutations that do not alias data. The first entry of a term has no data.
-func decodeCommand(data []byte) ([]*storagepb.Mutation, error) {
-	if len(data) == 0 {
-		return nil, nil
-	}
-	if data[0] != formatVersion {
-		return nil, fmt.Errorf("command has format version %d, expected %d", data[0], formatVersion)
-	}
-	var command storagepb.Command
-	if err := command.UnmarshalVT(data[1:]); err != nil {
-		return nil, fmt.Errorf("decode command: %w", err)
-	}
-	if len(command.Mutations) > maxEntryMutations {
-		return nil, fmt.Errorf("command has %d mutations, limit %d", len(command.Mutations), maxEntryMutations)
-	}
-	return command.Mutations, nil
 }
 
 func encodeFrame(frame *storagepb.Frame) []byte {

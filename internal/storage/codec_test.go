@@ -8,10 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
-	"jubilee.example/jubilee/kv"
 )
 
 func newTestFrame(messageType raftpb.MessageType) *storagepb.Frame {
@@ -63,20 +61,5 @@ func FuzzDecodeFrame(f *testing.F) {
 			require.Equal(t, expected.Index, converted.Index)
 			require.Len(t, converted.Entries, len(expected.Entries))
 		}
-	})
-}
-
-func FuzzDecodeCommand(f *testing.F) {
-	f.Add([]byte{formatVersion + 1}, "\xff", uint64(0))
-	f.Add(encodeCommand([]*request{{operations: []kv.Operation{{Kind: kv.CompareAndDelete, Key: "key", ExpectedVersion: 1}}}}), "key", uint64(9))
-	f.Fuzz(func(t *testing.T, data []byte, key string, version uint64) {
-		if mutations, err := decodeCommand(data); err == nil {
-			require.LessOrEqual(t, len(mutations), maxEntryMutations)
-		}
-		operations := []kv.Operation{{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: kv.Version(version), Value: data}, {Kind: kv.Get, Key: key}}
-		actual, err := decodeCommand(encodeCommand([]*request{{operations: operations}}))
-		require.NoError(t, err)
-		require.Len(t, actual, 1)
-		require.True(t, proto.Equal(&storagepb.Mutation{Key: []byte(key), ExpectedVersion: version, Value: data}, actual[0]))
 	})
 }

@@ -24,11 +24,7 @@ type Network interface {
 // MaxMessageBytes bounds the size of a message between storage nodes.
 const MaxMessageBytes = 64 << 20
 
-const (
-	minMemtableBytes      = 16 << 10
-	maxMemtableBytes      = 1 << 30
-	maxSnapshotChunkBytes = 16 << 20
-)
+const maxSnapshotChunkBytes = 16 << 20
 
 // Config configures a Node. A zero tuning parameter selects its default.
 type Config struct {
@@ -63,13 +59,12 @@ type Config struct {
 	// LogSegmentBytes is the size of one Raft log file. The default is 16 MiB.
 	LogSegmentBytes int64
 	// LogRetentionBytes is the size of the Raft log above which entries are discarded even if a
-	// follower lacks them; that follower then needs a snapshot. The default is 256 MiB.
+	// follower lacks them; that follower then needs a snapshot. The default is 512 MiB.
 	LogRetentionBytes int64
-	// MemtableBytes is the size of one engine write buffer. The default is 32 MiB.
-	MemtableBytes int64
 	// BlockCacheBytes bounds the engine's block cache. The default is 256 MiB.
 	BlockCacheBytes int64
-	// KeyCacheBytes bounds the cache of recently used keys, over all shards. The default is 64 MiB.
+	// KeyCacheBytes bounds the recently used and the unflushed keys and values, over all shards. The
+	// default is 1 GiB.
 	KeyCacheBytes int64
 	// SnapshotChunkBytes is the target size of one snapshot message. The default is 1 MiB.
 	SnapshotChunkBytes int64
@@ -88,10 +83,9 @@ func (c *Config) applyDefaults() {
 	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)
 	c.LogSegmentBytes = cmp.Or(c.LogSegmentBytes, 16<<20)
-	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 256<<20)
-	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
+	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 512<<20)
 	c.BlockCacheBytes = cmp.Or(c.BlockCacheBytes, 256<<20)
-	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 64<<20)
+	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
 }
 
@@ -103,8 +97,6 @@ func (c *Config) validate() error {
 		return errors.New("parameter NodeID is 0, expected a positive value")
 	case c.DataDirectory == "":
 		return errors.New("parameter DataDirectory is empty")
-	case c.MemtableBytes < minMemtableBytes || c.MemtableBytes > maxMemtableBytes:
-		return fmt.Errorf("parameter MemtableBytes is %d, expected %d to %d", c.MemtableBytes, minMemtableBytes, maxMemtableBytes)
 	case c.SnapshotChunkBytes > maxSnapshotChunkBytes:
 		return fmt.Errorf("parameter SnapshotChunkBytes is %d, limit %d", c.SnapshotChunkBytes, maxSnapshotChunkBytes)
 	case slices.Contains(c.LostNodes, c.NodeID):

@@ -36,6 +36,8 @@ type incarnation struct {
 	replicas   map[uint32]*replica
 	events     *mailbox[func()]
 	logWrites  *mailbox[[]logWrite]
+	flushes    *mailbox[func() error]
+	diskReads  chan diskRead
 	inboxBytes atomic.Int64
 	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
 	lifetime context.Context
@@ -49,7 +51,11 @@ type incarnation struct {
 	// queuedWrites holds the log writes of the current loop iteration.
 	queuedWrites  []logWrite
 	unsyncedBytes int
-	isFlushing    bool
+	commands      commandEncoder
+	// checkpointCreditBytes is the log growth that no flush has answered yet, and checkpointCount
+	// selects the replica that is next in turn.
+	checkpointCreditBytes int64
+	checkpointCount       int
 	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
 	hasDamagedState bool
 	// transferCount numbers the outgoing snapshots, of which activeTransferCount are in progress.
@@ -66,6 +72,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		node: node, config: &node.config, id: rand.Uint64() | 1,
 		replicas: map[uint32]*replica{}, sessions: map[NodeID]*session{},
 		events: newMailbox[func()](), logWrites: newMailbox[[]logWrite](),
+		flushes: newMailbox[func() error](), diskReads: make(chan diskRead, maxQueuedReads),
 	}
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
 	if err := inc.openDisk(); err != nil {
@@ -84,7 +91,7 @@ func (inc *incarnation) openDisk() error {
 	}
 	inc.hasDamagedState = len(damagedNames) > 0
 	inc.log, err = raftlog.Open(raftlog.Options{
-		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, MaxSpareSegments: 2,
+		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes,
 	})
 	if err != nil {
 		return err
@@ -96,7 +103,7 @@ func (inc *incarnation) openDisk() error {
 	}
 	inc.engine, err = engine.Open(engine.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "engine"), StagingDirectory: directory.getPath(stateName, "staging"),
-		MemtableBytes: config.MemtableBytes, BlockCacheBytes: config.BlockCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
+		BlockCacheBytes: config.BlockCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
 	})
 	if err != nil {
 		return err
@@ -111,9 +118,6 @@ func (inc *incarnation) openDisk() error {
 
 // closeDisk ignores errors: nothing depends on closing, and the next incarnation verifies the files.
 func (inc *incarnation) closeDisk() {
-	for _, r := range inc.replicas {
-		_ = r.applier.store.Close()
-	}
 	if inc.engine != nil {
 		_ = inc.engine.Close()
 	}
@@ -137,6 +141,10 @@ func (inc *incarnation) runUntilStopped() error {
 	for _, r := range inc.replicas {
 		inc.startWorker(r.applier.runTasks)
 	}
+	for range readerCount {
+		inc.startWorker(inc.runReader)
+	}
+	inc.startWorker(func() error { return inc.flushes.consumeBatches(inc.lifetime.Done(), runTasks) })
 	inc.startWorker(inc.scrubEngine)
 	inc.runLoop()
 	inc.stop(nil)
@@ -149,7 +157,9 @@ func (inc *incarnation) runUntilStopped() error {
 	if err := context.Cause(inc.lifetime); !errors.Is(err, context.Canceled) {
 		return err
 	}
-	_ = inc.engine.Flush() // Only shortens the next start.
+	for _, r := range inc.replicas {
+		_ = r.applier.store.Flush() // Only shortens the next start.
+	}
 	return nil
 }
 
@@ -214,6 +224,7 @@ func (inc *incarnation) handleTick() {
 	for _, r := range inc.replicas {
 		r.handleTick()
 	}
+	inc.advanceCheckpoint()
 	inc.truncateLog()
 	inc.releaseDamagedState()
 }

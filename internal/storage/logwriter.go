@@ -67,6 +67,7 @@ func (r *replica) writeUpdate(update raftlog.Update) {
 	}
 	r.unsynced = append(r.unsynced, write)
 	inc.unsyncedBytes += write.sizeBytes
+	inc.checkpointCreditBytes += int64(write.sizeBytes - len(update.Entries)*entryOverheadBytes)
 	inc.queuedWrites = append(inc.queuedWrites, logWrite{replica: r, update: update})
 }
 

@@ -2,7 +2,8 @@
 // Raft log and one Pebble database per node. docs/storage.md describes the design.
 //
 // A Node supervises a sequence of incarnations. An incarnation lasts from opening the disk until the
-// first disk failure, and runs one Raft loop, one log writer and one applier per shard.
+// first disk failure, and runs one Raft loop, one log writer, one flusher, a pool of readers and one
+// applier per shard.
 package storage
 
 import (
@@ -172,8 +173,10 @@ func (n *Node) expireRequests() {
 // Submit implements kv.Store.
 func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
 	r := &request{operations: batch.Operations, onBatchDone: done, sizeBytes: operationOverheadBytes}
+	r.keys.Lookups = make([]engine.Lookup, 0, len(batch.Operations))
 	isRelaxed := true
 	for _, operation := range batch.Operations {
+		r.keys.AddKey(operation.Key)
 		r.sizeBytes += operationOverheadBytes + len(operation.Key) + len(operation.Value)
 		isRelaxed = isRelaxed && operation.Kind == kv.GetRelaxed
 		if isMutation(operation) {
@@ -183,7 +186,7 @@ func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) 
 	switch target := n.admitRequest(shard, r, batch.Validate()); {
 	case target == nil:
 	case isRelaxed:
-		target.applier.startRead(r, 0)
+		target.startRead(r)
 	default:
 		target.submitRequest(r)
 	}

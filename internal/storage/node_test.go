@@ -67,7 +67,7 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 		"shard 1 has replicas [1]":          func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, testNetwork{} },
 		"expected 1 or 3 distinct":          func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
 		"parameter Network is nil":          func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 3}} },
-		"parameter MemtableBytes is 1":      func(c *Config) { c.MemtableBytes = 1 },
+		"parameter KeyCacheBytes is -1":     func(c *Config) { c.KeyCacheBytes = -1 },
 		"parameter LogSegmentBytes is -1":   func(c *Config) { c.LogSegmentBytes = -1 },
 		"LostNodes [1] contains this node'": func(c *Config) { c.LostNodes = []NodeID{1} },
 	} {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Requests that arrive while this many rounds are in progress wait, and share the next one. An idle
@@ -15,12 +14,12 @@ const (
 	maxReadsInFlight     = 2
 )
 
-// pipeline holds a leader's requests until the applier takes them.
+// pipeline holds a leader's requests until they are applied or confirmed.
 type pipeline struct {
 	waitingWrites, waitingReads []*request
-	// proposals has one element for each entry with data that this leader has appended and not yet
-	// dispatched, in log order.
-	proposals [][]*request
+	// proposals is in log order.
+	proposals     []*proposal
+	spareProposal *proposal
 	// readRounds is in the order of the ReadIndex calls, which is also the order of confirmation.
 	readRounds     []readRound
 	readRoundCount uint64
@@ -62,13 +61,9 @@ func (r *replica) startWaitingRequests() {
 		l.waitingWrites, l.waitingReads = slices.DeleteFunc(l.waitingWrites, isExpired), slices.DeleteFunc(l.waitingReads, isExpired)
 		l.pruneTick = inc.tickCount
 	}
-	for len(l.waitingWrites) > 0 && len(l.proposals) < maxProposalsInFlight && inc.unsyncedBytes <= maxUnsyncedBytes {
-		requests := l.takeWaitingWrites()
-		if err := r.raft.Propose(encodeCommand(requests)); err != nil {
-			r.hosted.requests.failRequests(requests, "leadership is being transferred")
-		} else {
-			l.proposals = append(l.proposals, requests)
-		}
+	// The evaluation of a write needs the effects of all earlier terms.
+	for len(l.waitingWrites) > 0 && len(l.proposals) < maxProposalsInFlight && inc.unsyncedBytes <= maxUnsyncedBytes && r.log.applied.Term == l.term {
+		r.proposeWrites()
 	}
 	if len(l.waitingReads) > 0 && len(l.readRounds) < maxReadsInFlight {
 		l.readRoundCount++
@@ -82,41 +77,7 @@ func encodeReadContext(term, roundNumber uint64) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(nil, term), roundNumber)
 }
 
-// takeWaitingWrites returns the oldest waiting writes that fit one entry, and at least one.
-func (p *pipeline) takeWaitingWrites() []*request {
-	count, totalBytes, mutationCount := 0, 0, 0
-	for _, waiting := range p.waitingWrites {
-		totalBytes += waiting.sizeBytes
-		mutationCount += waiting.mutationCount
-		if count > 0 && (totalBytes > maxAppendBytes || mutationCount > maxEntryMutations) {
-			break
-		}
-		count++
-	}
-	requests := slices.Clone(p.waitingWrites[:count])
-	p.waitingWrites = slices.Delete(p.waitingWrites, 0, count)
-	return requests
-}
-
-// takeProposals returns the requests of each committed entry, or nil on a follower. Only this leader
-// appends entries in its term, so those with data correspond to its proposals in order.
-func (r *replica) takeProposals(entries []*raftpb.Entry) [][]*request {
-	l := r.leadership
-	if l == nil {
-		return nil
-	}
-	proposals := make([][]*request, len(entries))
-	for offset, entry := range entries {
-		if entry.GetTerm() == l.term && len(entry.Data) > 0 {
-			proposals[offset] = l.proposals[0]
-			l.proposals = slices.Delete(l.proposals, 0, 1)
-		}
-	}
-	return proposals
-}
-
-// finishConfirmedReads passes each confirmed round to the applier, behind the entries that it must observe.
-func (r *replica) finishConfirmedReads(states []raft.ReadState) {
+func (r *replica) recordConfirmedReads(states []raft.ReadState) {
 	l := r.leadership
 	if l == nil {
 		return
@@ -128,9 +89,14 @@ func (r *replica) finishConfirmedReads(states []raft.ReadState) {
 			}
 		}
 	}
-	for len(l.readRounds) > 0 && l.readRounds[0].index != 0 && l.readRounds[0].index <= r.dispatchedIndex {
+}
+
+// startConfirmedReads serves each confirmed round once the entries that it must observe are applied.
+func (r *replica) startConfirmedReads() {
+	l := r.leadership
+	for l != nil && len(l.readRounds) > 0 && l.readRounds[0].index != 0 && l.readRounds[0].index <= r.log.applied.Index {
 		for _, confirmed := range l.readRounds[0].requests {
-			r.applier.startRead(confirmed, l.readRounds[0].index)
+			r.startRead(confirmed)
 		}
 		l.readRounds = slices.Delete(l.readRounds, 0, 1)
 	}

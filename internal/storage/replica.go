@@ -52,7 +52,10 @@ type replica struct {
 	dispatchedIndex, flushedIndex uint64
 	// applyProgressTick is the last tick at which the applier was idle or completed a task.
 	applyProgressTick uint64
-	hasQueuedChunk    bool
+	// While queuedApplyCount is zero and hasQueuedChunk is false, the applier's goroutine is idle.
+	queuedApplyCount int
+	hasQueuedChunk   bool
+	isFlushQueued    bool
 
 	leader NodeID
 	// appendTick is the tick at which an append last arrived.
@@ -82,7 +85,10 @@ func (inc *incarnation) openReplica(hosted *hostedShard) error {
 	nodes := config.Replicas[hosted.requests.shard]
 	voters := slices.Sorted(slices.Values(nodes))
 	r := &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, isPreferred: nodes[0] == config.NodeID}
-	store := inc.engine.OpenShard(r.shard, int(config.KeyCacheBytes)/len(inc.node.hosted))
+	store, err := inc.engine.OpenShard(r.shard, int(config.KeyCacheBytes)/len(inc.node.hosted))
+	if err != nil {
+		return err
+	}
 	r.applier = &applier{replica: r, store: store, voters: voters, tasks: newMailbox[func() error]()}
 	inc.replicas[r.shard] = r
 
@@ -220,6 +226,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 func (r *replica) processReady() {
 	for r.raft != nil {
 		r.updateLeadership()
+		r.startConfirmedReads()
 		r.startWaitingRequests()
 		if !r.raft.HasReady() {
 			break
@@ -228,7 +235,7 @@ func (r *replica) processReady() {
 		for _, message := range ready.Messages {
 			r.routeMessage(message)
 		}
-		r.finishConfirmedReads(ready.ReadStates)
+		r.recordConfirmedReads(ready.ReadStates)
 	}
 	r.publishStatus()
 }
@@ -283,38 +290,6 @@ func (r *replica) sendDeferred(peer *replicaPeer, slot **raftpb.Message) {
 func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
 	frame := peer.session.getFrame(messageOverheadBytes + getEntriesBytes(message.Entries))
 	frame.RaftMessages = append(frame.RaftMessages, encodeRaftMessage(r.shard, message))
-}
-
-// dispatchEntries passes the committed entries of a MsgStorageApply to the applier.
-func (r *replica) dispatchEntries(message *raftpb.Message) {
-	entries := message.Entries
-	last := getEntryPosition(entries[len(entries)-1])
-	r.dispatchedIndex = last.Index
-	proposals := r.takeProposals(entries)
-	// The loop needs to wake for the completion only if something waits for it.
-	isUrgent := last.Index < r.raft.BasicStatus().GetCommit() || getEntriesBytes(entries) > maxApplyingBytes/64 ||
-		(r.leadership != nil && !r.isReadyLeader())
-	onApplied := func() {
-		if last.Index > r.log.applied.Index {
-			r.log.applied = last
-		}
-		r.applyProgressTick = r.incarnation.tickCount
-		for _, response := range message.Responses {
-			r.stepRaft(response)
-		}
-		r.trimTail()
-	}
-	r.applier.tasks.pushItem(func() error {
-		if err := r.applier.applyEntries(entries, proposals); err != nil {
-			return err
-		}
-		if isUrgent {
-			r.incarnation.events.pushItem(onApplied)
-		} else {
-			r.incarnation.events.pushLazily(onApplied)
-		}
-		return nil
-	})
 }
 
 func (r *replica) publishStatus() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -20,7 +21,10 @@ const (
 type request struct {
 	operations    []kv.Operation
 	mutationCount int
-	onBatchDone   func([]kv.Result, error)
+	// keys and results correspond to operations.
+	keys        engine.LookupSet
+	results     []kv.Result
+	onBatchDone func([]kv.Result, error)
 
 	scan       kv.ScanRequest
 	onScanDone func(kv.ScanResult, error) // Nil for a batch.
@@ -93,9 +97,9 @@ func (t *requestTable) removeLocked(r *request) {
 	r.element = nil
 }
 
-func (t *requestTable) completeBatch(r *request, results []kv.Result) {
+func (t *requestTable) completeBatch(r *request) {
 	if t.removeRequest(r) {
-		r.onBatchDone(results, nil)
+		r.onBatchDone(r.results, nil)
 	}
 }
 

@@ -25,7 +25,7 @@ func (inc *incarnation) truncateLog() {
 		}
 		switch index := min(pin.Index, r.log.applied.Index); {
 		case index > r.log.truncated.Index && index > r.flushedIndex:
-			inc.startFlush()
+			r.startFlush()
 		case index > r.log.truncated.Index:
 			term, _ := r.log.Term(index) // The index is within the log.
 			r.writeUpdate(raftlog.Update{Truncate: &position{Index: index, Term: term}})
@@ -35,25 +35,32 @@ func (inc *incarnation) truncateLog() {
 	}
 }
 
-// startFlush makes everything that has been applied so far durable in the engine.
-func (inc *incarnation) startFlush() {
-	if inc.isFlushing {
+// advanceCheckpoint flushes the replicas in turn as the log grows, so that each is flushed shortly
+// before truncateLog needs it. Flushing all at that moment would delay the log's syncs behind a burst.
+func (inc *incarnation) advanceCheckpoint() {
+	hosted := inc.node.hosted
+	intervalBytes := inc.config.LogRetentionBytes * 7 / 8 / int64(max(len(hosted), 1))
+	if inc.checkpointCreditBytes > intervalBytes {
+		inc.checkpointCreditBytes = min(inc.checkpointCreditBytes-intervalBytes, inc.config.LogRetentionBytes)
+		inc.checkpointCount++
+		inc.replicas[uint32(hosted[inc.checkpointCount%len(hosted)].requests.shard)].startFlush()
+	}
+}
+
+// startFlush makes everything that the replica has applied so far durable in the engine.
+func (r *replica) startFlush() {
+	if r.isFlushQueued {
 		return
 	}
-	inc.isFlushing = true
-	appliedIndexes := make(map[*replica]uint64, len(inc.replicas))
-	for _, r := range inc.replicas {
-		appliedIndexes[r] = r.log.applied.Index
-	}
-	inc.startWorker(func() error {
-		if err := inc.engine.Flush(); err != nil {
+	r.isFlushQueued = true
+	inc := r.incarnation
+	inc.flushes.pushItem(func() error {
+		index := r.applier.appliedIndex.Load()
+		if err := r.applier.store.Flush(); err != nil {
 			return err
 		}
 		inc.events.pushItem(func() {
-			inc.isFlushing = false
-			for r, index := range appliedIndexes {
-				r.flushedIndex = index
-			}
+			r.isFlushQueued, r.flushedIndex = false, index
 			inc.truncateLog()
 		})
 		return nil

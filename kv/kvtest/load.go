@@ -221,11 +221,14 @@ func (l *Load) generateBatch(random *rand.Rand, shard int) kv.Batch {
 }
 
 // expandValue returns the value with this ID: the ID followed by incompressible bytes derived from it.
+// Its last quarter is the same in all values, which exercises a store that replicates differences.
 func (l *Load) expandValue(id string) []byte {
 	var seed [32]byte
 	copy(seed[:], id)
 	value := make([]byte, max(l.config.ValueBytes, valueIDBytes))
+	suffixOffset := max(len(value)*3/4, valueIDBytes)
 	_, _ = rand.NewChaCha8(seed).Read(value[copy(value, id):]) // Read always succeeds.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value[suffixOffset:])
 	return value
 }
 

@@ -1,5 +1,5 @@
-// Package engine stores the applied state of a node's shards in one Pebble database. It has no
-// write-ahead log: a crash returns each shard to the state of an earlier Commit, no older than the
+// Package engine stores the applied state of a node's shards: a write-back table per shard in front
+// of one Pebble database. It has no write-ahead log. A crash returns each shard to the state of its
 // last Flush.
 package engine
 
@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -20,10 +21,10 @@ var ErrCorrupt = errors.New("engine data is corrupt")
 // Options configures an Engine.
 type Options struct {
 	FS vfs.FS
-	// Directory holds the database, and StagingDirectory the snapshots being received.
-	Directory, StagingDirectory    string
-	MemtableBytes, BlockCacheBytes int64
-	Logger                         *slog.Logger
+	// Directory holds the database, and StagingDirectory the files that are not yet ingested.
+	Directory, StagingDirectory string
+	BlockCacheBytes             int64
+	Logger                      *slog.Logger
 	// OnFailure is called once, with the first I/O error or corruption. It must not block. The
 	// engine writes nothing afterwards and must be closed.
 	OnFailure func(error)
@@ -60,17 +61,17 @@ func Open(options Options) (*Engine, error) {
 
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          e.fs,
-		Logger:                      pebbleLogger{e.options.Logger},
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   e.options.BlockCacheBytes,
-		MemTableSize:                uint64(e.options.MemtableBytes),
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		FS:                         e.fs,
+		Logger:                     pebbleLogger{e.options.Logger},
+		DisableWAL:                 true,
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		CacheSize:                  e.options.BlockCacheBytes,
+		MemTableSize:               64 << 10, // Unused: all writes are ingestions.
+		L0CompactionThreshold:      8,        // Four sublevels.
+		TargetFileSizes:            [7]int64{16 << 20, 16 << 20},
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              1 << 30,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = e.recordCorruption(fmt.Errorf("file %s: %w", info.Path, info.Details))
@@ -85,21 +86,19 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Inherited by the other levels.
+	// Most records of a flush are overwritten soon, so only compactions compress.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	// An ingestion that is queued behind the memtables would need the write-ahead log to be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
 	return options
 }
 
-// Flush makes every completed Commit durable.
-func (e *Engine) Flush() error {
-	return e.recordFailure(e.database.Flush())
-}
-
 // GetDiskBytes returns the disk space in use.
 func (e *Engine) GetDiskBytes() int64 { return int64(e.database.Metrics().DiskSpaceUsage()) }
 
-// Close closes the database without a Flush. All shards and snapshots must be closed first.
+// Close closes the database without a flush. All snapshot readers must be closed first.
 func (e *Engine) Close() error { return e.database.Close() }
 
 func (e *Engine) getFailure() error {

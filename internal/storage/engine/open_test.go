@@ -18,7 +18,7 @@ func TestFailedOpenLeavesNoGoroutine(t *testing.T) {
 		disk := faultfs.NewDisk(1)
 		openAndClose := func() error {
 			opened, err := Open(Options{
-				FS: disk.GetFS(), Directory: "/engine", StagingDirectory: "/staging", MemtableBytes: 256 << 10, BlockCacheBytes: 256 << 10,
+				FS: disk.GetFS(), Directory: "/engine", StagingDirectory: "/staging", BlockCacheBytes: 256 << 10,
 				Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
 			})
 			if err != nil {

@@ -1,10 +1,11 @@
 package engine
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,202 +19,174 @@ const (
 	dataTag
 	endTag
 
-	prefixBytes  = 5
-	versionBytes = 8
+	prefixBytes = 5
 )
-
-// maxPageBytes ends a scan page early.
-const maxPageBytes = 4 << 20
 
 func appendKey[K string | []byte](buffer []byte, shard uint32, tag byte, key K) []byte {
 	return append(append(binary.BigEndian.AppendUint32(buffer, shard), tag), key...)
 }
 
-func appendValue(buffer []byte, version kv.Version, value []byte) []byte {
-	return append(binary.LittleEndian.AppendUint64(buffer, uint64(version)), value...)
-}
-
-// Shard reads and writes the keys of one shard. GetCached, Scan and the snapshot constructors are
-// safe for concurrent use. One goroutine calls the other methods, and calls Commit before it becomes idle.
+// Shard holds the keys of one shard. Its methods are safe for concurrent use, except that calls of
+// Apply and InstallSnapshot must not overlap. Apply, FindCached and GetPressure perform no I/O.
 type Shard struct {
 	engine *Engine
 	number uint32
-	cache  keyCache
 
-	// batch and uncommitted hold the writes since the last Commit, which iterator does not see.
-	batch       *pebble.Batch
-	uncommitted map[string]record
-	iterator    *pebble.Iterator
-	keyBuffer   []byte
+	// flushMutex serializes the changes to the files.
+	flushMutex sync.Mutex
+	// generationMutex is held shared by a reader of the files, and exclusively to start a generation.
+	generationMutex sync.RWMutex
+
+	// mutex guards the remaining fields. It is never held during I/O.
+	mutex sync.Mutex
+	table recordTable
+	// generation changes whenever written records become clean. So a key that is not in the table has
+	// not been written in this generation.
+	generation uint64
+	// state is the argument of the last Apply, or nil if a flush has taken it.
+	state []byte
+	// The files may lack the keys in newKeys and flushingKeys. They have every other present key.
+	newKeys, flushingKeys *keySet
+	// lastKeys maps a first byte to an upper bound of the keys in the files that start with it. Keys that
+	// are created in ascending order exceed it, so their absence is known without I/O.
+	lastKeys *[256]string
 }
 
-// OpenShard returns the handle of a shard, with a key cache of at most cacheBytes. A shard must
-// have only one handle.
-func (e *Engine) OpenShard(number uint32, cacheBytes int) *Shard {
-	return &Shard{
-		engine:      e,
-		number:      number,
-		cache:       keyCache{generationBytes: cacheBytes / 2},
-		batch:       e.database.NewBatch(),
-		uncommitted: map[string]record{},
-	}
+// OpenShard returns the handle of a shard, with a table of about capacityBytes. A shard must have only one handle.
+func (e *Engine) OpenShard(number uint32, capacityBytes int) (*Shard, error) {
+	s := &Shard{engine: e, number: number, table: recordTable{capacityBytes: capacityBytes}}
+	return s, s.resetMemory()
 }
 
-// GetState returns the state that Commit or InstallSnapshot stored last, or nil.
-func (s *Shard) GetState() ([]byte, error) {
-	reader, err := s.NewSnapshotReader()
+// resetMemory discards everything that is not in the files.
+func (s *Shard) resetMemory() error {
+	iterator, err := s.newDataIterator("", "")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return reader.State, reader.Close()
+	lastKeys := &[256]string{}
+	for isValid := iterator.Last(); isValid; {
+		key := string(iterator.Key()[prefixBytes:])
+		lastKeys[key[0]] = key
+		isValid = iterator.SeekLT(appendKey(nil, s.number, dataTag, key[:1]))
+	}
+	if err := s.engine.recordCorruption(iterator.Close()); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.table, s.state, s.lastKeys = newRecordTable(s.table.capacityBytes), nil, lastKeys
+	s.newKeys, s.flushingKeys = &keySet{}, &keySet{}
+	s.generation++
+	return nil
 }
 
-// GetCached returns the current state of key if that needs no I/O.
-func (s *Shard) GetCached(key string) (kv.Result, bool) {
-	found, _ := s.cache.getRecord(key)
-	return kv.Result{Value: found.value, Version: found.version}, found.hasValue
+// Lookup is the search for one key.
+type Lookup struct {
+	Key string
+	// Record is nil until the state of the key is known.
+	Record Record
+	// IsWritten reports that Record has been in memory since Apply stored it.
+	IsWritten bool
+	hash      uint32
 }
 
-// Get returns the current value and version of key.
-func (s *Shard) Get(key string) (kv.Result, error) {
-	found, err := s.findRecord(key, true)
-	return kv.Result{Value: found.value, Version: found.version}, err
+// LookupSet is a batch of lookups. It remembers what Load has read, so that a later FindCached
+// succeeds even if the table has evicted those records.
+type LookupSet struct {
+	Lookups    []Lookup
+	generation uint64
 }
 
-// CompareAndSwap gives key the value and version if it has expectedVersion. Version 0 deletes it.
-// shouldCacheValue predicts a read of the value. The shard retains value.
-func (s *Shard) CompareAndSwap(key string, expectedVersion, version kv.Version, value []byte, shouldCacheValue bool) (isSwapped bool, err error) {
-	found, err := s.findRecord(key, false)
-	if err != nil || found.version != expectedVersion {
-		return false, err
-	}
-	if version == 0 {
-		value = nil
-	}
-	state := record{version: version, value: value, hasValue: true}
-	s.uncommitted[key] = state
-	if !shouldCacheValue {
-		state = record{version: version}
-	}
-	s.cache.putRecord(key, state)
-	return true, nil
+// AddKey adds a lookup. The key must not be empty.
+func (l *LookupSet) AddKey(key string) {
+	l.Lookups = append(l.Lookups, Lookup{Key: key, hash: hashKey(key)})
 }
 
-func (s *Shard) findRecord(key string, needsValue bool) (record, error) {
-	if found, ok := s.cache.getRecord(key); ok && (found.hasValue || !needsValue) {
-		return found, nil
-	}
-	if found, ok := s.uncommitted[key]; ok {
-		return found, nil
-	}
-	found, err := s.readRecord(key, needsValue)
-	if err == nil {
-		s.cache.putRecord(key, found)
-	}
-	return found, err
-}
-
-// readRecord uses an iterator, because pebble.DB.Get ignores the bloom filters of the last level.
-func (s *Shard) readRecord(key string, needsValue bool) (record, error) {
-	if s.iterator == nil {
-		var err error
-		if s.iterator, err = s.engine.database.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-			return record{}, s.engine.recordFailure(err)
+// FindCached sets each lookup to the current state of its key, and returns false if any needs Load.
+func (s *Shard) FindCached(set *LookupSet) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.table.prefetchRecords(set.Lookups)
+	isComplete := true
+	for index := range set.Lookups {
+		lookup := &set.Lookups[index]
+		switch found := s.table.findSlot(lookup.Key, lookup.hash); {
+		case found.record != nil:
+			lookup.Record, lookup.IsWritten, found.isReferenced = found.record, found.sequence != 0, true
+		case lookup.Key > s.lastKeys[lookup.Key[0]]:
+			lookup.Record, lookup.IsWritten = absentRecord, false
+		case lookup.Record == nil || set.generation != s.generation:
+			lookup.Record, isComplete = nil, false
 		}
 	}
-	s.keyBuffer = appendKey(s.keyBuffer[:0], s.number, dataTag, key)
-	if !s.iterator.SeekPrefixGE(s.keyBuffer) {
-		return record{hasValue: true}, s.engine.recordCorruption(s.iterator.Error())
+	set.generation = s.generation
+	return isComplete
+}
+
+// Load sets each lookup to a state that its key had during the call.
+func (s *Shard) Load(set *LookupSet) error {
+	s.generationMutex.RLock()
+	defer s.generationMutex.RUnlock()
+	if s.FindCached(set) {
+		return nil
 	}
-	version, value, err := s.decodeValue(s.iterator)
-	if !needsValue {
-		return record{version: version}, err
+	// pebble.DB.Get would ignore the bloom filters of the last level.
+	iterator, err := s.engine.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return s.engine.recordFailure(err)
 	}
-	return record{version: version, value: bytes.Clone(value), hasValue: true}, err
+	var storedKey []byte
+	for index := range set.Lookups {
+		lookup := &set.Lookups[index]
+		if lookup.Record != nil {
+			continue
+		}
+		var stored kv.Result
+		if storedKey = appendKey(storedKey[:0], s.number, dataTag, lookup.Key); iterator.SeekPrefixGE(storedKey) {
+			stored, err = s.decodeValue(iterator)
+		}
+		if err = errors.Join(err, iterator.Error()); err != nil {
+			break
+		}
+		record := append(NewRecord(lookup.Key, stored.Version, len(stored.Value)), stored.Value...)
+		s.mutex.Lock()
+		cached := s.table.putClean(record, lookup.hash)
+		s.mutex.Unlock()
+		lookup.Record, lookup.IsWritten = cached.record, cached.sequence != 0
+	}
+	return s.engine.recordCorruption(errors.Join(err, iterator.Close()))
 }
 
 // decodeValue returns a value that is valid until the iterator moves.
-func (s *Shard) decodeValue(iterator *pebble.Iterator) (kv.Version, []byte, error) {
+func (s *Shard) decodeValue(iterator *pebble.Iterator) (kv.Result, error) {
 	encoded, err := iterator.ValueAndErr()
 	if err == nil && len(encoded) < versionBytes {
 		err = fmt.Errorf("value in shard %d has %d bytes, expected at least %d", s.number, len(encoded), versionBytes)
 	}
 	if err != nil {
-		return 0, nil, s.engine.recordCorruption(err)
+		return kv.Result{}, s.engine.recordCorruption(err)
 	}
-	return kv.Version(binary.LittleEndian.Uint64(encoded)), encoded[versionBytes:], nil
+	return kv.Result{Version: kv.Version(binary.LittleEndian.Uint64(encoded)), Value: encoded[versionBytes:]}, nil
 }
 
-// Commit atomically stores the writes since the last Commit together with state. A nil state means
-// that there were only reads.
-func (s *Shard) Commit(state []byte) error {
-	if err := s.closeIterator(); err != nil || state == nil {
-		return s.engine.recordCorruption(err)
-	}
-	for key, written := range s.uncommitted {
-		var operation *pebble.DeferredBatchOp
-		if written.version == 0 {
-			operation = s.batch.DeleteDeferred(prefixBytes + len(key))
-		} else {
-			operation = s.batch.SetDeferred(prefixBytes+len(key), versionBytes+len(written.value))
-			appendValue(operation.Value[:0], written.version, written.value)
-		}
-		appendKey(operation.Key[:0], s.number, dataTag, key)
-		if err := operation.Finish(); err != nil {
-			return s.engine.recordFailure(err)
+// Apply atomically stores records, in order, together with state, which must not be nil.
+func (s *Shard) Apply(records []Record, state []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range records {
+		if previous := s.table.putDirty(record); (previous == nil || previous.GetVersion() == 0) && record.GetVersion() != 0 {
+			s.newKeys.addKey(strings.Clone(record.GetKey()))
 		}
 	}
-	clear(s.uncommitted)
-	s.keyBuffer = appendKey(s.keyBuffer[:0], s.number, stateTag, "")
-	err := errors.Join(s.batch.Set(s.keyBuffer, state, nil), s.batch.Commit(pebble.NoSync))
-	s.batch.Reset()
-	return s.engine.recordFailure(err)
+	s.state = state
 }
 
-// Scan returns one page of the committed keys.
-func (s *Shard) Scan(request kv.ScanRequest) (kv.ScanResult, error) {
-	options := &pebble.IterOptions{
-		LowerBound: appendKey(nil, s.number, dataTag, request.Start),
-		UpperBound: appendKey(nil, s.number, endTag, ""),
-	}
-	if request.End != "" {
-		if request.End <= request.Start {
-			return kv.ScanResult{}, nil
-		}
-		options.UpperBound = appendKey(nil, s.number, dataTag, request.End)
-	}
-	iterator, err := s.engine.database.NewIter(options)
-	if err != nil {
-		return kv.ScanResult{}, s.engine.recordFailure(err)
-	}
-	iterator.First()
-	page, err := s.readPage(iterator, request.Limit, maxPageBytes)
-	return page, s.engine.recordCorruption(errors.Join(err, iterator.Close()))
+// GetPressure reports whether a Flush should start, and whether one must complete before the next Apply.
+func (s *Shard) GetPressure() (shouldFlush, isFull bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := &s.table
+	dirtyBytes := t.dirtyBytes + s.newKeys.sizeBytes
+	return dirtyBytes > t.capacityBytes/2, dirtyBytes+t.flushingBytes > t.capacityBytes
 }
-
-// readPage reads from the iterator's position until it has maxCount entries or maxBytes.
-func (s *Shard) readPage(iterator *pebble.Iterator, maxCount, maxBytes int) (kv.ScanResult, error) {
-	var page kv.ScanResult
-	for pageBytes := 0; iterator.Valid() && len(page.Entries) < maxCount && pageBytes < maxBytes; iterator.Next() {
-		version, value, err := s.decodeValue(iterator)
-		if err != nil {
-			return kv.ScanResult{}, err
-		}
-		key := iterator.Key()
-		page.Entries = append(page.Entries, kv.Entry{Key: string(key[prefixBytes:]), Value: bytes.Clone(value), Version: version})
-		pageBytes += len(key) + versionBytes + len(value)
-	}
-	page.HasMore = iterator.Valid()
-	return page, s.engine.recordCorruption(iterator.Error())
-}
-
-func (s *Shard) closeIterator() error {
-	iterator := s.iterator
-	if s.iterator = nil; iterator == nil {
-		return nil
-	}
-	return iterator.Close()
-}
-
-// Close discards the uncommitted writes.
-func (s *Shard) Close() error { return errors.Join(s.closeIterator(), s.batch.Close()) }

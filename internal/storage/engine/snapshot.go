@@ -3,9 +3,8 @@ package engine
 import (
 	"bytes"
 	"context"
-	"errors"
+	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -18,17 +17,20 @@ import (
 // maxStagedFileBytes bounds the index and the bloom filter that a SnapshotWriter holds in memory.
 const maxStagedFileBytes = 64 << 20
 
-// SnapshotReader reads a shard as of one Commit.
+// SnapshotReader reads a shard as of one Apply.
 type SnapshotReader struct {
-	// State is the state stored by that Commit, or nil if there was none.
+	// State is the state stored by that Apply, or nil if there was none.
 	State []byte
 
 	shard    *Shard
 	iterator *pebble.Iterator
 }
 
-// NewSnapshotReader starts reading the committed contents of the shard.
+// NewSnapshotReader flushes the shard and starts reading its files.
 func (s *Shard) NewSnapshotReader() (*SnapshotReader, error) {
+	if err := s.Flush(); err != nil {
+		return nil, err
+	}
 	stateKey := appendKey(nil, s.number, stateTag, "")
 	iterator, err := s.engine.database.NewIter(&pebble.IterOptions{LowerBound: stateKey, UpperBound: appendKey(nil, s.number, endTag, "")})
 	if err != nil {
@@ -47,28 +49,54 @@ func (s *Shard) NewSnapshotReader() (*SnapshotReader, error) {
 	return reader, nil
 }
 
+// GetState returns the state that Apply or InstallSnapshot stored last, or nil.
+func (s *Shard) GetState() ([]byte, error) {
+	reader, err := s.NewSnapshotReader()
+	if err != nil {
+		return nil, err
+	}
+	return reader.State, reader.Close()
+}
+
 // ReadPage returns the next entries, and stops after the entry that reaches maxBytes.
 func (r *SnapshotReader) ReadPage(maxBytes int) (kv.ScanResult, error) {
-	return r.shard.readPage(r.iterator, math.MaxInt, maxBytes)
+	var page kv.ScanResult
+	for pageBytes := 0; r.iterator.Valid() && pageBytes < maxBytes; r.iterator.Next() {
+		stored, err := r.shard.decodeValue(r.iterator)
+		if err != nil {
+			return kv.ScanResult{}, err
+		}
+		key := r.iterator.Key()
+		page.Entries = append(page.Entries, kv.Entry{Key: string(key[prefixBytes:]), Value: bytes.Clone(stored.Value), Version: stored.Version})
+		pageBytes += len(key) + versionBytes + len(stored.Value)
+	}
+	page.HasMore = r.iterator.Valid()
+	return page, r.shard.engine.recordCorruption(r.iterator.Error())
 }
 
 // Close releases the files that the reader pins.
 func (r *SnapshotReader) Close() error { return r.iterator.Close() }
 
-// SnapshotWriter stages the new contents of a shard in table files.
+// SnapshotWriter stages contents of a shard in table files.
 type SnapshotWriter struct {
-	shard       *Shard
-	paths       []string
-	table       *sstable.Writer
-	tableBytes  int
-	lastKey     []byte
-	valueBuffer []byte
+	shard *Shard
+	// level selects the options of the files.
+	level      int
+	paths      []string
+	table      *sstable.Writer
+	tableBytes int
+
+	lastKey, keyBuffer, valueBuffer []byte
 }
 
 // NewSnapshotWriter starts staging a snapshot whose state is state.
 func (s *Shard) NewSnapshotWriter(state []byte) (*SnapshotWriter, error) {
-	writer := &SnapshotWriter{shard: s}
-	if err := writer.writeRecord(appendKey(nil, s.number, stateTag, ""), state); err != nil {
+	return s.newTableWriter(state, len(s.engine.pebbleOptions.Levels)-1)
+}
+
+func (s *Shard) newTableWriter(state []byte, level int) (*SnapshotWriter, error) {
+	writer := &SnapshotWriter{shard: s, level: level}
+	if err := writeRecord(writer, stateTag, "", state, false); err != nil {
 		writer.Discard()
 		return nil, err
 	}
@@ -77,15 +105,19 @@ func (s *Shard) NewSnapshotWriter(state []byte) (*SnapshotWriter, error) {
 
 // AddEntry stages one key. Keys must be added in ascending order.
 func (w *SnapshotWriter) AddEntry(key []byte, version kv.Version, value []byte) error {
-	w.valueBuffer = appendValue(w.valueBuffer[:0], version, value)
-	return w.writeRecord(appendKey(nil, w.shard.number, dataTag, key), w.valueBuffer)
+	if len(key) == 0 {
+		return fmt.Errorf("snapshot of shard %d has an empty key", w.shard.number)
+	}
+	w.valueBuffer = append(binary.LittleEndian.AppendUint64(w.valueBuffer[:0], uint64(version)), value...)
+	return writeRecord(w, dataTag, key, w.valueBuffer, false)
 }
 
-func (w *SnapshotWriter) writeRecord(key, value []byte) error {
-	if bytes.Compare(key, w.lastKey) <= 0 {
+func writeRecord[K string | []byte](w *SnapshotWriter, tag byte, key K, value []byte, isDeletion bool) error {
+	storedKey := appendKey(w.keyBuffer[:0], w.shard.number, tag, key)
+	if bytes.Compare(storedKey, w.lastKey) <= 0 {
 		return fmt.Errorf("keys in the snapshot of shard %d are not in ascending order", w.shard.number)
 	}
-	w.lastKey = key
+	w.lastKey, w.keyBuffer = storedKey, w.lastKey
 	engine := w.shard.engine
 	if w.table == nil {
 		path := engine.fs.PathJoin(engine.options.StagingDirectory, fmt.Sprintf("%d.sst", engine.stagedCount.Add(1)))
@@ -94,11 +126,17 @@ func (w *SnapshotWriter) writeRecord(key, value []byte) error {
 			return engine.recordFailure(err)
 		}
 		w.paths = append(w.paths, path)
-		options := engine.pebbleOptions.MakeWriterOptions(0, engine.database.TableFormat())
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: engine.pebbleOptions.BytesPerSync})
+		options := engine.pebbleOptions.MakeWriterOptions(w.level, engine.database.TableFormat())
 		w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	}
-	err := w.table.Set(key, value)
-	if w.tableBytes += len(key) + len(value); err == nil && w.tableBytes >= maxStagedFileBytes {
+	var err error
+	if isDeletion {
+		err = w.table.Delete(storedKey)
+	} else {
+		err = w.table.Set(storedKey, value)
+	}
+	if w.tableBytes += len(storedKey) + len(value); err == nil && w.tableBytes >= maxStagedFileBytes {
 		return w.finishFile()
 	}
 	return engine.recordFailure(err)
@@ -124,15 +162,20 @@ func (w *SnapshotWriter) Discard() {
 }
 
 // InstallSnapshot durably replaces the contents and the state of the shard by those that writer
-// has staged. A crash leaves either all of the old contents or all of the new. The shard must have no
-// uncommitted writes.
+// has staged. A crash leaves either all of the old contents or all of the new.
 func (s *Shard) InstallSnapshot(writer *SnapshotWriter) error {
 	if err := writer.finishFile(); err != nil {
 		return err
 	}
-	s.cache.removeAll()
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	s.generationMutex.Lock()
+	defer s.generationMutex.Unlock()
 	span := pebble.KeyRange{Start: appendKey(nil, s.number, stateTag, ""), End: appendKey(nil, s.number, endTag, "")}
 	_, err := s.engine.database.IngestAndExcise(context.Background(), writer.paths, nil, nil, span)
 	writer.paths = nil
-	return s.engine.recordFailure(errors.Join(err, s.closeIterator()))
+	if err := s.engine.recordFailure(err); err != nil {
+		return err
+	}
+	return s.resetMemory()
 }

@@ -23,120 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Command is the payload of a Raft entry, after one format version byte.
-type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mutations     []*Mutation            `protobuf:"bytes,1,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Command) Reset() {
-	*x = Command{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Command) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Command) ProtoMessage() {}
-
-func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Command.ProtoReflect.Descriptor instead.
-func (*Command) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Command) GetMutations() []*Mutation {
-	if x != nil {
-		return x.Mutations
-	}
-	return nil
-}
-
-// Mutation is one compare-and-swap or compare-and-delete.
-type Mutation struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Key             []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	ExpectedVersion uint64                 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	Value           []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	IsDelete        bool                   `protobuf:"varint,4,opt,name=is_delete,json=isDelete,proto3" json:"is_delete,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Mutation) Reset() {
-	*x = Mutation{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Mutation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Mutation) ProtoMessage() {}
-
-func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
-func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Mutation) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Mutation) GetExpectedVersion() uint64 {
-	if x != nil {
-		return x.ExpectedVersion
-	}
-	return 0
-}
-
-func (x *Mutation) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *Mutation) GetIsDelete() bool {
-	if x != nil {
-		return x.IsDelete
-	}
-	return false
-}
-
 // LogPosition identifies a Raft entry. Positions are ordered by term, then by index.
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +34,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +46,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +59,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{2}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -202,7 +88,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +100,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +113,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{3}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ShardState) GetApplied() *LogPosition {
@@ -262,7 +148,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +160,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +173,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Frame) GetSender() *Endpoint {
@@ -352,7 +238,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +250,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +263,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Endpoint) GetIncarnation() uint64 {
@@ -414,7 +300,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +312,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +325,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftMessage) GetShard() uint32 {
@@ -524,7 +410,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +422,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +435,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -589,7 +475,7 @@ type StateReport struct {
 
 func (x *StateReport) Reset() {
 	*x = StateReport{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +487,7 @@ func (x *StateReport) String() string {
 func (*StateReport) ProtoMessage() {}
 
 func (x *StateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +500,7 @@ func (x *StateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReport.ProtoReflect.Descriptor instead.
 func (*StateReport) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateReport) GetShard() uint32 {
@@ -669,7 +555,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +567,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +580,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotChunk) GetShard() uint32 {
@@ -758,7 +644,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +656,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +669,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRecord) GetKey() []byte {
@@ -822,7 +708,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +720,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +733,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotAck) GetShard() uint32 {
@@ -882,14 +768,7 @@ var File_jubilee_storage_v1_storage_proto protoreflect.FileDescriptor
 
 const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/storage/v1/storage.proto\x12\x12jubilee.storage.v1\"E\n" +
-	"\aCommand\x12:\n" +
-	"\tmutations\x18\x01 \x03(\v2\x1c.jubilee.storage.v1.MutationR\tmutations\"z\n" +
-	"\bMutation\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
-	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1b\n" +
-	"\tis_delete\x18\x04 \x01(\bR\bisDelete\"7\n" +
+	" jubilee/storage/v1/storage.proto\x12\x12jubilee.storage.v1\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"_\n" +
@@ -964,39 +843,36 @@ func file_jubilee_storage_v1_storage_proto_rawDescGZIP() []byte {
 	return file_jubilee_storage_v1_storage_proto_rawDescData
 }
 
-var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_jubilee_storage_v1_storage_proto_goTypes = []any{
-	(*Command)(nil),        // 0: jubilee.storage.v1.Command
-	(*Mutation)(nil),       // 1: jubilee.storage.v1.Mutation
-	(*LogPosition)(nil),    // 2: jubilee.storage.v1.LogPosition
-	(*ShardState)(nil),     // 3: jubilee.storage.v1.ShardState
-	(*Frame)(nil),          // 4: jubilee.storage.v1.Frame
-	(*Endpoint)(nil),       // 5: jubilee.storage.v1.Endpoint
-	(*RaftMessage)(nil),    // 6: jubilee.storage.v1.RaftMessage
-	(*RaftEntry)(nil),      // 7: jubilee.storage.v1.RaftEntry
-	(*StateReport)(nil),    // 8: jubilee.storage.v1.StateReport
-	(*SnapshotChunk)(nil),  // 9: jubilee.storage.v1.SnapshotChunk
-	(*SnapshotRecord)(nil), // 10: jubilee.storage.v1.SnapshotRecord
-	(*SnapshotAck)(nil),    // 11: jubilee.storage.v1.SnapshotAck
+	(*LogPosition)(nil),    // 0: jubilee.storage.v1.LogPosition
+	(*ShardState)(nil),     // 1: jubilee.storage.v1.ShardState
+	(*Frame)(nil),          // 2: jubilee.storage.v1.Frame
+	(*Endpoint)(nil),       // 3: jubilee.storage.v1.Endpoint
+	(*RaftMessage)(nil),    // 4: jubilee.storage.v1.RaftMessage
+	(*RaftEntry)(nil),      // 5: jubilee.storage.v1.RaftEntry
+	(*StateReport)(nil),    // 6: jubilee.storage.v1.StateReport
+	(*SnapshotChunk)(nil),  // 7: jubilee.storage.v1.SnapshotChunk
+	(*SnapshotRecord)(nil), // 8: jubilee.storage.v1.SnapshotRecord
+	(*SnapshotAck)(nil),    // 9: jubilee.storage.v1.SnapshotAck
 }
 var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
-	1,  // 0: jubilee.storage.v1.Command.mutations:type_name -> jubilee.storage.v1.Mutation
-	2,  // 1: jubilee.storage.v1.ShardState.applied:type_name -> jubilee.storage.v1.LogPosition
-	5,  // 2: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	5,  // 3: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	6,  // 4: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	8,  // 5: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	9,  // 6: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	11, // 7: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	7,  // 8: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	2,  // 9: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	3,  // 10: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	10, // 11: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 0: jubilee.storage.v1.ShardState.applied:type_name -> jubilee.storage.v1.LogPosition
+	3,  // 1: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	3,  // 2: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	4,  // 3: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	6,  // 4: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	7,  // 5: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	9,  // 6: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	5,  // 7: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	0,  // 8: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 9: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	8,  // 10: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }
@@ -1010,7 +886,7 @@ func file_jubilee_storage_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_storage_v1_storage_proto_rawDesc), len(file_jubilee_storage_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

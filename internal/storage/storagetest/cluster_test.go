@@ -87,7 +87,7 @@ func (c *cluster) openNode(id nodeID) (err error) {
 		ClusterID: "test", NodeID: id, DataDirectory: dataDirectory, FS: m.disk.GetFS(), Replicas: c.replicas, Network: started,
 		Logger:       m.newLogger(c.t),
 		TickInterval: testTick, RequestTimeout: 5 * electionTimeout,
-		LogSegmentBytes: 16 << 10, LogRetentionBytes: logRetentionBytes, MemtableBytes: 128 << 10,
+		LogSegmentBytes: 16 << 10, LogRetentionBytes: logRetentionBytes,
 		BlockCacheBytes: 64 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 8 << 10,
 	}
 	if c.options.adjustConfig != nil {

@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"jubilee.example/jubilee/internal/storage/delta"
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/kv"
+)
+
+// A command is the data of a Raft entry: formatVersion, then the writes of the CAS operations that
+// succeeded on the leader. A write is its kind, its key and the fields below. An integer is an
+// unsigned varint, and a byte string has its length in front.
+const (
+	writeDeletion = iota + 1
+	writeValue    // value
+	writeDelta    // version of the key before this entry, length of the value, delta against the value of that version
+)
+
+const (
+	// mutationIndexBits is the width of a write's index within its entry. The version that a write
+	// assigns is the entry's index followed by these bits, so it never repeats.
+	mutationIndexBits = 16
+	maxEntryMutations = 1 << mutationIndexBits
+	// deltaOverheadBytes is what a delta must save to be worth its fields and a follower's lookup.
+	deltaOverheadBytes = 16
+)
+
+var errMalformedCommand = errors.New("malformed command")
+
+func getWriteVersion(entryIndex uint64, writeIndex int) kv.Version {
+	return kv.Version(entryIndex<<mutationIndexBits | uint64(writeIndex))
+}
+
+func appendString[S string | []byte](buffer []byte, data S) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
+}
+
+// commandEncoder builds one command at a time in reusable buffers.
+type commandEncoder struct {
+	command, deltaBuffer []byte
+	deltas               delta.Encoder
+}
+
+func (e *commandEncoder) startCommand() { e.command = append(e.command[:0], formatVersion) }
+
+// appendWrite encodes record, as a delta if base is not nil and that is shorter.
+func (e *commandEncoder) appendWrite(record, base engine.Record) {
+	key, written := record.GetKey(), record.GetResult()
+	if written.Version == 0 {
+		e.command = appendString(append(e.command, writeDeletion), key)
+		return
+	}
+	if base != nil && base.GetVersion() != 0 {
+		e.deltaBuffer = e.deltas.AppendDelta(e.deltaBuffer[:0], base.GetResult().Value, written.Value)
+		if len(e.deltaBuffer)+deltaOverheadBytes < len(written.Value) {
+			e.command = appendString(append(e.command, writeDelta), key)
+			e.command = binary.AppendUvarint(binary.AppendUvarint(e.command, uint64(base.GetVersion())), uint64(len(written.Value)))
+			e.command = appendString(e.command, e.deltaBuffer)
+			return
+		}
+	}
+	e.command = appendString(appendString(append(e.command, writeValue), key), written.Value)
+}
+
+// finishCommand returns a copy of the command.
+func (e *commandEncoder) finishCommand() []byte {
+	command := append([]byte(nil), e.command...)
+	if cap(e.command)+cap(e.deltaBuffer) > 4*maxAppendBytes {
+		e.command, e.deltaBuffer = nil, nil
+	}
+	return command
+}
+
+// commandWrite is one decoded write. Its key and payload alias the command.
+type commandWrite struct {
+	kind                    byte
+	key                     string
+	baseVersion, valueBytes uint64
+	payload                 []byte
+}
+
+// commandDecoder reads the fields of a command. After the first error every read returns a zero value.
+type commandDecoder struct {
+	data      []byte
+	isInvalid bool
+}
+
+func (d *commandDecoder) readInteger() uint64 {
+	value, length := binary.Uvarint(d.data)
+	if length <= 0 {
+		d.data, d.isInvalid = nil, true
+		return 0
+	}
+	d.data = d.data[length:]
+	return value
+}
+
+func (d *commandDecoder) readBytes() (value []byte) {
+	if length := d.readInteger(); length > uint64(len(d.data)) {
+		d.data, d.isInvalid = nil, true
+	} else {
+		value, d.data = d.data[:length], d.data[length:]
+	}
+	return value
+}
+
+// decodeCommand appends the writes of data, which must be immutable. The first entry of a term has no data.
+func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
+	if len(data) == 0 {
+		return writes, nil
+	}
+	if data[0] != formatVersion {
+		return nil, fmt.Errorf("command has format version %d, expected %d", data[0], formatVersion)
+	}
+	for decoder := (commandDecoder{data: data[1:]}); len(decoder.data) > 0; {
+		write := commandWrite{kind: decoder.data[0]}
+		decoder.data = decoder.data[1:]
+		key := decoder.readBytes()
+		write.key = unsafe.String(unsafe.SliceData(key), len(key))
+		switch write.kind {
+		case writeDeletion:
+		case writeValue:
+			write.payload = decoder.readBytes()
+		case writeDelta:
+			write.baseVersion, write.valueBytes = decoder.readInteger(), decoder.readInteger()
+			write.payload = decoder.readBytes()
+		default:
+			return nil, fmt.Errorf("%w: write %d has kind %d", errMalformedCommand, len(writes), write.kind)
+		}
+		if decoder.isInvalid || len(key) == 0 || len(key) > kv.MaxKeyBytes || write.valueBytes > kv.MaxValueBytes || len(writes) == maxEntryMutations {
+			return nil, fmt.Errorf("%w: write %d is truncated or exceeds a limit", errMalformedCommand, len(writes))
+		}
+		writes = append(writes, write)
+	}
+	return writes, nil
+}
+
+// buildRecord returns the record that w stores. base is the current record of the key if w is a delta.
+func (w *commandWrite) buildRecord(version kv.Version, base engine.Record) (engine.Record, error) {
+	switch w.kind {
+	case writeDeletion:
+		return engine.NewRecord(w.key, 0, 0), nil
+	case writeValue:
+		return append(engine.NewRecord(w.key, version, len(w.payload)), w.payload...), nil
+	}
+	if uint64(base.GetVersion()) != w.baseVersion {
+		return nil, fmt.Errorf("%w: delta needs version %d of its key, but the replica has version %d", engine.ErrCorrupt, w.baseVersion, base.GetVersion())
+	}
+	return delta.AppendTarget(engine.NewRecord(w.key, version, int(w.valueBytes)), base.GetResult().Value, w.payload, int(w.valueBytes))
+}

@@ -1,0 +1,55 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/kv"
+)
+
+func newTestRecord(version kv.Version, value []byte) engine.Record {
+	return append(engine.NewRecord("key", version, len(value)), value...)
+}
+
+func encodeTestCommand(record, base engine.Record) []byte {
+	var encoder commandEncoder
+	encoder.startCommand()
+	encoder.appendWrite(record, base)
+	return encoder.finishCommand()
+}
+
+func TestDeltaAgainstAnotherVersionIsCorruption(t *testing.T) {
+	value := bytes.Repeat([]byte("value"), 100)
+	writes, err := decodeCommand(nil, encodeTestCommand(newTestRecord(2, value), newTestRecord(1, value)))
+	require.NoError(t, err)
+	_, err = writes[0].buildRecord(2, newTestRecord(3, value))
+	require.ErrorIs(t, err, engine.ErrCorrupt)
+}
+
+func FuzzDecodeCommand(f *testing.F) {
+	value := bytes.Repeat([]byte("value"), 20)
+	f.Add([]byte{formatVersion + 1}, []byte{})
+	f.Add(encodeTestCommand(newTestRecord(0, nil), nil), value)
+	f.Add(encodeTestCommand(newTestRecord(2, value), newTestRecord(1, value)), value)
+	f.Fuzz(func(t *testing.T, data, baseValue []byte) {
+		base := newTestRecord(1, baseValue)
+		writes, _ := decodeCommand(nil, data)
+		for _, write := range writes {
+			if record, err := write.buildRecord(2, base); err == nil {
+				require.Equal(t, write.key, record.GetKey())
+			}
+		}
+		for _, expected := range []engine.Record{newTestRecord(0, nil), newTestRecord(2, slices.Concat(data, baseValue))} {
+			writes, err := decodeCommand(nil, encodeTestCommand(expected, base))
+			require.NoError(t, err)
+			require.Len(t, writes, 1)
+			actual, err := writes[0].buildRecord(2, base)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+}

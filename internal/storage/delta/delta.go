@@ -1,0 +1,116 @@
+// Package delta encodes a byte string as ranges of an earlier one plus the bytes that are new.
+//
+// A delta is a sequence of instructions. An instruction is the length of a literal, the literal, the
+// length of a range of the base and, unless that is zero, its offset. Integers are unsigned varints.
+package delta
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+)
+
+// ErrMalformed means that a delta does not fit its base or the length of its target.
+var ErrMalformed = errors.New("malformed delta")
+
+const (
+	wordBytes = 8
+	tableBits = 12
+	// The base is indexed at multiples of a power of two, and the target is probed at an odd stride. The
+	// two meet in any common range that is longer than their product.
+	probeStride = 3
+)
+
+// Encoder computes deltas. Its zero value is ready for use. It is not safe for concurrent use.
+type Encoder struct {
+	// offsets maps the hash of a word to its offset in the base. It is never cleared, because each
+	// candidate is compared with the base.
+	offsets [1 << tableBits]uint32
+}
+
+func hashWord(word uint64) uint64 { return word * 0x9E3779B97F4A7C15 >> (64 - tableBits) }
+
+func loadWord(data []byte, offset int) uint64 { return binary.LittleEndian.Uint64(data[offset:]) }
+
+// AppendDelta appends the delta from base to target. Both must be shorter than 4 GiB.
+func (e *Encoder) AppendDelta(buffer, base, target []byte) []byte {
+	indexStride := wordBytes << bits.Len(uint(len(base)/(wordBytes*len(e.offsets)/2)))
+	for offset := 0; offset+wordBytes <= len(base); offset += indexStride {
+		e.offsets[hashWord(loadWord(base, offset))] = uint32(offset)
+	}
+	literalStart := 0
+	for position := 0; position+wordBytes <= len(target); {
+		word := loadWord(target, position)
+		source := int(e.offsets[hashWord(word)])
+		if source+wordBytes > len(base) || loadWord(base, source) != word {
+			position += probeStride
+			continue
+		}
+		for position > literalStart && source > 0 && target[position-1] == base[source-1] {
+			position, source = position-1, source-1
+		}
+		length := countCommonPrefix(base[source:], target[position:])
+		buffer = binary.AppendUvarint(appendLiteral(buffer, target[literalStart:position]), uint64(length))
+		buffer = binary.AppendUvarint(buffer, uint64(source))
+		position += length
+		literalStart = position
+	}
+	if literalStart < len(target) {
+		buffer = append(appendLiteral(buffer, target[literalStart:]), 0)
+	}
+	return buffer
+}
+
+func appendLiteral(buffer, literal []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(literal))), literal...)
+}
+
+func countCommonPrefix(a, b []byte) int {
+	const blockBytes = 64
+	length, limit := 0, min(len(a), len(b))
+	for length+blockBytes <= limit && [blockBytes]byte(a[length:]) == [blockBytes]byte(b[length:]) {
+		length += blockBytes
+	}
+	for ; length+wordBytes <= limit; length += wordBytes {
+		if difference := loadWord(a, length) ^ loadWord(b, length); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
+// AppendTarget appends the target that delta encodes, which must have exactly targetBytes.
+func AppendTarget(buffer, base, delta []byte, targetBytes int) ([]byte, error) {
+	end := len(buffer) + targetBytes
+	// readInteger returns -1 for an integer that is truncated or above limit.
+	readInteger := func(limit int) int {
+		value, length := binary.Uvarint(delta)
+		if length <= 0 || limit < 0 || value > uint64(limit) {
+			return -1
+		}
+		delta = delta[length:]
+		return int(value)
+	}
+	for len(delta) > 0 {
+		literalBytes := readInteger(end - len(buffer))
+		if literalBytes < 0 || literalBytes > len(delta) {
+			return nil, ErrMalformed
+		}
+		buffer, delta = append(buffer, delta[:literalBytes]...), delta[literalBytes:]
+		rangeBytes, offset := readInteger(end-len(buffer)), 0
+		if rangeBytes > 0 {
+			offset = readInteger(len(base) - rangeBytes)
+		}
+		if rangeBytes < 0 || offset < 0 {
+			return nil, ErrMalformed
+		}
+		buffer = append(buffer, base[offset:offset+rangeBytes]...)
+	}
+	if len(buffer) != end {
+		return nil, ErrMalformed
+	}
+	return buffer, nil
+}

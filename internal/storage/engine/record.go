@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	keyLengthBytes = 2
+	versionBytes   = 8
+)
+
+// Record is the state of one key in one allocation without pointers: the length of the key, the
+// key, the version and the value. Version 0 means that the key is absent. A record is immutable once
+// its value has been appended, so readers and flushes share it without a copy.
+type Record []byte
+
+// absentRecord stands for any key that is known to be absent and is not in the table.
+var absentRecord = NewRecord("", 0, 0)
+
+// NewRecord returns a record to which the caller appends a value of valueBytes.
+func NewRecord(key string, version kv.Version, valueBytes int) Record {
+	data := make([]byte, 0, keyLengthBytes+len(key)+versionBytes+valueBytes)
+	data = append(binary.LittleEndian.AppendUint16(data, uint16(len(key))), key...)
+	return binary.LittleEndian.AppendUint64(data, uint64(version))
+}
+
+func (r Record) getKeyLength() int { return int(binary.LittleEndian.Uint16(r)) }
+
+// GetKey returns a string that keeps the whole record in memory.
+func (r Record) GetKey() string { return unsafe.String(&r[keyLengthBytes], r.getKeyLength()) }
+
+// getStoredValue returns the version followed by the value.
+func (r Record) getStoredValue() []byte { return r[keyLengthBytes+r.getKeyLength():] }
+
+// GetVersion returns the version, or 0 if the key is absent.
+func (r Record) GetVersion() kv.Version {
+	return kv.Version(binary.LittleEndian.Uint64(r.getStoredValue()))
+}
+
+// GetResult returns the result of a read of the key.
+func (r Record) GetResult() kv.Result {
+	if version := r.GetVersion(); version != 0 {
+		return kv.Result{Version: version, Value: r.getStoredValue()[versionBytes:]}
+	}
+	return kv.Result{}
+}

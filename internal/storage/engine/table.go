@@ -1,0 +1,174 @@
+package engine
+
+import "hash/maphash"
+
+const (
+	// recordOverheadBytes approximates the slots and the allocation padding of one record.
+	recordOverheadBytes = 160
+	minSlotCount        = 16
+	// clockStride is odd, so the clock hand visits every slot. A hand that moved to the adjacent slot
+	// would leave the slots ahead of it much fuller than the average, and make probes long.
+	clockStride = 0x9E3779B1
+)
+
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(key string) uint32 { return uint32(maphash.String(hashSeed, key)) }
+
+func getRecordBytes(record Record) int { return recordOverheadBytes + len(record) }
+
+type slot struct {
+	record Record // Nil in an empty slot.
+	// sequence numbers the records in the order in which they became dirty. It is 0 for a record that
+	// was read from the files.
+	sequence     uint64
+	hash         uint32
+	isReferenced bool
+}
+
+// recordTable is a write-back cache: a hash table with linear probing and CLOCK eviction. A record is
+// dirty until a flush takes it, then flushing, then clean. Only clean records are evicted.
+//
+// It is not a Go map because a lookup is bound by memory latency: a slot takes one cache miss, and
+// the misses of a batch overlap.
+type recordTable struct {
+	capacityBytes int
+
+	slots                   []slot
+	recordCount, totalBytes int
+	clockHand               uint32
+
+	// dirty holds the records with the sequences after flushingSequence. Those through cleanSequence are clean.
+	dirty                           []Record
+	flushingSequence, cleanSequence uint64
+	dirtyBytes, flushingBytes       int
+
+	// prefetchSum keeps the compiler from removing the loads of prefetchRecords.
+	prefetchSum byte
+}
+
+func newRecordTable(capacityBytes int) recordTable {
+	return recordTable{capacityBytes: capacityBytes, slots: make([]slot, minSlotCount)}
+}
+
+func (t *recordTable) getMask() uint32 { return uint32(len(t.slots) - 1) }
+
+// findSlot returns the slot of key, or the empty slot in which to insert it.
+func (t *recordTable) findSlot(key string, hash uint32) *slot {
+	for index, mask := hash, t.getMask(); ; index++ {
+		if s := &t.slots[index&mask]; s.record == nil || (s.hash == hash && s.record.GetKey() == key) {
+			return s
+		}
+	}
+}
+
+// prefetchRecords loads the first slot of each lookup and then its record. The loads of one loop are
+// independent, so the processor waits for them together.
+func (t *recordTable) prefetchRecords(lookups []Lookup) {
+	mask, sum := t.getMask(), byte(0)
+	for index := range lookups {
+		sum += byte(t.slots[lookups[index].hash&mask].hash)
+	}
+	for index := range lookups {
+		if record := t.slots[lookups[index].hash&mask].record; len(record) > 0 {
+			sum += record[0]
+		}
+	}
+	t.prefetchSum = sum
+}
+
+// putClean caches a record from the files unless its key is present, and returns the key's slot contents.
+func (t *recordTable) putClean(record Record, hash uint32) slot {
+	s := t.findSlot(record.GetKey(), hash)
+	if s.record != nil {
+		return *s
+	}
+	inserted := slot{record: record, hash: hash}
+	*s = inserted
+	t.recordCount++
+	t.totalBytes += getRecordBytes(record)
+	t.enforceLimits()
+	return inserted
+}
+
+// putDirty stores a written record, and returns the record that it replaces, or nil.
+func (t *recordTable) putDirty(record Record) Record {
+	key := record.GetKey()
+	hash := hashKey(key)
+	s := t.findSlot(key, hash)
+	previous := s.record
+	if previous == nil {
+		t.recordCount++
+	} else {
+		t.totalBytes -= getRecordBytes(previous)
+	}
+	if s.sequence > t.flushingSequence {
+		t.dirty[s.sequence-t.flushingSequence-1] = record
+		t.dirtyBytes -= getRecordBytes(previous)
+	} else {
+		t.dirty = append(t.dirty, record)
+		s.sequence = t.flushingSequence + uint64(len(t.dirty))
+	}
+	s.record, s.hash = record, hash
+	t.totalBytes += getRecordBytes(record)
+	t.dirtyBytes += getRecordBytes(record)
+	t.enforceLimits()
+	return previous
+}
+
+// startFlush returns the dirty records, which stay in the table at least until finishFlush.
+func (t *recordTable) startFlush() []Record {
+	records := t.dirty
+	t.flushingSequence += uint64(len(records))
+	t.dirty, t.dirtyBytes, t.flushingBytes = nil, 0, t.dirtyBytes
+	return records
+}
+
+func (t *recordTable) finishFlush() { t.cleanSequence, t.flushingBytes = t.flushingSequence, 0 }
+
+// enforceLimits evicts and grows after an insertion. Clean records always get a quarter of the
+// capacity, so that the clock hand finds one soon.
+func (t *recordTable) enforceLimits() {
+	for t.totalBytes > max(t.capacityBytes, t.dirtyBytes+t.flushingBytes+t.capacityBytes/4) {
+		t.clockHand += clockStride
+		switch s := &t.slots[t.clockHand&t.getMask()]; {
+		case s.record == nil || s.sequence > t.cleanSequence:
+		case s.isReferenced:
+			s.isReferenced = false
+		default:
+			t.removeSlot(t.clockHand & t.getMask())
+		}
+	}
+	if 3*t.recordCount > 2*len(t.slots) {
+		t.growSlots()
+	}
+}
+
+// removeSlot moves later slots back, so that no probe sequence contains an empty slot.
+func (t *recordTable) removeSlot(hole uint32) {
+	t.recordCount--
+	t.totalBytes -= getRecordBytes(t.slots[hole].record)
+	mask := t.getMask()
+	for index := (hole + 1) & mask; t.slots[index].record != nil; index = (index + 1) & mask {
+		if (index-t.slots[index].hash)&mask >= (index-hole)&mask {
+			t.slots[hole], hole = t.slots[index], index
+		}
+	}
+	t.slots[hole] = slot{}
+}
+
+func (t *recordTable) growSlots() {
+	previous := t.slots
+	t.slots = make([]slot, 2*len(previous))
+	mask := t.getMask()
+	for _, moved := range previous {
+		if moved.record == nil {
+			continue
+		}
+		index := moved.hash & mask
+		for t.slots[index].record != nil {
+			index = (index + 1) & mask
+		}
+		t.slots[index] = moved
+	}
+}

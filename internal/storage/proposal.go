@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/kv"
+)
+
+// proposal is an entry that the leader has evaluated and not yet applied.
+//
+// The leader evaluates each batch against the applied state and its earlier proposals. Nobody else
+// appends in its term, so that is the state just before the entry in every log that contains the
+// entry. The results, mismatches and reads included, are therefore correct if the entry commits, and
+// they are delivered only then.
+type proposal struct {
+	index    uint64
+	requests []*request
+	records  []engine.Record
+	// latest holds the last element of records for each key.
+	latest map[string]engine.Record
+}
+
+// proposeWrites evaluates the oldest waiting writes that fit one entry, and proposes it. A batch with
+// a key that is not in memory returns to waitingWrites after a reader has loaded it.
+func (r *replica) proposeWrites() {
+	l, encoder := r.leadership, &r.incarnation.commands
+	p := l.newProposal(r.log.last.Index)
+	encoder.startCommand()
+	count, totalBytes, mutationCount := 0, 0, 0
+	for _, waiting := range l.waitingWrites {
+		totalBytes += waiting.sizeBytes
+		mutationCount += waiting.mutationCount
+		if count > 0 && (totalBytes > maxAppendBytes || mutationCount > maxEntryMutations) {
+			break
+		}
+		count++
+		if r.applier.store.FindCached(&waiting.keys) {
+			l.evaluateBatch(p, waiting, encoder)
+		} else {
+			r.queueDiskRead(waiting)
+		}
+	}
+	l.waitingWrites = slices.Delete(l.waitingWrites, 0, count)
+	if len(p.requests) == 0 {
+		return
+	}
+	if err := r.raft.Propose(encoder.finishCommand()); err != nil {
+		r.hosted.requests.failRequests(p.requests, "leadership is being transferred")
+		return
+	}
+	l.proposals = append(l.proposals, p)
+}
+
+// newProposal returns the proposal that follows those in progress. lastIndex is the end of the log
+// as of the last Ready.
+func (p *pipeline) newProposal(lastIndex uint64) *proposal {
+	if count := len(p.proposals); count > 0 {
+		lastIndex = p.proposals[count-1].index
+	}
+	next := p.spareProposal
+	if p.spareProposal = nil; next == nil {
+		next = &proposal{latest: map[string]engine.Record{}}
+	}
+	next.index = lastIndex + 1
+	return next
+}
+
+// evaluateBatch adds batch, whose keys have been found, to current.
+func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *commandEncoder) {
+	batch.results = make([]kv.Result, len(batch.operations))
+	for index, operation := range batch.operations {
+		// A follower probably has a record in memory if it was written recently. It looks up the base of a
+		// delta before it applies the entry, so a record of the same entry cannot be one.
+		found, isDeltaBase := batch.keys.Lookups[index].Record, batch.keys.Lookups[index].IsWritten
+		if record, ok := current.latest[operation.Key]; ok {
+			found, isDeltaBase = record, false
+		} else if record := p.findProposed(operation.Key); record != nil {
+			found, isDeltaBase = record, true
+		}
+		switch {
+		case !isMutation(operation):
+			batch.results[index] = found.GetResult()
+			continue
+		case found.GetVersion() != operation.ExpectedVersion:
+			batch.results[index].Mismatch = true
+			continue
+		case !isDeltaBase:
+			found = nil
+		}
+		var value []byte
+		if operation.Kind == kv.CompareAndSwap {
+			batch.results[index].Version, value = getWriteVersion(current.index, len(current.records)), operation.Value
+		}
+		record := append(engine.NewRecord(operation.Key, batch.results[index].Version, len(value)), value...)
+		encoder.appendWrite(record, found)
+		current.records, current.latest[operation.Key] = append(current.records, record), record
+	}
+	current.requests = append(current.requests, batch)
+}
+
+// findProposed returns the newest record of key in the proposals in progress, or nil.
+func (p *pipeline) findProposed(key string) engine.Record {
+	for _, earlier := range slices.Backward(p.proposals) {
+		if record, ok := earlier.latest[key]; ok {
+			return record
+		}
+	}
+	return nil
+}
+
+// listProposals returns the proposals of those committed entries that this leader has appended.
+func (r *replica) listProposals(entries []*raftpb.Entry) []*proposal {
+	l := r.leadership
+	if l == nil {
+		return nil
+	}
+	var proposals []*proposal
+	for _, entry := range entries {
+		if entry.GetTerm() != l.term || len(entry.Data) == 0 {
+			continue
+		}
+		index := slices.IndexFunc(l.proposals, func(p *proposal) bool { return p.index == entry.GetIndex() })
+		if index < 0 {
+			panic(fmt.Sprintf("leader of shard %d has no proposal for its entry %d", r.shard, entry.GetIndex()))
+		}
+		proposals = append(proposals, l.proposals[index])
+	}
+	return proposals
+}
+
+// removeAppliedProposals keeps the memory of one proposal for reuse, unless it is large.
+func (p *pipeline) removeAppliedProposals(appliedIndex uint64) {
+	const maxSpareRecords = 512
+	for len(p.proposals) > 0 && p.proposals[0].index <= appliedIndex {
+		if applied := p.proposals[0]; len(applied.records) <= maxSpareRecords {
+			clear(applied.requests)
+			clear(applied.records)
+			clear(applied.latest)
+			applied.requests, applied.records, p.spareProposal = applied.requests[:0], applied.records[:0], applied
+		}
+		p.proposals = slices.Delete(p.proposals, 0, 1)
+	}
+}
