@@ -111,13 +111,8 @@ func (p *prepareKey) findWriteBlocker() (*attemptState, bool) {
 }
 
 func (p *prepareKey) hasRoom() bool {
-	k, sizeBytes := p.key, p.sizeBytes
-	for _, versions := range [][]*version{k.undecided, k.committed} {
-		for _, v := range versions {
-			sizeBytes += v.sizeBytes
-		}
-	}
-	return len(k.undecided)+len(k.committed) < p.request.agent.config.MaxKeyVersions && sizeBytes <= maxVersionBytes
+	k := p.key
+	return len(k.undecided)+len(k.committed) < p.request.agent.config.MaxKeyVersions && k.versionBytes+p.sizeBytes <= maxVersionBytes
 }
 
 // superviseBlocker aborts a blocker that stays undecided for too long (G1). A blocker that itself

@@ -26,7 +26,10 @@ type keyState struct {
 	base      item.Base
 	undecided []*version // In arrival order. It includes expired versions (G3).
 	committed []*version // Not yet folded, in commit timestamp order.
-	chunks    *chunkState
+	// versionTotals and versionBytes sum up undecided and committed.
+	versionTotals item.Totals
+	versionBytes  int
+	chunks        *chunkState
 	// unsettled holds the versions that may be unresolved in the store, or in a CAS in flight (G5).
 	unsettled []*version
 

@@ -42,6 +42,7 @@ func (a *Agent) reloadKey(k *keyState) {
 	k.generation++
 	k.isLoaded, k.isDirty, k.isWriteRequested = false, false, false
 	k.base, k.undecided, k.committed, k.chunks = item.Base{}, nil, nil, nil
+	k.versionTotals, k.versionBytes = item.Totals{}, 0
 	a.markChanged(k)
 	a.loadKey(k)
 }

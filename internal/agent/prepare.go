@@ -157,9 +157,7 @@ func (r *prepareRequest) execute() {
 func (r *prepareRequest) findRefusal() *message.Message {
 	for index := range r.keys {
 		key := &r.keys[index]
-		if key.version = key.key.findVersion(r.attempt); key.version != nil && key.version.state != versionUndecided {
-			return wrapFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
-		}
+		key.version = key.key.findVersion(r.attempt)
 		if failed := key.findFailedCondition(); failed != nil {
 			r.agent.countPath(pathConditionFailed)
 			failed.KeyIndex = uint32(index)
@@ -168,7 +166,7 @@ func (r *prepareRequest) findRefusal() *message.Message {
 	}
 	for index := range r.keys {
 		key, k := &r.keys[index], r.keys[index].key
-		if len(key.write.Operations) == 0 || key.version != nil {
+		if len(key.write.Operations) == 0 || key.version != nil || item.IsFarFromLimits(k.base.GetItem(), k.versionTotals, &key.write) {
 			continue
 		}
 		if err := item.CheckLimits(k.base.GetItem(), appendWrites(appendWrites(nil, k.committed), k.undecided), &key.write); err != nil {

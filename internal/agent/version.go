@@ -13,6 +13,9 @@ import (
 // stays below kv.MaxValueBytes.
 const maxVersionBytes = 20 << 20
 
+// maxQuietBacklog is the number of unfolded committed versions from which a key asks about their blockers.
+const maxQuietBacklog = 8
+
 type versionState uint8
 
 const (
@@ -75,6 +78,7 @@ func (v *version) attach(attempt *attemptState) {
 	v.attempt = attempt
 	attempt.versions = append(attempt.versions, v)
 	v.key.undecided = append(v.key.undecided, v)
+	v.key.countVersion(v, 1)
 	v.key.unsettled = append(v.key.unsettled, v)
 }
 
@@ -86,7 +90,14 @@ func (v *version) detach() {
 	v.state, v.attempt = versionDropped, nil
 }
 
+// countVersion adds v to the key's totals if sign is 1, and removes it if sign is -1.
+func (k *keyState) countVersion(v *version, sign int) {
+	k.versionTotals.Add(&v.Write, sign)
+	k.versionBytes += sign * v.sizeBytes
+}
+
 func (k *keyState) removeUndecided(v *version, state versionState) {
+	k.countVersion(v, -1)
 	k.undecided = removeElement(k.undecided, v)
 	v.state, v.attempt = state, nil
 }
@@ -97,6 +108,7 @@ func (k *keyState) insertCommitted(v *version, commitTs hlc.Timestamp) {
 		return cmp.Compare(other.CommitTs, ts)
 	})
 	k.committed = slices.Insert(k.committed, index, v)
+	k.countVersion(v, 1)
 }
 
 // resolveVersion applies an outcome to an undecided version. commitTs is 0 if the attempt aborted.
@@ -131,12 +143,27 @@ func (a *Agent) foldVersions(k *keyState) {
 			continue
 		}
 		k.base.Fold(&v.Write, a.now)
+		k.countVersion(v, -1)
 		a.updateChunks(k, &v.Footprint)
 		a.deferWrite(k)
 		a.queueTrim(k)
 	}
 	clear(k.committed[len(unfolded):])
 	k.committed = unfolded
+	if len(unfolded) >= maxQuietBacklog {
+		a.refreshFoldBlockers(k)
+	}
+}
+
+// refreshFoldBlockers asks about the versions that hold back the oldest committed one. Without this,
+// one orphan on a key that nobody reads would fill its record until the orphan's next review.
+func (a *Agent) refreshFoldBlockers(k *keyState) {
+	oldest := k.committed[0]
+	for _, v := range k.undecided {
+		if v.state == versionUndecided && v.Footprint.Overlaps(&oldest.Footprint) && v.getLowerBound() <= oldest.CommitTs {
+			a.requestRefresh(v.attempt, a.clock.Read())
+		}
+	}
 }
 
 // getStateAt returns the state of k at snapshotTs, as far as outcomes are known.
@@ -151,13 +178,12 @@ func appendWrites(writes []*item.Write, versions []*version) []*item.Write {
 	return writes
 }
 
-// findVersion returns the version of attempt on k, or nil.
+// findVersion returns the undecided version of attempt on k, or nil. If the attempt has a committed
+// one, a further version is a late duplicate, as it is after folding (G2).
 func (k *keyState) findVersion(attempt *attemptState) *version {
-	for _, versions := range [][]*version{k.undecided, k.committed} {
-		for _, v := range versions {
-			if v.stored.Attempt.Nonce == attempt.Nonce && v.stored.Attempt.Decode() == attempt.Attempt {
-				return v
-			}
+	for _, v := range attempt.versions {
+		if v.key == k {
+			return v
 		}
 	}
 	return nil

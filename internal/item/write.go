@@ -18,7 +18,12 @@ type Write struct {
 	CommitTs hlc.Timestamp
 	// growthBytes bounds the size that Operations add to any item.
 	growthBytes int
+	// largeDeltaCount counts the counter additions beyond maxSmallDelta.
+	largeDeltaCount int
 }
+
+// maxSmallDelta is so small that record.MaxItemEntries such additions change a counter by less than 2^62.
+const maxSmallDelta = 1 << 44
 
 // NewWrite returns the write of operations, without those that a later put or delete overwrites.
 func NewWrite(operations []*record.Operation) Write {
@@ -28,8 +33,36 @@ func NewWrite(operations []*record.Operation) Write {
 	write := Write{Operations: operations, Footprint: NewOperationsFootprint(operations)}
 	for _, operation := range operations {
 		write.growthBytes += len(operation.Name) + len(operation.Value) + record.CounterBytes
+		if operation.Delta > maxSmallDelta || operation.Delta < -maxSmallDelta {
+			write.largeDeltaCount++
+		}
 	}
 	return write
+}
+
+// Totals sums up a set of writes, so that most limit checks need not visit them.
+type Totals struct{ growthBytes, operationCount, largeDeltaCount int }
+
+// Add adds write to the set if sign is 1, and removes it if sign is -1.
+func (t *Totals) Add(write *Write, sign int) {
+	t.growthBytes += sign * write.growthBytes
+	t.operationCount += sign * len(write.Operations)
+	t.largeDeltaCount += sign * write.largeDeltaCount
+}
+
+// IsFarFromLimits reports whether CheckLimits is certain to accept write, given the totals of pending.
+func IsFarFromLimits(base *Item, pending Totals, write *Write) bool {
+	pending.Add(write, 1)
+	isLargeCounter := func(operation *record.Operation) bool {
+		if operation.Kind != record.Operation_ADD_COUNTER {
+			return false
+		}
+		value := base.GetEntry(operation.Name).GetCounter()
+		return value > math.MaxInt64/2 || value < math.MinInt64/2
+	}
+	return len(base.GetValue())+base.SumEntryBytes()+pending.growthBytes <= record.MaxItemBytes &&
+		base.CountEntries()+pending.operationCount <= record.MaxItemEntries &&
+		pending.largeDeltaCount == 0 && !slices.ContainsFunc(write.Operations, isLargeCounter)
 }
 
 // CheckLimits returns an error if write could overflow an item or a counter. base is the folded

@@ -54,6 +54,11 @@ func TestCheckLimits(t *testing.T) {
 		"a pending put may come first":    {nil, []*Write{buildWrite(put, addCounter(math.MinInt64))}, buildWrite(addCounter(-1)), `counter "n"`},
 	} {
 		t.Run(name, func(t *testing.T) {
+			var totals Totals
+			for _, write := range test.pending {
+				totals.Add(write, 1)
+			}
+			require.False(t, IsFarFromLimits(test.base, totals, test.write), "every case is near a limit")
 			if err := CheckLimits(test.base, test.pending, test.write); test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
