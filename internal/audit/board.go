@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+)
+
+// The contractor workload. A manager adds a guest to a board's access list and to the guest's list
+// of boards, removes it from both, and then posts a card that this guest must not see.
+const boardCount = 2
+
+type boardRead struct {
+	IsMember, HasBoardLink, SeesConfidentialCard bool
+}
+
+type board struct{ accessListKey, linksKey, cardKey, guest string }
+
+func newBoard(index int, guestNumber int32) board {
+	return board{fmt.Sprint("acl/", index), fmt.Sprint("links/", index), fmt.Sprint("card/", index), formatMember(guestNumber)}
+}
+
+func (b board) newAuthorizedRead() request {
+	return request{
+		Conditions: []condition{{Key: b.accessListKey, FieldExists: &field{Field: b.guest, Exists: true}}},
+		Keys:       []keySelector{{Key: b.linksKey, Fields: []string{b.guest}}, {Key: b.cardKey}},
+	}
+}
+
+func (c *client) manageBoard(ctx context.Context, index int) {
+	b := newBoard(index, c.boardGuests[index].Add(1))
+	addition, role := c.newSubmission(ctx, b.accessListKey), &field{Field: b.guest, Value: formatValue("guest")}
+	addition.body.Writes = []write{{Key: b.accessListKey, SetField: role}, {Key: b.linksKey, SetField: role}}
+	if c.submitCommit(ctx, addition) != resultCommitted {
+		return
+	}
+	removal, name := c.newSubmission(ctx, b.accessListKey), &field{Field: b.guest}
+	removal.body.Writes = []write{{Key: b.accessListKey, DeleteField: name}, {Key: b.linksKey, DeleteField: name}}
+	_, output := c.recordCommit(ctx, c.selectEndpoint(), c.selectTimeout(), removal)
+
+	// The poster learns of the removal in exactly one of five ways.
+	c.session = session{}
+	post := c.newSubmission(ctx, b.cardKey)
+	post.body.Writes = []write{{Key: b.cardKey, Put: &put{Value: formatValue(b.guest)}}}
+	var isRemoved bool
+	switch c.random.IntN(5) {
+	case 0:
+		isRemoved = output.result == resultCommitted
+	case 1:
+		isRemoved, output, post.body.AfterTransactionIDs = true, reply{}, []string{removal.transaction.ID}
+	case 2:
+		_, output = c.sendInSession(ctx, c.selectEndpoint(), selectElement(c.random, []string{methodSettle, methodGetOutcome}), request{TransactionID: removal.transaction.ID})
+		isRemoved = output.result == resultCommitted
+	case 3:
+		_, output = c.sendInSession(ctx, c.selectEndpoint(), methodRead, request{Keys: []keySelector{{Key: b.accessListKey, Fields: []string{b.guest}}}})
+		isRemoved = output.result == resultRead && len(output.Items[0].Fields) == 0
+	case 4:
+		_, output = c.sendInSession(ctx, c.selectEndpoint(), methodRead, b.newAuthorizedRead())
+		isRemoved = output.result == resultConditionFailed
+	}
+	if isRemoved {
+		post.body.SessionToken = output.SessionToken
+		c.submitCommit(ctx, post)
+	}
+}
+
+// readBoard reads as the newest guest, without a token.
+func (c *client) readBoard(ctx context.Context) {
+	index := c.random.IntN(boardCount)
+	b := newBoard(index, c.boardGuests[index].Load())
+	target, body := c.selectEndpoint(), b.newAuthorizedRead()
+	isClosure := c.drawPercent(50)
+	if isClosure {
+		target, body = c.newReadOnlyEndpoint(), request{Keys: append([]keySelector{{Key: b.accessListKey, Fields: []string{b.guest}}}, body.Keys...)}
+	}
+	recorded, output := c.recordCall(ctx, target, c.timeout, methodRead, body, nil)
+	if output.result != resultRead {
+		return
+	}
+	links, card := output.Items[len(output.Items)-2], output.Items[len(output.Items)-1]
+	recorded.Board = &boardRead{
+		IsMember: !isClosure || len(output.Items[0].Fields) > 0, HasBoardLink: len(links.Fields) > 0,
+		SeesConfidentialCard: string(card.Value) == string(formatValue(b.guest)),
+	}
+}
+
+func (k *checker) checkBoard(c *call) {
+	switch {
+	case c.Board == nil:
+	case c.Board.IsMember && c.Board.SeesConfidentialCard:
+		k.addViolation("contractor-leak", "%s", formatJSON(c))
+	case c.Board.IsMember != c.Board.HasBoardLink:
+		k.addViolation("partial-removal", "%s", formatJSON(c))
+	}
+}

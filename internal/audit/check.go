@@ -1,0 +1,161 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+// expirySlack covers the difference between the cluster's time and this process's clock.
+const expirySlack = time.Second
+
+type violation struct{ Kind, Detail string }
+
+type checker struct {
+	violations   []violation
+	transactions map[sequence]*transaction
+	// knownCommitted has, for each committed transaction, the end of the first call that showed it.
+	knownCommitted map[sequence]sequence
+	versionsByID   map[string]string
+	graph          graph
+}
+
+// checkHistory returns the violations of a history whose final reads cover every set.
+func checkHistory(h *history, idRetention time.Duration) []violation {
+	k := &checker{
+		transactions: map[sequence]*transaction{}, knownCommitted: map[sequence]sequence{},
+		versionsByID: map[string]string{}, graph: graph{successors: map[sequence][]sequence{}},
+	}
+	bodiesByID, callsByID := map[string][]*transaction{}, map[string][]*call{}
+	for _, t := range h.transactions {
+		k.transactions[t.Number] = t
+		bodiesByID[t.ID] = append(bodiesByID[t.ID], t)
+	}
+	for _, c := range h.calls {
+		k.checkCall(c, idRetention)
+		if c.ID != "" {
+			callsByID[c.ID] = append(callsByID[c.ID], c)
+		}
+	}
+	for id, calls := range callsByID {
+		k.checkOutcomes(bodiesByID[id], calls)
+	}
+	for _, t := range h.transactions {
+		k.addCausalEdges(t)
+	}
+	k.checkSets(h)
+	if cycle := k.graph.findCycle(); cycle != nil {
+		k.addViolation("cycle", "no serial order explains these calls and transactions (negative numbers are states of sets): %v", cycle)
+	}
+	return k.violations
+}
+
+func (k *checker) addViolation(kind, format string, arguments ...any) {
+	k.violations = append(k.violations, violation{kind, fmt.Sprintf(format, arguments...)})
+}
+
+func (k *checker) isCommitted(number sequence) bool { return k.knownCommitted[number] != 0 }
+
+func (k *checker) markCommitted(number sequence, evidence *call) {
+	if !k.isCommitted(number) || evidence.End < k.knownCommitted[number] {
+		k.knownCommitted[number] = evidence.End
+	}
+}
+
+// checkCall checks what one call shows by itself.
+func (k *checker) checkCall(c *call, idRetention time.Duration) {
+	if c.Result == resultInvalid {
+		k.addViolation("invalid-reply", "%s", formatJSON(c))
+	}
+	if containsStoredValue(c.Message) {
+		k.addViolation("disclosure", "the error of call %d contains a stored value", c.Number)
+	}
+	if c.Result == resultExpired {
+		if age := c.EndTime.Sub(time.Unix(uuid.MustParse(c.ID).Time().UnixTime())); age < idRetention-expirySlack {
+			k.addViolation("early-expiry", "the ID is %s old: %s", age, formatJSON(c))
+		}
+	}
+	if c.Result == resultCommitted && c.Transaction != 0 {
+		k.markCommitted(c.Transaction, c)
+	}
+	for _, read := range c.Sets {
+		for _, member := range read.Members {
+			if t := k.transactions[member]; t == nil || !slices.Contains(t.SetKeys, read.Key) {
+				k.addViolation("unwritten-member", "call %d sees %d in %q", c.Number, member, read.Key)
+			} else {
+				k.markCommitted(member, c)
+			}
+		}
+		if !read.IsScan && read.Count != int64(len(read.Members)) {
+			k.addViolation("wrong-count", "call %d sees %d members and the count %d in %q", c.Number, len(read.Members), read.Count, read.Key)
+		}
+	}
+	for _, parent := range c.Parents {
+		k.graph.addEdge(parent, c.Number)
+	}
+	k.checkAccounts(c)
+	k.checkBoard(c)
+}
+
+// checkOutcomes checks that the replies about one ID agree with each other and with the reads.
+func (k *checker) checkOutcomes(bodies []*transaction, calls []*call) {
+	addViolation := func(kind string) { k.addViolation(kind, "%s %s", formatJSON(bodies), formatJSON(calls)) }
+	var commits, aborts []*call
+	for _, c := range calls {
+		switch c.Result {
+		case resultCommitted, resultReused:
+			commits = append(commits, c)
+		case resultAborted, resultConditionFailed:
+			aborts = append(aborts, c)
+		}
+	}
+	if len(commits) > 0 && len(bodies) == 1 {
+		k.markCommitted(bodies[0].Number, commits[0])
+	}
+	committed := slices.DeleteFunc(slices.Clone(bodies), func(t *transaction) bool { return !k.isCommitted(t.Number) })
+	switch {
+	case len(committed) > 1:
+		addViolation("two-bodies")
+	case len(committed) == 1 && len(aborts) > 0:
+		addViolation("aborted-and-committed")
+	case len(committed) == 0 && len(commits) > 0:
+		addViolation("lost-commit")
+	case len(committed) == 1:
+		for _, c := range commits {
+			k.markCommitted(committed[0].Number, c)
+			if c.Result == resultReused {
+				if c.Transaction == committed[0].Number {
+					addViolation("false-reuse")
+				}
+				continue
+			}
+			if version, isKnown := k.versionsByID[c.ID]; isKnown && version != c.Version {
+				addViolation("two-versions")
+			}
+			k.versionsByID[c.ID] = c.Version
+			k.graph.addEdge(committed[0].Number, c.Number)
+		}
+	}
+	for _, c := range calls {
+		if c.Result == resultUndecided && slices.ContainsFunc(slices.Concat(commits, aborts), func(decided *call) bool { return decided.End < c.Start }) {
+			addViolation("undecided-again")
+		}
+	}
+}
+
+// addCausalEdges orders a committed transaction after its session's history and its predecessor.
+func (k *checker) addCausalEdges(t *transaction) {
+	if !k.isCommitted(t.Number) {
+		return
+	}
+	for _, parent := range t.Parents {
+		k.graph.addEdge(parent, t.Number)
+	}
+	if k.isCommitted(t.Predecessor) {
+		k.graph.addEdge(t.Predecessor, t.Number)
+	} else if t.RequiresPredecessor {
+		k.addViolation("uncommitted-predecessor", "%s", formatJSON(t))
+	}
+}

@@ -1,0 +1,181 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// recoveryTimeout bounds the return to full service after a fault has ended.
+const recoveryTimeout = 2 * time.Minute
+
+// node is an entry of the JSON line of `jubilee up`.
+type node struct {
+	ID            uint32   `json:"id"`
+	URL           string   `json:"url"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	LogPath       string   `json:"log"`
+	Command       []string `json:"command"`
+	process       *os.Process
+}
+
+type cluster struct {
+	ConfigPath   string  `json:"config"`
+	APIToken     string  `json:"api_token"`
+	Coordinators []*node `json:"coordinators"`
+	StorageNodes []*node `json:"storage_nodes"`
+	up           *exec.Cmd
+	shardCount   int
+}
+
+// clusterStatus is part of the output of `jubilee status --json`.
+type clusterStatus struct {
+	TentativeVersions int  `json:"tentative_versions"`
+	StatusRecords     int  `json:"status_records"`
+	Tombstones        int  `json:"tombstones"`
+	AreCountsComplete bool `json:"are_counts_complete"`
+	Shards            []shardStatus
+}
+
+type shardStatus struct {
+	IsServing          bool `json:"is_serving"`
+	VotingReplicaCount int  `json:"voting_replica_count"`
+}
+
+func startCluster(flags options, directory string) (*cluster, error) {
+	c := &cluster{shardCount: flags.Shards}
+	c.up = exec.Command(flags.Binary, "up", "--json", "--log-level=error", "--enable-fault-hooks", "--base-port=0", "--data-dir", directory,
+		fmt.Sprint("--storage-nodes=", flags.StorageNodes), fmt.Sprint("--shards=", flags.Shards), fmt.Sprint("--id-retention=", flags.IDRetention))
+	var stderr bytes.Buffer
+	c.up.Stderr = &stderr
+	stdout, err := c.up.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.up.Start(); err != nil {
+		return nil, err
+	}
+	if err := json.NewDecoder(stdout).Decode(c); err != nil {
+		c.stopProcesses()
+		return nil, fmt.Errorf("decode the output of jubilee up: %w: %s", err, &stderr)
+	}
+	for _, n := range c.getNodes() {
+		n.process, _ = os.FindProcess(n.PID) // It always succeeds on Unix.
+	}
+	return c, nil
+}
+
+func (c *cluster) getNodes() []*node { return slices.Concat(c.StorageNodes, c.Coordinators) }
+
+func (c *cluster) stopProcesses() {
+	for _, n := range c.getNodes() {
+		_ = n.process.Kill()
+	}
+	_ = c.up.Process.Signal(syscall.SIGTERM)
+	_ = c.up.Wait()
+}
+
+// waitUntil repeats check until it returns nil, for at most recoveryTimeout.
+func waitUntil(ctx context.Context, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	var lastErr error
+	for ctx.Err() == nil {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			lastErr = err
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return errors.Join(ctx.Err(), lastErr)
+}
+
+func (c *cluster) waitForStatus(ctx context.Context, flag string, isExpected func(clusterStatus) bool) error {
+	return waitUntil(ctx, func(ctx context.Context) error {
+		text, err := exec.CommandContext(ctx, c.up.Path, "status", "--json", "--timeout=5s", "--config", c.ConfigPath, flag).Output()
+		var status clusterStatus
+		if err == nil {
+			err = json.Unmarshal(text, &status)
+		}
+		if err == nil && !isExpected(status) {
+			err = fmt.Errorf("status is %+v", status)
+		}
+		return err
+	})
+}
+
+// waitForRecovery waits until every shard serves with three voting replicas.
+func (c *cluster) waitForRecovery(ctx context.Context) error {
+	for _, n := range c.getNodes() {
+		if !n.isRunning() {
+			return fmt.Errorf("a node exited by itself; see %s", n.LogPath)
+		}
+	}
+	expected := slices.Repeat([]shardStatus{{IsServing: true, VotingReplicaCount: 3}}, c.shardCount)
+	return c.waitForStatus(ctx, "--no-status-records", func(status clusterStatus) bool { return slices.Equal(status.Shards, expected) })
+}
+
+// waitForCollection waits until the idle cluster has collected its metadata.
+func (c *cluster) waitForCollection(ctx context.Context, includesStatusRecords bool) error {
+	err := c.waitForStatus(ctx, "--status-records", func(status clusterStatus) bool {
+		return status.AreCountsComplete && status.TentativeVersions == 0 && status.Tombstones == 0 &&
+			(status.StatusRecords == 0 || !includesStatusRecords)
+	})
+	if err != nil {
+		return fmt.Errorf("wait for garbage collection: %w", err)
+	}
+	return nil
+}
+
+// checkLogs looks for stored values, the API token and crashes.
+func (c *cluster) checkLogs() ([]violation, error) {
+	var violations []violation
+	for _, n := range c.getNodes() {
+		text, err := os.ReadFile(n.LogPath)
+		if err != nil {
+			return violations, err
+		}
+		if containsStoredValue(string(text)) || bytes.Contains(text, []byte(c.APIToken)) {
+			violations = append(violations, violation{"disclosure", n.LogPath + " contains a stored value or the API token"})
+		}
+		if bytes.Contains(text, []byte("\npanic: ")) || bytes.Contains(text, []byte("\nfatal error: ")) {
+			violations = append(violations, violation{"crash", n.LogPath + " contains a panic"})
+		}
+	}
+	return violations, nil
+}
+
+func (n *node) isRunning() bool { return n.process.Signal(syscall.Signal(0)) == nil }
+
+func (n *node) sendSignal(signal syscall.Signal) error {
+	if err := n.process.Signal(signal); err != nil {
+		return fmt.Errorf("send signal %q to the node of %s: %w", signal, n.LogPath, err)
+	}
+	return nil
+}
+
+func (n *node) startProcess() error {
+	logFile, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(n.Command[0], n.Command[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	if err := command.Start(); err != nil {
+		return err
+	}
+	n.process = command.Process
+	go func() { _ = command.Wait() }()
+	return nil
+}

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+
+	"jubilee.example/jubilee"
+)
+
+const (
+	methodRead       = "Read"
+	methodCommit     = "Commit"
+	methodSettle     = "Settle"
+	methodGetOutcome = "GetOutcome"
+)
+
+// result classifies a reply by what it claims.
+type result string
+
+const (
+	resultRead            result = "read"
+	resultCommitted       result = "committed"
+	resultAborted         result = "aborted"
+	resultConditionFailed result = "condition-failed"
+	resultReused          result = "reused"
+	resultExpired         result = "expired"
+	resultUndecided       result = "undecided"
+	resultUnknown         result = "unknown"
+	// resultInvalid is a refusal of a valid request, or a reply that contradicts the API.
+	resultInvalid result = "invalid"
+)
+
+// request and the types below it are the JSON of docs/api.md.
+type request struct {
+	TransactionID       string        `json:"transactionId,omitempty"`
+	SessionToken        string        `json:"sessionToken,omitempty"`
+	AfterTransactionIDs []string      `json:"afterTransactionIds,omitempty"`
+	Conditions          []condition   `json:"conditions,omitempty"`
+	Writes              []write       `json:"writes,omitempty"`
+	Keys                []keySelector `json:"keys,omitempty"`
+	// session, if it is not nil, is the library session to use instead of a new one.
+	session *jubilee.Session
+}
+
+type keySelector struct {
+	Key        string      `json:"key"`
+	Fields     []string    `json:"fields,omitempty"`
+	FieldRange *fieldRange `json:"fieldRange,omitempty"`
+}
+
+type fieldRange struct {
+	StartAfter string `json:"startAfter"`
+	Limit      int    `json:"limit"`
+}
+
+type condition struct {
+	Key           string  `json:"key"`
+	VersionEquals *string `json:"versionEquals,omitempty"`
+	FieldEquals   *field  `json:"fieldEquals,omitempty"`
+	FieldExists   *field  `json:"fieldExists,omitempty"`
+}
+
+type field struct {
+	Field  string `json:"field"`
+	Value  []byte `json:"value,omitempty"`
+	Exists bool   `json:"exists,omitempty"`
+}
+
+type write struct {
+	Key         string        `json:"key"`
+	Put         *put          `json:"put,omitempty"`
+	Delete      *struct{}     `json:"delete,omitempty"`
+	SetField    *field        `json:"setField,omitempty"`
+	DeleteField *field        `json:"deleteField,omitempty"`
+	AddCounter  *counterDelta `json:"addCounter,omitempty"`
+}
+
+type put struct {
+	Value  []byte            `json:"value"`
+	Fields map[string][]byte `json:"fields,omitempty"`
+}
+
+type counterDelta struct {
+	Counter string `json:"counter"`
+	Delta   int64  `json:"delta,string"`
+}
+
+type item struct {
+	Key      string
+	Exists   bool
+	Version  string
+	Value    []byte
+	Fields   map[string][]byte
+	Counters map[string]string
+	HasMore  bool
+}
+
+type reply struct {
+	SessionToken string
+	Version      string
+	Items        []item
+	Outcome      string
+	Code         string
+	Message      string
+	result       result
+}
+
+// endpoint is a coordinator or a library client.
+type endpoint interface {
+	sendRequest(ctx context.Context, method string, body request) reply
+}
+
+type httpEndpoint struct {
+	client   *http.Client
+	url      string
+	apiToken string
+}
+
+var resultsByCode = map[string]result{
+	"OUTCOME_COMMITTED": resultCommitted, "OUTCOME_ABORTED": resultAborted, "OUTCOME_EXPIRED": resultExpired,
+	"OUTCOME_UNDECIDED": resultUndecided, "failed_precondition": resultConditionFailed, "aborted": resultAborted,
+	"already_exists": resultReused, "out_of_range": resultExpired, "invalid_argument": resultInvalid, "unauthenticated": resultInvalid,
+}
+
+func (e *httpEndpoint) sendRequest(ctx context.Context, method string, body request) reply {
+	content, _ := json.Marshal(body) // The type has nothing that can fail to encode.
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url+"/jubilee.v1.TransactionService/"+method, bytes.NewReader(content))
+	if err != nil {
+		return reply{result: resultInvalid, Message: err.Error()}
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+e.apiToken)
+	httpRequest.Header.Set("Content-Type", "application/json")
+	response, err := e.client.Do(httpRequest)
+	if err != nil {
+		return reply{result: resultUnknown, Message: err.Error()}
+	}
+	defer response.Body.Close()
+	if content, err = io.ReadAll(response.Body); err != nil {
+		return reply{result: resultUnknown, Message: err.Error()}
+	}
+	decoded := reply{result: resultUnknown}
+	if err := json.Unmarshal(content, &decoded); err != nil {
+		return reply{result: resultInvalid, Message: err.Error()}
+	}
+	headerToken := response.Header.Get("Jubilee-Session-Token")
+	switch known, isKnown := resultsByCode[decoded.Outcome+decoded.Code]; {
+	case response.StatusCode == http.StatusOK && headerToken != decoded.SessionToken:
+		return reply{result: resultInvalid, Message: "the tokens of the header and the body differ"}
+	case isKnown:
+		decoded.result = known
+	case response.StatusCode == http.StatusOK:
+		decoded.result = getSuccessResult(method)
+	}
+	decoded.SessionToken = headerToken
+	return decoded
+}
+
+func getSuccessResult(method string) result {
+	if method == methodRead {
+		return resultRead
+	}
+	return resultCommitted
+}
+
+// parseInteger returns 0 for an absent counter or field.
+func parseInteger[T string | []byte](text T) int64 {
+	value, _ := strconv.ParseInt(string(text), 10, 64)
+	return value
+}

@@ -1,0 +1,132 @@
+// Command audit checks the guarantees of docs/guarantees.md from outside. It starts a cluster with
+// `jubilee up`, records the calls of concurrent clients while nodes fail, and checks that history.
+//
+// It shares no code with the benchmark or with `jubilee check`, and it compares no timestamps or
+// versions for order: a key's content names the transactions that wrote it.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+const maxPrintedViolations = 20
+
+type options struct {
+	Seed         uint64        `default:"1" help:"Seed of the traffic and of the fault schedule. Timing is not reproduced."`
+	Duration     time.Duration `default:"2m" help:"Duration of the traffic."`
+	Clients      int           `default:"32" help:"Number of concurrent clients, at least 8."`
+	StorageNodes int           `default:"3" help:"Number of storage nodes."`
+	Shards       int           `default:"15" help:"Number of shards."`
+	IDRetention  time.Duration `name:"id-retention" default:"5s" help:"ID retention of the cluster."`
+	Faults       []string      `help:"Faults to draw from; all tolerated ones by default. 'restore-all' is not tolerated, and must cause violations."`
+	FaultTime    time.Duration `default:"3s" help:"Longest duration of one step of a fault."`
+	Binary       string        `help:"The jubilee executable. By default it is built from this module."`
+}
+
+func main() {
+	var flags options
+	kong.Parse(&flags, kong.Description("Check Jubilee's guarantees under faults. Exits with 4 on a violation and 1 on another error."))
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	directory, err := os.MkdirTemp("", "jubilee-audit-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	violations, err := runAudit(ctx, flags, directory, os.Stdout)
+	stop()
+	for _, found := range violations[:min(len(violations), maxPrintedViolations)] {
+		fmt.Printf("VIOLATION %s: %s\n", found.Kind, found.Detail)
+	}
+	if err == nil && len(violations) == 0 {
+		fmt.Println("no violation")
+		os.RemoveAll(directory)
+		return
+	}
+	fmt.Printf("%d violations; the history, logs and data are in %s\n", len(violations), directory)
+	if err != nil {
+		fmt.Println("error:", err)
+	}
+	if len(violations) > 0 {
+		os.Exit(4)
+	}
+	os.Exit(1)
+}
+
+// runAudit returns the violations that it found. An error means that the audit is incomplete, which
+// includes a cluster that did not recover.
+func runAudit(ctx context.Context, flags options, directory string, output io.Writer) ([]violation, error) {
+	if flags.Clients < minClientCount {
+		return nil, fmt.Errorf("--clients %d is below the minimum %d", flags.Clients, minClientCount)
+	}
+	faultNames, err := selectFaults(flags.Faults)
+	if err != nil {
+		return nil, err
+	}
+	if flags.Binary == "" {
+		flags.Binary = filepath.Join(directory, "jubilee")
+		build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", flags.Binary, "jubilee.example/jubilee/cmd/jubilee")
+		if text, err := build.CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("build jubilee: %w: %s", err, text)
+		}
+	}
+	cluster, err := startCluster(flags, filepath.Join(directory, "cluster"))
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.stopProcesses()
+	load, err := newTraffic(ctx, cluster, flags.Seed)
+	if err != nil {
+		return nil, err
+	}
+	defer load.closeEndpoints()
+	injector := &injector{
+		cluster: cluster, random: rand.New(rand.NewPCG(flags.Seed, 0)), maxStepTime: flags.FaultTime,
+		logger: log.New(output, "", log.Ltime|log.Lmicroseconds),
+	}
+	runErr := runPhases(ctx, flags, load, injector, faultNames)
+
+	violations := checkHistory(load.history, flags.IDRetention)
+	logViolations, err := cluster.checkLogs()
+	violations = append(violations, logViolations...)
+	load.history.printSummary(output)
+	if len(violations) > 0 || runErr != nil {
+		err = errors.Join(err, load.history.writeFile(filepath.Join(directory, "history.jsonl")))
+	}
+	return violations, errors.Join(runErr, err)
+}
+
+// runPhases runs the traffic under faults, kills and restarts every node, and reads every key.
+func runPhases(ctx context.Context, flags options, load *traffic, injector *injector, faultNames []string) error {
+	trafficContext, cancel := context.WithTimeout(ctx, flags.Duration)
+	defer cancel()
+	var clients sync.WaitGroup
+	for index := range flags.Clients {
+		clients.Go(func() { load.runClient(trafficContext, index) })
+	}
+	err := injector.injectFaults(ctx, trafficContext, faultNames)
+	cancel()
+	clients.Wait()
+	if err != nil {
+		return err
+	}
+	if err := injector.runFault(ctx, "kill-all"); err != nil {
+		return err
+	}
+	if err := load.readFinalState(ctx); err != nil {
+		return err
+	}
+	return injector.cluster.waitForCollection(ctx, flags.IDRetention < recoveryTimeout/2)
+}

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func runShortAudit(t *testing.T, faults ...string) []violation {
+	t.Helper()
+	flags := options{
+		Seed: 1, Duration: 6 * time.Second, Clients: minClientCount, StorageNodes: 3, Shards: 3,
+		IDRetention: 10 * time.Minute, Faults: faults, FaultTime: 700 * time.Millisecond,
+	}
+	violations, err := runAudit(t.Context(), flags, t.TempDir(), t.Output())
+	require.NoError(t, err)
+	return violations
+}
+
+func TestAuditPassesUnderToleratedFaults(t *testing.T) {
+	require.Empty(t, runShortAudit(t, "kill", "wipe", "pause-coordinator"))
+}
+
+func TestAuditFailsWhenEveryDiskIsAnOldCopy(t *testing.T) {
+	kinds := convertSlice(runShortAudit(t, untoleratedFault), func(v violation) string { return v.Kind })
+	require.Contains(t, kinds, "stale-read")
+}

@@ -1,0 +1,277 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee"
+)
+
+const (
+	minClientCount = 8
+	callTimeout    = 3 * time.Second
+	// maxAbandonTime is about the duration of one commit.
+	maxAbandonTime = 8 * time.Millisecond
+)
+
+// traffic is the state that all clients share.
+type traffic struct {
+	seed      uint64
+	history   *history
+	endpoints []endpoint
+	libraries []libraryEndpoint
+	transport *http.Transport
+	// sharedSession is the newest session of any client, for others to merge.
+	sharedSession atomic.Pointer[session]
+	// sharedCommit is the newest commit that a client is about to send.
+	sharedCommit atomic.Pointer[submission]
+	setFamilies  []*setFamily
+	boardGuests  [boardCount]atomic.Int32
+}
+
+// session is a token and the calls whose history it holds.
+type session struct {
+	token   string
+	parents []sequence
+}
+
+type submission struct {
+	transaction *transaction
+	body        request
+}
+
+// client is one sequential user.
+type client struct {
+	*traffic
+	random  *rand.Rand
+	session session
+	// timeout is short for half of the clients, so that traffic continues during a fault.
+	timeout time.Duration
+	// oldCommits is a sample of the client's commits, to repeat after they may have expired.
+	oldCommits []submission
+}
+
+func newTraffic(ctx context.Context, cluster *cluster, seed uint64) (*traffic, error) {
+	t := &traffic{seed: seed, history: &history{}, setFamilies: newSetFamilies(), transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+	t.sharedSession.Store(&session{})
+	for _, coordinator := range cluster.Coordinators {
+		library, err := jubilee.Open(cluster.ConfigPath, jubilee.Options{})
+		if err != nil {
+			t.closeEndpoints()
+			return nil, err
+		}
+		t.libraries = append(t.libraries, libraryEndpoint{library})
+		t.endpoints = append(t.endpoints, libraryEndpoint{library},
+			&httpEndpoint{client: &http.Client{Transport: t.transport}, url: coordinator.URL, apiToken: cluster.APIToken})
+	}
+	if err := waitUntil(ctx, t.newClient(-1).createAccounts); err != nil {
+		t.closeEndpoints()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *traffic) closeEndpoints() {
+	t.transport.CloseIdleConnections()
+	for _, library := range t.libraries {
+		library.client.Close()
+	}
+}
+
+func (t *traffic) newClient(index int) *client {
+	random := rand.New(rand.NewPCG(t.seed, uint64(index+2)))
+	return &client{traffic: t, random: random, timeout: selectElement(random, []time.Duration{callTimeout, callTimeout / 15})}
+}
+
+func (t *traffic) runClient(ctx context.Context, index int) {
+	c := t.newClient(index)
+	for ctx.Err() == nil {
+		switch {
+		case index < boardCount:
+			c.manageBoard(ctx, index)
+		case index%8 == 2:
+			c.readBoard(ctx)
+		case index%8 == 3 || index%16 == 9:
+			c.runBankStep(ctx)
+		default:
+			c.runSetStep(ctx)
+		}
+		time.Sleep(time.Duration(c.random.IntN(4)) * time.Millisecond)
+	}
+}
+
+func (c *client) drawPercent(percent int) bool { return c.random.IntN(100) < percent }
+
+func (c *client) selectEndpoint() endpoint { return selectElement(c.random, c.endpoints) }
+
+func (c *client) newReadOnlyEndpoint() endpoint {
+	return closureEndpoint{libraryEndpoint: selectElement(c.random, c.libraries)}
+}
+
+// selectTimeout sometimes returns a timeout that abandons a call between two of its messages.
+func (c *client) selectTimeout() time.Duration {
+	if c.drawPercent(8) {
+		return time.Duration(c.random.Int64N(int64(maxAbandonTime)))
+	}
+	return c.timeout
+}
+
+// changeSession sometimes discards the client's token, or merges another client's.
+func (c *client) changeSession() {
+	own := c.session
+	other := c.sharedSession.Swap(&own)
+	switch {
+	case c.drawPercent(10) || len(own.parents) > 8:
+		c.session = session{}
+	case c.drawPercent(30) && own.token != "" && other.token != "":
+		c.session = session{own.token + "," + other.token, slices.Concat(own.parents, other.parents)}
+	}
+}
+
+func (c *client) newSubmission(ctx context.Context, homeKey string) submission {
+	id, err := selectElement(c.random, c.libraries).client.NewTransactionID(ctx, homeKey)
+	if err != nil || c.drawPercent(70) {
+		id = uuid.Must(uuid.NewV7())
+	}
+	return c.newSubmissionWithID(id.String())
+}
+
+func (c *client) newSubmissionWithID(id string) submission {
+	return submission{c.history.addTransaction(id, c.session.parents), request{TransactionID: id, SessionToken: c.session.token}}
+}
+
+// recordCall sends one request. parents are the calls whose tokens body carries.
+func (t *traffic) recordCall(ctx context.Context, target endpoint, timeout time.Duration, method string, body request, parents []sequence) (*call, reply) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := t.history.getNextSequence()
+	output := target.sendRequest(ctx, method, body)
+	if output.result == resultRead && !slices.EqualFunc(body.Keys, output.Items, func(s keySelector, i item) bool { return s.Key == i.Key }) {
+		output = reply{result: resultInvalid, Message: "the items differ from the requested keys"}
+	}
+	return t.history.addCall(&call{
+		Start: start, Method: method, Endpoint: strings.TrimLeft(fmt.Sprintf("%T", target), "*"), Parents: parents,
+		ID: body.TransactionID, Result: output.result, Message: output.Message, Version: output.Version,
+	}), output
+}
+
+func (t *traffic) recordCommit(ctx context.Context, target endpoint, timeout time.Duration, s submission) (*call, reply) {
+	recorded, output := t.recordCall(ctx, target, timeout, methodCommit, s.body, s.transaction.Parents)
+	recorded.Transaction = s.transaction.Number
+	return recorded, output
+}
+
+// adoptToken continues the client's session from a successful call, and passes its arguments on.
+func (c *client) adoptToken(recorded *call, output reply) (*call, reply) {
+	if output.result == resultRead || output.result == resultCommitted {
+		c.session = session{output.SessionToken, []sequence{recorded.Number}}
+	}
+	return recorded, output
+}
+
+func (c *client) sendInSession(ctx context.Context, target endpoint, method string, body request) (*call, reply) {
+	body.SessionToken = c.session.token
+	return c.adoptToken(c.recordCall(ctx, target, c.timeout, method, body, c.session.parents))
+}
+
+// submitCommit repeats or settles most commits whose outcome is unknown, and abandons the others.
+func (c *client) submitCommit(ctx context.Context, s submission) result {
+	_, output := c.adoptToken(c.recordCommit(ctx, c.selectEndpoint(), c.selectTimeout(), s))
+	for output.result == resultUnknown && ctx.Err() == nil && c.drawPercent(70) {
+		if c.drawPercent(50) {
+			_, output = c.adoptToken(c.recordCommit(ctx, c.selectEndpoint(), c.timeout, s))
+		} else {
+			_, output = c.sendInSession(ctx, c.selectEndpoint(), methodSettle, request{TransactionID: s.transaction.ID})
+		}
+	}
+	return output.result
+}
+
+// runReadModifyWrite reads keys and commits the writes of getWrites if the reads still hold, with a
+// closure or with conditions. getWrites also records its items in the call that read them.
+func (c *client) runReadModifyWrite(ctx context.Context, s submission, keys []keySelector, getWrites func(*call, []item) []write) {
+	if c.drawPercent(50) {
+		s.body.Keys = keys
+		start := c.history.getNextSequence()
+		target := closureEndpoint{selectElement(c.random, c.libraries), func(items []item) []write {
+			return getWrites(c.history.addCall(&call{Start: start, Method: "ClosureRun", Parents: s.transaction.Parents, Result: resultRead}), items)
+		}}
+		c.adoptToken(c.recordCommit(ctx, target, c.selectTimeout(), s))
+		return
+	}
+	recorded, output := c.sendInSession(ctx, c.selectEndpoint(), methodRead, request{Keys: keys})
+	if output.result != resultRead {
+		return
+	}
+	for index, read := range output.Items {
+		if names := keys[index].Fields; names != nil {
+			s.body.Conditions = append(s.body.Conditions, condition{Key: read.Key, FieldEquals: &field{Field: names[0], Value: read.Fields[names[0]]}})
+		} else {
+			s.body.Conditions = append(s.body.Conditions, condition{Key: read.Key, VersionEquals: &read.Version})
+		}
+	}
+	// The commit carries the token from before the read: its conditions alone must order it.
+	if s.body.Writes = getWrites(recorded, output.Items); len(s.body.Writes) > 0 {
+		c.submitCommit(ctx, s)
+	}
+}
+
+// readFinalState settles every ID that has no known outcome, and then reads every set without a token.
+func (t *traffic) readFinalState(ctx context.Context) error {
+	isDecided := map[string]bool{}
+	for _, c := range t.history.calls {
+		if c.ID != "" {
+			isDecided[c.ID] = isDecided[c.ID] || c.Result != resultUnknown && c.Result != resultUndecided
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(16)
+	sendUntilAnswered := func(method string, body request) {
+		group.Go(func() error {
+			return waitUntil(ctx, func(ctx context.Context) error {
+				recorded, output := t.recordCall(ctx, t.libraries[0], callTimeout, method, body, nil)
+				if output.result == resultUnknown {
+					return fmt.Errorf("final %s: %s", method, output.Message)
+				}
+				observeSets(recorded, output.Items)
+				return nil
+			})
+		})
+	}
+	for id, hasOutcome := range isDecided {
+		if !hasOutcome {
+			sendUntilAnswered(methodSettle, request{TransactionID: id})
+		}
+	}
+	for _, family := range t.setFamilies {
+		for generation := range family.getGeneration() + 1 {
+			sendUntilAnswered(methodRead, request{Keys: selectSets(family.getKeys(generation), nil)})
+		}
+	}
+	return cmp.Or(group.Wait(), t.checkProgress())
+}
+
+// checkProgress refuses a history in which a workload observed nothing, since it could not fail.
+func (t *traffic) checkProgress() error {
+	var hasSet, hasAccount, hasBoard bool
+	for _, c := range t.history.calls {
+		hasSet = hasSet || len(c.Sets) > 0 && len(c.Sets[0].Members) > 0
+		hasAccount = hasAccount || len(c.Accounts) > 0
+		hasBoard = hasBoard || c.Board != nil
+	}
+	if !hasSet || !hasAccount || !hasBoard {
+		return errors.New("a workload completed no read; increase --duration")
+	}
+	return nil
+}
