@@ -121,8 +121,10 @@ func (c *Commit) handleFirstRoundFailure(r *request, failure *message.Failure) {
 		c.failFirstRound(refusal)
 	case failure.Reason == message.Failure_ATTEMPT_DECIDED && !c.isGenerated:
 		c.pollAttempt()
-	case failure.Reason == message.Failure_ATTEMPT_DECIDED || failure.Reason == message.Failure_BLOCKED:
+	case failure.Reason == message.Failure_ATTEMPT_DECIDED:
 		c.retryAttempt()
+	case failure.Reason == message.Failure_BLOCKED:
+		c.retryBlockedAttempt()
 	}
 }
 
@@ -227,6 +229,21 @@ func (c *Commit) retryAttempt() {
 	} else {
 		c.startAttempt()
 	}
+}
+
+// retryBlockedAttempt gives up an attempt that waits for a slow or unreachable shard. An agent reports
+// that at once, and each attempt writes the other keys again, so fast retries would overload a slow
+// cluster permanently.
+func (c *Commit) retryBlockedAttempt() {
+	const firstDoublingCount = 2
+	w := c.writer
+	w.countPath("blocked attempt retried")
+	c.resolveAttempt(0)
+	c.enterPhase(phaseBackingOff)
+	backoff := doubleDuration(w.config.MinTimeout, firstDoublingCount+c.blockedCount, w.config.MaxTimeout)
+	c.blockedCount++
+	c.failure, c.pollUntil = nil, 0
+	c.sleepUntil(w.now + backoff/2 + w.drawDuration(backoff/2))
 }
 
 func (c *Commit) retryStalledAttempt() {

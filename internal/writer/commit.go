@@ -85,7 +85,7 @@ type Commit struct {
 	isPrepared bool
 	pollUntil  time.Duration
 
-	retryCount, stallCount, pollCount, supersededCount, regenerationCount int
+	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount int
 }
 
 // NewCommit validates and copies request.

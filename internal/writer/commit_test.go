@@ -261,3 +261,20 @@ func TestDigestIsStableAndUnambiguous(t *testing.T) {
 	}
 	require.Equal(t, "3fd410997140fea9d93bd5b0efb33acf", digests[1], "status records store the digest, so it must not change")
 }
+
+func TestBlockedCommitBacksOffAndReportsNoConflict(t *testing.T) {
+	h := newHarness(t)
+	commit, attemptCount := h.startCommit(CommitRequest{Writes: newPuts(0, 1)}), 0
+	for h.now <= testTimeout {
+		for _, prepare := range h.takeMessages("Prepare 1") {
+			attemptCount++
+			h.replyFailure(prepare, &message.Failure{Reason: message.Failure_BLOCKED, Key: findKey(1), BlockingShard: 3})
+		}
+		h.advanceTime(time.Millisecond)
+	}
+	require.InDelta(t, 16, attemptCount, 7, "attempts in %s", testTimeout)
+	require.ErrorIs(t, commit.Err, ErrNotCommitted)
+	require.NotErrorIs(t, commit.Err, ErrConflict)
+	require.ErrorContains(t, commit.Err, "shard 3")
+	h.requireIdle()
+}
