@@ -40,6 +40,8 @@ type keyState struct {
 	// startedWrites and completedWrites count CASes. They differ while one is in flight.
 	startedWrites, completedWrites uint64
 	isDirty, isWriteRequested      bool
+	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
+	isCollected bool
 
 	guards       []*guard      // C3
 	waiters      []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
@@ -121,7 +123,9 @@ func (a *Agent) updateResidency(k *keyState) {
 		k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
 		a.idleKeyBytes += k.idleBytes
 		a.activeKeys.Remove(k.element)
-		k.element = a.idleKeys.PushBack(k)
+		if k.element = a.idleKeys.PushBack(k); k.isCollected {
+			a.idleKeys.MoveToFront(k.element)
+		}
 	case !isIdle && k.isIdle:
 		a.idleKeyBytes -= k.idleBytes
 		a.idleKeys.Remove(k.element)
@@ -131,8 +135,11 @@ func (a *Agent) updateResidency(k *keyState) {
 }
 
 func (a *Agent) evictKeys() {
-	for remaining := a.idleKeys.Len(); remaining > 0 && a.idleKeyBytes > a.config.CacheBytes; remaining-- {
+	for remaining := a.idleKeys.Len(); remaining > 0; remaining-- {
 		k := a.idleKeys.Front().Value.(*keyState)
+		if a.idleKeyBytes <= a.config.CacheBytes && !k.isCollected {
+			return
+		}
 		if k.pinCount > 0 || k.isChanged {
 			a.idleKeys.MoveToBack(k.element)
 			continue

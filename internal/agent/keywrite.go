@@ -76,7 +76,7 @@ func (a *Agent) writeKey(k *keyState) {
 		}
 		a.collectReplacedRuns(k, runs)
 		k.storeVersion, k.storedEpoch, k.storedRuns = result.Version, a.getEpoch(), runs
-		if value == nil {
+		if k.isCollected = value == nil; k.isCollected {
 			a.countPath(pathTombstoneDeleted)
 			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetSettled().GetSettledTs())
 		}

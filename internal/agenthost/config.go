@@ -65,6 +65,8 @@ type Config struct {
 const (
 	maxLoopCount      = 64 // The width of loopSet.
 	processorsPerLoop = 4
+	// hostCacheBytes bounds the key caches of ExpectedAgentCount agents together.
+	hostCacheBytes = 384 << 20
 )
 
 func (c *Config) applyDefaults() {

@@ -319,3 +319,17 @@ func TestInProcessRunsRealAgents(t *testing.T) {
 		return len(transporttest.Receive(t, replies).GetReadReply().GetStates()) == 1
 	})
 }
+
+func TestKeyCachesShareOneBound(t *testing.T) {
+	const agentCount = 100
+	cacheBytes := make(chan int, agentCount)
+	cluster := NewInProcess(Config{
+		Store: memory.NewStore(agentCount), ShardCount: agentCount, IDRetention: time.Minute,
+		NewAgent: func(config agent.Config, environment agent.Environment) StateMachine {
+			cacheBytes <- config.CacheBytes
+			return agent.New(config, environment)
+		},
+	})
+	defer cluster.Close()
+	require.InEpsilon(t, hostCacheBytes, agentCount*transporttest.Receive(t, cacheBytes), 0.01)
+}

@@ -41,7 +41,9 @@ type slot struct {
 func (s *slot) createAgent() {
 	config := &s.loop.host.config
 	s.createdAt, s.publishedVersion = s.loop.elapsed, SettledVersion{}
-	s.agent = config.NewAgent(agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention), s)
+	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
+	agentConfig.CacheBytes = min(agentConfig.CacheBytes, hostCacheBytes/config.ExpectedAgentCount)
+	s.agent = config.NewAgent(agentConfig, s)
 	s.markTouched()
 }
 

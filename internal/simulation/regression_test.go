@@ -46,3 +46,14 @@ func TestLoadThatOverlapsFirstScanKeepsCommittedVersion(t *testing.T) {
 		s.Equal([]int64{1}, getCounters(waitForRead().Result.States))
 	})
 }
+
+// Long runs found this one (journal/bugs-machines.md).
+func TestCollectedKeyLeavesTheCache(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		c := s.addClient()
+		s.requireCommit(c, putCounter(s.keys[0], 1), putCounter(s.keys[3], 1))
+		s.requireCommit(c, deleteKey(s.keys[0]))
+		s.runFor(time.Second)
+		s.Equal(1, s.getNewestHost(0).agent.GetStatistics().CachedKeys)
+	})
+}
