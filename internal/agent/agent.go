@@ -6,7 +6,6 @@
 package agent
 
 import (
-	"container/list"
 	"errors"
 	"time"
 
@@ -50,8 +49,8 @@ func New(config Config, environment Environment) *Agent {
 		environment:  environment,
 		now:          now,
 		clock:        hlc.NewClock(now),
-		requestTable: requestTable{requests: map[requestKey]*request{}, requestsByAge: list.New()},
-		keyCache:     keyCache{keys: map[string]*keyState{}, activeKeys: list.New(), idleKeys: list.New()},
+		requestTable: requestTable{requests: map[requestKey]*request{}},
+		keyCache:     keyCache{keys: map[string]*keyState{}},
 		attemptTable: attemptTable{attempts: map[record.Attempt]*attemptState{}},
 		queryTable:   queryTable{queries: map[uint64]*query{}, lastQueryID: config.Owner},
 		statusCache:  statusCache{statuses: map[record.ID]*statusState{}},
@@ -132,7 +131,7 @@ func (a *Agent) stop(err error) {
 		return
 	}
 	a.err = err
-	for element := a.requestsByAge.Front(); element != nil; element = element.Next() {
-		a.sendFailure(element.Value.(*request).requestKey, &message.Failure{Reason: message.Failure_NOT_OWNER})
+	for r := range a.requestsByAge.iterateValues() {
+		a.sendFailure(r.requestKey, &message.Failure{Reason: message.Failure_NOT_OWNER})
 	}
 }

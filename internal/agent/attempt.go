@@ -19,12 +19,14 @@ const (
 // attemptState is an undecided attempt that has versions, guards or Prepares on this shard.
 type attemptState struct {
 	record.Attempt
-	encoded     *record.AttemptRef
-	statusShard int
-	versions    []*version
-	guards      []*guard
-	prepares    []*task
-	isEnded     bool
+	encoded       *record.AttemptRef
+	statusShard   int
+	versions      []*version
+	guards        []*guard
+	prepares      []*task
+	inlineVersion [1]*version
+	inlinePrepare [1]*task
+	isEnded       bool
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
 	repliedAt  time.Duration
@@ -60,6 +62,7 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 	attempt := a.attempts[decoded]
 	if attempt == nil {
 		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
+		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
 		a.attempts[decoded] = attempt
 		a.reviewQueue.push(attempt, a.now)
 	}
@@ -109,7 +112,7 @@ func (a *Agent) learnExpiry(attempt *attemptState) {
 func (a *Agent) endAttempt(attempt *attemptState) {
 	a.removeGuards(attempt, func(*guard) bool { return true })
 	a.wakeTasks(&attempt.prepares)
-	attempt.isEnded, attempt.versions = true, nil
+	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
 	delete(a.attempts, attempt.Attempt)
 }
 

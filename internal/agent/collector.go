@@ -34,8 +34,8 @@ func (a *Agent) collectGarbage() {
 		a.proposeSettled()
 	}
 	a.proposeHorizon()
-	for element := a.activeKeys.Front(); element != nil; element = element.Next() {
-		if k := element.Value.(*keyState); k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
+	for k := range a.activeKeys.iterateValues() {
+		if k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
 			a.requestWrite(k)
 		}
 	}
@@ -47,8 +47,7 @@ func (a *Agent) proposeSettled() {
 	previousTs, lag := a.proposedShard.Settled.GetSettledTs(), hlc.ConvertDuration(a.config.HistoryRetention)
 	settledTs := max(previousTs, max(a.clock.Read(), lag)-lag)
 	var exceptions []*record.Exception
-	for element := a.activeKeys.Front(); element != nil; element = element.Next() {
-		k := element.Value.(*keyState)
+	for k := range a.activeKeys.iterateValues() {
 		for _, v := range k.unsettled {
 			if v.stored.PrepareTs <= settledTs {
 				exceptions = append(exceptions, &record.Exception{Key: k.key, Attempt: v.stored.Attempt, PrepareTs: v.stored.PrepareTs})

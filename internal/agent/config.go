@@ -44,7 +44,7 @@ type Config struct {
 	MaxKeyVersions int
 	// MaxExceptions bounds the exceptions of G5. At the bound, settledTs stops advancing.
 	MaxExceptions int
-	// CacheBytes bounds the memory of idle keys. The least recently used are evicted.
+	// CacheBytes bounds the memory of idle keys. Those not recently used are evicted.
 	CacheBytes int
 	// MaxInlineBytes is the size of entries above which a data record moves them to chunks.
 	MaxInlineBytes int

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"container/list"
 	"time"
 
 	"jubilee.example/jubilee/internal/item"
@@ -47,11 +46,17 @@ type keyState struct {
 	waiters      []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
 	reservations []*reservation
 	watchers     []*task // Woken at the next change.
-	pinCount     int
-	writeRate    rateMeter
+	// These back the slices above while a key has one request at a time.
+	inlineVersions [3]*version
+	inlineWaiter   [1]*prepareKey
+	inlineWatcher  [1]*task
+	pinCount       int
+	writeRate      rateMeter
 
+	// wasReused gives the key a second chance before eviction.
+	wasReused                                        bool
 	isChanged, isRewriteQueued, isTrimQueued, isIdle bool
-	element                                          *list.Element // In activeKeys or idleKeys.
+	node                                             listNode[keyState] // In activeKeys or idleKeys.
 	idleBytes                                        int
 }
 
@@ -59,11 +64,12 @@ type keyState struct {
 // and otherwise idle. Only idle keys are evicted.
 type keyCache struct {
 	keys                    map[string]*keyState
-	activeKeys, idleKeys    *list.List // idleKeys starts with the least recently used.
+	activeKeys, idleKeys    linkedList[keyState] // idleKeys starts with the next to evict.
 	idleKeyBytes            int
 	changedKeys             []*keyState
 	keysToWrite             []*keyState
 	rewriteQueue, trimQueue delayQueue[*keyState]
+	scratchData             record.Data
 }
 
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.
@@ -72,14 +78,22 @@ func (a *Agent) pinKey(key string) *keyState {
 	if k == nil {
 		storeKey := record.GetDataKey(key)
 		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey}
-		k.element = a.activeKeys.PushBack(k)
+		k.resetSlices()
+		a.activeKeys.pushBack(&k.node, k)
 		a.keys[k.key] = k
 		a.loadKey(k)
-	} else if k.isIdle {
-		a.idleKeys.MoveToBack(k.element)
+	} else {
+		k.wasReused = true
 	}
 	k.pinCount++
 	return k
+}
+
+// resetSlices points the empty slices of k to their inline arrays, and drops what those referred to.
+func (k *keyState) resetSlices() {
+	k.inlineVersions, k.inlineWaiter, k.inlineWatcher = [3]*version{}, [1]*prepareKey{}, [1]*task{}
+	k.undecided, k.committed, k.unsettled = k.inlineVersions[0:0:1], k.inlineVersions[1:1:2], k.inlineVersions[2:2:3]
+	k.waiters, k.watchers = k.inlineWaiter[:0], k.inlineWatcher[:0]
 }
 
 // watchKey wakes t at the next change of k.
@@ -122,30 +136,36 @@ func (a *Agent) updateResidency(k *keyState) {
 		state := k.base.GetItem()
 		k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
 		a.idleKeyBytes += k.idleBytes
-		a.activeKeys.Remove(k.element)
-		if k.element = a.idleKeys.PushBack(k); k.isCollected {
-			a.idleKeys.MoveToFront(k.element)
+		a.activeKeys.remove(&k.node)
+		if k.isCollected {
+			a.idleKeys.insertAfter(nil, &k.node, k)
+		} else {
+			a.idleKeys.pushBack(&k.node, k)
+		}
+		if len(k.waiters)+len(k.watchers) == 0 {
+			k.resetSlices()
 		}
 	case !isIdle && k.isIdle:
 		a.idleKeyBytes -= k.idleBytes
-		a.idleKeys.Remove(k.element)
-		k.element = a.activeKeys.PushBack(k)
+		a.idleKeys.remove(&k.node)
+		a.activeKeys.pushBack(&k.node, k)
 	}
 	k.isIdle = isIdle
 }
 
 func (a *Agent) evictKeys() {
-	for remaining := a.idleKeys.Len(); remaining > 0; remaining-- {
-		k := a.idleKeys.Front().Value.(*keyState)
+	for remaining := a.idleKeys.length; remaining > 0; remaining-- {
+		k := a.idleKeys.first.value
 		if a.idleKeyBytes <= a.config.CacheBytes && !k.isCollected {
 			return
 		}
-		if k.pinCount > 0 || k.isChanged {
-			a.idleKeys.MoveToBack(k.element)
+		a.idleKeys.remove(&k.node)
+		if k.pinCount > 0 || k.isChanged || k.wasReused && !k.isCollected {
+			k.wasReused = false
+			a.idleKeys.pushBack(&k.node, k)
 			continue
 		}
 		a.countPath(pathKeyEvicted)
-		a.idleKeys.Remove(k.element)
 		a.idleKeyBytes -= k.idleBytes
 		delete(a.keys, k.key)
 	}

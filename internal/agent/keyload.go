@@ -120,7 +120,7 @@ func (l *keyLoad) install() {
 	}
 	k.base = item.NewBase(state, data.BaseTs, a.GetSettled().GetSettledTs())
 	k.isLoaded, k.storeVersion, k.storedEpoch, k.storedRuns = true, l.storeVersion, data.Epoch, data.ChunkRuns
-	k.unsettled = nil
+	k.unsettled = resetSlice(k.unsettled)
 	a.clock.Observe(data.BaseTs) // T1
 	for _, stored := range data.Versions {
 		a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))

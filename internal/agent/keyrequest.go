@@ -10,7 +10,8 @@ import (
 // undecided versions (C2, R1).
 type keyRequest struct {
 	request
-	pins []keyPin
+	pins      []keyPin
+	inlinePin [1]keyPin
 	// refreshTs is the reading of the clock after which each of the awaited versions must be found
 	// decided or undecided.
 	refreshTs hlc.Timestamp

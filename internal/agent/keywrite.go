@@ -84,11 +84,13 @@ func (a *Agent) writeKey(k *keyState) {
 	})
 }
 
+// buildDataRecord returns the record for the state of k. It is valid until the next call.
 func (a *Agent) buildDataRecord(k *keyState) *record.Data {
 	state := k.base.GetItem()
-	data := &record.Data{Epoch: a.getEpoch(), BaseTs: k.base.GetTs(), Exists: state != nil, Value: state.GetValue()}
+	data := &a.scratchData
+	data.Epoch, data.BaseTs, data.Exists, data.Value = a.getEpoch(), k.base.GetTs(), state != nil, state.GetValue()
 	data.ChunkRuns, data.Entries = k.chunks.splitEntries(state)
-	data.Versions = make([]*record.Version, 0, len(k.committed)+len(k.undecided))
+	data.Versions = resetSlice(data.Versions)
 	for _, v := range k.committed {
 		data.Versions = append(data.Versions, v.stored)
 	}

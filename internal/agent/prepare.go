@@ -21,11 +21,12 @@ const (
 // prepareRequest implements C2 to C4. Its keys pass each phase together.
 type prepareRequest struct {
 	keyRequest
-	body     *message.PrepareRequest
-	phase    preparePhase
-	attempt  *attemptState
-	keys     []prepareKey
-	sequence uint64
+	body      *message.PrepareRequest
+	phase     preparePhase
+	attempt   *attemptState
+	keys      []prepareKey
+	inlineKey [1]prepareKey
+	sequence  uint64
 	// isQueued reports that the keys are in their waiters lists.
 	isQueued    bool
 	maxCommitTs hlc.Timestamp
@@ -96,7 +97,7 @@ func (r *prepareRequest) start() bool {
 	}
 	r.attempt = a.trackAttempt(r.body.Attempt)
 	r.attempt.prepares = append(r.attempt.prepares, &r.task)
-	r.pins, r.keys = make([]keyPin, len(r.body.Keys)), make([]prepareKey, len(r.body.Keys))
+	r.pins, r.keys = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineKey, len(r.body.Keys))
 	for index, body := range r.body.Keys {
 		r.pins[index].key = a.pinKey(body.Key)
 		r.keys[index] = prepareKey{

@@ -21,9 +21,10 @@ const (
 // readRequest implements Read (R1, R3) and ReadAt (R4).
 type readRequest struct {
 	keyRequest
-	body       *message.ReadRequest
-	phase      readPhase
-	footprints []item.Footprint
+	body            *message.ReadRequest
+	phase           readPhase
+	footprints      []item.Footprint
+	inlineFootprint [1]item.Footprint
 	// minSnapshotTs covers the writes whose outcome was known when the read timestamp was fixed.
 	minSnapshotTs hlc.Timestamp
 	// isReservationEnded reports that the reader's transaction ended while the read was queued.
@@ -65,7 +66,7 @@ func (r *readRequest) advance() {
 }
 
 func (r *readRequest) pinKeys() {
-	r.pins, r.footprints = make([]keyPin, len(r.body.Keys)), make([]item.Footprint, len(r.body.Keys))
+	r.pins, r.footprints = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineFootprint, len(r.body.Keys))
 	for index, read := range r.body.Keys {
 		r.pins[index].key = r.agent.pinKey(read.Key)
 		switch read.Selection {
@@ -148,7 +149,16 @@ func (r *readRequest) checkHistory() bool {
 }
 
 func (r *readRequest) buildReply() *message.Message {
-	reply := &message.ReadReply{ValidUntilTs: r.refreshTs, States: make([]*message.KeyState, len(r.pins))}
+	parts := &struct { // One allocation.
+		message message.Message
+		body    message.Message_ReadReply
+		reply   message.ReadReply
+		pointer [1]*message.KeyState
+		state   [1]message.KeyState
+	}{}
+	reply, states := &parts.reply, makeSlice(&parts.state, len(r.pins))
+	parts.message.Body, parts.body.ReadReply = &parts.body, reply
+	reply.ValidUntilTs, reply.States = r.refreshTs, makeSlice(&parts.pointer, len(r.pins))
 	if r.body.SnapshotTs == 0 {
 		reply.MinSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs) // R3
 	}
@@ -156,7 +166,8 @@ func (r *readRequest) buildReply() *message.Message {
 	for index, pin := range r.pins {
 		footprint := &r.footprints[index]
 		state := pin.key.getStateAt(r.refreshTs, footprint)
-		selected := selectState(state, r.body.Keys[index], footprint)
+		selected := &states[index]
+		selectState(selected, state, r.body.Keys[index], footprint)
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
 		if sizeBytes += selected.SizeVT(); sizeBytes > record.MaxReplyBytes {
 			return wrapFailure(&message.Failure{
@@ -165,11 +176,11 @@ func (r *readRequest) buildReply() *message.Message {
 			})
 		}
 	}
-	return &message.Message{Body: &message.Message_ReadReply{ReadReply: reply}}
+	return &parts.message
 }
 
-func selectState(state item.State, read *message.KeyRead, footprint *item.Footprint) *message.KeyState {
-	selected := &message.KeyState{Exists: state.Item != nil, Version: state.Version}
+func selectState(selected *message.KeyState, state item.State, read *message.KeyRead, footprint *item.Footprint) {
+	selected.Exists, selected.Version = state.Item != nil, state.Version
 	switch read.Selection {
 	case message.KeyRead_ALL:
 		selected.Value, selected.Entries = state.Item.GetValue(), state.Item.ListEntries()
@@ -182,5 +193,4 @@ func selectState(state item.State, read *message.KeyRead, footprint *item.Footpr
 	case message.KeyRead_RANGE:
 		selected.Entries, selected.HasMore = state.Item.ListRange(read.StartAfter, int(read.Limit))
 	}
-	return selected
 }

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"container/list"
 	"fmt"
 	"time"
 
@@ -29,7 +28,7 @@ type request struct {
 	handler   requestHandler
 	arrivedAt time.Duration
 	sizeBytes int
-	element   *list.Element
+	node      listNode[request]
 	// blockingKey and blockingShard say what the request last waited for.
 	blockingKey   string
 	blockingShard int
@@ -37,7 +36,7 @@ type request struct {
 
 type requestTable struct {
 	requests      map[requestKey]*request
-	requestsByAge *list.List
+	requestsByAge linkedList[request]
 	pendingBytes  int
 	lastRequestAt time.Duration
 }
@@ -66,7 +65,7 @@ func (a *Agent) acceptRequest(from Address, m *message.Message) {
 	r := a.createRequest(m)
 	r.requestKey, r.agent, r.runner = key, a, r.handler
 	r.arrivedAt, r.sizeBytes, r.blockingShard = a.now, sizeBytes, a.config.Shard
-	r.element = a.requestsByAge.PushBack(r)
+	a.requestsByAge.pushBack(&r.node, r)
 	a.requests[key] = r
 	a.pendingBytes += sizeBytes
 	a.lastRequestAt = a.now
@@ -107,8 +106,8 @@ func (a *Agent) createRequest(m *message.Message) *request {
 // expireRequests fails the requests that are older than RequestTimeout, and returns the time at
 // which the next one is.
 func (a *Agent) expireRequests() time.Duration {
-	for a.requestsByAge.Len() > 0 {
-		oldest := a.requestsByAge.Front().Value.(*request)
+	for a.requestsByAge.length > 0 {
+		oldest := a.requestsByAge.first.value
 		if dueAt := oldest.arrivedAt + a.config.RequestTimeout; dueAt > a.now {
 			return dueAt
 		}
@@ -128,7 +127,7 @@ func (r *request) finish(reply *message.Message) {
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true
 	delete(a.requests, r.requestKey)
-	a.requestsByAge.Remove(r.element)
+	a.requestsByAge.remove(&r.node)
 	a.pendingBytes -= r.sizeBytes
 	r.handler.release()
 }

@@ -128,6 +128,14 @@ func (q *delayQueue[T]) getDeadline(delay time.Duration) time.Duration {
 	return q.entries[0].pushedAt + delay + delay/8
 }
 
+// makeSlice returns a slice of length count, which uses inline if it fits. Most requests have one key.
+func makeSlice[T any](inline *[1]T, count int) []T {
+	if count == 1 {
+		return inline[:]
+	}
+	return make([]T, count)
+}
+
 // resetSlice empties values for reuse, and releases what it referred to.
 func resetSlice[T any](values []T) []T {
 	clear(values)

@@ -51,8 +51,8 @@ func (a *Agent) GetStatistics() Statistics {
 	for index, count := range a.pathCounts {
 		statistics.PathCounts[pathNames[index]] = count
 	}
-	for element := a.activeKeys.Front(); element != nil; element = element.Next() {
-		a.addKeyStatistics(&statistics, element.Value.(*keyState))
+	for k := range a.activeKeys.iterateValues() {
+		a.addKeyStatistics(&statistics, k)
 	}
 	slices.SortStableFunc(statistics.HotKeys, func(x, y HotKey) int { return cmp.Compare(y.WritesPerSecond, x.WritesPerSecond) })
 	statistics.HotKeys = statistics.HotKeys[:min(len(statistics.HotKeys), maxReportedHotKeys)]

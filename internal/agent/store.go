@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/kv"
@@ -57,14 +58,14 @@ func (a *Agent) submitBatches() {
 	a.submitOperations(&a.queuedReads, false)
 	a.submitOperations(&a.queuedWrites, true)
 	if len(a.queuedChecks) > 0 {
-		a.submitCheck(a.queuedChecks)
-		a.queuedChecks = nil
+		a.submitCheck(slices.Clone(a.queuedChecks))
+		a.queuedChecks = resetSlice(a.queuedChecks)
 	}
 }
 
 func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
-	operations := *queue
-	*queue = nil
+	operations := slices.Clone(*queue)
+	*queue = resetSlice(*queue)
 	for len(operations) > 0 {
 		count, sizeBytes := 0, 0
 		for count < min(len(operations), maxBatchOperations) && sizeBytes < targetBatchBytes {

@@ -15,7 +15,7 @@ import (
 // are never modified in place, so messages and records may share them.
 type Item struct {
 	value      []byte
-	entries    btree.Map[string, *record.Entry]
+	entries    *btree.Map[string, *record.Entry] // nil until the first entry is set.
 	entryBytes int
 	// createdTs is the lowest commit timestamp at which the item exists.
 	createdTs hlc.Timestamp
@@ -46,7 +46,7 @@ func (i *Item) GetValue() []byte {
 
 // GetEntry returns the entry with the given name, or nil.
 func (i *Item) GetEntry(name string) *record.Entry {
-	if i == nil {
+	if i.CountEntries() == 0 {
 		return nil
 	}
 	entry, _ := i.entries.Get(name)
@@ -63,7 +63,7 @@ func (i *Item) GetEntryOrDeletion(name string) *record.Entry {
 
 // CountEntries returns the number of entries.
 func (i *Item) CountEntries() int {
-	if i == nil {
+	if i == nil || i.entries == nil {
 		return 0
 	}
 	return i.entries.Len()
@@ -87,7 +87,7 @@ func (i *Item) ListEntries() []*record.Entry {
 
 // ListRange returns the first limit entries whose names are above startAfter.
 func (i *Item) ListRange(startAfter string, limit int) (entries []*record.Entry, hasMore bool) {
-	if i == nil {
+	if i.CountEntries() == 0 {
 		return nil, false
 	}
 	i.entries.Ascend(startAfter+"\x00", func(_ string, entry *record.Entry) bool {
@@ -101,6 +101,9 @@ func (i *Item) ListRange(startAfter string, limit int) (entries []*record.Entry,
 
 // SetEntry stores entry, or deletes its name if it has neither a field nor a counter.
 func (i *Item) SetEntry(entry *record.Entry) {
+	if i.entries == nil {
+		i.entries = new(btree.Map[string, *record.Entry])
+	}
 	var previous *record.Entry
 	if entry.HasField || entry.HasCounter {
 		previous, _ = i.entries.Set(entry.Name, entry)
@@ -113,7 +116,11 @@ func (i *Item) SetEntry(entry *record.Entry) {
 
 // clone returns a copy-on-write copy of i in constant time.
 func (i *Item) clone() *Item {
-	return &Item{value: i.value, entries: *i.entries.Copy(), entryBytes: i.entryBytes, createdTs: i.createdTs}
+	copied := *i
+	if i.entries != nil {
+		copied.entries = i.entries.Copy()
+	}
+	return &copied
 }
 
 // isWholeOperation reports whether operation replaces the whole item.

@@ -25,7 +25,7 @@ var readMutations = []mutation{
 		"max(r.minSnapshotTs, k.base.GetTs(), k.base.GetFloorTs())", "max(r.minSnapshotTs, k.base.GetTs())").
 		addEdit("item/base.go", "Ts: max(version, b.floorTs)", "Ts: version"),
 	newMutation("R3.validUntil", "all", "agent/read.go",
-		"ValidUntilTs: r.refreshTs", "ValidUntilTs: r.agent.clock.Read()"),
+		"reply.States = r.refreshTs,", "reply.States = r.agent.clock.Read(),"),
 	newMutation("R3.history", "all", "item/base.go",
 		"view.revert(undo)", ""),
 	newMutation("R3.createdTs", "all", "item/base.go",
