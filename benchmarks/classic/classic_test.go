@@ -34,8 +34,8 @@ func startCluster(t *testing.T) *localcluster.Cluster {
 	return cluster
 }
 
-func openClient(t *testing.T, cluster *localcluster.Cluster, expiry time.Duration) *Client {
-	client, err := NewClient(cluster.Config, Options{Expiry: expiry})
+func openClient(t *testing.T, cluster *localcluster.Cluster, options Options) *Client {
+	client, err := NewClient(cluster.Config, options)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
@@ -56,10 +56,11 @@ func runContendedLoad(t *testing.T, system bench.System, name string) (*bench.Re
 func TestHistoryIsCorrectUnderContentionAndOrphans(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	for _, name := range []string{"boards", "hot-list", "hot-update", "reads"} {
-		t.Run(name, func(t *testing.T) {
+	for index, name := range []string{"boards", "boards", "hot-list", "hot-update"} {
+		options := Options{Expiry: 200 * time.Millisecond, DisableQueues: index == 0}
+		t.Run(fmt.Sprintf("%s %+v", name, options), func(t *testing.T) {
 			t.Parallel()
-			result, err := runContendedLoad(t, openClient(t, cluster, 200*time.Millisecond), name)
+			result, err := runContendedLoad(t, openClient(t, cluster, options), name)
 			require.NoError(t, err)
 			assert.Positive(t, result.Report.CommitCount)
 			assert.Positive(t, result.AbandonedCount+result.ClosedLoops[0].AbandonedCount)
@@ -91,7 +92,7 @@ func (u unvalidatedReader) Execute(ctx context.Context, transaction *workload.Tr
 
 func TestCheckerDetectsUnvalidatedReads(t *testing.T) {
 	t.Parallel()
-	_, err := runContendedLoad(t, unvalidatedReader{openClient(t, startCluster(t), 200*time.Millisecond)}, "boards")
+	_, err := runContendedLoad(t, unvalidatedReader{openClient(t, startCluster(t), Options{Expiry: 200 * time.Millisecond})}, "boards")
 	assert.ErrorIs(t, err, bench.ErrViolation)
 }
 
@@ -118,7 +119,7 @@ func settleID(t *testing.T, client *Client, id uuid.UUID) jubilee.Outcome {
 func TestOrphans(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	longExpiry, shortExpiry := openClient(t, cluster, time.Hour), openClient(t, cluster, time.Second)
+	longExpiry, shortExpiry := openClient(t, cluster, Options{Expiry: time.Hour}), openClient(t, cluster, Options{Expiry: time.Second})
 	abandonPut := func(t *testing.T, step commitfault.Step) (first, second string, id uuid.UUID) {
 		first, second = fmt.Sprint(step, "/first"), fmt.Sprint(step, "/second")
 		_, err := longExpiry.Execute(t.Context(), newPut("old", first, second))

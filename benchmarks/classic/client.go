@@ -31,14 +31,17 @@ type Options struct {
 	Expiry time.Duration
 	// MaxBackoff bounds the random delay after a conflict, which doubles from minBackoff. Default: 8 ms.
 	MaxBackoff time.Duration
+	// DisableQueues makes every commit retry by itself, as it would on many application servers. It
+	// only lowers the throughput, so it is off; turn it on to see what the single load process favors.
+	DisableQueues bool
 }
 
-// Client implements bench.System. Its calls share only connections, routes and the witness, so it
-// behaves like many independent application servers.
+// Client implements bench.System.
 type Client struct {
 	options Options
 	stores  []*storeClient
 	witness witness
+	retries retryQueues
 }
 
 // caller executes one call of a Client.
@@ -56,7 +59,7 @@ func NewClient(cluster *topology.Config, options Options) (*Client, error) {
 	if options.Expiry < 0 || options.MaxBackoff < 0 {
 		return nil, fmt.Errorf("expiry %s or maximum backoff %s is negative", options.Expiry, options.MaxBackoff)
 	}
-	c := &Client{options: options}
+	c := &Client{options: options, retries: retryQueues{queues: map[string]*retryQueue{}}}
 	for range connectionCount {
 		store, err := newStoreClient(cluster)
 		if err != nil {

@@ -28,6 +28,9 @@ type attempt struct {
 	// keys has every key that the transaction writes, reads or has a condition on.
 	keys []*keyState
 	id   uuid.UUID
+	// conflict is the key of the latest conflict. queue is the one whose permit the commit holds.
+	conflict *keyState
+	queue    *retryQueue
 }
 
 func (c *caller) commitTransaction(ctx context.Context, transaction *workload.Transaction) (bench.SystemResult, error) {
@@ -43,7 +46,12 @@ func (c *caller) commitTransaction(ctx context.Context, transaction *workload.Tr
 	for _, condition := range transaction.Conditions {
 		a.getKey(condition.Key)
 	}
+	a.conflict = c.retries.findContendedKey(a.keys)
+	defer func() { c.retries.releasePermit(a.queue) }()
 	for backoff := minBackoff; ; backoff *= 2 {
+		if err := a.waitInQueue(ctx); err != nil {
+			return bench.SystemResult{}, fmt.Errorf("%w: %w on key %q: %w", jubilee.ErrNotCommitted, jubilee.ErrConflict, a.conflict.key, err)
+		}
 		a.id = uuid.New()
 		result, err := a.runAttempt(ctx)
 		if !errors.Is(err, jubilee.ErrConflict) {
@@ -53,6 +61,14 @@ func (c *caller) commitTransaction(ctx context.Context, transaction *workload.Tr
 			return result, err
 		}
 	}
+}
+
+// waitInQueue takes the permit of the key of the first conflict, and keeps it until the commit ends.
+func (a *attempt) waitInQueue(ctx context.Context) (err error) {
+	if a.conflict != nil && a.queue == nil && !a.options.DisableQueues {
+		a.queue, err = a.retries.acquirePermit(ctx, a.conflict.key)
+	}
+	return err
 }
 
 // getKey returns the element of a.keys for key, which it adds if there is none.
@@ -98,13 +114,20 @@ func (a *attempt) runAttempt(ctx context.Context) (result bench.SystemResult, er
 	}
 	result.Version = a.witness.observeCommit(a.id)
 	if a.fault.AbandonAt != commitfault.BeforeResolve {
-		operations := make([]*classicpb.Operation, len(a.keys))
-		for index, k := range a.keys {
-			operations[index] = k.newSwap(applyTentative(k.stored))
-		}
-		a.store.sendOperations(operations...)
+		a.finalizeKeys()
 	}
 	return result, nil
+}
+
+// finalizeKeys does not wait for the result. It omits a key whose next writer is already queued.
+func (a *attempt) finalizeKeys() {
+	operations := make([]*classicpb.Operation, 0, len(a.keys))
+	for _, k := range a.keys {
+		if a.queue == nil || a.queue.key != k.key || !a.retries.hasSuccessor(a.queue) {
+			operations = append(operations, k.newSwap(applyTentative(k.stored)))
+		}
+	}
+	a.store.sendOperations(operations...)
 }
 
 // lockKeys writes a tentative version to every key, in parallel. It writes nothing while it knows
@@ -115,7 +138,8 @@ func (a *attempt) lockKeys(ctx context.Context) error {
 		if err := a.collectKeys(ctx, pending, kv.GetRelaxed); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(pending, func(k *keyState) bool { return k.isLocked }) {
+		if index := slices.IndexFunc(pending, func(k *keyState) bool { return k.isLocked }); index >= 0 {
+			a.conflict = pending[index]
 			return jubilee.ErrConflict
 		}
 		prepareTime := time.Now().UnixMicro()
@@ -141,6 +165,7 @@ func (a *attempt) lockKeys(ctx context.Context) error {
 		// writes of an update depend on what it read, so it starts again.
 		pending = slices.DeleteFunc(pending, func(k *keyState) bool { return k.isLocked })
 		if len(pending) > 0 && a.transaction.Kind == workload.Update {
+			a.conflict = pending[0]
 			return jubilee.ErrConflict
 		}
 	}

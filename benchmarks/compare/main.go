@@ -35,6 +35,7 @@ type command struct {
 
 	ClassicExpiry   time.Duration `group:"Tuning" placeholder:"DURATION" help:"Age at which a tentative version may be aborted."`
 	ClassicBackoff  time.Duration `group:"Tuning" placeholder:"DURATION" help:"Longest delay after a conflict."`
+	ClassicNoQueues bool          `group:"Tuning" help:"Let commits on one key retry independently, as on many application servers."`
 	PostgresReaders int           `group:"Tuning" placeholder:"N" help:"Connections for reads."`
 	PostgresWriters int           `group:"Tuning" placeholder:"N" help:"Connections for commits."`
 	PostgresSetting []string      `group:"Tuning" sep:"none" placeholder:"NAME=VALUE" help:"Server setting; repeatable."`

@@ -88,7 +88,7 @@ func (c *command) startSystem(ctx context.Context, system, binaryPath, directory
 	if system == systemJubilee {
 		return &runningSystem{configPath: cluster.ConfigPath, close: cluster.Close}, nil
 	}
-	client, err := classic.NewClient(cluster.Config, classic.Options{Expiry: c.ClassicExpiry, MaxBackoff: c.ClassicBackoff})
+	client, err := classic.NewClient(cluster.Config, classic.Options{Expiry: c.ClassicExpiry, MaxBackoff: c.ClassicBackoff, DisableQueues: c.ClassicNoQueues})
 	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
