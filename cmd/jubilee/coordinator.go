@@ -9,8 +9,11 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/coordinator"
 	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/gctuning"
 	"jubilee.example/jubilee/internal/topology"
 )
+
+const coordinatorHeadroomBytes = 128 << 20
 
 func init() {
 	registerCommand[coordinatorCommand]("coordinator", "Run one coordinator, which serves the gRPC and HTTP/JSON API.")
@@ -32,6 +35,7 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	defer gctuning.ReserveHeadroom(coordinatorHeadroomBytes)()
 	options.Logger = env.Logger
 	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: 2 * c.MaxCalls})
 	if err != nil {

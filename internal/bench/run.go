@@ -17,9 +17,13 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/gctuning"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/workload"
 )
+
+// headroomBytes gives a few collections per second at 100,000 transactions/s.
+const headroomBytes = 256 << 20
 
 // ErrViolation is matched by the error of a run in which an answer broke a promise.
 var ErrViolation = errors.New("consistency violation")
@@ -143,6 +147,7 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 }
 
 func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
+	defer gctuning.ReserveHeadroom(headroomBytes)()
 	defer r.settler.group.Wait()
 	defer r.abort(nil)
 
