@@ -13,10 +13,7 @@ import (
 )
 
 // echoRouter answers every request with success, so that a benchmark measures the client.
-type echoRouter struct {
-	router.Router
-	queues [8]chan *message.Message
-}
+type echoRouter struct{ queues [8]chan *message.Message }
 
 func connectEchoRouter(receiver router.Receiver) (router.Router, error) {
 	r := &echoRouter{}
@@ -56,6 +53,8 @@ func (r *echoRouter) Send(request *message.Message, _ bool) bool {
 	}
 	return true
 }
+
+func (*echoRouter) Flush(int, int) {}
 
 func (r *echoRouter) Close() error {
 	for _, queue := range r.queues {

@@ -62,9 +62,7 @@ func (r inProcessRouter) Send(request *message.Message, _ bool) bool {
 	return len(r.cluster.Deliver(r.address, []*message.Message{request})) == 0
 }
 
-func (r inProcessRouter) NewSender() router.Sender { return r }
-
-func (inProcessRouter) Flush() {}
+func (inProcessRouter) Flush(int, int) {}
 
 func (r inProcessRouter) Close() error {
 	r.cluster.mutex.Lock()

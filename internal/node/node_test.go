@@ -93,9 +93,8 @@ func (c *testCluster) HandleConnectionLoss(shards []int) { c.losses <- shards }
 
 // sendOnce returns the reply to request, or nil after replyTimeout.
 func (c *testCluster) sendOnce(request *message.Message, isRetry bool) *message.Message {
-	sender := c.router.NewSender()
-	sender.Send(request, isRetry)
-	sender.Flush()
+	c.router.Send(request, isRetry)
+	c.router.Flush(1, 1)
 	for timeout := time.After(replyTimeout); ; {
 		select {
 		case reply := <-c.replies:

@@ -15,6 +15,7 @@ import (
 // Client is the Router of a process that is not a storage node.
 type Client struct {
 	transport *transport.Transport
+	coalescer *transport.Coalescer
 	table     *Table
 	receiver  Receiver
 }
@@ -28,7 +29,7 @@ func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{receiver: receiver}
+	client := &Client{receiver: receiver, coalescer: transport.NewCoalescer()}
 	client.transport = transport.New(transport.Config{
 		Cluster:           cluster,
 		Credentials:       clientCredentials,
@@ -42,11 +43,11 @@ func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger)
 
 // Send implements Router.
 func (c *Client) Send(request *message.Message, isRetry bool) bool {
-	return c.table.Send(request, isRetry, nil)
+	return c.table.Send(request, isRetry, c.coalescer.GetBatch())
 }
 
-// NewSender implements Router.
-func (c *Client) NewSender() Sender { return &batchSender{table: c.table} }
+// Flush implements Router.
+func (c *Client) Flush(requestCount, callCount int) { c.coalescer.Submit(requestCount, callCount) }
 
 // Close implements Router.
 func (c *Client) Close() error {
@@ -78,17 +79,6 @@ func (c *Client) handleUnreachableNode(node topology.NodeID) {
 		c.receiver.HandleConnectionLoss(shards)
 	}
 }
-
-type batchSender struct {
-	table *Table
-	batch transport.Batch
-}
-
-func (s *batchSender) Send(request *message.Message, isRetry bool) bool {
-	return s.table.Send(request, isRetry, &s.batch)
-}
-
-func (s *batchSender) Flush() { s.batch.Flush() }
 
 var messageSlicePool = sync.Pool{New: func() any { return new([]*message.Message) }}
 

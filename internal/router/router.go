@@ -8,24 +8,17 @@ import "jubilee.example/jubilee/internal/message"
 // concurrent use and do not block. NewClient returns the implementation for a real cluster, and
 // agenthost.NewInProcess one that needs no sockets.
 type Router interface {
-	// Send sends request to the agent of request.Shard. isRetry reports that an earlier copy timed
+	// Send queues request for the agent of request.Shard. isRetry reports that an earlier copy timed
 	// out; it is false for a retransmission after a NOT_OWNER reply, whose hint the Router has
 	// already applied. Send returns false if it dropped the request, because no replica is reachable
 	// or a queue is full. The caller must not modify request afterwards.
 	Send(request *message.Message, isRetry bool) bool
-	// NewSender returns a Sender for one event loop.
-	NewSender() Sender
+	// Flush must follow every sequence of calls of Send, whose length is requestCount. It writes on
+	// the caller's goroutine. If callCount, the number of the client's calls in progress, is high,
+	// requests may wait for up to a millisecond to share their writes with later ones.
+	Flush(requestCount, callCount int)
 	// Close releases the connections. The Receiver is not called after Close returns.
 	Close() error
-}
-
-// Sender is the cheaper form of Router.Send for an event loop: Flush performs the writes on the
-// calling goroutine, one per connection, without blocking. It is not safe for concurrent use.
-type Sender interface {
-	// Send is Router.Send, except that request may wait until Flush.
-	Send(request *message.Message, isRetry bool) bool
-	// Flush transmits the requests passed to Send.
-	Flush()
 }
 
 // Receiver consumes the output of a Router. Its methods are called concurrently and must not block.

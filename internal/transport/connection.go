@@ -80,7 +80,8 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 		c.transport.droppedFrameCount.Add(1)
 		return false
 	}
-	if c.queue == nil {
+	wasEmpty := c.queue == nil
+	if wasEmpty {
 		c.queue = getBuffer()
 	}
 	var err error
@@ -90,11 +91,13 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 	c.hasMessage = c.hasMessage || err == nil && channel != channelKeepalive
 	switch {
 	case c.isWriting:
-	case batch != nil:
-		batch.add(c)
-	default:
+	case batch == nil || len(*c.queue) > writeChunkBytes:
 		c.isWriting = true
 		c.wakeups <- struct{}{}
+	case batch.coalescer == nil:
+		batch.add(c)
+	case wasEmpty:
+		batch.coalescer.addConnection(c)
 	}
 	return err == nil
 }
@@ -122,22 +125,17 @@ func (c *Connection) flushInline() {
 	if c.isWriting || c.queue == nil {
 		return
 	}
-	if len(*c.queue) <= writeChunkBytes {
-		queue, session := c.takeQueue(), c.session.Load()
-		c.mutex.Unlock()
-		if _, err := session.stream.Write(*queue); err != nil {
-			c.cancel(err)
-		}
-		releaseBuffer(queue)
-		isFlushed := session.socket.tryFlush()
-		c.mutex.Lock()
-		if isFlushed && c.queue == nil {
-			c.isWriting = false
-			return
-		}
+	queue, session := c.takeQueue(), c.session.Load()
+	c.mutex.Unlock()
+	if _, err := session.stream.Write(*queue); err != nil {
+		c.cancel(err)
 	}
-	c.isWriting = true
-	c.wakeups <- struct{}{}
+	releaseBuffer(queue)
+	isFlushed := session.socket.tryFlush()
+	c.mutex.Lock()
+	if c.isWriting = !isFlushed || c.queue != nil; c.isWriting {
+		c.wakeups <- struct{}{}
+	}
 }
 
 // run serves session until the connection closes.
@@ -216,7 +214,10 @@ func (c *Connection) finish(err error) {
 
 // Batch collects the connections that one goroutine has sent on, until it calls Flush. The zero
 // value is ready for use. It is not safe for concurrent use.
-type Batch struct{ connections []*Connection }
+type Batch struct {
+	connections []*Connection
+	coalescer   *Coalescer // Set in the result of Coalescer.GetBatch.
+}
 
 // batchSearchLength bounds the search for a duplicate. One that is missed only costs a lock.
 const batchSearchLength = 8

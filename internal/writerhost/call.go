@@ -75,7 +75,10 @@ func (s *stripe) newFilteredSender(filter *commitfault.Filter, operation writer.
 	return func(request *message.Message, isRetry bool) {
 		action := filter.FilterMessage(request)
 		if action.ShouldSend && action.Delay > 0 {
-			time.AfterFunc(action.Delay, func() { s.host.router.Send(request, false) })
+			time.AfterFunc(action.Delay, func() {
+				s.host.router.Send(request, false)
+				s.host.flushRequests(1)
+			})
 		} else if action.ShouldSend {
 			s.SendRequest(request, isRetry)
 		}

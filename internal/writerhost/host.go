@@ -113,11 +113,19 @@ func (h *Host) GetTokens() *token.Codec { return h.cluster.Tokens }
 
 // ReceiveReplies implements router.Receiver.
 func (h *Host) ReceiveReplies(replies []*message.Message) {
+	sentCount := 0
 	for _, reply := range replies {
 		s := h.stripes[reply.RequestId&uint64(len(h.stripes)-1)]
 		s.mutex.Lock()
 		s.writer.Receive(reply)
-		s.unlock()
+		sentCount += s.unlockWithoutFlush()
+	}
+	h.flushRequests(sentCount)
+}
+
+func (h *Host) flushRequests(sentCount int) {
+	if sentCount > 0 {
+		h.router.Flush(sentCount, int(h.inFlightCount.Load()))
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/writer"
 )
 
-// stripe is one Writer and its Environment. Whoever locks mutex ends with unlock.
+// stripe is one Writer and its Environment. Whoever locks mutex ends with unlock or unlockWithoutFlush.
 type stripe struct {
 	host   *Host
 	mutex  sync.Mutex
@@ -21,6 +21,8 @@ type stripe struct {
 	timerAt time.Duration
 	// deferredCalls holds calls of the Writer that arose inside one of its callbacks.
 	deferredCalls []func()
+	// sentCount counts the requests sent since mutex was locked.
+	sentCount int
 }
 
 func newStripe(host *Host, config writer.Config) *stripe {
@@ -36,6 +38,7 @@ func (s *stripe) GetRandom() uint64 { return rand.Uint64() }
 
 // SendRequest reports a request that the router drops as NOT_OWNER, which retransmits it soon.
 func (s *stripe) SendRequest(request *message.Message, isRetry bool) {
+	s.sentCount++
 	if s.host.router.Send(request, isRetry) || !router.ExpectsReply(request) {
 		return
 	}
@@ -52,7 +55,10 @@ func (s *stripe) runTimers() {
 	s.unlock()
 }
 
-func (s *stripe) unlock() {
+func (s *stripe) unlock() { s.host.flushRequests(s.unlockWithoutFlush()) }
+
+// unlockWithoutFlush returns the argument for Host.flushRequests.
+func (s *stripe) unlockWithoutFlush() (sentCount int) {
 	for index := 0; index < len(s.deferredCalls); index++ {
 		s.deferredCalls[index]()
 	}
@@ -61,7 +67,9 @@ func (s *stripe) unlock() {
 		s.timerAt = next
 		s.timer.Reset(next - s.GetElapsed())
 	}
+	sentCount, s.sentCount = s.sentCount, 0
 	s.mutex.Unlock()
+	return sentCount
 }
 
 // start starts operation, or cancels it if the Host is closed.

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"sync"
+	"time"
+)
+
+// journal/client-coalescing.md has the measurements behind these values.
+const (
+	// minCoalescedCalls is the number of calls in progress below which no frame waits.
+	minCoalescedCalls = 16
+	// maxCoalescingDelay bounds the wait of a frame.
+	maxCoalescingDelay = time.Millisecond
+	// A wait that ends with fewer than minFramesPerWrite frames per connection was not worth its
+	// latency. The next bypassFrameCount frames then do not wait.
+	minFramesPerWrite = 2
+	bypassFrameCount  = 256
+)
+
+// Coalescer lets the frames of concurrent calls share their writes. Frames wait until they are as
+// many as the calls in progress, which takes a fraction of the time that a call needs anyway. Its
+// methods are safe for concurrent use.
+type Coalescer struct {
+	batch    Batch
+	maxDelay time.Duration
+	timer    *time.Timer
+
+	mutex sync.Mutex
+	// connections had an empty queue when a frame was sent on them with batch.
+	connections             []*Connection
+	frameCount, bypassCount int
+}
+
+// NewCoalescer returns a Coalescer with no frames. It needs no closing.
+func NewCoalescer() *Coalescer {
+	c := &Coalescer{maxDelay: maxCoalescingDelay}
+	c.batch.coalescer = c
+	c.timer = time.AfterFunc(time.Hour, func() {
+		c.mutex.Lock()
+		c.flushAndUnlock(c.frameCount > 0)
+	})
+	c.timer.Stop()
+	return c
+}
+
+// GetBatch returns the argument for Send. Goroutines may share it, and call Submit instead of its
+// Flush. A connection that it is used with must be used with no other Batch.
+func (c *Coalescer) GetBatch() *Batch { return &c.batch }
+
+func (c *Coalescer) addConnection(connection *Connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connections = append(c.connections, connection)
+}
+
+// Submit reports that the caller has sent frameCount frames, while callCount calls are in progress.
+// It writes all queued frames, without blocking, or leaves them for at most maxCoalescingDelay.
+func (c *Coalescer) Submit(frameCount, callCount int) {
+	c.mutex.Lock()
+	isFirst := c.frameCount == 0
+	c.frameCount += frameCount
+	switch {
+	case callCount < minCoalescedCalls || c.bypassCount > 0:
+		c.bypassCount -= min(frameCount, c.bypassCount)
+		c.flushAndUnlock(false)
+	case c.frameCount >= callCount:
+		c.flushAndUnlock(!isFirst)
+	default:
+		if isFirst {
+			c.timer.Reset(c.maxDelay)
+		}
+		c.mutex.Unlock()
+	}
+}
+
+func (c *Coalescer) flushAndUnlock(hasWaited bool) {
+	if hasWaited && c.frameCount < minFramesPerWrite*max(len(c.connections), 1) {
+		c.bypassCount = bypassFrameCount
+	}
+	var buffer [16]*Connection
+	connections := append(buffer[:0], c.connections...)
+	clear(c.connections)
+	c.connections, c.frameCount = c.connections[:0], 0
+	c.mutex.Unlock()
+	for _, connection := range connections {
+		connection.flushInline()
+	}
+}
