@@ -76,7 +76,11 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 	size := payload.SizeVT()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed || size > MaxPayloadBytes || c.queue != nil && len(*c.queue) >= c.transport.config.MaxQueueBytes {
+	queuedBytes := 0
+	if c.queue != nil {
+		queuedBytes = len(*c.queue)
+	}
+	if c.isClosed || size > MaxPayloadBytes || c.transport.isQueueFull(channel, queuedBytes, size) {
 		c.transport.droppedFrameCount.Add(1)
 		return false
 	}
@@ -88,6 +92,7 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 	if *c.queue, err = appendFrame(*c.queue, channel, payload, size); err != nil {
 		c.transport.config.Logger.Error("message cannot be encoded", "error", err)
 	}
+	c.transport.accountQueue(queuedBytes, len(*c.queue))
 	c.hasMessage = c.hasMessage || err == nil && channel != channelKeepalive
 	switch {
 	case c.isWriting:
@@ -130,7 +135,7 @@ func (c *Connection) flushInline() {
 	if _, err := session.stream.Write(*queue); err != nil {
 		c.cancel(err)
 	}
-	releaseBuffer(queue)
+	c.transport.releaseQueue(queue)
 	isFlushed := session.socket.tryFlush()
 	c.mutex.Lock()
 	if c.isWriting = !isFlushed || c.queue != nil; c.isWriting {
@@ -148,9 +153,8 @@ func (c *Connection) run(session *session) {
 
 // runWriter starts with the right to write.
 func (c *Connection) runWriter(session *session) error {
-	timeout := c.transport.config.DeadPeerTimeout
 	for {
-		if err := session.socket.flush(timeout); err != nil {
+		if err := session.socket.flush(c.transport.config.DeadPeerTimeout); err != nil {
 			return err
 		}
 		c.mutex.Lock()
@@ -164,16 +168,23 @@ func (c *Connection) runWriter(session *session) error {
 				return nil
 			}
 		}
-		for chunk := range slices.Chunk(*queue, writeChunkBytes) {
-			if _, err := session.stream.Write(chunk); err != nil {
-				return err
-			}
-			if err := session.socket.flush(timeout); err != nil {
-				return err
-			}
+		if err := c.writeQueue(session, queue); err != nil {
+			return err
 		}
-		releaseBuffer(queue)
 	}
+}
+
+func (c *Connection) writeQueue(session *session, queue *[]byte) error {
+	defer c.transport.releaseQueue(queue)
+	for chunk := range slices.Chunk(*queue, writeChunkBytes) {
+		if _, err := session.stream.Write(chunk); err != nil {
+			return err
+		}
+		if err := session.socket.flush(c.transport.config.DeadPeerTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Connection) runReader(session *session) error {
@@ -201,6 +212,9 @@ func (c *Connection) runReader(session *session) error {
 func (c *Connection) finish(err error) {
 	c.cancel(err)
 	c.mutex.Lock()
+	if c.queue != nil {
+		c.transport.releaseQueue(c.queue)
+	}
 	c.isClosed, c.queue = true, nil
 	c.mutex.Unlock()
 	c.transport.connections.Delete(c.id)

@@ -46,6 +46,10 @@ type Config struct {
 	// MaxQueueBytes is the size of a connection's send queue at which further frames are dropped.
 	// The default is 64 MiB.
 	MaxQueueBytes int
+	// MaxTotalQueueBytes bounds all send queues together, including what is being written. At the
+	// bound, a frame is dropped unless it is for ChannelRaft or its queue stays within 64 KiB. The
+	// default is 256 MiB.
+	MaxTotalQueueBytes int
 	// DeadPeerTimeout is how long a peer may fail to accept a connection, accept bytes, or send
 	// anything after a message to it. The default is 3 s.
 	DeadPeerTimeout time.Duration
@@ -77,13 +81,14 @@ type Transport struct {
 	goroutines sync.WaitGroup
 
 	lastRefusalLogTime                                atomic.Int64
-	delayedBytes                                      atomic.Int64
+	delayedBytes, meteredQueueBytes                   atomic.Int64
 	receivedFrameCount, droppedFrameCount, writeCount atomic.Uint64
 }
 
 // New returns a Transport that dials each storage node when it first sends to it.
 func New(config Config) *Transport {
 	config.MaxQueueBytes = cmp.Or(config.MaxQueueBytes, 64<<20)
+	config.MaxTotalQueueBytes = cmp.Or(config.MaxTotalQueueBytes, 256<<20)
 	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

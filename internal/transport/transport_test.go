@@ -196,6 +196,27 @@ func TestFullProtocolQueueDropsFramesAndSparesRaft(t *testing.T) {
 	receiver.expectPayload(t, "heartbeat")
 }
 
+func TestTotalQueueBoundSparesSmallFramesAndRaft(t *testing.T) {
+	const totalBytes = 4 << 20
+	cluster := transporttest.NewCluster(t, 3, 3)
+	stalled, healthy := startNode(t, cluster, 1, withBlockedHandler), startNode(t, cluster, 3)
+	sender := startNode(t, cluster, 2, func(config *Config) { config.MaxTotalQueueBytes = totalBytes })
+	sender.Send(1, ChannelProtocol, Bytes("blocks the reader"), nil)
+	stalled.expectPayload(t, "blocks the reader")
+	require.True(t, sender.Send(1, ChannelProtocol, make(Bytes, 48<<20), nil)) // Exceeds the kernel's buffers.
+
+	large := make(Bytes, 2*unmeteredQueueBytes)
+	require.False(t, sender.Send(3, ChannelProtocol, large, nil))
+	require.True(t, sender.Send(3, ChannelProtocol, Bytes("small"), nil))
+	healthy.expectPayload(t, "small")
+	require.True(t, sender.Send(3, ChannelRaft, large, nil))
+	healthy.expectPayload(t, string(large))
+
+	stalled.Close()
+	transporttest.WaitUntil(t, "the queues are released", func() bool { return sender.meteredQueueBytes.Load() == 0 })
+	require.True(t, sender.Send(3, ChannelProtocol, large, nil))
+}
+
 func TestRolesAreLimitedToTheirChannels(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	node := startNode(t, cluster, 1)
