@@ -16,6 +16,8 @@ linters:
       - std-error-handling
       - common-false-positives
   settings:
+    errcheck:
+      exclude-functions: ["(*jubilee.example/jubilee.Transaction).AddWrites"]
     nolintlint:
       require-explanation: true
       require-specific: true

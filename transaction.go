@@ -149,13 +149,14 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 }
 
 // AddWrites buffers copies of writes, for example tx.AddWrites(jubilee.PutValue(key, value)). An
-// invalid write makes RunTransaction fail. AddWrites panics with [ErrTransactionFinished] after the
-// closure has returned, since the writes would be lost silently.
-func (t *Transaction) AddWrites(writes ...Write) {
+// invalid write makes RunTransaction fail. The only error is [ErrTransactionFinished], after the
+// closure has returned, so a call inside the closure may ignore the result.
+func (t *Transaction) AddWrites(writes ...Write) error {
 	if t.state == nil {
-		panic(ErrTransactionFinished)
+		return ErrTransactionFinished
 	}
 	for _, write := range writes {
 		t.state.AddWrite(writer.Write(write))
 	}
+	return nil
 }

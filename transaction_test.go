@@ -262,6 +262,7 @@ func TestClosureMisuseCommitsNothing(t *testing.T) {
 	require.ErrorIs(t, err, jubilee.ErrInvalidArgument)
 	_, err = leaked.GetItem(t.Context(), "key")
 	require.ErrorIs(t, err, jubilee.ErrTransactionFinished)
+	require.ErrorIs(t, leaked.AddWrites(jubilee.PutValue("key", nil)), jubilee.ErrTransactionFinished)
 	require.PanicsWithValue(t, "closure failed", func() {
 		_ = runTransaction(t.Context(), session, func(_ context.Context, tx *jubilee.Transaction) error {
 			tx.AddWrites(jubilee.PutValue("key", nil))
