@@ -26,6 +26,9 @@ const (
 	maxGzipRatio = 1032
 	// maxDiscardedBytes bounds what is read of the body of a refused call.
 	maxDiscardedBytes = 8 * MaxBodyBytes
+	// elementBytes estimates the memory of one decoded list element or map entry, with the library's copy.
+	// The largest request stays below the default MaxBufferedBytes, so it can run among other calls.
+	elementBytes = 192
 )
 
 // admissionHandler authenticates a call and bounds its resources before its body is read. It enforces
@@ -62,7 +65,11 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 	}
 	body := &admittedBody{ReadCloser: request.Body, handler: h, expansion: 1}
 	if request.ContentLength > MaxBodyBytes {
-		_ = h.errorWriter.Write(writer, request, body.refuse(newBodySizeError("request body size", request.ContentLength)))
+		err := newBodySizeError("request body size", request.ContentLength)
+		if request.ContentLength <= maxDiscardedBytes { // Discarding part of a body would only delay the refusal.
+			err = body.refuse(err)
+		}
+		_ = h.errorWriter.Write(writer, request, err)
 		return
 	}
 	if !h.calls.TryAcquire(1) {
@@ -131,15 +138,34 @@ func (b *admittedBody) resizeReservation(byteCount int64) error {
 	return nil
 }
 
-// accountMessageSizes replaces the worst-case reservation of a compressed request by its decoded
-// size, and reserves the size of a read reply until it has been sent. Refusing a read has no effect.
+// countElements returns the number of list elements and map entries in a request, up to maxListElements.
+func countElements(message any) (count int) {
+	switch request := message.(type) {
+	case *jubileev1.CommitRequest:
+		count = len(request.GetAfterTransactionIds()) + len(request.GetConditions())
+		for _, write := range request.GetWrites() {
+			count += 1 + len(write.GetPut().GetFields()) + len(write.GetPut().GetCounters())
+		}
+	case *jubileev1.ReadRequest:
+		count = len(request.GetConditions())
+		for _, selector := range request.GetKeys() {
+			count += 1 + len(selector.GetFields())
+		}
+	}
+	return min(count, maxListElements)
+}
+
+// accountMessageSizes replaces the reservation of a request by its decoded size, and reserves the size
+// of a read reply until it has been sent. Refusing a read has no effect.
 func accountMessageSizes(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		body := ctx.Value(admittedBodyKey{}).(*admittedBody)
+		encodedBytes := body.readBytes
 		if body.expansion > 1 {
-			if err := body.resizeReservation(int64(proto.Size(request.Any().(proto.Message)))); err != nil {
-				return nil, err
-			}
+			encodedBytes = int64(proto.Size(request.Any().(proto.Message)))
+		}
+		if err := body.resizeReservation(encodedBytes + elementBytes*int64(countElements(request.Any()))); err != nil {
+			return nil, err
 		}
 		response, err := next(ctx, request)
 		if err != nil {

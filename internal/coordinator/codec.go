@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +23,21 @@ import (
 const maxListElements = 1 << 20
 
 var errTooManyElements = fmt.Errorf("the lists of the request exceed the limit of %d elements", maxListElements)
+
+// decodingElements bounds the elements that the process decodes at a time. A codec has no access to
+// its call, so it cannot charge them to MaxBufferedBytes; accountMessageSizes does that afterwards.
+var decodingElements = semaphore.NewWeighted(maxListElements)
+
+// decodeWithinLimit runs decode, after waiting for other large requests if elementCount is large.
+func decodeWithinLimit(elementCount int, decode func() error) error {
+	const maxUncountedElements = 1024
+	if elementCount > maxUncountedElements {
+		weight := int64(min(elementCount, maxListElements))
+		_ = decodingElements.Acquire(context.Background(), weight) // It fails only if the context ends.
+		defer decodingElements.Release(weight)
+	}
+	return decode()
+}
 
 type jsonCodec struct{ name string }
 
@@ -44,7 +62,7 @@ func DecodeJSON(data []byte, message proto.Message) error {
 	if len(data) > maxListElements && countArraySeparators(data) > maxListElements {
 		return errTooManyElements
 	}
-	err := protojson.Unmarshal(data, message)
+	err := decodeWithinLimit(bytes.Count(data, []byte(",")), func() error { return protojson.Unmarshal(data, message) })
 	if err == nil {
 		return nil
 	}
@@ -99,7 +117,7 @@ func (binaryCodec) Unmarshal(data []byte, message any) error {
 	if err := validateWireFormat(data, request.ProtoReflect().Descriptor(), &elementCount); err != nil {
 		return err
 	}
-	return proto.Unmarshal(data, request)
+	return decodeWithinLimit(elementCount, func() error { return proto.Unmarshal(data, request) })
 }
 
 // validateWireFormat refuses what proto.Unmarshal would skip: unknown fields, fields of the wrong

@@ -26,6 +26,15 @@ func TestTooManyElementsAreRefusedBeforeDecoding(t *testing.T) {
 	require.Equal(t, 3, countArraySeparators([]byte(`{"a": [1, {"b": "],\\", "c": [2, 3]}, 4], "d": 5}`)))
 }
 
+func TestLargeRequestsAreDecodedOneAtATime(t *testing.T) {
+	require.NoError(t, decodeWithinLimit(2*maxListElements, func() error {
+		require.False(t, decodingElements.TryAcquire(1))
+		return DecodeJSON([]byte(`{"writes": [{}, {}]}`), &jubileev1.CommitRequest{}) // A small request does not wait.
+	}))
+	require.True(t, decodingElements.TryAcquire(maxListElements))
+	decodingElements.Release(maxListElements)
+}
+
 // BenchmarkCodec times the steps of journal/coordinator-admission.md on six writes of 500 random bytes.
 func BenchmarkCodec(b *testing.B) {
 	request := &jubileev1.CommitRequest{TransactionId: newTransactionID(), Writes: newPuts("card/", 6, 500)}

@@ -40,7 +40,7 @@ type Options struct {
 	ShutdownTimeout time.Duration
 	// MaxCalls bounds the calls in progress; further ones get resource_exhausted. Default: 8,192.
 	MaxCalls int
-	// MaxBufferedBytes bounds the encoded size of the requests and read replies in progress; further
+	// MaxBufferedBytes bounds the estimated size of the requests and read replies in progress; further
 	// ones get resource_exhausted. Default: 256 MiB.
 	MaxBufferedBytes int64
 	// Logger receives connection errors. Default: no logging.

@@ -100,6 +100,26 @@ func TestOverloadIsRetryableAndExecutesNothing(t *testing.T) {
 	})
 }
 
+func TestDecodedElementsCountTowardTheByteLimit(t *testing.T) {
+	const maxBytes, writeCount = 1 << 20, 4000
+	runOnBothProtocols(t, Options{MaxBufferedBytes: maxBytes}, func(s *testServer) {
+		body := `{"writes": [` + strings.Repeat(`{"key": "k", "delete": {}},`, writeCount-1) + `{"key": "k", "delete": {}}]}`
+		require.Less(s, len(body), maxBytes/4)
+		acquireCapacity(s, s.server.admission.bytes, maxBytes/2)
+		_, err := s.commit(newTransactionID(), body)
+		s.requireError(err, connect.CodeResourceExhausted, fmt.Sprint(maxBytes))
+		s.server.admission.bytes.Release(maxBytes / 2)
+		s.mustCommit(body)
+	})
+}
+
+func TestContentLengthBeyondDiscardLimitIsRefusedBeforeTheBody(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, ClientOptions{}, Options{})
+	connection := startPartialCommit(s, "Authorization: Bearer "+testAPIToken+"\r\n", maxDiscardedBytes+1)
+	require.Equal(t, http.StatusBadRequest, readStatusCode(t, bufio.NewReader(connection)))
+}
+
 func TestTimeoutInterceptorLeavesTimeForTheReply(t *testing.T) {
 	getDeadline := func(ctx context.Context) (deadline time.Time) {
 		_, err := newTimeoutInterceptor(time.Hour)(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
