@@ -20,7 +20,9 @@ import (
 const (
 	setsPerGeneration = 4
 	counterName       = "count"
-	registerSuffix    = "/register"
+	// bulkFamily writes enough bytes that nodes flush table files, release their logs and send snapshots.
+	bulkFamily     = "bulk"
+	registerSuffix = "/register"
 	// valuePrefix starts every stored value. Its size is a multiple of 3, so its base64 form is a prefix too.
 	valuePrefix = "CONFIDENTIAL"
 )
@@ -49,10 +51,10 @@ type setFamily struct {
 	transactionCount atomic.Int32
 }
 
-// newSetFamilies returns a hot family, one whose items are stored in chunks, and many that are idle
-// long enough for caches and tombstones to be collected.
+// newSetFamilies returns a hot family, one whose items are stored in chunks, one with large registers,
+// and many that are idle long enough for caches and tombstones to be collected.
 func newSetFamilies() []*setFamily {
-	families := []*setFamily{{name: "hot", generationSize: 48}, {name: "large", generationSize: 700}}
+	families := []*setFamily{{name: "hot", generationSize: 48}, {name: "large", generationSize: 700}, {name: bulkFamily, generationSize: 48}}
 	for index := range 200 {
 		families = append(families, &setFamily{name: fmt.Sprint("idle-", index), generationSize: 48})
 	}
@@ -75,6 +77,13 @@ func formatMember(number sequence) string { return fmt.Sprintf("m%010d", number)
 
 func formatValue(member string) []byte { return []byte(valuePrefix + strings.Repeat(member, 3)) }
 
+func formatRegisterValue(key, member string) []byte {
+	if strings.HasPrefix(key, bulkFamily) {
+		return bytes.Repeat(formatValue(member), 16_000)
+	}
+	return formatValue(member)
+}
+
 func containsStoredValue(text string) bool {
 	return strings.Contains(text, valuePrefix) || strings.Contains(text, base64.StdEncoding.EncodeToString([]byte(valuePrefix)))
 }
@@ -85,6 +94,8 @@ func (c *client) runSetStep(ctx context.Context) {
 	if c.drawPercent(15) {
 		family = c.setFamilies[1]
 	} else if c.drawPercent(15) {
+		family = c.setFamilies[2]
+	} else if c.drawPercent(20) {
 		family = selectElement(c.random, c.setFamilies)
 	}
 	generation := family.getGeneration()
@@ -172,7 +183,7 @@ func observeSets(recorded *call, items []item) {
 			register := &registerRead{Version: read.Version}
 			if len(members) > 0 {
 				register.Writer = members[0]
-				isValid = isValid && len(members) == 1 && bytes.Equal(read.Value, formatValue(formatMember(members[0])))
+				isValid = isValid && len(members) == 1 && bytes.Equal(read.Value, formatRegisterValue(read.Key, formatMember(members[0])))
 			}
 			recorded.Sets[len(recorded.Sets)-1].Register = register
 		}
@@ -194,7 +205,7 @@ func (c *client) addSetWrites(s submission, keys []string) submission {
 		if hasRegister(key) && t.DeletesRegister {
 			s.body.Writes = append(s.body.Writes, write{Key: key + registerSuffix, Delete: &struct{}{}})
 		} else if hasRegister(key) {
-			s.body.Writes = append(s.body.Writes, write{Key: key + registerSuffix, Put: &put{value, map[string][]byte{member: value}}})
+			s.body.Writes = append(s.body.Writes, write{Key: key + registerSuffix, Put: &put{formatRegisterValue(key, member), map[string][]byte{member: value}}})
 		}
 	}
 	return s
