@@ -46,6 +46,8 @@ type incarnation struct {
 
 	sessions  map[NodeID]*session
 	tickCount uint64
+	// catchUpTick is the last tick at which any replica was far behind its leader.
+	catchUpTick uint64
 	// dirty lists the replicas that may have work.
 	dirty []*replica
 	// queuedWrites holds the log writes of the current loop iteration.

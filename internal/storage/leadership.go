@@ -129,9 +129,13 @@ func (r *replica) isDiskStalled() bool {
 }
 
 // balanceLeadership moves leadership away from a stalled disk and toward the preferred replica. That
-// replica asks for it, because only it knows that it has recovered and applied its log.
+// replica asks for it, because only it knows that its node has recovered and applied its logs. While
+// any replica of the node catches up, a leader's messages would queue behind that traffic.
 func (r *replica) balanceLeadership() {
 	tick := r.incarnation.tickCount
+	if r.leader != 0 && !r.recovery.isCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag {
+		r.incarnation.catchUpTick = tick
+	}
 	switch {
 	case r.isDiskStalled():
 		r.stableSinceTick = tick + stallPenaltyTicks
@@ -140,8 +144,8 @@ func (r *replica) balanceLeadership() {
 		}
 	case r.leader == 0:
 		r.campaignIfPreferred()
-	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick >= r.stableSinceTick+stableTicks &&
-		tick%heartbeatTicks == 0 && r.log.last.Index <= r.log.applied.Index+maxSuccessorLag:
+	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick%heartbeatTicks == 0 &&
+		tick >= max(r.stableSinceTick, r.incarnation.catchUpTick)+stableTicks:
 		r.raft.TransferLeader(r.incarnation.config.NodeID)
 	}
 }

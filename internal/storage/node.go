@@ -112,7 +112,9 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 	delayTicks := minReopenDelayTicks
 	for {
 		if err == nil {
-			n.diskError.Store(nil)
+			if n.diskError.Swap(nil) != nil {
+				n.config.Logger.Info("disk reopened; the replicas are recovering")
+			}
 			n.current.Store(current)
 			if err = current.runUntilStopped(); err == nil {
 				return

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -105,6 +107,39 @@ func TestLeadershipFailsOverAndReturns(t *testing.T) {
 	c.waitUntilBalanced()
 	c.waitUntilIdentical()
 	require.Zero(t, c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "uncommitted"}).Version)
+}
+
+func TestNodeTakesNoLeadershipWhileAnotherShardCatchesUp(t *testing.T) {
+	c := startCluster(t, 2)
+	disk := c.crashNode(1)
+	c.createKeys(0, "key", 1)
+	c.createKeys(1, "key", 10)
+	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
+		frame, _ := decodeFrame(message)
+		frame.RaftMessages = slices.DeleteFunc(frame.RaftMessages, func(raftMessage *storagepb.RaftMessage) bool {
+			return to == 1 && raftMessage.Shard == 1 && len(raftMessage.Entries) > 0
+		})
+		frame.SnapshotChunks = slices.DeleteFunc(frame.SnapshotChunks, func(chunk *storagepb.SnapshotChunk) bool { return chunk.Shard == 1 })
+		if node := c.nodes[to].Load(); node != nil {
+			node.Receive(from, encodeFrame(frame))
+		}
+		return false
+	}))
+	c.startNode(1, disk)
+	c.waitUntil("shard 0 has caught up", func() bool { return c.getStatus(1).Shards[0].Role != RoleRecovering })
+	var hasRequested atomic.Bool
+	dropAppends := *c.filter.Load()
+	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
+		frame, _ := decodeFrame(message)
+		for _, raftMessage := range frame.RaftMessages {
+			hasRequested.CompareAndSwap(false, from == 1 && raftpb.MessageType(raftMessage.Type) == raftpb.MsgTransferLeader)
+		}
+		return dropAppends(from, to, message)
+	}))
+	time.Sleep(quietPeriod)
+	require.False(t, hasRequested.Load())
+	c.filter.Store(nil)
+	c.waitUntilBalanced()
 }
 
 func TestCloseHandsOverLeadership(t *testing.T) {

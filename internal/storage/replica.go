@@ -212,6 +212,9 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 			return
 		}
 	case raftpb.MsgApp:
+		if encoded.Commit > r.log.last.Index+maxSuccessorLag {
+			inc.catchUpTick = inc.tickCount
+		}
 		if r.appendTick = inc.tickCount; inc.unsyncedBytes > maxUnsyncedBytes {
 			return
 		}

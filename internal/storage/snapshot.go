@@ -143,7 +143,7 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 	if r.raft == nil || r.hasQueuedChunk || chunk.Term < r.log.term {
 		return
 	}
-	r.hasQueuedChunk = true
+	r.hasQueuedChunk, r.incarnation.catchUpTick = true, r.incarnation.tickCount
 	inc, senderIncarnation := r.incarnation, peer.session.peerIncarnation
 	r.applier.tasks.pushItem(func() error {
 		ack, err := r.applier.stageChunk(chunk)
