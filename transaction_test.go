@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -270,4 +271,41 @@ func TestClosureMisuseCommitsNothing(t *testing.T) {
 		})
 	})
 	require.False(t, readItem(t, session, "key").Exists)
+}
+
+// Each run of the closure waits until a plain write has committed, or has been held back. Without a
+// reservation that holds writes back, every run would conflict.
+func TestWholeItemClosureGetsItsTurnOnABusyList(t *testing.T) {
+	t.Parallel()
+	client := startCluster(t).Client
+	writerContext, stopWriters := context.WithCancel(t.Context())
+	commits := make(chan struct{})
+	var writers errgroup.Group
+	for index := range 4 {
+		writers.Go(func() error {
+			session, write := client.NewSession(), jubilee.AddCounter("list", fmt.Sprint("member", index), 1)
+			for writerContext.Err() == nil {
+				if _, err := session.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{write}}); err != nil {
+					return err
+				}
+				select {
+				case commits <- struct{}{}:
+				default:
+				}
+			}
+			return nil
+		})
+	}
+	err := runTransaction(t.Context(), client.NewSession(), func(ctx context.Context, tx *jubilee.Transaction) error {
+		list, err := tx.GetItem(ctx, "list")
+		for range 5 {
+			select {
+			case <-commits:
+			case <-time.After(time.Millisecond):
+			}
+		}
+		return errors.Join(err, tx.AddWrites(jubilee.SetField("list", "size", encodeNumber(len(list.Counters)))))
+	})
+	stopWriters()
+	require.NoError(t, errors.Join(err, writers.Wait()))
 }

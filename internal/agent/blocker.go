@@ -3,6 +3,7 @@ package agent
 import (
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
 )
 
 // youngerWaiterTimeouts is how much longer a waiter gives an older blocker than a younger one. In a
@@ -31,7 +32,7 @@ func (r *prepareRequest) leaveQueues() {
 	r.isQueued = false
 	for index := range r.keys {
 		k := r.keys[index].key
-		if k.waiters = removeElement(k.waiters, &r.keys[index]); len(k.waiters) > 0 {
+		if k.waiters = removeElement(k.waiters, &r.keys[index]); len(k.waiters)+len(k.reservations) > 0 {
 			r.agent.markChanged(k)
 		}
 	}
@@ -59,7 +60,7 @@ func (r *prepareRequest) waitForBlockers() bool {
 		}
 		if isBlocked {
 			r.waitForKey(key.key, blocker)
-			r.superviseBlocker(blocker)
+			r.superviseBlocker(r.attempt.ID, blocker)
 			return false
 		}
 	}
@@ -117,7 +118,7 @@ func (p *prepareKey) hasRoom() bool {
 
 // superviseBlocker aborts a blocker that stays undecided for too long (G1). A blocker that itself
 // waits for this agent is left alone: every such chain ends at an attempt that has its reply.
-func (r *prepareRequest) superviseBlocker(blocker *attemptState) {
+func (r *keyRequest) superviseBlocker(waiterID record.ID, blocker *attemptState) {
 	a := r.agent
 	if blocker == nil || !blocker.hasReplied {
 		return
@@ -128,7 +129,7 @@ func (r *prepareRequest) superviseBlocker(blocker *attemptState) {
 		return
 	}
 	timeout := a.getBlockerTimeout()
-	if blocker.ID.Compare(r.attempt.ID) < 0 {
+	if blocker.ID.Compare(waiterID) < 0 {
 		timeout *= youngerWaiterTimeouts
 	}
 	abortAt := blocker.repliedAt + scaleTimeout(timeout, blocker.Number)

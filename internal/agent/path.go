@@ -61,6 +61,7 @@ const (
 	pathChunkDeleted
 	pathReservationWait
 	pathReservationTimeout
+	pathWriteWaitedForTurn
 	pathRequestTimeout
 	pathOverloaded
 	pathKeyEvicted
@@ -125,6 +126,7 @@ var pathNames = [pathCount]string{
 	pathChunkDeleted:              "L3 chunk deleted",
 	pathReservationWait:           "progress: read waited for its turn",
 	pathReservationTimeout:        "progress: turn timed out",
+	pathWriteWaitedForTurn:        "progress: write waited for a turn",
 	pathRequestTimeout:            "progress: request timed out",
 	pathOverloaded:                "progress: request refused as overloaded",
 	pathKeyEvicted:                "progress: key evicted",

@@ -27,6 +27,8 @@ type prepareRequest struct {
 	keys      []prepareKey
 	inlineKey [1]prepareKey
 	sequence  uint64
+	// otherTurn is the reservation that the request waits or waited for.
+	otherTurn *reservation
 	// isQueued reports that the keys are in their waiters lists.
 	isQueued    bool
 	maxCommitTs hlc.Timestamp
@@ -73,7 +75,7 @@ func (r *prepareRequest) advance() {
 		r.startRefresh()
 		r.phase = prepareRefreshing
 	}
-	if r.phase == prepareRefreshing && r.waitForRefresh() {
+	if r.phase == prepareRefreshing && r.waitForRefresh() && r.waitForOtherTurn() {
 		r.joinQueues()
 		r.phase = prepareQueued
 	}
@@ -236,7 +238,7 @@ func (r *prepareRequest) release() {
 	r.attempt.prepares = removeElement(r.attempt.prepares, &r.task)
 	r.attempt.markReplied(r.agent.now)
 	for _, pin := range r.pins {
-		if len(pin.key.waiters) > 0 {
+		if len(pin.key.waiters)+len(pin.key.reservations) > 0 {
 			r.agent.markChanged(pin.key) // Their blocker timeout starts now.
 		}
 	}

@@ -79,20 +79,6 @@ func (r *readRequest) pinKeys() {
 	}
 }
 
-// waitForTurns reports whether the reader is first in the reservation queue of each of its keys.
-func (r *readRequest) waitForTurns() bool {
-	if r.body.Reserver == nil || r.body.SnapshotTs != 0 || r.isReservationEnded {
-		return true
-	}
-	for _, pin := range r.pins {
-		if !r.agent.acquireTurn(pin.key, r) {
-			r.blockingKey = pin.key.key
-			return false
-		}
-	}
-	return true
-}
-
 // startRefresh fixes the read timestamp, and asks about the versions that could affect the reply.
 func (r *readRequest) startRefresh() bool {
 	if r.refreshTs = r.body.SnapshotTs; r.refreshTs != 0 {

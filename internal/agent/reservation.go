@@ -1,72 +1,152 @@
 package agent
 
-import "jubilee.example/jubilee/internal/record"
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+)
 
 // turnTimeouts is the length of a turn, in blocker timeouts.
 const turnTimeouts = 4
 
-// reservation is the position of a read-write transaction in the queue of a contended key. The
-// first in the queue reads the key while the others wait, so that each commits without a conflict.
-// Reservations affect only progress: conditions still validate every read.
+// reservation is the claim of a read-write transaction on the part of a key where it had a conflict.
+// It has the turn while no older transaction has an overlapping one. During the turn, new overlapping
+// writes wait, and the transaction reads once the earlier ones are decided, so it commits without a
+// conflict. Reservations affect only progress: conditions still validate every read.
 type reservation struct {
-	id     record.ID
-	key    *keyState
-	reader *readRequest // The newest read that waits for this turn, or nil.
+	id        record.ID
+	key       *keyState
+	footprint item.Footprint
+	hasTurn   bool
+	turnEndAt time.Duration
+	reader    *readRequest // The newest read that uses this reservation.
 }
 
-// acquireTurn reports whether reader may read k now. If not, reader is woken when it may.
-func (a *Agent) acquireTurn(k *keyState, reader *readRequest) bool {
-	if len(k.reservations) == 0 && !reader.body.IsContended {
+// waitForTurns reports whether the read may proceed on each of its reserved keys.
+func (r *readRequest) waitForTurns() bool {
+	if r.body.Reserver == nil || r.isReservationEnded {
 		return true
 	}
-	id := reader.body.Reserver.Decode().ID
-	var own *reservation
-	for _, candidate := range a.reservations[id] {
-		if candidate.key == k {
-			own = candidate
+	for index, read := range r.body.Keys {
+		if !read.IsReserved {
+			continue
+		}
+		footprint := r.footprints[index]
+		if read.Selection != message.KeyRead_NAMES {
+			footprint = item.NewWholeFootprint()
+		}
+		own := r.agent.reserveKey(r.body.Reserver.Decode().ID, r.pins[index].key, footprint)
+		if own == nil {
+			continue
+		}
+		if own.reader, r.blockingKey = r, read.Key; !own.hasTurn {
+			r.agent.countPath(pathReservationWait)
+			return false
+		}
+		if blocker := own.findEarlierWrite(); blocker != nil {
+			r.waitForKey(own.key, blocker)
+			r.superviseBlocker(own.id, blocker)
+			return false
 		}
 	}
-	if own == nil {
-		if len(k.reservations) >= a.config.MaxPendingRequests {
-			return true
+	return true
+}
+
+// findEarlierWrite returns another transaction whose overlapping write is undecided or queued, or nil.
+func (own *reservation) findEarlierWrite() *attemptState {
+	for _, v := range own.key.undecided {
+		if v.attempt != nil && v.attempt.ID != own.id && v.Footprint.Overlaps(&own.footprint) {
+			return v.attempt
 		}
-		own = &reservation{id: id, key: k}
-		k.pinCount++
-		k.reservations, a.reservations[id] = append(k.reservations, own), append(a.reservations[id], own)
-		if len(k.reservations) == 1 {
+	}
+	for _, waiter := range own.key.waiters {
+		if attempt := waiter.request.attempt; attempt.ID != own.id && waiter.write.Footprint.Overlaps(&own.footprint) {
+			return attempt
+		}
+	}
+	return nil
+}
+
+// waitForOtherTurn holds a Prepare back until the first turn that it meets has ended. It then
+// precedes the next turn, so that plain writes do not starve either.
+func (r *prepareRequest) waitForOtherTurn() bool {
+	for index := 0; index < len(r.keys) && r.otherTurn == nil; index++ {
+		for _, other := range r.keys[index].key.reservations {
+			if other.hasTurn && other.id != r.attempt.ID && other.footprint.Overlaps(&r.keys[index].write.Footprint) {
+				r.agent.countPath(pathWriteWaitedForTurn)
+				r.otherTurn = other
+				break
+			}
+		}
+	}
+	if r.otherTurn != nil && r.otherTurn.hasTurn {
+		r.waitForKey(r.otherTurn.key, nil)
+		return false
+	}
+	return true
+}
+
+// reserveKey finds or adds a reservation. It returns nil if the key has too many.
+func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint) *reservation {
+	for _, own := range a.reservations[id] {
+		if own.key == k && own.footprint.IsWhole() == footprint.IsWhole() && slices.Equal(own.footprint.ListNames(), footprint.ListNames()) {
+			return own
+		}
+	}
+	if len(k.reservations) >= a.config.MaxPendingRequests {
+		return nil
+	}
+	own := &reservation{id: id, key: k, footprint: footprint}
+	// Age order on every shard prevents deadlocks among reservations.
+	index, _ := slices.BinarySearchFunc(k.reservations, id, func(other *reservation, id record.ID) int { return other.id.Compare(id) })
+	k.pinCount++
+	k.reservations, a.reservations[id] = slices.Insert(k.reservations, index, own), append(a.reservations[id], own)
+	a.assignTurns(k, index)
+	return own
+}
+
+// assignTurns updates the reservations of k from firstIndex on.
+func (a *Agent) assignTurns(k *keyState, firstIndex int) {
+	for index := firstIndex; index < len(k.reservations); index++ {
+		own := k.reservations[index]
+		hasTurn := !slices.ContainsFunc(k.reservations[:index], func(older *reservation) bool {
+			return older.id != own.id && older.footprint.Overlaps(&own.footprint)
+		})
+		if hasTurn == own.hasTurn {
+			continue
+		}
+		a.markChanged(k)
+		if own.hasTurn = hasTurn; hasTurn {
 			a.startTurn(own)
 		}
 	}
-	if k.reservations[0] == own {
-		return true
-	}
-	a.countPath(pathReservationWait)
-	own.reader = reader
-	return false
 }
 
-func (a *Agent) startTurn(first *reservation) {
-	if first.reader != nil {
-		a.wakeTask(&first.reader.task)
-		first.reader = nil
+func (a *Agent) startTurn(own *reservation) {
+	if own.reader != nil {
+		own.key.watchKey(&own.reader.task) // It runs after the Prepares that waited for the previous turn.
 	}
-	a.scheduleAfter(turnTimeouts*a.getBlockerTimeout(), func() {
-		if queue := first.key.reservations; len(queue) > 0 && queue[0] == first {
+	own.turnEndAt = a.now + turnTimeouts*a.getBlockerTimeout()
+	a.scheduleAfter(own.turnEndAt-a.now, func() {
+		if own.hasTurn && own.turnEndAt <= a.now {
 			a.countPath(pathReservationTimeout)
-			a.releaseReservations(first.id)
+			a.releaseReservations(own.id)
 		}
 	})
 }
 
-// releaseReservations removes id from every queue.
+// releaseReservations removes the reservations of id.
 func (a *Agent) releaseReservations(id record.ID) {
 	for _, released := range a.reservations[id] {
 		k := released.key
-		wasFirst := k.reservations[0] == released
+		index := slices.Index(k.reservations, released)
 		k.pinCount--
-		if k.reservations = removeElement(k.reservations, released); wasFirst && len(k.reservations) > 0 {
-			a.startTurn(k.reservations[0])
-		}
+		k.reservations, released.hasTurn = slices.Delete(k.reservations, index, index+1), false
+		a.markChanged(k)
+		a.assignTurns(k, index)
 		if released.reader != nil {
 			released.reader.isReservationEnded = true
 			a.wakeTask(&released.reader.task)

@@ -470,12 +470,15 @@ func (*Message_Failure) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Selection     KeyRead_Selection      `protobuf:"varint,2,opt,name=selection,proto3,enum=jubilee.message.v1.KeyRead_Selection" json:"selection,omitempty"`
-	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
-	StartAfter    string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Selection  KeyRead_Selection      `protobuf:"varint,2,opt,name=selection,proto3,enum=jubilee.message.v1.KeyRead_Selection" json:"selection,omitempty"`
+	Names      []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	StartAfter string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	Limit      uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Set by a read-write transaction after a conflict on this key: the read waits for its turn. It
+	// affects only progress.
+	IsReserved    bool `protobuf:"varint,6,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,17 +548,21 @@ func (x *KeyRead) GetLimit() uint32 {
 	return 0
 }
 
+func (x *KeyRead) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
+}
+
 // ReadRequest is Read (R1), or ReadAt (R4) if snapshot_ts is set. A key may occur more than once.
 type ReadRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Keys       []*KeyRead             `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	SnapshotTs uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
-	// Set by a read-write transaction, with the ID that it will commit under (number and nonce are
-	// ignored). On a key that has a reservation queue, the read waits for its turn. The turn ends
-	// when the agent learns an outcome of that ID, or after a timeout. It affects only progress.
-	Reserver *record.AttemptRef `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
-	// Starts a reservation queue on keys that have none. Set after a conflict.
-	IsContended   bool `protobuf:"varint,4,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// Set with is_reserved keys: the ID that the transaction will commit under (number and nonce are
+	// ignored). Its reservations end when the agent learns an outcome of that ID, or after a timeout.
+	Reserver      *record.AttemptRef `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,17 +618,11 @@ func (x *ReadRequest) GetReserver() *record.AttemptRef {
 	return nil
 }
 
-func (x *ReadRequest) GetIsContended() bool {
-	if x != nil {
-		return x.IsContended
-	}
-	return false
-}
-
 // KeyState is the selected part of one item.
 type KeyState struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Exists bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exact for every selection.
+	Exists bool `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
 	// The commit timestamp of the newest write in the state; 0 if the key is absent.
 	Version uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
 	Value   []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
@@ -1536,25 +1537,26 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aoutcome\x18\f \x01(\v2\x1b.jubilee.message.v1.OutcomeH\x00R\aoutcome\x12D\n" +
 	"\fstatus_reply\x18\r \x01(\v2\x1f.jubilee.message.v1.StatusReplyH\x00R\vstatusReply\x127\n" +
 	"\afailure\x18\x0e \x01(\v2\x1b.jubilee.message.v1.FailureH\x00R\afailureB\x06\n" +
-	"\x04body\"\xe7\x01\n" +
+	"\x04body\"\x88\x02\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
 	"\tselection\x18\x02 \x01(\x0e2%.jubilee.message.v1.KeyRead.SelectionR\tselection\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12\x1f\n" +
 	"\vstart_after\x18\x04 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"8\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vis_reserved\x18\x06 \x01(\bR\n" +
+	"isReserved\"8\n" +
 	"\tSelection\x12\a\n" +
 	"\x03ALL\x10\x00\x12\t\n" +
 	"\x05NAMES\x10\x01\x12\t\n" +
 	"\x05RANGE\x10\x02\x12\f\n" +
-	"\bMETADATA\x10\x03\"\xbd\x01\n" +
+	"\bMETADATA\x10\x03\"\x9a\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x129\n" +
-	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\x12!\n" +
-	"\fis_contended\x18\x04 \x01(\bR\visContended\"\xa1\x01\n" +
+	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\"\xa1\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +

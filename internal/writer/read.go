@@ -172,7 +172,7 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		call.request.message.Body, call.request.index = &call.body, start
 		if r.transaction != nil && snapshotTs == 0 {
 			r.transaction.reserveKeys(&call.read, shard)
-			call.request.hasWaited = call.read.IsContended
+			call.request.hasWaited = call.read.Reserver != nil
 		}
 		r.sendRequest(&call.request, shard)
 	}

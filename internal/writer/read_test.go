@@ -95,13 +95,14 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	transaction := newTestTransaction(h, TransactionOptions{})
 	h.extendSnapshot(transaction, 0, 1)
 	reads := h.expectMessages("Read 0", "Read 1")
-	id := reads[0].GetRead().Reserver.Decode().ID
+	require.Nil(t, reads[0].GetRead().Reserver, "a first run reserves nothing")
 	h.replyRead(reads[0], 5, 10)
 	h.replyRead(reads[1], 6, 10)
 	transaction.AddWrite(newPuts(0)[0])
 	commit := transaction.NewCommit()
 	h.startOperation(commit, nil)
 	round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
+	id := round[0].GetBegin().Attempt.Decode().ID
 	condition := round[2].GetPrepare().Keys[0].Conditions[0]
 	require.True(t, condition.Kind == record.Condition_VERSION_EQUALS && condition.Version == 6)
 	h.replyPrepare(round[1], newFailedPrepare(20))
@@ -111,7 +112,8 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	transaction.Restart()
 	h.extendSnapshot(transaction, 0)
 	reads = h.expectMessages("Read 0", "Read 1")
-	require.Equal(t, []bool{true, false}, []bool{reads[0].GetRead().IsContended, reads[1].GetRead().IsContended})
+	require.Equal(t, []bool{true, false}, []bool{reads[0].GetRead().Keys[0].IsReserved, reads[1].GetRead().Keys[0].IsReserved})
+	require.Equal(t, id, reads[0].GetRead().Reserver.Decode().ID)
 	h.replyRead(reads[0], 20, 30)
 	h.replyRead(reads[1], 6, 30)
 	transaction.AddWrite(newPuts(0)[0])
@@ -121,22 +123,24 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	require.True(t, attempt.ID == id && attempt.Number == 2)
 	h.acceptFirstRound(round)
 	h.replyOutcome(h.expectMessages("Commit 0")[0], newCommittedOutcome(40))
-	release := h.expectMessages("Resolve 0", "Retract 1")[1].GetResolve().Attempt.Decode()
-	require.True(t, release.ID == id && release != attempt)
+	h.expectMessages("Resolve 0") // It also ends the reservation.
 }
 
 func TestClosureWithoutCommitReleasesItsReservations(t *testing.T) {
 	for _, cause := range []error{nil, errors.New("closure failed")} {
 		h := newHarness(t)
 		transaction := newTestTransaction(h, TransactionOptions{})
+		transaction.markContended(newPuts(3)[0].Key)
 		h.extendSnapshot(transaction, 3)
-		h.replyRead(h.expectMessages("Read 3")[0], 5, 10)
+		read := h.expectMessages("Read 3")[0]
+		h.replyRead(read, 5, 10)
 		commit := transaction.NewCommit()
 		if cause != nil {
 			commit = transaction.NewRollback(cause)
 		}
 		h.startOperation(commit, nil)
-		h.expectMessages("Retract 3")
+		release := h.expectMessages("Retract 3")[0].GetResolve().Attempt.Decode()
+		require.Equal(t, read.GetRead().Reserver.Decode().ID, release.ID)
 		require.ErrorIs(t, commit.Err, cause)
 		h.requireIdle()
 	}

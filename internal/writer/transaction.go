@@ -130,12 +130,15 @@ func (t *Transaction) startRead(w *Writer) time.Duration {
 
 // reserveKeys makes a Read of a read-write transaction wait for its turn on contended keys.
 func (t *Transaction) reserveKeys(read *message.ReadRequest, shard int) {
-	if t.isReadOnly {
-		return
+	for index, key := range read.Keys {
+		if !t.isReadOnly && slices.Contains(t.contendedKeys, key.Key) {
+			read.Reserver = t.reserver
+			read.Keys[index] = &message.KeyRead{
+				Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, IsReserved: true,
+			}
+		}
 	}
-	read.Reserver = t.reserver
-	read.IsContended = slices.ContainsFunc(read.Keys, func(key *message.KeyRead) bool { return slices.Contains(t.contendedKeys, key.Key) })
-	if !slices.Contains(t.reservedShards, shard) {
+	if read.Reserver != nil && !slices.Contains(t.reservedShards, shard) {
 		t.reservedShards = append(t.reservedShards, shard)
 	}
 }
