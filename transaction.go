@@ -14,7 +14,7 @@ import (
 // the error; the library decides whether to run it again.
 type Snapshot struct {
 	session *Session
-	call    writerhost.Call
+	call    *writerhost.Call
 	// state is nil once the closure has returned.
 	state      *writer.Transaction
 	roundCount int
@@ -46,7 +46,7 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 	}
 	defer call.End()
 	for ; ; state.Restart() {
-		snapshot := &Snapshot{session: s, call: call, state: state}
+		snapshot := &Snapshot{session: s, call: &call, state: state}
 		err := snapshot.runClosure(func() error { return closure(ctx, snapshot) })
 		result.RoundCount += snapshot.roundCount
 		switch readError := state.Err(); {
@@ -74,7 +74,7 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 	}
 	defer call.End()
 	for ; ; state.Restart() {
-		transaction := &Transaction{Snapshot{session: s, call: call, state: state}}
+		transaction := &Transaction{Snapshot{session: s, call: &call, state: state}}
 		var commit *writer.Commit
 		if err := transaction.runClosure(func() error { return closure(ctx, transaction) }); err != nil {
 			commit = state.NewRollback(err)

@@ -59,6 +59,7 @@ func (r *prepareRequest) waitForBlockers() bool {
 			blocker, isBlocked = key.findWriteBlocker()
 		}
 		if isBlocked {
+			r.hasWaited = r.hasWaited || len(key.key.guards)+len(key.key.reservations) > 0 // Otherwise the record is full.
 			r.waitForKey(key.key, blocker)
 			r.superviseBlocker(r.attempt.ID, blocker)
 			return false

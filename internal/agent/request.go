@@ -32,6 +32,8 @@ type request struct {
 	// blockingKey and blockingShard say what the request last waited for.
 	blockingKey   string
 	blockingShard int
+	// hasWaited reports that the request waited for a conflicting transaction.
+	hasWaited bool
 }
 
 type requestTable struct {
@@ -124,6 +126,7 @@ func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
 // finish sends reply, which has only its body set, and ends the request.
 func (r *request) finish(reply *message.Message) {
 	a := r.agent
+	reply.HasWaited = r.hasWaited
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true
 	delete(a.requests, r.requestKey)

@@ -44,9 +44,11 @@ func (r *readRequest) waitForTurns() bool {
 		}
 		if own.reader, r.blockingKey = r, read.Key; !own.hasTurn {
 			r.agent.countPath(pathReservationWait)
+			r.hasWaited = true
 			return false
 		}
 		if blocker := own.findEarlierWrite(); blocker != nil {
+			r.hasWaited = true
 			r.waitForKey(own.key, blocker)
 			r.superviseBlocker(own.id, blocker)
 			return false

@@ -221,6 +221,8 @@ type Message struct {
 	// The sender's clock (T1). An agent's reply also covers every timestamp in its body except
 	// max_commit_ts. A writer sends the highest clock or session token that it has received.
 	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	// In a reply: the request waited for a conflicting transaction, so its latency is no sign of overload.
+	HasWaited bool `protobuf:"varint,15,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -288,6 +290,13 @@ func (x *Message) GetClock() uint64 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *Message) GetHasWaited() bool {
+	if x != nil {
+		return x.HasWaited
+	}
+	return false
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -1518,12 +1527,14 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x81\x06\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa0\x06\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x06R\trequestId\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\x125\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1d\n" +
+	"\n" +
+	"has_waited\x18\x0f \x01(\bR\thasWaited\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +

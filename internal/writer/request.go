@@ -22,7 +22,7 @@ type request struct {
 
 	firstSentAt, lastSentAt, retransmitAt time.Duration
 	timeoutCount, failureCount            int
-	isLive, isParked, isSent              bool
+	isLive, isParked, wasParked, isSent   bool
 	// hasFailed means that the latest copy was answered, by a failure.
 	hasFailed bool
 	// hasWaited means that the time to the reply is not a sample of the latency.
@@ -75,6 +75,7 @@ func (t *task) sendResolve(shards []int, attempt *record.AttemptRef, commitTs ui
 func (r *request) transmit(isRetry bool) {
 	w := r.task.writer
 	r.lastSentAt, r.isSent, r.hasFailed = w.now, true, false
+	r.hasWaited = r.hasWaited || r.wasParked // A reply to a copy from before the parking shows a slow shard.
 	timeout := w.getTimeout()
 	if !r.isProbe() {
 		timeout = doubleDuration(timeout, r.timeoutCount, w.config.MaxTimeout)
@@ -115,6 +116,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 		return
 	}
 	w := r.task.writer
+	r.task.sample.IsRefused = r.task.sample.IsRefused || failure.Reason == message.Failure_OVERLOADED
 	if !r.isParked && !r.hasFailed {
 		delay := doubleDuration(w.config.MinTimeout/8, r.failureCount, w.config.MaxTimeout)
 		if failure.Reason == message.Failure_NOT_OWNER {
@@ -133,7 +135,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 
 func (r *request) park() {
 	r.setParked(true)
-	r.retransmitAt, r.hasWaited = Never, true
+	r.retransmitAt, r.wasParked = Never, true
 }
 
 // unpark resumes r. If a copy was sent before, the shard may only have been slow, so its reply is

@@ -47,6 +47,7 @@ type task struct {
 	blockedShard      int
 	isOverParkedLimit bool
 	isDone            bool
+	sample            LatencySample
 }
 
 func (t *task) getTask() *task      { return t }

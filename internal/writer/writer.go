@@ -107,9 +107,7 @@ func (w *Writer) Receive(reply *message.Message) {
 		r.handleFailure(failure)
 		return
 	}
-	if !r.hasWaited {
-		w.latency.addSample(min(w.now-r.firstSentAt, 2*w.getTimeout()))
-	}
+	r.recordLatency(reply)
 	if r.task.blockedShard == r.getShard() && getOutcome(reply) == nil {
 		r.task.blockage = nil
 	}

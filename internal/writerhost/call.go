@@ -15,6 +15,9 @@ import (
 type Call struct {
 	stripe   *stripe
 	deadline time.Duration
+	// slot identifies the admission, and sample is that of the latest operation that has one.
+	slot   int64
+	sample writer.LatencySample
 }
 
 // waiter wakes the goroutine that waits for an operation.
@@ -28,7 +31,8 @@ var waiters = sync.Pool{New: func() any {
 	return &waiter{done: done, signal: func() { done <- struct{}{} }}
 }}
 
-// BeginCall admits a call, which must then End, or refuses it with ErrClosed or writer.ErrOverloaded.
+// BeginCall admits a call, which must then End, or refuses it with ErrClosed, writer.ErrOverloaded or
+// the error of ctx. It waits while the cluster is congested.
 func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 	if h.isClosed.Load() {
 		return Call{}, ErrClosed
@@ -37,21 +41,27 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 		h.inFlightCount.Add(-1)
 		return Call{}, fmt.Errorf("%w: the client has MaxInFlight %d calls in progress", writer.ErrOverloaded, h.options.MaxInFlight)
 	}
-	call := Call{stripe: h.chooseStripe()}
+	call, now := Call{stripe: h.chooseStripe()}, h.getElapsed()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.deadline = deadline.Sub(h.origin)
 	} else {
-		now := h.getElapsed()
 		call.deadline = now + min(h.options.DefaultTimeout, writer.Never-now)
 	}
-	return call, nil
+	var err error
+	if call.slot, err = h.admission.acquireSlot(ctx, now, call.deadline); err != nil {
+		h.inFlightCount.Add(-1)
+	}
+	return call, err
 }
 
 // End releases the capacity that the call took.
-func (c Call) End() { c.stripe.host.inFlightCount.Add(-1) }
+func (c *Call) End() {
+	c.stripe.host.admission.releaseSlot(c.slot, c.sample)
+	c.stripe.host.inFlightCount.Add(-1)
+}
 
 // Run returns when operation has finished: with its result, at the call's deadline, or when ctx ends.
-func (c Call) Run(ctx context.Context, operation writer.Operation) {
+func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	s, w := c.stripe, waiters.Get().(*waiter)
 	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
 	if _, isCommit := operation.(*writer.Commit); isCommit {
@@ -69,6 +79,9 @@ func (c Call) Run(ctx context.Context, operation writer.Operation) {
 		<-w.done
 	}
 	waiters.Put(w)
+	if sample := writer.GetLatencySample(operation); sample.Latency > 0 || sample.IsRefused {
+		c.sample = sample
+	}
 }
 
 func (s *stripe) newFilteredSender(filter *commitfault.Filter, operation writer.Operation) func(*message.Message, bool) {

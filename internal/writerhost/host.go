@@ -55,6 +55,7 @@ type Host struct {
 	stripes       []*stripe
 	isClosed      atomic.Bool
 	inFlightCount atomic.Int64
+	admission     *admission
 
 	timeMutex sync.Mutex
 	timeQuery *timeQuery
@@ -73,6 +74,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 		options.MaxInFlight = defaultMaxInFlight
 	}
 	h := &Host{options: options, cluster: cluster, origin: time.Now()}
+	h.admission = newAdmission(options.MaxInFlight, h.getElapsed)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	idClock := writer.NewIDClock(h.origin.UnixMilli(), 0)
@@ -96,6 +98,7 @@ func (h *Host) Close() error {
 	if h.isClosed.Swap(true) {
 		return nil
 	}
+	h.admission.admitAll()
 	for _, s := range h.stripes {
 		s.mutex.Lock()
 		s.writer.CancelAll(ErrClosed)
