@@ -73,6 +73,9 @@ type replicaPeer struct {
 	report *storagepb.StateReport
 	// heardTick is the tick of its last Raft message, or zero.
 	heardTick uint64
+	// acceptedTerm is the term of its last append response, or zero if that was a rejection. In any other
+	// term Raft is probing its log, and probeTick is the tick of the last heartbeat response that was used.
+	acceptedTerm, probeTick uint64
 	// deferredAppend is an append without entries, which waits for the next tick.
 	deferredAppend *raftpb.Message
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
@@ -218,6 +221,17 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 		if r.appendTick = inc.tickCount; inc.unsyncedBytes > maxUnsyncedBytes {
 			return
 		}
+	case raftpb.MsgAppResp:
+		if peer.acceptedTerm = encoded.Term; encoded.Reject {
+			peer.acceptedTerm = 0
+		}
+	case raftpb.MsgHeartbeatResp:
+		// While probing, Raft answers each with up to maxAppendBytes. Every round of reads causes one, so a
+		// follower that resumes after a pause sends thousands at once.
+		if peer.acceptedTerm != encoded.Term && peer.probeTick == inc.tickCount {
+			return
+		}
+		peer.probeTick = inc.tickCount
 	case raftpb.MsgTransferLeader:
 		r.handleLeadershipRequest(peer, encoded.Term)
 		return
@@ -240,6 +254,7 @@ func (r *replica) processReady() {
 		}
 		r.recordConfirmedReads(ready.ReadStates)
 	}
+	r.log.hasReadForFollower = false
 	r.publishStatus()
 }
 

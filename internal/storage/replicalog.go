@@ -19,6 +19,13 @@ const (
 	entryOverheadBytes = 128
 )
 
+// The Raft loop reads entries for a lagging follower from the disk, which delays every shard of the
+// node. These bound what one replica reads in one iteration.
+const (
+	maxCatchUpEntries = 64
+	maxCatchUpBytes   = 256 << 10
+)
+
 // replicaLog is the raft.Storage of one replica: a tail in memory over the node's shared log.
 //
 // Raft treats an entry as stable as soon as it is in the tail, so a committed entry applies without
@@ -32,8 +39,10 @@ type replicaLog struct {
 	// The log holds the entries in (truncated, last]. applied is in the engine's memtable or files.
 	truncated, applied, last position
 	// tail ends at last. Every entry before it has been written to disk.
-	tail      []*raftpb.Entry
-	tailBytes int
+	tail []*raftpb.Entry
+	// hasReadForFollower reports a read of applied entries in the current iteration of the Raft loop.
+	hasReadForFollower bool
+	tailBytes          int
 }
 
 var _ raft.Storage = (*replicaLog)(nil)
@@ -112,6 +121,12 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	}
 	firstTailIndex := l.getFirstTailIndex()
 	if low < firstTailIndex {
+		if low <= l.applied.Index { // For a lagging follower. Raft asks again at its next response.
+			if l.hasReadForFollower {
+				return nil, nil
+			}
+			l.hasReadForFollower, high, maxBytes = true, min(high, low+maxCatchUpEntries), min(maxBytes, maxCatchUpBytes)
+		}
 		entries, err := l.disk.ReadEntries(l.group, low, min(high, firstTailIndex), maxBytes)
 		if err != nil {
 			panic(logReadError{err})
