@@ -19,7 +19,7 @@ type Options struct {
 	// DefaultTimeout bounds a call whose context has no deadline, retries included. The default is 10 s.
 	DefaultTimeout time.Duration
 	// MaxInFlight bounds the calls in progress; further ones fail at once with ErrOverloaded. At
-	// most half of them wait for unreachable shards. The default is 16,384.
+	// most half of them wait for unreachable shards. The default is 65,536.
 	MaxInFlight int
 	// Logger receives connection events. The default discards them.
 	Logger *slog.Logger

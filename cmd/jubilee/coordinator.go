@@ -37,7 +37,7 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 	}
 	defer gctuning.ReserveHeadroom(coordinatorHeadroomBytes)()
 	options.Logger = env.Logger
-	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: 2 * c.MaxCalls})
+	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls})
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}

@@ -256,7 +256,7 @@ func (c *Commit) retryStalledAttempt() {
 // so that a shard that is only slow cannot prevent the commit.
 func (c *Commit) handleShardDown(int) {
 	if w := c.writer; c.phase == phasePreparing && c.isPrepared && c.hasDownShard() {
-		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(w.config.DownTimeout, c.stallCount, Never)))
+		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(w.config.MinTimeout/2, c.stallCount, Never)))
 	}
 }
 

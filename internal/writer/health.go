@@ -9,8 +9,8 @@ import (
 )
 
 // shardHealth is the failure detector of one shard. A request that times out while the shard is
-// silent starts a probe. An unanswered probe marks the shard down, and any result marks it up. A
-// request that only waits in a healthy agent therefore never marks it down.
+// silent starts a probe. An unanswered probe, or maxRedirectCount redirects, marks the shard down.
+// Any result marks it up. A request that only waits in a healthy agent therefore never marks it down.
 type shardHealth struct {
 	lastResultAt time.Duration
 	probe        *probe
@@ -89,6 +89,7 @@ func (w *Writer) markShardDown(shard int) {
 // markShardUp records that shard gave a result to receiver.
 func (w *Writer) markShardUp(shard int, receiver *task) {
 	health := &w.shards[shard]
+	outage := w.now - health.lastResultAt
 	health.lastResultAt, health.isDown = w.now, false
 	if health.probe != nil && &health.probe.task != receiver {
 		health.probe.cancel(nil)
@@ -96,10 +97,13 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	if health.parkedCount == 0 {
 		return
 	}
+	// Resuming a large backlog at once would delay all other calls. It is replayed more slowly than it arrived.
+	const replaySlowdown = 3
+	spread := min(replaySlowdown*outage, time.Duration(w.parkedCount-1)*w.latency.mean)
 	for _, t := range slices.Clone(w.tasks) {
 		for _, r := range t.requests {
 			if r.isParked && r.getShard() == shard {
-				r.unpark()
+				r.unpark(spread)
 			}
 		}
 	}

@@ -11,6 +11,10 @@ import (
 // transferTimePerByte extends the timeout of a large request, at 25 MB/s.
 const transferTimePerByte = 40 * time.Nanosecond
 
+// maxRedirectCount is the number of NOT_OWNER replies to one request that marks its shard down. Fewer
+// are caused by an outdated route; this many, by an election.
+const maxRedirectCount = 3
+
 // request is a message that is retransmitted until it is retired. While its shard is down it is
 // parked instead, and the shard's probe is retransmitted on behalf of all such requests.
 type request struct {
@@ -130,6 +134,9 @@ func (r *request) handleFailure(failure *message.Failure) {
 	}
 	if failure.Reason != message.Failure_NOT_OWNER {
 		r.task.operation.handleFailure(r, failure)
+	} else if r.failureCount >= maxRedirectCount && w.shards[r.getShard()].lastResultAt <= r.firstSentAt {
+		w.markShardDown(r.getShard())
+		w.startProbe(r.getShard())
 	}
 }
 
@@ -138,16 +145,23 @@ func (r *request) park() {
 	r.retransmitAt, r.wasParked = Never, true
 }
 
-// unpark resumes r. If a copy was sent before, the shard may only have been slow, so its reply is
-// awaited briefly.
-func (r *request) unpark() {
+// unpark resumes r after a random delay of up to spread, unless its attempt holds versions that block
+// other calls. If a copy was sent before, the shard may only have been slow, so its reply is awaited briefly.
+func (r *request) unpark(spread time.Duration) {
+	w := r.task.writer
 	r.setParked(false)
-	if w := r.task.writer; r.isSent {
-		r.hasFailed = true
-		r.scheduleRetransmission(w.drawDuration(w.getTimeout()))
-	} else {
-		r.transmit(false)
+	if r.message.GetRead() == nil && r.message.GetStatus() == nil {
+		spread = 0
 	}
+	if spread = min(spread, max(0, r.task.call.Deadline-w.now)/2); r.isSent {
+		spread = max(spread, w.getTimeout())
+	}
+	if spread == 0 {
+		r.transmit(false)
+		return
+	}
+	r.hasFailed = true
+	r.scheduleRetransmission(w.drawDuration(spread))
 }
 
 func (r *request) setParked(isParked bool) {

@@ -109,6 +109,53 @@ func TestLostConnectionAndWrongOwnerRetransmitAtOnce(t *testing.T) {
 	h.expectMessages("Read 1", "Probe 1")
 }
 
+func TestElectionRetractsWithoutWaitingForAProbe(t *testing.T) {
+	h := newHarness(t)
+	h.advanceTime(time.Second)
+	h.startCommit(CommitRequest{Writes: newPuts(0, 1)})
+	round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
+	h.acceptFirstRound(round[2:])
+	for range maxRedirectCount {
+		h.replyFailure(round[0], &message.Failure{Reason: message.Failure_NOT_OWNER})
+		h.advanceTime(h.writer.config.MinTimeout / 4)
+	}
+	require.Len(t, h.takeMessages("Retract 1"), 1)
+}
+
+func TestBacklogOfAnOutageResumesGradually(t *testing.T) {
+	const readCount = 200
+	h := newHarness(t)
+	h.markDown(1)
+	for range readCount {
+		h.startRead(1)
+	}
+	h.replyOutcome(h.expectMessages("Probe 1")[0], &message.Outcome{State: message.Outcome_EXPIRED})
+	resumedIDs := map[uint64]bool{}
+	countResumed := func(duration time.Duration) int {
+		for range duration / time.Millisecond {
+			h.advanceTime(time.Millisecond)
+			for _, request := range h.takeMessages("Read 1") {
+				resumedIDs[request.RequestId] = true
+				h.replyRead(request, 5, 10)
+			}
+		}
+		return len(resumedIDs)
+	}
+	require.Less(t, countResumed(20*time.Millisecond), readCount/4)
+	require.Equal(t, readCount, countResumed(testTimeout/2))
+}
+
+func TestLatencySampleOmitsWaitsForOtherTransactions(t *testing.T) {
+	h := newHarness(t)
+	commit := h.startCommit(CommitRequest{Writes: newPuts(0, 1)})
+	round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
+	h.advanceTime(5 * time.Millisecond)
+	h.acceptFirstRound(round[:2])
+	h.advanceTime(20 * time.Millisecond)
+	h.sendReply(round[2], &message.Message{HasWaited: true, Body: &message.Message_PrepareReply{PrepareReply: &message.PrepareReply{MinCommitTs: 9}}})
+	require.Equal(t, LatencySample{Latency: 5 * time.Millisecond, IsWrite: true}, GetLatencySample(commit))
+}
+
 // FuzzReceive sends one reply to every request of a read and a commit, twice over. Each operation
 // must end by its deadline, with no panic and no invalid token.
 func FuzzReceive(f *testing.F) {

@@ -58,7 +58,7 @@ type queuedCall struct {
 }
 
 func newAdmission(maxInFlight int, getElapsed func() time.Duration) *admission {
-	a := &admission{getElapsed: getElapsed, queueBound: max(minQueueBound, maxInFlight/8*3), limit: newConcurrencyLimit()}
+	a := &admission{getElapsed: getElapsed, queueBound: max(minQueueBound, maxInFlight/32*3), limit: newConcurrencyLimit()}
 	a.timer = time.AfterFunc(writer.Never, a.runTimer)
 	return a
 }

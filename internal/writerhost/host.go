@@ -24,7 +24,7 @@ import (
 
 const (
 	defaultTimeout     = 10 * time.Second
-	defaultMaxInFlight = 16384
+	defaultMaxInFlight = 65536
 	// maxStripeCount is a trade-off: each stripe learns latencies, hot keys and down shards alone.
 	maxStripeCount = 32
 )
