@@ -1,0 +1,46 @@
+# Hot keys: what grew with the backlog, and who starved
+
+## A Prepare's cost grew with the key's backlog
+
+`hot-put` at 8,000/s on 3 nodes and 8 busy cores fell to 691 commits/s. Under overload the key held its limit of 1,024
+versions and thousands of Prepares waited for room. Each change of the key woke every waiter, and each waiter summed the
+sizes of all versions. The limit check and the search for a repeated Prepare also visited every version.
+
+A key now keeps running totals, the exact limit check runs only near a limit, and a repeated Prepare is found through its
+attempt. The gain was not measured by itself: admission control landed in the same hour and keeps the backlog short.
+
+While reading that code we found a second stall. A Prepare does not refresh versions whose status key is on its own shard
+(C2), so on a key that nobody reads, one orphan held back folding until its review after 250 ms. At 20,000 commits/s that
+exceeds the 1,024 versions. A key with 8 unfolded commits now asks about their blockers.
+
+## The agent's cost does not grow with the list
+
+`go test ./internal/agent -bench Hot -cpu 1 -benchtime 60000x`: one member change and one member read per operation, five
+agents on one thread over a map, one run each on a busy machine.
+
+| Members | µs | Bytes stored |
+|---|---|---|
+| 100 | 19 | 672 |
+| 10,000 | 22 | 644 |
+| 90,000 | 26 | 621 |
+
+## Reservations
+
+The first design had one queue per key. After any conflict, every closure that read the key joined it. It had three faults,
+all found by reading the requirement against the code:
+
+1. It ordered only closures. A closure that read a list which also took plain writes conflicted on every run.
+   `TestWholeItemClosureGetsItsTurnOnABusyList` did not finish in 15 s without the fix, and takes 20 ms with it.
+2. It ignored fields. One conflict would have serialized the closures of all members of a list, and since every arrival
+   joined, the queue would never have drained.
+3. Arrival order differs between shards, so two closures could each hold the turn that the other needed, until a timeout.
+
+Now only a transaction that had a conflict on a key reserves it, and only the names that it reads. Overlapping reservations
+take turns in ID order, which is the same on every shard. A turn holds back new overlapping writes, and its reader waits for
+the earlier ones to be decided. A write waits for one turn only, and runs before the next reader.
+
+A first run never queues, so each closure on a contended key wastes one attempt. That attempt waits at the key and fails
+without writing there, so it does not take time from the serial path.
+
+Holding writes inside the C3 queue was rejected: the turn holder's own condition waits for the writes queued before it, so
+the two would deadlock. They wait just before that queue instead.
