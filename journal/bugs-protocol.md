@@ -1,0 +1,49 @@
+# Bugs in the agent and the writer that the simulation found
+
+Seed numbers change with every edit of the simulator, so each bug has a scripted test in
+`internal/simulation/regression_test.go`.
+
+## 1. A read missed an acknowledged write (P1, P2)
+
+Found by 4 of the first 60,000 seeds, as `snapshot`. Fixed in cbce09b.
+
+1. T commits. The old owner's CAS that folds T's version is delayed.
+2. A new owner's Get for a read returns the record with the unresolved version. The result is slow.
+3. The old CAS lands. The new owner's first scan sees a clean record, so it does not wait for the key, and settledTs advances.
+4. The Get's result arrives. Its version is now below settledTs and unlisted, so G6 drops it as the work of a delayed CAS.
+5. The CAS that removes it fails and the key is reloaded, but the read has already been answered from memory.
+
+Cause: G6 compared a record with a settledTs that was newer than the record. A linearizable Get has the same problem.
+
+Two fixes were possible. Repeating a load that overlaps the end of the first scan is cheaper, but needs every relaxed Get
+to be at least as new as an earlier scan, which the store contract does not clearly promise. The chosen fix removes such
+versions with a CAS before the key is installed, so the CAS validates the record. It costs nothing on other loads.
+
+Test: `TestLoadThatOverlapsFirstScanKeepsCommittedVersion`; mutation `G6.casFirst`.
+
+## 2. An agent without a cluster time set writers' ID clocks to 1970
+
+Seen in the trace of a seed that failed for another reason: a transaction ID with the time 409 ms. Fixed in 9746764.
+
+The time for new IDs was the larger of the cluster time and idHorizon plus the retention period. While an agent has no
+cluster time that is stale, and on a new cluster it is the retention period itself. Writers took it as a correction, and
+their next IDs were refused as expired. The agent now reports 0, which writers ignore.
+
+Test: `TestAgentWithoutClusterTimeLeavesIDClockAlone`.
+
+## 3. A read could restart forever inside one Flush (hardening)
+
+Only mutated builds reached this. If the clock is below a key's oldest state, a read restarted at once with a timestamp
+higher by 1, and appended to the run queue each time: over 1 GB a second. The restart now moves the clock up first. No
+test fails without this unless another rule is broken too; with `T1.outcome` applied it is the difference between a
+reported violation and a process that runs out of memory.
+
+## Observed, and left as it is
+
+- An after-transaction ID from the future fails the commit with "aborted or expired", although that ID may commit later.
+  Refusing is safe; only the text is imprecise.
+- An agent that has no cluster time accepts IDs from the future. Their status records stay until that time.
+- A key stays blocked during a partition if its agent loaded an unresolved version and an earlier owner's delayed CAS then
+  resolved it in the store. The agent does not read a key again while it has versions.
+- If the store reports every applied CAS as timed out, a Prepare never finishes: the retry mismatches, the key is reloaded,
+  and a repeated Prepare always writes. One CAS that is reported correctly ends this.
