@@ -1,16 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/node"
 	"jubilee.example/jubilee/internal/topology"
 )
 
 func init() { registerCommand[storageCommand]("storage", "Run one storage node.") }
+
+const maxCacheMiB = 1 << 20
 
 type storageCommand struct {
 	configFlag
@@ -18,16 +22,22 @@ type storageCommand struct {
 	DataDirectory    string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
 	EnableFaultHooks bool              `help:"Let administrators inject network faults. For tests only."`
 	LostNodes        []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
+	CacheMiB         int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or a third of the memory budget if that is less)."`
 	ShutdownTimeout  time.Duration     `default:"10s" help:"Longest time to hand over leadership and close after SIGINT or SIGTERM."`
 }
 
 func (c *storageCommand) Run(ctx context.Context, env *environment) error {
+	if c.CacheMiB < 0 || c.CacheMiB > maxCacheMiB {
+		return withExitCode(exitUsage, fmt.Errorf("--cache-mib is %d, expected 1 to %d", c.CacheMiB, maxCacheMiB))
+	}
 	cluster, err := c.loadConfig()
 	if err != nil {
 		return err
 	}
+	heap.Configure()
 	storageNode, err := node.Start(node.Config{
 		Cluster: cluster, NodeID: c.NodeID, DataDirectory: c.DataDirectory,
+		CacheBytes:       cmp.Or(c.CacheMiB<<20, min(heap.GetBudgetBytes()/3, node.MaxDefaultCacheBytes)),
 		EnableFaultHooks: c.EnableFaultHooks, LostNodes: c.LostNodes, Logger: env.Logger,
 	})
 	if errors.Is(err, node.ErrInvalidConfig) {

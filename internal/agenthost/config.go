@@ -42,6 +42,8 @@ type Config struct {
 
 	// ExpectedAgentCount is the usual number of running agents. The default is ShardCount.
 	ExpectedAgentCount int
+	// CacheBytes bounds the key caches of ExpectedAgentCount agents together. The default is 384 MiB.
+	CacheBytes int
 	// LoopCount is the number of event loops, at most 64. The default is one per 4 of GOMAXPROCS,
 	// and at most ExpectedAgentCount.
 	LoopCount int
@@ -65,12 +67,12 @@ type Config struct {
 const (
 	maxLoopCount      = 64 // The width of loopSet.
 	processorsPerLoop = 4
-	// hostCacheBytes bounds the key caches of ExpectedAgentCount agents together.
-	hostCacheBytes = 384 << 20
+	defaultCacheBytes = 384 << 20
 )
 
 func (c *Config) applyDefaults() {
 	c.ExpectedAgentCount = cmp.Or(c.ExpectedAgentCount, c.ShardCount)
+	c.CacheBytes = cmp.Or(c.CacheBytes, defaultCacheBytes)
 	defaultLoopCount := min((runtime.GOMAXPROCS(0)+processorsPerLoop-1)/processorsPerLoop, c.ExpectedAgentCount)
 	c.LoopCount = min(cmp.Or(c.LoopCount, defaultLoopCount), maxLoopCount)
 	c.MaxInboxMessages = cmp.Or(c.MaxInboxMessages, 16384)

@@ -331,5 +331,5 @@ func TestKeyCachesShareOneBound(t *testing.T) {
 		},
 	})
 	defer cluster.Close()
-	require.InEpsilon(t, hostCacheBytes, agentCount*transporttest.Receive(t, cacheBytes), 0.01)
+	require.InEpsilon(t, defaultCacheBytes, agentCount*transporttest.Receive(t, cacheBytes), 0.01)
 }

@@ -42,7 +42,7 @@ func (s *slot) createAgent() {
 	config := &s.loop.host.config
 	s.createdAt, s.publishedVersion = s.loop.elapsed, SettledVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
-	agentConfig.CacheBytes = min(agentConfig.CacheBytes, hostCacheBytes/config.ExpectedAgentCount)
+	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
 	s.agent = config.NewAgent(agentConfig, s)
 	s.markTouched()
 }

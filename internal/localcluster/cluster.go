@@ -23,6 +23,7 @@ import (
 
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -199,19 +200,24 @@ func (c *Cluster) createNodes() {
 	}
 }
 
+// minBudgetBytes is the least memory budget of a node, however many share the machine.
+const minBudgetBytes = 256 << 20
+
 func (c *Cluster) newNode(commandName string, entry topology.Node) *Node {
 	name := fmt.Sprintf("%s-%d", commandName, entry.ID)
 	// With one scheduler thread per core in every process, idle threads spin on cores that other
 	// nodes need. Each storage node gets twice its share; GOMAXPROCS in the environment overrides it.
 	coreCount := runtime.GOMAXPROCS(0)
 	threadCount := min(coreCount, max(2, 2*coreCount/len(c.Config.StorageNodes)))
+	// The storage nodes share the memory too, and one share is left for all other processes.
+	budgetBytes := max(heap.GetBudgetBytes()/int64(len(c.Config.StorageNodes)+1), minBudgetBytes)
 	return &Node{
 		ID:             entry.ID,
 		Name:           name,
 		Address:        entry.Address,
 		LogPath:        filepath.Join(c.Directory, "logs", name+".log"),
 		Command:        []string{c.options.BinaryPath, commandName, "--config", c.ConfigPath, "--node-id", fmt.Sprint(entry.ID)},
-		variables:      append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...),
+		variables:      append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), fmt.Sprint("GOMEMLIMIT=", budgetBytes)}, os.Environ()...),
 		killWithParent: c.options.KillWithParent || c.options.Directory == "",
 		logger:         c.options.Logger,
 	}

@@ -27,6 +27,16 @@ import (
 // ErrInvalidConfig marks the errors of Start that the configuration or the credentials cause.
 var ErrInvalidConfig = errors.New("invalid configuration")
 
+// MaxDefaultCacheBytes is the size of the caches of a node that has plenty of memory.
+const MaxDefaultCacheBytes = 1536 << 20
+
+// The shares of Config.CacheBytes, in twelfths.
+const (
+	keyCacheTwelfths   = 7
+	blockCacheTwelfths = 2
+	agentCacheTwelfths = 3
+)
+
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
 	Cluster       *topology.Config
@@ -36,6 +46,8 @@ type Config struct {
 	EnableFaultHooks bool
 	// LostNodes is storage.Config.LostNodes.
 	LostNodes []topology.NodeID
+	// CacheBytes is the total size of the caches of the store and the agents. The default is MaxDefaultCacheBytes.
+	CacheBytes int64
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
 	Listener net.Listener
 	// Logger defaults to discarding all records.
@@ -66,6 +78,7 @@ type Node struct {
 // Start opens the data directory and serves until Close. It does not wait for other nodes.
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.CacheBytes = cmp.Or(config.CacheBytes, MaxDefaultCacheBytes)
 	self, nodeCredentials, err := loadIdentity(config)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -137,6 +150,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		IDRetention:        cluster.IDRetention,
 		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n} },
 		ExpectedAgentCount: len(placement.GetShards(config.NodeID))/topology.ReplicaCount + 1,
+		CacheBytes:         int(config.CacheBytes / 12 * agentCacheTwelfths),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
 		GetLeaderHint:      func(shard int) uint32 { return n.leaders[shard].Load() },
 		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
@@ -159,14 +173,16 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 	}
 	return storage.Config{
 		// With the fingerprint, the store refuses a directory that was written under another placement.
-		ClusterID:      fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
-		NodeID:         storage.NodeID(n.config.NodeID),
-		DataDirectory:  n.config.DataDirectory,
-		Replicas:       replicas,
-		Network:        raftNetwork{n.transport},
-		OnLeaderChange: n.handleLeaderChange,
-		Logger:         n.config.Logger,
-		LostNodes:      convertNodeIDs[storage.NodeID](n.config.LostNodes),
+		ClusterID:       fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
+		NodeID:          storage.NodeID(n.config.NodeID),
+		DataDirectory:   n.config.DataDirectory,
+		Replicas:        replicas,
+		Network:         raftNetwork{n.transport},
+		KeyCacheBytes:   n.config.CacheBytes / 12 * keyCacheTwelfths,
+		BlockCacheBytes: n.config.CacheBytes / 12 * blockCacheTwelfths,
+		OnLeaderChange:  n.handleLeaderChange,
+		Logger:          n.config.Logger,
+		LostNodes:       convertNodeIDs[storage.NodeID](n.config.LostNodes),
 	}
 }
 

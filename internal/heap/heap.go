@@ -1,0 +1,43 @@
+// Package heap configures the Go heap of a server process.
+package heap
+
+import (
+	"math"
+	"os"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// gcPercent trades memory for collector time. journal/storage-heap.md has the measurements.
+	gcPercent = 200
+	// maxHugePageBytes bounds the address range that is prepared for huge pages.
+	maxHugePageBytes = 4 << 30
+)
+
+// GetBudgetBytes returns the memory that the Go runtime may use: GOMEMLIMIT if that is set, and
+// otherwise two thirds of the memory of the cgroup or of the machine, whichever is less.
+func GetBudgetBytes() int64 {
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
+		return limit
+	}
+	availableBytes := uint64(math.MaxInt64)
+	for _, getLimit := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+		if limit, err := getLimit(); err == nil {
+			availableBytes = min(availableBytes, limit)
+		}
+	}
+	return int64(availableBytes / 3 * 2)
+}
+
+// Configure sets the collector's target and memory limit, unless GOGC and GOMEMLIMIT do, and asks for
+// huge pages. A process calls it once, before it allocates much.
+func Configure() {
+	budgetBytes := GetBudgetBytes()
+	adviseHugePages(min(budgetBytes, maxHugePageBytes))
+	debug.SetMemoryLimit(budgetBytes)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}

@@ -1,0 +1,31 @@
+package heap
+
+import (
+	"math"
+	"runtime/debug"
+	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDefaultBudgetIsBelowTheMachineMemory(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	machineBytes, err := memlimit.FromSystem()
+	require.NoError(t, err)
+	require.Positive(t, GetBudgetBytes())
+	require.Less(t, GetBudgetBytes(), int64(machineBytes))
+}
+
+func TestConfigureKeepsExplicitSettings(t *testing.T) {
+	const limitBytes, percent = 64 << 20, 50
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
+	defer debug.SetGCPercent(debug.SetGCPercent(percent))
+	t.Setenv("GOGC", "50")
+	Configure()
+	require.EqualValues(t, limitBytes, debug.SetMemoryLimit(-1))
+	require.Equal(t, percent, debug.SetGCPercent(percent))
+	t.Setenv("GOGC", "")
+	Configure()
+	require.Equal(t, gcPercent, debug.SetGCPercent(percent))
+}
