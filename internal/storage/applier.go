@@ -141,7 +141,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, own *proposal, canBlock bool) 
 			return err
 		}
 	}
-	state := encodeMessage(0, &storagepb.ShardState{Applied: encodePosition(getEntryPosition(entry)), Voters: a.voters})
+	state := encodeMessage(&storagepb.ShardState{Applied: encodePosition(getEntryPosition(entry)), Voters: a.voters})
 	if own != nil {
 		a.store.Apply(own.records, state)
 	} else {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"os"
@@ -47,6 +48,7 @@ type testNetwork struct {
 
 func (n testNetwork) Send(to NodeID, message []byte) {
 	c := n.cluster
+	message = bytes.Clone(message) // A filter may retain it.
 	if filter := c.filter.Load(); c.isIsolated[n.from].Load() || c.isIsolated[to].Load() || (filter != nil && !(*filter)(n.from, to, message)) {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,7 +17,7 @@ import (
 
 const (
 	// formatVersion is the version of the data directory, of commands and of frames.
-	formatVersion = 1
+	formatVersion = 2
 	// A frame starts with formatVersion and the CRC-32C of the rest.
 	frameHeaderBytes = 5
 	// readContextBytes is the size of the context that Raft puts in a heartbeat to confirm reads.
@@ -43,14 +44,10 @@ func decodePosition(p *storagepb.LogPosition) position {
 	return position{Index: p.GetIndex(), Term: p.GetTerm()}
 }
 
-// encodeMessage returns the encoding of message after headerBytes zero bytes.
-func encodeMessage(headerBytes int, message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-},
-) []byte {
-	buffer := make([]byte, headerBytes+message.SizeVT())
-	if _, err := message.MarshalToSizedBufferVT(buffer[headerBytes:]); err != nil {
+// encodeMessage returns the encoding of message.
+func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	buffer, err := message.MarshalVT()
+	if err != nil {
 		panic(err) // The generated code has no failure path for these messages.
 	}
 	return buffer
@@ -60,8 +57,13 @@ func isMutation(operation kv.Operation) bool {
 	return operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete
 }
 
-func encodeFrame(frame *storagepb.Frame) []byte {
-	data := encodeMessage(frameHeaderBytes, frame)
+// encodeFrame overwrites buffer if it is large enough.
+func encodeFrame(buffer []byte, frame *storagepb.Frame) []byte {
+	sizeBytes := frameHeaderBytes + frame.SizeVT()
+	data := slices.Grow(buffer[:0], sizeBytes)[:sizeBytes]
+	if _, err := frame.MarshalToSizedBufferVT(data[frameHeaderBytes:]); err != nil {
+		panic(err) // The generated code has no failure path for these messages.
+	}
 	data[0] = formatVersion
 	binary.LittleEndian.PutUint32(data[1:], crc32.Checksum(data[frameHeaderBytes:], castagnoli))
 	return data

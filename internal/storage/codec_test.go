@@ -22,7 +22,7 @@ func newTestFrame(messageType raftpb.MessageType) *storagepb.Frame {
 }
 
 func TestDecodeFrameDetectsEveryFlippedBit(t *testing.T) {
-	encoded := encodeFrame(newTestFrame(raftpb.MsgApp))
+	encoded := encodeFrame(nil, newTestFrame(raftpb.MsgApp))
 	_, err := decodeFrame(encoded)
 	require.NoError(t, err)
 	for bit := range 8 * len(encoded) {
@@ -35,7 +35,7 @@ func TestDecodeFrameDetectsEveryFlippedBit(t *testing.T) {
 
 func TestDecodeFrameRefusesLocalRaftMessages(t *testing.T) {
 	for _, messageType := range []raftpb.MessageType{raftpb.MsgHup, raftpb.MsgProp, raftpb.MsgSnap, raftpb.MsgStorageAppendResp, 99} {
-		_, err := decodeFrame(encodeFrame(newTestFrame(messageType)))
+		_, err := decodeFrame(encodeFrame(nil, newTestFrame(messageType)))
 		require.ErrorContains(t, err, "invalid Raft message")
 	}
 }
@@ -43,8 +43,8 @@ func TestDecodeFrameRefusesLocalRaftMessages(t *testing.T) {
 // FuzzDecodeFrame supplies a valid header, so that the input reaches the parser.
 func FuzzDecodeFrame(f *testing.F) {
 	f.Add([]byte{})
-	f.Add(encodeFrame(newTestFrame(raftpb.MsgApp))[frameHeaderBytes:])
-	f.Add(encodeFrame(newTestFrame(raftpb.MsgHeartbeatResp))[frameHeaderBytes:])
+	f.Add(encodeFrame(nil, newTestFrame(raftpb.MsgApp))[frameHeaderBytes:])
+	f.Add(encodeFrame(nil, newTestFrame(raftpb.MsgHeartbeatResp))[frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, _ = decodeFrame(payload)
 		header := binary.LittleEndian.AppendUint32([]byte{formatVersion}, crc32.Checksum(payload, castagnoli))
@@ -52,10 +52,10 @@ func FuzzDecodeFrame(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded := encodeFrame(frame)
+		encoded := encodeFrame(nil, frame)
 		actual, err := decodeFrame(encoded)
 		require.NoError(t, err)
-		require.Equal(t, encoded, encodeFrame(actual))
+		require.Equal(t, encoded, encodeFrame(nil, actual))
 		for _, expected := range frame.RaftMessages {
 			converted := encodeRaftMessage(expected.Shard, decodeRaftMessage(1, 2, expected))
 			require.Equal(t, expected.Index, converted.Index)

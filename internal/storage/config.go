@@ -17,7 +17,7 @@ type NodeID = uint64
 // Network carries messages between storage nodes. It may drop, delay, duplicate and reorder them.
 type Network interface {
 	// Send queues message for Node.Receive on the node to. It must not block, and it is called
-	// concurrently. The network owns message afterwards. A message has at most MaxMessageBytes.
+	// concurrently. It must not retain message. A message has at most MaxMessageBytes.
 	Send(to NodeID, message []byte)
 }
 

@@ -48,12 +48,14 @@ type incarnation struct {
 	tickCount uint64
 	// catchUpTick is the last tick at which any replica was far behind its leader.
 	catchUpTick uint64
+	pacer       pacer
 	// dirty lists the replicas that may have work.
 	dirty []*replica
 	// queuedWrites holds the log writes of the current loop iteration.
 	queuedWrites  []logWrite
 	unsyncedBytes int
 	commands      commandEncoder
+	frameBuffer   []byte
 	// checkpointCreditBytes is the log growth that no flush has answered yet, and checkpointCount
 	// selects the replica that is next in turn.
 	checkpointCreditBytes int64
@@ -179,9 +181,12 @@ func (inc *incarnation) runLoop() {
 	}()
 	ticker := time.NewTicker(inc.config.TickInterval)
 	defer ticker.Stop()
+	inc.pacer.timer = time.NewTimer(0)
+	defer inc.pacer.timer.Stop()
 	closing := inc.node.closing
 	for inc.handleTick(); !inc.isReadyToClose(); {
 		inc.processReplicas()
+		inc.pacer.finishIteration()
 		inc.flushOutput()
 		isTick := false
 		select {
@@ -192,6 +197,8 @@ func (inc *incarnation) runLoop() {
 			inc.startClosing()
 		case <-ticker.C:
 			isTick = true
+		case <-inc.pacer.timer.C:
+			inc.endPause()
 		case <-inc.events.signal:
 		}
 		for _, event := range inc.events.takeAll() {
@@ -223,6 +230,7 @@ func (inc *incarnation) flushOutput() {
 
 func (inc *incarnation) handleTick() {
 	inc.tickCount++
+	inc.pacer.updatePause(time.Now())
 	for _, r := range inc.replicas {
 		r.handleTick()
 	}

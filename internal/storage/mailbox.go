@@ -19,6 +19,10 @@ func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{signal: make(chan stru
 // pushItem adds item and wakes the consumer.
 func (m *mailbox[T]) pushItem(item T) {
 	m.pushLazily(item)
+	m.wakeConsumer()
+}
+
+func (m *mailbox[T]) wakeConsumer() {
 	select {
 	case m.signal <- struct{}{}:
 	default:

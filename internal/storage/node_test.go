@@ -64,7 +64,7 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 		`belongs to cluster "cluster%2Fa"`:  func(c *Config) { c.ClusterID = "b" },
 		"belongs to node 1":                 func(c *Config) { c.NodeID = 2 },
 		`contains "notes.txt"`:              func(c *Config) { c.DataDirectory = createDirectory("notes.txt") },
-		"format version 2":                  func(c *Config) { c.DataDirectory = createDirectory("jubilee-storage-v2-other") },
+		"format version 1":                  func(c *Config) { c.DataDirectory = createDirectory("jubilee-storage-v1-other") },
 		"holds shard 1":                     func(c *Config) { c.Replicas = [][]NodeID{{1}} },
 		"shard 1 has replicas [1]":          func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, testNetwork{} },
 		"expected 1 or 3 distinct":          func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
@@ -121,7 +121,7 @@ func TestNodeTakesNoLeadershipWhileAnotherShardCatchesUp(t *testing.T) {
 		})
 		frame.SnapshotChunks = slices.DeleteFunc(frame.SnapshotChunks, func(chunk *storagepb.SnapshotChunk) bool { return chunk.Shard == 1 })
 		if node := c.nodes[to].Load(); node != nil {
-			node.Receive(from, encodeFrame(frame))
+			node.Receive(from, encodeFrame(nil, frame))
 		}
 		return false
 	}))
@@ -205,7 +205,7 @@ func TestShardWithoutQuorumDoesNotPinTheLog(t *testing.T) {
 		}
 		frame.RaftMessages = kept
 		if node := c.nodes[to].Load(); node != nil {
-			node.Receive(from, encodeFrame(frame))
+			node.Receive(from, encodeFrame(nil, frame))
 		}
 		return false
 	}))

@@ -37,7 +37,9 @@ type readRound struct {
 
 // submitRequest is safe for concurrent use.
 func (r *replica) submitRequest(submitted *request) {
-	r.incarnation.events.pushItem(func() {
+	inc := r.incarnation
+	inc.events.pushLazily(func() {
+		inc.pacer.countRequest(submitted)
 		switch l := r.leadership; {
 		case l == nil:
 			r.hosted.requests.failRequests([]*request{submitted}, reasonNotLeader)
@@ -46,13 +48,18 @@ func (r *replica) submitRequest(submitted *request) {
 		default:
 			l.waitingReads = append(l.waitingReads, submitted)
 		}
-		r.markDirty()
+		if !inc.pacer.isPaused.Load() {
+			r.markDirty()
+		}
 	})
+	if !inc.pacer.isPaused.Load() {
+		inc.events.wakeConsumer()
+	}
 }
 
 func (r *replica) startWaitingRequests() {
 	l, inc := r.leadership, r.incarnation
-	if l == nil {
+	if l == nil || inc.pacer.isPaused.Load() {
 		return
 	}
 	if inc.tickCount >= l.pruneTick+electionTicks {
@@ -63,9 +70,11 @@ func (r *replica) startWaitingRequests() {
 	}
 	// The evaluation of a write needs the effects of all earlier terms.
 	for len(l.waitingWrites) > 0 && len(l.proposals) < maxProposalsInFlight && inc.unsyncedBytes <= maxUnsyncedBytes && r.log.applied.Term == l.term {
+		inc.pacer.hasStartedRound = true
 		r.proposeWrites()
 	}
 	if len(l.waitingReads) > 0 && len(l.readRounds) < maxReadsInFlight {
+		inc.pacer.hasStartedRound = true
 		l.readRoundCount++
 		l.readRounds = append(l.readRounds, readRound{number: l.readRoundCount, requests: l.waitingReads})
 		l.waitingReads = nil

@@ -193,7 +193,7 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	}
 	if order > 0 {
 		incoming.discardFiles()
-		writer, err := a.store.NewSnapshotWriter(encodeMessage(0, chunk.State))
+		writer, err := a.store.NewSnapshotWriter(encodeMessage(chunk.State))
 		if err != nil {
 			return nil, err
 		}

@@ -90,7 +90,7 @@ func (n *Node) HashReplica(shard int) (appliedIndex, hash uint64, err error) {
 	err = current.replicas[uint32(shard)].readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
 		appliedIndex = chunk.State.GetApplied().GetIndex()
 		for _, record := range chunk.Records {
-			_, _ = digest.Write(binary.AppendUvarint(encodeMessage(0, record), uint64(record.SizeVT())))
+			_, _ = digest.Write(binary.AppendUvarint(encodeMessage(record), uint64(record.SizeVT())))
 		}
 		return true
 	})

@@ -26,7 +26,7 @@ func (s *Shard) Flush() error {
 		s.mutex.Unlock()
 		return s.engine.getFailure()
 	}
-	records := s.table.startFlush()
+	records, previousLastKeys := s.table.startFlush(), s.lastKeys
 	s.state, s.newKeys, s.flushingKeys = nil, &keySet{}, s.newKeys
 	s.mutex.Unlock()
 
@@ -43,14 +43,31 @@ func (s *Shard) Flush() error {
 		return s.engine.getFailure()
 	}
 
+	s.finishFlush(&lastKeys)
+	s.evictUnlikelyReads(records, previousLastKeys)
+	return nil
+}
+
+func (s *Shard) finishFlush(lastKeys *[256]string) {
 	s.generationMutex.Lock()
 	defer s.generationMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.table.finishFlush()
-	s.flushingKeys, s.lastKeys = &keySet{}, &lastKeys
+	s.flushingKeys, s.lastKeys = &keySet{}, lastKeys
 	s.generation++
-	return nil
+}
+
+// evictUnlikelyReads evicts the flushed deletions, and the small records that were appended to the
+// key range. A steady stream of those would otherwise fill the table with objects that nobody reads.
+func (s *Shard) evictUnlikelyReads(records []Record, previousLastKeys *[256]string) {
+	for _, record := range records {
+		if key := record.GetKey(); record.GetVersion() == 0 || (len(record) < recordOverheadBytes && key > previousLastKeys[key[0]]) {
+			s.mutex.Lock()
+			s.table.evictIfClean(key)
+			s.mutex.Unlock()
+		}
+	}
 }
 
 // writeSorted writes and syncs records, and raises lastKeys to cover them.

@@ -53,12 +53,22 @@ func newRecordTable(capacityBytes int) recordTable {
 
 func (t *recordTable) getMask() uint32 { return uint32(len(t.slots) - 1) }
 
-// findSlot returns the slot of key, or the empty slot in which to insert it.
-func (t *recordTable) findSlot(key string, hash uint32) *slot {
+// findIndex returns the index of the slot of key, or of the empty slot in which to insert it.
+func (t *recordTable) findIndex(key string, hash uint32) uint32 {
 	for index, mask := hash, t.getMask(); ; index++ {
 		if s := &t.slots[index&mask]; s.record == nil || (s.hash == hash && s.record.GetKey() == key) {
-			return s
+			return index & mask
 		}
+	}
+}
+
+func (t *recordTable) findSlot(key string, hash uint32) *slot {
+	return &t.slots[t.findIndex(key, hash)]
+}
+
+func (t *recordTable) evictIfClean(key string) {
+	if index := t.findIndex(key, hashKey(key)); t.slots[index].record != nil && t.slots[index].sequence <= t.cleanSequence {
+		t.removeSlot(index)
 	}
 }
 

@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -55,7 +56,7 @@ func (p *process) Send(to nodeID, data []byte) {
 	p.pauseMutex.RLock()
 	defer p.pauseMutex.RUnlock()
 	if !p.isDead.Load() {
-		p.network.sendMessage(link{p.id, to}, data)
+		p.network.sendMessage(link{p.id, to}, bytes.Clone(data))
 	}
 }
 

@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// The pause after a round is pausePerRate for each operation per second, within these bounds. Below
+// minPause there is none.
+const (
+	pausePerRate = 125 * time.Nanosecond
+	minPause     = 500 * time.Microsecond
+	maxPause     = 2 * time.Millisecond
+)
+
+// maxCountedOperations is the most that one request counts, so that a single client with large
+// batches causes no pause.
+const maxCountedOperations = 8
+
+// pacer makes the leaders of a busy node start their proposals and read rounds together, with a pause
+// in between. A round costs frames, syncs and wake-ups whatever it carries, so without a pause a node
+// at a tenth of its peak rate uses most of the CPU of the peak.
+type pacer struct {
+	// isPaused is safe for concurrent use.
+	isPaused atomic.Bool
+	pause    time.Duration
+	timer    *time.Timer
+
+	// hasStartedRound is set by a leader that starts a proposal or a read round.
+	hasStartedRound bool
+	// operationCount covers the time since sampleTime. operationRate is a moving average, per second.
+	operationCount int
+	sampleTime     time.Time
+	operationRate  float64
+}
+
+func (p *pacer) countRequest(r *request) {
+	p.operationCount += min(len(r.operations), maxCountedOperations)
+}
+
+// updatePause runs on each tick.
+func (p *pacer) updatePause(now time.Time) {
+	if elapsed := now.Sub(p.sampleTime); elapsed >= maxPause {
+		p.operationRate = (p.operationRate + float64(p.operationCount)/elapsed.Seconds()) / 2
+		p.operationCount, p.sampleTime = 0, now
+	}
+	if p.pause = min(time.Duration(p.operationRate)*pausePerRate, maxPause); p.pause < minPause {
+		p.pause = 0
+	}
+}
+
+// finishIteration starts the pause if the loop iteration has started a round.
+func (p *pacer) finishIteration() {
+	if p.hasStartedRound && p.pause > 0 {
+		p.isPaused.Store(true)
+		p.timer.Reset(p.pause)
+	}
+	p.hasStartedRound = false
+}
+
+// endPause must precede taking the events, which submitRequest pushes without a wake-up during a pause.
+func (inc *incarnation) endPause() {
+	inc.pacer.isPaused.Store(false)
+	for _, r := range inc.replicas {
+		if l := r.leadership; l != nil && len(l.waitingWrites)+len(l.waitingReads) > 0 {
+			r.markDirty()
+		}
+	}
+}

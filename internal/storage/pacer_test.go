@@ -1,0 +1,30 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/kv"
+)
+
+func TestPauseFollowsTheOperationRate(t *testing.T) {
+	var p pacer
+	now := time.Unix(0, 0)
+	runOneSecond := func(requestRate, operationCount int) time.Duration {
+		for range 20 {
+			for range requestRate / 20 {
+				p.countRequest(&request{operations: make([]kv.Operation, operationCount)})
+			}
+			now = now.Add(time.Second / 20)
+			p.updatePause(now)
+		}
+		return p.pause
+	}
+	require.Zero(t, runOneSecond(2000, 1))
+	require.Zero(t, runOneSecond(200, 1000), "a few large batches")
+	require.InEpsilon(t, time.Millisecond, runOneSecond(8000, 1), 0.01)
+	require.Equal(t, maxPause, runOneSecond(20000, 4))
+	require.Zero(t, runOneSecond(0, 0))
+}
