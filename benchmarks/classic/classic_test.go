@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/benchmarks/classic/classicpb"
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/commitfault"
 	"jubilee.example/jubilee/internal/localcluster"
@@ -152,4 +153,52 @@ func TestOrphans(t *testing.T) {
 		assert.Equal(t, "orphan", readValue(t, longExpiry, second))
 		assert.Equal(t, jubilee.OutcomeCommitted, settleID(t, longExpiry, id))
 	})
+}
+
+// interleavedStore executes the operations of a round one at a time, and calls interleave before each read of an item.
+type interleavedStore struct {
+	operationStore
+	interleave func()
+}
+
+func (s interleavedStore) executeOperations(ctx context.Context, operations ...*classicpb.Operation) (results []*classicpb.Result, err error) {
+	for _, operation := range operations {
+		if operation.Key[0] != 0 {
+			s.interleave()
+		}
+		result, err := s.operationStore.executeOperations(ctx, operation)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result...)
+	}
+	return results, nil
+}
+
+func TestReadValidation(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, startCluster(t), Options{Expiry: time.Hour})
+	commitCount := 0
+	// readDuringCommits reads two keys, and commits writtenKeys before the store reads that shouldCommit selects.
+	readDuringCommits := func(writtenKeys []string, shouldCommit func(readIndex int) bool) bench.SystemResult {
+		reader, readIndex := client.newCaller(), 0
+		reader.store = interleavedStore{reader.store, func() {
+			if shouldCommit(readIndex) {
+				commitCount++
+				_, err := client.Execute(t.Context(), newPut(fmt.Sprint(commitCount), writtenKeys...))
+				require.NoError(t, err)
+			}
+			readIndex++
+			require.Less(t, readIndex, 20, "the read starves")
+		}}
+		result, err := reader.readSnapshot(t.Context(), []workload.Selector{{Key: "first"}, {Key: "second"}})
+		require.NoError(t, err)
+		return result
+	}
+	for pattern := range 1 << 6 {
+		result := readDuringCommits([]string{"first", "second"}, func(readIndex int) bool { return pattern>>readIndex&1 == 1 })
+		assert.Equal(t, result.Items[0].Value, result.Items[1].Value, "commits before the reads %06b", pattern)
+	}
+	result := readDuringCommits([]string{"first"}, func(int) bool { return true })
+	assert.NotEqual(t, result.Items[0].Value, result.Items[1].Value)
 }

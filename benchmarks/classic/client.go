@@ -17,6 +17,7 @@ import (
 	"github.com/google/uuid"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/benchmarks/classic/classicpb"
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/workload"
@@ -44,10 +45,16 @@ type Client struct {
 	retries retryQueues
 }
 
+// operationStore is the part of storeClient that the protocol uses.
+type operationStore interface {
+	executeOperations(ctx context.Context, operations ...*classicpb.Operation) ([]*classicpb.Result, error)
+	sendOperations(operations ...*classicpb.Operation)
+}
+
 // caller executes one call of a Client.
 type caller struct {
 	*Client
-	store *storeClient
+	store operationStore
 	// roundCount is the number of store rounds that the call has waited for.
 	roundCount int
 }

@@ -14,6 +14,8 @@ import (
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/heap"
+	"jubilee.example/jubilee/internal/node"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
@@ -23,8 +25,8 @@ import (
 // NodeCommand is the first argument with which package localcluster starts a storage node.
 const NodeCommand = "storage"
 
-// node serves the bundled store to clients. It is a Jubilee storage node without agents and gossip.
-type node struct {
+// storeNode serves the bundled store to clients. It is a Jubilee storage node without agents and gossip.
+type storeNode struct {
 	transport   *transport.Transport
 	store       *storage.Node
 	adminServer *admin.Server
@@ -56,7 +58,8 @@ func RunNode(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	n := &node{leaders: make([]atomic.Uint32, cluster.ShardCount)}
+	heap.Configure()
+	n := &storeNode{leaders: make([]atomic.Uint32, cluster.ShardCount)}
 	n.adminServer = admin.NewServer(n)
 	// The store may dial a peer, and so receive its frames, before Open returns.
 	opened := make(chan struct{})
@@ -79,7 +82,7 @@ func RunNode(arguments []string) error {
 	return n.store.Close()
 }
 
-func (n *node) newStorageConfig(cluster *topology.Config, nodeID topology.NodeID, dataDirectory string) storage.Config {
+func (n *storeNode) newStorageConfig(cluster *topology.Config, nodeID topology.NodeID, dataDirectory string) storage.Config {
 	placement := topology.NewPlacement(cluster)
 	replicas := make([][]storage.NodeID, cluster.ShardCount)
 	for shard := range replicas {
@@ -87,21 +90,23 @@ func (n *node) newStorageConfig(cluster *topology.Config, nodeID topology.NodeID
 			replicas[shard] = append(replicas[shard], storage.NodeID(replica))
 		}
 	}
+	// The total equals that of a Jubilee node. The key cache also gets the share of the agents.
+	cacheBytes := min(heap.GetBudgetBytes()/3, node.MaxDefaultCacheBytes)
 	return storage.Config{
 		ClusterID: cluster.ClusterID, NodeID: storage.NodeID(nodeID), DataDirectory: dataDirectory,
-		Replicas: replicas, Network: n, Logger: slog.Default(),
+		Replicas: replicas, Network: n, Logger: slog.Default(), KeyCacheBytes: cacheBytes / 6 * 5, BlockCacheBytes: cacheBytes / 6,
 		OnLeaderChange: func(shard int, leader storage.NodeID, _ bool) { n.leaders[shard].Store(uint32(leader)) },
 	}
 }
 
 // Send implements storage.Network.
-func (n *node) Send(to storage.NodeID, message []byte) {
+func (n *storeNode) Send(to storage.NodeID, message []byte) {
 	var batch transport.Batch
 	n.transport.Send(transport.NodeID(to), transport.ChannelRaft, transport.Bytes(message), &batch)
 	batch.Flush()
 }
 
-func (n *node) handleFrames(connection *transport.Connection, frames []transport.Frame) {
+func (n *storeNode) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	for _, frame := range frames {
 		switch frame.Channel {
 		case transport.ChannelRaft:
@@ -116,7 +121,7 @@ func (n *node) handleFrames(connection *transport.Connection, frames []transport
 	}
 }
 
-func (n *node) submitRequest(connection *transport.Connection, payload []byte) error {
+func (n *storeNode) submitRequest(connection *transport.Connection, payload []byte) error {
 	request := &classicpb.Request{}
 	if err := request.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode store request: %w", err)
@@ -151,7 +156,7 @@ func (n *node) submitRequest(connection *transport.Connection, payload []byte) e
 }
 
 // GetStatus implements admin.Node, with the fields that the readiness check of package localcluster uses.
-func (n *node) GetStatus(context.Context, *admin.StatusOptions) (*admin.NodeStatus, error) {
+func (n *storeNode) GetStatus(context.Context, *admin.StatusOptions) (*admin.NodeStatus, error) {
 	status := &admin.NodeStatus{ClusterTimeMs: time.Now().UnixMilli()}
 	for _, shard := range n.store.GetStatus().Shards {
 		status.Replicas = append(status.Replicas, &admin.ReplicaStatus{
@@ -162,4 +167,4 @@ func (n *node) GetStatus(context.Context, *admin.StatusOptions) (*admin.NodeStat
 }
 
 // SetFaults implements admin.Node.
-func (n *node) SetFaults(*admin.Faults) error { return errors.ErrUnsupported }
+func (n *storeNode) SetFaults(*admin.Faults) error { return errors.ErrUnsupported }
