@@ -91,11 +91,10 @@ func containsStoredValue(text string) bool {
 func (c *client) runSetStep(ctx context.Context) {
 	c.changeSession()
 	family := c.setFamilies[0]
-	if c.drawPercent(15) {
-		family = c.setFamilies[1]
-	} else if c.drawPercent(15) {
-		family = c.setFamilies[2]
-	} else if c.drawPercent(20) {
+	switch draw := c.random.IntN(100); {
+	case draw < 28:
+		family = c.setFamilies[1+draw%2]
+	case draw < 42:
 		family = selectElement(c.random, c.setFamilies)
 	}
 	generation := family.getGeneration()

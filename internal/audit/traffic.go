@@ -205,7 +205,11 @@ func (c *client) runReadModifyWrite(ctx context.Context, s submission, keys []ke
 		s.body.Keys = keys
 		start := c.history.getNextSequence()
 		target := closureEndpoint{selectElement(c.random, c.libraries), func(items []item) []write {
-			return getWrites(c.history.addCall(&call{Start: start, Method: "ClosureRun", Parents: s.transaction.Parents, Result: resultRead}), items)
+			recorded := c.history.addCall(&call{Start: start, Method: "ClosureRun", Parents: s.transaction.Parents, Result: resultRead})
+			if c.drawPercent(30) { // Other commits then fall between the reads and the commit.
+				time.Sleep(5 * maxAbandonTime)
+			}
+			return getWrites(recorded, items)
 		}}
 		c.adoptToken(c.recordCommit(ctx, target, c.selectTimeout(), s))
 		return
