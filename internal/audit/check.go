@@ -122,6 +122,8 @@ func (k *checker) checkOutcomes(bodies []*transaction, calls []*call) {
 		addViolation("aborted-and-committed")
 	case len(committed) == 0 && len(commits) > 0:
 		addViolation("lost-commit")
+	case len(committed) == 1 && isEverySubmissionRefused(committed[0], calls):
+		addViolation("refused-and-committed")
 	case len(committed) == 1:
 		for _, c := range commits {
 			k.markCommitted(committed[0].Number, c)
@@ -143,6 +145,10 @@ func (k *checker) checkOutcomes(bodies []*transaction, calls []*call) {
 			addViolation("undecided-again")
 		}
 	}
+}
+
+func isEverySubmissionRefused(t *transaction, calls []*call) bool {
+	return !slices.ContainsFunc(calls, func(c *call) bool { return c.Transaction == t.Number && !c.IsRefused })
 }
 
 // addCausalEdges orders a committed transaction after its session's history and its predecessor.

@@ -83,6 +83,10 @@ var anomalies = []struct {
 		b.addReply(x, resultAborted)
 		b.addRead(newSetRead("a", x))
 	}},
+	{"refusal with an effect", "refused-and-committed", func(b *historyBuilder, x, _ *transaction) {
+		b.addReply(x, resultUnknown).IsRefused = true
+		b.addRead(newSetRead("a", x))
+	}},
 	{"applied twice", "wrong-count", func(b *historyBuilder, x, _ *transaction) { b.addRead(newSetRead("a", x)).Sets[0].Count++ }},
 	{"committed twice", "two-versions", func(b *historyBuilder, x, _ *transaction) {
 		b.addReply(x, resultCommitted)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -137,6 +138,8 @@ func (c *cluster) waitForCollection(ctx context.Context, includesStatusRecords b
 	return nil
 }
 
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+
 // checkLogs looks for stored values, the API token and crashes.
 func (c *cluster) checkLogs() ([]violation, error) {
 	var violations []violation
@@ -148,8 +151,8 @@ func (c *cluster) checkLogs() ([]violation, error) {
 		if containsStoredValue(string(text)) || bytes.Contains(text, []byte(c.APIToken)) {
 			violations = append(violations, violation{"disclosure", n.LogPath + " contains a stored value or the API token"})
 		}
-		if bytes.Contains(text, []byte("\npanic: ")) || bytes.Contains(text, []byte("\nfatal error: ")) {
-			violations = append(violations, violation{"crash", n.LogPath + " contains a panic"})
+		if crashPattern.Match(text) {
+			violations = append(violations, violation{"crash", n.LogPath + " contains a panic or a data race"})
 		}
 	}
 	return violations, nil

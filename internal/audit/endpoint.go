@@ -107,6 +107,8 @@ type reply struct {
 	Code         string
 	Message      string
 	result       result
+	// isRefused is set if the reply states that this call executed nothing.
+	isRefused bool
 }
 
 // endpoint is a coordinator or a library client.
@@ -155,7 +157,7 @@ func (e *httpEndpoint) sendRequest(ctx context.Context, method string, body requ
 	case response.StatusCode == http.StatusOK:
 		decoded.result = getSuccessResult(method)
 	}
-	decoded.SessionToken = headerToken
+	decoded.SessionToken, decoded.isRefused = headerToken, decoded.Code == "resource_exhausted" || decoded.Code == "out_of_range"
 	return decoded
 }
 

@@ -47,6 +47,7 @@ type call struct {
 	ID                 string     `json:",omitempty"`
 	Transaction        sequence   `json:",omitempty"`
 	Result             result
+	IsRefused          bool       `json:",omitempty"`
 	Message            string     `json:",omitempty"`
 	Version            string     `json:",omitempty"`
 	Sets               []setRead  `json:",omitempty"`
@@ -85,6 +86,9 @@ func (h *history) printSummary(output io.Writer) {
 	counts := map[string]int{}
 	for _, c := range h.calls {
 		counts[fmt.Sprintf("%-10s %-16s", c.Method, c.Result)]++
+		if c.IsRefused && c.Result == resultUnknown {
+			counts[fmt.Sprintf("%-10s %-16s", c.Method, "unknown, refused")]++
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(output, "%s %8d\n", name, counts[name])

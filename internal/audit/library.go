@@ -111,6 +111,7 @@ func (e libraryEndpoint) runInSession(method string, body request, run func(*jub
 	}
 	if err != nil {
 		output = reply{result: classifyError(err), Message: err.Error()}
+		output.isRefused = method == methodCommit && !errors.Is(err, jubilee.ErrOutcomeUnknown)
 	}
 	output.SessionToken = string(session.GetToken())
 	return output

@@ -162,7 +162,7 @@ func (t *traffic) recordCall(ctx context.Context, target endpoint, timeout time.
 	}
 	return t.history.addCall(&call{
 		Start: start, Method: method, Endpoint: strings.TrimLeft(fmt.Sprintf("%T", target), "*"), Parents: parents,
-		ID: body.TransactionID, Result: output.result, Message: output.Message, Version: output.Version,
+		ID: body.TransactionID, Result: output.result, IsRefused: output.isRefused, Message: output.Message, Version: output.Version,
 	}), output
 }
 
