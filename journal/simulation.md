@@ -54,3 +54,7 @@ A table of exact replacements was chosen over patch files: it survives edits to 
 in a second that every entry still matches once. Each mutant is a test binary, so seeds and scripted races share one
 mechanism. The build dominates, at about 3 s per mutant. The harness replays a failing seed on the unmodified code, so an
 existing bug cannot count as a detection.
+
+In the first complete run the median detection was at seed 9, and the slowest at seed 3,000. `C1.horizon` and `C7.resolve`
+were detected in it only as failures of progress. After later changes to the agent and the writer both survived 30,000
+seeds. They are now listed as redundant: C6 refuses the commit of an expired ID, and Resolve only saves time.

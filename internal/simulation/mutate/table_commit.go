@@ -1,8 +1,9 @@
 package main
 
 var commitMutations = []mutation{
-	newMutation("C1.horizon", "all", "agent/statusrequest.go",
-		"id.GetTimeMs() < a.storedShard.IdHorizonMs, a.checkFutureID(id)", "false, a.checkFutureID(id)"),
+	newRedundantMutation("C1.horizon",
+		"C6 refuses to commit an ID below idHorizon",
+		"agent/statusrequest.go", "id.GetTimeMs() < a.storedShard.IdHorizonMs, a.checkFutureID(id)", "false, a.checkFutureID(id)"),
 	newMutation("C1.committed", "all", "agent/statusrequest.go",
 		"\toutcome := status.getOutcome(r.attempt)\n",
 		"\toutcome := status.getOutcome(r.attempt)\nif outcome.CommitTs != 0 && status.getAttempt().Compare(r.attempt) < 0 { outcome = &message.Outcome{} }\n"),
@@ -76,8 +77,9 @@ var commitMutations = []mutation{
 	newMutation("C6.perVersion", "TestRaceCachedStatusDoesNotCommitRecreatedRecord", "agent/statuscache.go",
 		"status.isBusy, status.isLoaded, status.isCommittable, status.record = true, false, false, nil",
 		"status.isBusy, status.isLoaded, status.record = true, false, nil"),
-	newMutation("C7.resolve", "all", "writer/attempt.go",
-		"c.sendResolve(c.plan.shards, c.attempt, commitTs)", ""),
+	newRedundantMutation("C7.resolve",
+		"Resolve only saves time: an agent that gets none asks for the outcome",
+		"writer/attempt.go", "c.sendResolve(c.plan.shards, c.attempt, commitTs)", ""),
 	newMutation("C7.ask", "all", "agent/attempt.go",
 		"if !attempt.hasReplied {", "if true {"),
 	newMutation("C7.rewrite", "all", "agent/keywrite.go",
