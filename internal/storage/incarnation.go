@@ -107,7 +107,7 @@ func (inc *incarnation) openDisk() error {
 	}
 	inc.engine, err = engine.Open(engine.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "engine"), StagingDirectory: directory.getPath(stateName, "staging"),
-		BlockCacheBytes: config.BlockCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
+		BlockCacheBytes: config.BlockCacheBytes, KeyCacheBytes: config.KeyCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
 	})
 	if err != nil {
 		return err

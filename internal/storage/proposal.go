@@ -73,9 +73,9 @@ func (p *pipeline) newProposal(lastIndex uint64) *proposal {
 func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *commandEncoder) {
 	batch.results = make([]kv.Result, len(batch.operations))
 	for index, operation := range batch.operations {
-		// A follower probably has a record in memory if it was written recently. It looks up the base of a
-		// delta before it applies the entry, so a record of the same entry cannot be one.
-		found, isDeltaBase := batch.keys.Lookups[index].Record, batch.keys.Lookups[index].IsWritten
+		// A follower looks up the base of a delta before it applies the entry, so a record of the same
+		// entry cannot be one.
+		found, isDeltaBase := batch.keys.Lookups[index].Record, batch.keys.Lookups[index].IsRecentWrite
 		if record, ok := current.latest[operation.Key]; ok {
 			found, isDeltaBase = record, false
 		} else if record := p.findProposed(operation.Key); record != nil {

@@ -24,7 +24,9 @@ type Options struct {
 	// Directory holds the database, and StagingDirectory the files that are not yet ingested.
 	Directory, StagingDirectory string
 	BlockCacheBytes             int64
-	Logger                      *slog.Logger
+	// KeyCacheBytes is the total capacity of the shards, which determines the volume of their flushes.
+	KeyCacheBytes int64
+	Logger        *slog.Logger
 	// OnFailure is called once, with the first I/O error or corruption. It must not block. The
 	// engine writes nothing afterwards and must be closed.
 	OnFailure func(error)
@@ -43,7 +45,7 @@ type Engine struct {
 // Open opens or creates the database, and deletes incomplete snapshots.
 func Open(options Options) (*Engine, error) {
 	e := &Engine{options: options}
-	e.fs = failStopFS{FS: options.FS, engine: e}
+	e.fs = bufferedFS{failStopFS{FS: options.FS, engine: e}}
 	e.pebbleOptions = e.newPebbleOptions()
 	if err := errors.Join(e.fs.RemoveAll(options.StagingDirectory), e.fs.MkdirAll(options.StagingDirectory, 0o700)); err != nil {
 		return nil, e.recordFailure(err)
@@ -67,10 +69,10 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  e.options.BlockCacheBytes,
 		MemTableSize:               64 << 10, // Unused: all writes are ingestions.
-		L0CompactionThreshold:      8,        // Four sublevels.
+		L0CompactionThreshold:      12,       // Six sublevels.
 		TargetFileSizes:            [7]int64{16 << 20, 16 << 20},
 		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              1 << 30,
+		LBaseMaxBytes:              4 * e.options.KeyCacheBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -85,7 +87,8 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 			},
 		},
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Inherited by the other levels.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Inherited by the other levels, like the block size.
+	options.Levels[0].BlockSize = 8 << 10
 	// Most records of a flush are overwritten soon, so only compactions compress.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }

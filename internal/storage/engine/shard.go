@@ -86,9 +86,9 @@ type Lookup struct {
 	Key string
 	// Record is nil until the state of the key is known.
 	Record Record
-	// IsWritten reports that Record has been in memory since Apply stored it.
-	IsWritten bool
-	hash      uint32
+	// IsRecentWrite reports that the other replicas probably have Record in memory.
+	IsRecentWrite bool
+	hash          uint32
 }
 
 // LookupSet is a batch of lookups. It remembers what Load has read, so that a later FindCached
@@ -113,9 +113,9 @@ func (s *Shard) FindCached(set *LookupSet) bool {
 		lookup := &set.Lookups[index]
 		switch found := s.table.findSlot(lookup.Key, lookup.hash); {
 		case found.record != nil:
-			lookup.Record, lookup.IsWritten, found.isReferenced = found.record, found.sequence != 0, true
+			lookup.Record, lookup.IsRecentWrite, found.isReferenced = found.record, s.table.isRecentWrite(found), true
 		case lookup.Key > s.lastKeys[lookup.Key[0]]:
-			lookup.Record, lookup.IsWritten = absentRecord, false
+			lookup.Record, lookup.IsRecentWrite = absentRecord, false
 		case lookup.Record == nil || set.generation != s.generation:
 			lookup.Record, isComplete = nil, false
 		}
@@ -151,9 +151,8 @@ func (s *Shard) Load(set *LookupSet) error {
 		}
 		record := append(NewRecord(lookup.Key, stored.Version, len(stored.Value)), stored.Value...)
 		s.mutex.Lock()
-		cached := s.table.putClean(record, lookup.hash)
+		lookup.Record, lookup.IsRecentWrite = s.table.putClean(record, lookup.hash), false
 		s.mutex.Unlock()
-		lookup.Record, lookup.IsWritten = cached.record, cached.sequence != 0
 	}
 	return s.engine.recordCorruption(errors.Join(err, iterator.Close()))
 }

@@ -21,8 +21,10 @@ type slot struct {
 	record Record // Nil in an empty slot.
 	// sequence numbers the records in the order in which they became dirty. It is 0 for a record that
 	// was read from the files.
-	sequence     uint64
-	hash         uint32
+	sequence uint64
+	hash     uint32
+	// writeEpoch is the evictionEpoch in which the record was written.
+	writeEpoch   uint16
 	isReferenced bool
 }
 
@@ -37,6 +39,9 @@ type recordTable struct {
 	slots                   []slot
 	recordCount, totalBytes int
 	clockHand               uint32
+	// evictionEpoch advances each time that an eighth of the records has been evicted.
+	evictionEpoch      uint16
+	epochEvictionCount int
 
 	// dirty holds the records with the sequences after flushingSequence. Those through cleanSequence are clean.
 	dirty                           []Record
@@ -87,18 +92,22 @@ func (t *recordTable) prefetchRecords(lookups []Lookup) {
 	t.prefetchSum = sum
 }
 
-// putClean caches a record from the files unless its key is present, and returns the key's slot contents.
-func (t *recordTable) putClean(record Record, hash uint32) slot {
+// isRecentWrite reports whether another table that received the same writes probably still has the record of s.
+func (t *recordTable) isRecentWrite(s *slot) bool {
+	return s.sequence != 0 && t.evictionEpoch-s.writeEpoch <= 1
+}
+
+// putClean caches a record from the files unless its key is present, and returns the key's record.
+func (t *recordTable) putClean(record Record, hash uint32) Record {
 	s := t.findSlot(record.GetKey(), hash)
 	if s.record != nil {
-		return *s
+		return s.record
 	}
-	inserted := slot{record: record, hash: hash}
-	*s = inserted
+	*s = slot{record: record, hash: hash}
 	t.recordCount++
 	t.totalBytes += getRecordBytes(record)
 	t.enforceLimits()
-	return inserted
+	return record
 }
 
 // putDirty stores a written record, and returns the record that it replaces, or nil.
@@ -119,7 +128,7 @@ func (t *recordTable) putDirty(record Record) Record {
 		t.dirty = append(t.dirty, record)
 		s.sequence = t.flushingSequence + uint64(len(t.dirty))
 	}
-	s.record, s.hash = record, hash
+	s.record, s.hash, s.writeEpoch = record, hash, t.evictionEpoch
 	t.totalBytes += getRecordBytes(record)
 	t.dirtyBytes += getRecordBytes(record)
 	t.enforceLimits()
@@ -147,6 +156,9 @@ func (t *recordTable) enforceLimits() {
 			s.isReferenced = false
 		default:
 			t.removeSlot(t.clockHand & t.getMask())
+			if t.epochEvictionCount++; t.epochEvictionCount > t.recordCount/8 {
+				t.evictionEpoch, t.epochEvictionCount = t.evictionEpoch+1, 0
+			}
 		}
 	}
 	if 3*t.recordCount > 2*len(t.slots) {
