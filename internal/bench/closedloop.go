@@ -40,7 +40,7 @@ func (r *runner) runClosedLoop(ctx context.Context, concurrency int) (ClosedLoop
 
 // offerClosedLoop keeps concurrency workers busy until the end of the window of meter.
 func (r *runner) offerClosedLoop(ctx context.Context, concurrency int, meter *meter) error {
-	l := &load{runner: r, meter: meter, callContext: context.WithoutCancel(ctx)}
+	l := &load{runner: r, meter: meter}
 	jobs := make(chan job, concurrency)
 	for workerIndex := range concurrency {
 		current, err := r.newCaller(workerIndex, "")

@@ -39,10 +39,9 @@ type job struct {
 type load struct {
 	runner *runner
 	meter  *meter
-	// callContext is never canceled, because deriving each deadline from one cancelable context would
-	// serialize the workers on its lock. Closing the clients ends the calls.
-	callContext context.Context
-	group       sync.WaitGroup
+	// deadlines has the contexts of calls, which are never canceled. Closing the clients ends the calls.
+	deadlines deadlineCache
+	group     sync.WaitGroup
 
 	idleMutex sync.Mutex
 	// idleWorkers is a stack, so that few goroutines and sessions carry the load.
@@ -55,7 +54,7 @@ func (r *runner) offerLoad(ctx context.Context, rate float64, meter *meter) erro
 	if r.options.AbandonRate != nil {
 		r.generator.SetAbandonedFraction(*r.options.AbandonRate / rate)
 	}
-	l := &load{runner: r, meter: meter, callContext: context.WithoutCancel(ctx)}
+	l := &load{runner: r, meter: meter}
 	var workers []chan job
 	timer := time.NewTimer(0)
 	for next := time.Now(); next.Before(meter.end) && ctx.Err() == nil; {
@@ -178,8 +177,7 @@ func (l *load) executeChain(current *caller, scheduled job) *caller {
 
 func (l *load) executeJob(current *caller, scheduled job) reply {
 	r, transaction := l.runner, scheduled.transaction
-	ctx, cancel := context.WithDeadline(l.callContext, scheduled.scheduledTime.Add(r.options.Timeout+scheduled.fault.CommitDelay))
-	defer cancel()
+	ctx := l.deadlines.getContext(scheduled.scheduledTime.Add(r.options.Timeout + scheduled.fault.CommitDelay))
 	switch {
 	case transaction.Kind == workload.Read:
 		return current.read(ctx, transaction)
@@ -196,9 +194,7 @@ func (l *load) executeJob(current *caller, scheduled job) reply {
 	// A resubmission is checked, but counts neither as a success nor as a failure.
 	l.group.Go(func() {
 		time.Sleep(scheduled.resubmissionDelay)
-		ctx, cancel := context.WithTimeout(l.callContext, r.options.Timeout)
-		defer cancel()
-		other.commit(ctx, id, transaction)
+		other.commit(l.deadlines.getContext(time.Now().Add(r.options.Timeout)), id, transaction)
 	})
 	return current.commit(ctx, id, transaction)
 }
