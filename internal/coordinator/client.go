@@ -48,13 +48,15 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 		Protocols:           &http.Protocols{},
 		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: options.RootCAs},
 		MaxIdleConnsPerHost: maxStreamsPerConnection,
+		// A typical JSON request or reply then takes one system call.
+		ReadBufferSize: 16 << 10, WriteBufferSize: 16 << 10,
 	}
 	transport.Protocols.SetHTTP1(options.UseJSON)
 	transport.Protocols.SetHTTP2(!options.UseJSON)
 	transport.Protocols.SetUnencryptedHTTP2(!options.UseJSON)
 	protocol := connect.WithGRPC()
 	if options.UseJSON {
-		protocol = connect.WithProtoJSON()
+		protocol = connect.WithCodec(jsonCodec{name: "json"})
 	}
 	authorization := "Bearer " + options.APIToken
 	addAuthorization := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {

@@ -43,9 +43,13 @@ type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
 
-// Marshal includes default values, so that an absent key has `"exists": false`.
-func (jsonCodec) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend includes default values, so that an absent key has `"exists": false`.
+func (jsonCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	encoder := jsonEncoder{text: buffer}
+	encoder.appendMessage(message.(proto.Message).ProtoReflect())
+	return encoder.text, encoder.err
 }
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
@@ -62,7 +66,12 @@ func DecodeJSON(data []byte, message proto.Message) error {
 	if len(data) > maxListElements && countArraySeparators(data) > maxListElements {
 		return errTooManyElements
 	}
-	err := decodeWithinLimit(bytes.Count(data, []byte(",")), func() error { return protojson.Unmarshal(data, message) })
+	err := decodeWithinLimit(bytes.Count(data, []byte(",")), func() error {
+		if proto.Reset(message); decodeCanonicalJSON(data, message.ProtoReflect()) {
+			return nil
+		}
+		return protojson.Unmarshal(data, message)
+	})
 	if err == nil {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
@@ -50,6 +51,15 @@ func BenchmarkCodec(b *testing.B) {
 		"binary-lenient": func() error { return proto.Unmarshal(binary, &jubileev1.CommitRequest{}) },
 		"binary-strict":  func() error { return binaryCodec{}.Unmarshal(binary, &jubileev1.CommitRequest{}) },
 		"json-strict":    func() error { return jsonCodec{}.Unmarshal(text, &jubileev1.CommitRequest{}) },
+		"json-protojson": func() error { return protojson.Unmarshal(text, &jubileev1.CommitRequest{}) },
+		"json-encode": func() error {
+			_, err := jsonCodec{}.MarshalAppend(text[:0], request)
+			return err
+		},
+		"json-encode-protojson": func() error {
+			_, err := protojson.Marshal(request)
+			return err
+		},
 		"gzip": func() error {
 			compressor.Reset(io.Discard)
 			_, _ = compressor.Write(binary) // Close returns the error.
