@@ -9,6 +9,9 @@ import (
 const (
 	// minCoalescedCalls is the number of calls in progress below which no frame waits.
 	minCoalescedCalls = 16
+	// With n calls in progress, frames wait until there are n * n / callsPerFrame of them. A small
+	// closed loop then loses little throughput, and a busy client writes once per maxCoalescingDelay.
+	callsPerFrame = 32
 	// maxCoalescingDelay bounds the wait of a frame.
 	maxCoalescingDelay = time.Millisecond
 	// A wait that ends with fewer than minFramesPerWrite frames per connection was not worth its
@@ -17,9 +20,8 @@ const (
 	bypassFrameCount  = 256
 )
 
-// Coalescer lets the frames of concurrent calls share their writes. Frames wait until they are as
-// many as the calls in progress, which takes a fraction of the time that a call needs anyway. Its
-// methods are safe for concurrent use.
+// Coalescer lets the frames of concurrent calls share their writes. The more calls are in progress,
+// the more frames it gathers. Its methods are safe for concurrent use.
 type Coalescer struct {
 	batch    Batch
 	maxDelay time.Duration
@@ -63,7 +65,7 @@ func (c *Coalescer) Submit(frameCount, callCount int) {
 	case callCount < minCoalescedCalls || c.bypassCount > 0:
 		c.bypassCount -= min(frameCount, c.bypassCount)
 		c.flushAndUnlock(false)
-	case c.frameCount >= callCount:
+	case c.frameCount >= callCount*callCount/callsPerFrame:
 		c.flushAndUnlock(!isFirst)
 	default:
 		if isFirst {

@@ -43,10 +43,10 @@ func TestCoalescerWaitsOnlyWhileManyCallsAreInProgress(t *testing.T) {
 	test := startCoalescerTest(t, time.Hour)
 	require.Equal(t, 1, test.sendFrame("few calls", minCoalescedCalls-1))
 	for range 3 {
-		for range minCoalescedCalls - 1 {
-			require.Zero(t, test.sendFrame("waits", minCoalescedCalls))
+		for range 127 {
+			require.Zero(t, test.sendFrame("waits", 64))
 		}
-		require.Equal(t, 1, test.sendFrame("as many frames as calls", minCoalescedCalls))
+		require.Equal(t, 1, test.sendFrame("frame 128 of 64 calls", 64))
 	}
 }
 
