@@ -1594,6 +1594,478 @@ func (x *UnavailableShard) GetShard() int32 {
 	return 0
 }
 
+// ExecuteRequest holds independent calls. They run concurrently, in no particular order.
+type ExecuteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteRequest) Reset() {
+	*x = ExecuteRequest{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteRequest) ProtoMessage() {}
+
+func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
+func (*ExecuteRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ExecuteRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+// Call is one call of another method of the service.
+type Call struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the caller, and copied to the result.
+	CallId int64 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// The deadline, counted from the arrival of the call. 0 selects the coordinator's default.
+	TimeoutMs int32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*Call_Read
+	//	*Call_Commit
+	//	*Call_Settle
+	//	*Call_GetOutcome
+	//	*Call_NewTransactionId
+	Request       isCall_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Call) GetCallId() int64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *Call) GetTimeoutMs() int32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Call) GetRequest() isCall_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Call) GetRead() *ReadRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Read); ok {
+			return x.Read
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetCommit() *CommitRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Commit); ok {
+			return x.Commit
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetSettle() *SettleRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetGetOutcome() *GetOutcomeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_GetOutcome); ok {
+			return x.GetOutcome
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetNewTransactionId() *NewTransactionIdRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_NewTransactionId); ok {
+			return x.NewTransactionId
+		}
+	}
+	return nil
+}
+
+type isCall_Request interface {
+	isCall_Request()
+}
+
+type Call_Read struct {
+	Read *ReadRequest `protobuf:"bytes,3,opt,name=read,proto3,oneof"`
+}
+
+type Call_Commit struct {
+	Commit *CommitRequest `protobuf:"bytes,4,opt,name=commit,proto3,oneof"`
+}
+
+type Call_Settle struct {
+	Settle *SettleRequest `protobuf:"bytes,5,opt,name=settle,proto3,oneof"`
+}
+
+type Call_GetOutcome struct {
+	GetOutcome *GetOutcomeRequest `protobuf:"bytes,6,opt,name=get_outcome,json=getOutcome,proto3,oneof"`
+}
+
+type Call_NewTransactionId struct {
+	NewTransactionId *NewTransactionIdRequest `protobuf:"bytes,7,opt,name=new_transaction_id,json=newTransactionId,proto3,oneof"`
+}
+
+func (*Call_Read) isCall_Request() {}
+
+func (*Call_Commit) isCall_Request() {}
+
+func (*Call_Settle) isCall_Request() {}
+
+func (*Call_GetOutcome) isCall_Request() {}
+
+func (*Call_NewTransactionId) isCall_Request() {}
+
+// ExecuteResponse holds the results of calls that have ended, in no particular order.
+type ExecuteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*CallResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteResponse) Reset() {
+	*x = ExecuteResponse{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteResponse) ProtoMessage() {}
+
+func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
+func (*ExecuteResponse) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ExecuteResponse) GetResults() []*CallResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type CallResult struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CallId int64                  `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Types that are valid to be assigned to Response:
+	//
+	//	*CallResult_Error
+	//	*CallResult_Read
+	//	*CallResult_Commit
+	//	*CallResult_Settle
+	//	*CallResult_GetOutcome
+	//	*CallResult_NewTransactionId
+	Response      isCallResult_Response `protobuf_oneof:"response"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallResult) Reset() {
+	*x = CallResult{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallResult) ProtoMessage() {}
+
+func (x *CallResult) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
+func (*CallResult) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CallResult) GetCallId() int64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *CallResult) GetResponse() isCallResult_Response {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *CallResult) GetError() *CallError {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_Error); ok {
+			return x.Error
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetRead() *ReadResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_Read); ok {
+			return x.Read
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetCommit() *CommitResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_Commit); ok {
+			return x.Commit
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetSettle() *SettleResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetGetOutcome() *GetOutcomeResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_GetOutcome); ok {
+			return x.GetOutcome
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetNewTransactionId() *NewTransactionIdResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_NewTransactionId); ok {
+			return x.NewTransactionId
+		}
+	}
+	return nil
+}
+
+type isCallResult_Response interface {
+	isCallResult_Response()
+}
+
+type CallResult_Error struct {
+	Error *CallError `protobuf:"bytes,2,opt,name=error,proto3,oneof"`
+}
+
+type CallResult_Read struct {
+	Read *ReadResponse `protobuf:"bytes,3,opt,name=read,proto3,oneof"`
+}
+
+type CallResult_Commit struct {
+	Commit *CommitResponse `protobuf:"bytes,4,opt,name=commit,proto3,oneof"`
+}
+
+type CallResult_Settle struct {
+	Settle *SettleResponse `protobuf:"bytes,5,opt,name=settle,proto3,oneof"`
+}
+
+type CallResult_GetOutcome struct {
+	GetOutcome *GetOutcomeResponse `protobuf:"bytes,6,opt,name=get_outcome,json=getOutcome,proto3,oneof"`
+}
+
+type CallResult_NewTransactionId struct {
+	NewTransactionId *NewTransactionIdResponse `protobuf:"bytes,7,opt,name=new_transaction_id,json=newTransactionId,proto3,oneof"`
+}
+
+func (*CallResult_Error) isCallResult_Response() {}
+
+func (*CallResult_Read) isCallResult_Response() {}
+
+func (*CallResult_Commit) isCallResult_Response() {}
+
+func (*CallResult_Settle) isCallResult_Response() {}
+
+func (*CallResult_GetOutcome) isCallResult_Response() {}
+
+func (*CallResult_NewTransactionId) isCallResult_Response() {}
+
+// CallError is the error that the method would have returned.
+type CallError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the code, for example "failed_precondition".
+	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Set if the error reveals state.
+	SessionToken     string            `protobuf:"bytes,3,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	FailedCondition  *FailedCondition  `protobuf:"bytes,4,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
+	UnavailableShard *UnavailableShard `protobuf:"bytes,5,opt,name=unavailable_shard,json=unavailableShard,proto3" json:"unavailable_shard,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CallError) Reset() {
+	*x = CallError{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallError) ProtoMessage() {}
+
+func (x *CallError) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallError.ProtoReflect.Descriptor instead.
+func (*CallError) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CallError) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *CallError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CallError) GetSessionToken() string {
+	if x != nil {
+		return x.SessionToken
+	}
+	return ""
+}
+
+func (x *CallError) GetFailedCondition() *FailedCondition {
+	if x != nil {
+		return x.FailedCondition
+	}
+	return nil
+}
+
+func (x *CallError) GetUnavailableShard() *UnavailableShard {
+	if x != nil {
+		return x.UnavailableShard
+	}
+	return nil
+}
+
 var File_jubilee_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_jubilee_v1_transaction_proto_rawDesc = "" +
@@ -1713,20 +2185,54 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x05field\x18\x03 \x01(\tR\x05field\x120\n" +
 	"\x14after_transaction_id\x18\x04 \x01(\tR\x12afterTransactionId\"(\n" +
 	"\x10UnavailableShard\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x05R\x05shard*z\n" +
+	"\x05shard\x18\x01 \x01(\x05R\x05shard\"8\n" +
+	"\x0eExecuteRequest\x12&\n" +
+	"\x05calls\x18\x01 \x03(\v2\x10.jubilee.v1.CallR\x05calls\"\xf9\x02\n" +
+	"\x04Call\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x03R\x06callId\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\x05R\ttimeoutMs\x12-\n" +
+	"\x04read\x18\x03 \x01(\v2\x17.jubilee.v1.ReadRequestH\x00R\x04read\x123\n" +
+	"\x06commit\x18\x04 \x01(\v2\x19.jubilee.v1.CommitRequestH\x00R\x06commit\x123\n" +
+	"\x06settle\x18\x05 \x01(\v2\x19.jubilee.v1.SettleRequestH\x00R\x06settle\x12@\n" +
+	"\vget_outcome\x18\x06 \x01(\v2\x1d.jubilee.v1.GetOutcomeRequestH\x00R\n" +
+	"getOutcome\x12S\n" +
+	"\x12new_transaction_id\x18\a \x01(\v2#.jubilee.v1.NewTransactionIdRequestH\x00R\x10newTransactionIdB\t\n" +
+	"\arequest\"C\n" +
+	"\x0fExecuteResponse\x120\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.jubilee.v1.CallResultR\aresults\"\x95\x03\n" +
+	"\n" +
+	"CallResult\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x03R\x06callId\x12-\n" +
+	"\x05error\x18\x02 \x01(\v2\x15.jubilee.v1.CallErrorH\x00R\x05error\x12.\n" +
+	"\x04read\x18\x03 \x01(\v2\x18.jubilee.v1.ReadResponseH\x00R\x04read\x124\n" +
+	"\x06commit\x18\x04 \x01(\v2\x1a.jubilee.v1.CommitResponseH\x00R\x06commit\x124\n" +
+	"\x06settle\x18\x05 \x01(\v2\x1a.jubilee.v1.SettleResponseH\x00R\x06settle\x12A\n" +
+	"\vget_outcome\x18\x06 \x01(\v2\x1e.jubilee.v1.GetOutcomeResponseH\x00R\n" +
+	"getOutcome\x12T\n" +
+	"\x12new_transaction_id\x18\a \x01(\v2$.jubilee.v1.NewTransactionIdResponseH\x00R\x10newTransactionIdB\n" +
+	"\n" +
+	"\bresponse\"\xf1\x01\n" +
+	"\tCallError\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
+	"\rsession_token\x18\x03 \x01(\tR\fsessionToken\x12F\n" +
+	"\x10failed_condition\x18\x04 \x01(\v2\x1b.jubilee.v1.FailedConditionR\x0ffailedCondition\x12I\n" +
+	"\x11unavailable_shard\x18\x05 \x01(\v2\x1c.jubilee.v1.UnavailableShardR\x10unavailableShard*z\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_EXPIRED\x10\x03\x12\x15\n" +
-	"\x11OUTCOME_UNDECIDED\x10\x042\xfd\x02\n" +
+	"\x11OUTCOME_UNDECIDED\x10\x042\xc5\x03\n" +
 	"\x12TransactionService\x129\n" +
 	"\x04Read\x12\x17.jubilee.v1.ReadRequest\x1a\x18.jubilee.v1.ReadResponse\x12?\n" +
 	"\x06Commit\x12\x19.jubilee.v1.CommitRequest\x1a\x1a.jubilee.v1.CommitResponse\x12?\n" +
 	"\x06Settle\x12\x19.jubilee.v1.SettleRequest\x1a\x1a.jubilee.v1.SettleResponse\x12K\n" +
 	"\n" +
 	"GetOutcome\x12\x1d.jubilee.v1.GetOutcomeRequest\x1a\x1e.jubilee.v1.GetOutcomeResponse\x12]\n" +
-	"\x10NewTransactionId\x12#.jubilee.v1.NewTransactionIdRequest\x1a$.jubilee.v1.NewTransactionIdResponseB'Z%jubilee.example/jubilee/api/jubileev1b\x06proto3"
+	"\x10NewTransactionId\x12#.jubilee.v1.NewTransactionIdRequest\x1a$.jubilee.v1.NewTransactionIdResponse\x12F\n" +
+	"\aExecute\x12\x1a.jubilee.v1.ExecuteRequest\x1a\x1b.jubilee.v1.ExecuteResponse(\x010\x01B'Z%jubilee.example/jubilee/api/jubileev1b\x06proto3"
 
 var (
 	file_jubilee_v1_transaction_proto_rawDescOnce sync.Once
@@ -1741,7 +2247,7 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
 	(*ReadRequest)(nil),              // 1: jubilee.v1.ReadRequest
@@ -1768,18 +2274,23 @@ var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(*NewTransactionIdResponse)(nil), // 22: jubilee.v1.NewTransactionIdResponse
 	(*FailedCondition)(nil),          // 23: jubilee.v1.FailedCondition
 	(*UnavailableShard)(nil),         // 24: jubilee.v1.UnavailableShard
-	nil,                              // 25: jubilee.v1.Item.FieldsEntry
-	nil,                              // 26: jubilee.v1.Item.CountersEntry
-	nil,                              // 27: jubilee.v1.Put.FieldsEntry
-	nil,                              // 28: jubilee.v1.Put.CountersEntry
+	(*ExecuteRequest)(nil),           // 25: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 26: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 27: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 28: jubilee.v1.CallResult
+	(*CallError)(nil),                // 29: jubilee.v1.CallError
+	nil,                              // 30: jubilee.v1.Item.FieldsEntry
+	nil,                              // 31: jubilee.v1.Item.CountersEntry
+	nil,                              // 32: jubilee.v1.Put.FieldsEntry
+	nil,                              // 33: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	6,  // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
 	2,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
 	3,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
 	5,  // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
-	25, // 4: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	26, // 5: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	30, // 4: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	31, // 5: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
 	7,  // 6: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
 	8,  // 7: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
 	10, // 8: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
@@ -1787,27 +2298,44 @@ var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	12, // 10: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
 	13, // 11: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
 	14, // 12: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	27, // 13: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	28, // 14: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	32, // 13: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	33, // 14: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
 	6,  // 15: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
 	9,  // 16: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
 	0,  // 17: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
 	0,  // 18: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	1,  // 19: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
-	15, // 20: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
-	17, // 21: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
-	19, // 22: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
-	21, // 23: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	4,  // 24: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
-	16, // 25: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
-	18, // 26: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
-	20, // 27: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
-	22, // 28: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	26, // 19: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	1,  // 20: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
+	15, // 21: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
+	17, // 22: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
+	19, // 23: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
+	21, // 24: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
+	28, // 25: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	29, // 26: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	4,  // 27: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
+	16, // 28: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
+	18, // 29: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
+	20, // 30: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
+	22, // 31: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
+	23, // 32: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
+	24, // 33: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
+	1,  // 34: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
+	15, // 35: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
+	17, // 36: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
+	19, // 37: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
+	21, // 38: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
+	25, // 39: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	4,  // 40: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
+	16, // 41: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
+	18, // 42: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
+	20, // 43: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
+	22, // 44: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
+	27, // 45: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	40, // [40:46] is the sub-list for method output_type
+	34, // [34:40] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_v1_transaction_proto_init() }
@@ -1829,13 +2357,28 @@ func file_jubilee_v1_transaction_proto_init() {
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
+	file_jubilee_v1_transaction_proto_msgTypes[25].OneofWrappers = []any{
+		(*Call_Read)(nil),
+		(*Call_Commit)(nil),
+		(*Call_Settle)(nil),
+		(*Call_GetOutcome)(nil),
+		(*Call_NewTransactionId)(nil),
+	}
+	file_jubilee_v1_transaction_proto_msgTypes[27].OneofWrappers = []any{
+		(*CallResult_Error)(nil),
+		(*CallResult_Read)(nil),
+		(*CallResult_Commit)(nil),
+		(*CallResult_Settle)(nil),
+		(*CallResult_GetOutcome)(nil),
+		(*CallResult_NewTransactionId)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,7 +26,7 @@ type benchCommand struct {
 	KeysPerTransaction int    `group:"Workload" placeholder:"N" help:"Fixed number of keys in a transaction (default: the workload's distribution)."`
 	ValueBytes         int    `group:"Workload" placeholder:"N" help:"Fixed size of values (default: the workload's distribution)."`
 
-	Via            string        `group:"Load" default:"library" enum:"library,grpc,json" help:"Interface: library, grpc or json."`
+	Via            string        `group:"Load" default:"library" enum:"library,grpc,grpc-unary,json" help:"Interface: library, grpc (one stream per client and coordinator), grpc-unary or json."`
 	IDs            string        `group:"Load" name:"ids" placeholder:"home|random" help:"Shard of status keys (default: home with the library, random otherwise)."`
 	Rate           float64       `group:"Load" placeholder:"R" help:"Transactions offered per second (default: search for the highest rate within the limits)."`
 	LoadFactor     float64       `group:"Load" default:"1" help:"Factor on the given or searched rate in the timed run."`

@@ -116,7 +116,7 @@ func (c *cluster) newServiceClients(via string) (clients []*coordinator.Client, 
 		if err != nil {
 			return nil, err
 		}
-		options.UseJSON = via == ViaJSON
+		options.UseJSON, options.UseStream = via == ViaJSON, via == ViaGRPC
 		clients = append(clients, coordinator.NewClient(options))
 	}
 	c.serviceClients = append(c.serviceClients, clients...)

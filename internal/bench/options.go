@@ -16,11 +16,12 @@ import (
 
 // The values of Options.Via and Options.IDs.
 const (
-	ViaLibrary = "library"
-	ViaGRPC    = "grpc"
-	ViaJSON    = "json"
-	IDsHome    = "home"
-	IDsRandom  = "random"
+	ViaLibrary   = "library"
+	ViaGRPC      = "grpc" // The streaming method Execute.
+	ViaUnaryGRPC = "grpc-unary"
+	ViaJSON      = "json"
+	IDsHome      = "home"
+	IDsRandom    = "random"
 )
 
 const (
@@ -148,8 +149,8 @@ func (o *Options) validate() error {
 	}
 	isValidRate := func(rate float64) bool { return rate >= 0 && rate <= maxRate }
 	switch {
-	case !slices.Contains([]string{ViaLibrary, ViaGRPC, ViaJSON}, o.Via):
-		return fmt.Errorf("via %q is not %s, %s or %s", o.Via, ViaLibrary, ViaGRPC, ViaJSON)
+	case !slices.Contains([]string{ViaLibrary, ViaGRPC, ViaUnaryGRPC, ViaJSON}, o.Via):
+		return fmt.Errorf("via %q is not %s, %s, %s or %s", o.Via, ViaLibrary, ViaGRPC, ViaUnaryGRPC, ViaJSON)
 	case o.IDs != IDsHome && o.IDs != IDsRandom:
 		return fmt.Errorf("ids %q is not %s or %s", o.IDs, IDsHome, IDsRandom)
 	case !isValidRate(o.Rate):

@@ -68,7 +68,7 @@ func TestEveryWorkloadThroughEveryInterface(t *testing.T) {
 	cluster := startCluster(t)
 	for index, name := range workload.ListNames() {
 		t.Run(name, func(t *testing.T) {
-			for offset, via := range []string{bench.ViaLibrary, bench.ViaGRPC, bench.ViaJSON} {
+			for offset, via := range []string{bench.ViaLibrary, bench.ViaGRPC, bench.ViaUnaryGRPC, bench.ViaJSON} {
 				options := newShortOptions(t, name)
 				options.ConfigPath, options.Via, options.Duration = cluster.ConfigPath, via, 300*time.Millisecond
 				options.IDs = []string{bench.IDsHome, bench.IDsRandom}[(index+offset)%2]

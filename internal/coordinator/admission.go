@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/record"
 )
 
@@ -63,7 +64,10 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 			errors.New(`header Authorization is not "Bearer" followed by the API token`)))
 		return
 	}
-	body := &admittedBody{ReadCloser: request.Body, handler: h, expansion: 1}
+	body := &admittedBody{ReadCloser: request.Body, expansion: 1}
+	if request.URL.Path == jubileev1connect.TransactionServiceExecuteProcedure {
+		body.controller = http.NewResponseController(writer)
+	}
 	if request.ContentLength > MaxBodyBytes {
 		err := newBodySizeError("request body size", request.ContentLength)
 		if request.ContentLength <= maxDiscardedBytes { // Discarding part of a body would only delay the refusal.
@@ -72,14 +76,14 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		_ = h.errorWriter.Write(writer, request, err)
 		return
 	}
-	if !h.calls.TryAcquire(1) {
-		_ = h.errorWriter.Write(writer, request, body.refuse(connect.NewError(connect.CodeResourceExhausted,
-			fmt.Errorf("coordinator is at its limit of %d calls in progress", h.options.MaxCalls))))
+	var err error
+	if body.reservation, err = h.admitCall(); err != nil {
+		_ = h.errorWriter.Write(writer, request, body.refuse(err))
 		return
 	}
-	defer h.calls.Release(1)
-	defer func() { h.bytes.Release(body.reservedBytes) }()
-	if request.Header.Get("Content-Encoding") == "gzip" || request.Header.Get("Grpc-Encoding") == "gzip" {
+	defer body.release()
+	if request.Header.Get("Content-Encoding") == "gzip" || request.Header.Get("Grpc-Encoding") == "gzip" ||
+		request.Header.Get("Connect-Content-Encoding") == "gzip" {
 		body.expansion = maxGzipRatio
 	}
 	request = request.WithContext(context.WithValue(request.Context(), admittedBodyKey{}, body))
@@ -98,11 +102,12 @@ type admittedBodyKey struct{}
 // admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read.
 type admittedBody struct {
 	io.ReadCloser
-	handler *admissionHandler
+	reservation
+	// controller is set for a stream, whose readBytes count only the current message.
+	controller *http.ResponseController
 	// expansion is the largest number of decompressed bytes per byte read.
-	expansion     int64
-	readBytes     int64
-	reservedBytes int64
+	expansion int64
+	readBytes int64
 }
 
 func (b *admittedBody) Read(buffer []byte) (int, error) {
@@ -111,7 +116,7 @@ func (b *admittedBody) Read(buffer []byte) (int, error) {
 	if b.readBytes > MaxBodyBytes {
 		return 0, b.refuse(newBodySizeError("request body size of at least", b.readBytes))
 	}
-	if err := b.resizeReservation(min(b.readBytes*b.expansion, MaxBodyBytes)); err != nil {
+	if err := b.resize(min(b.readBytes*b.expansion, MaxBodyBytes)); err != nil {
 		return 0, b.refuse(err)
 	}
 	return count, err
@@ -120,21 +125,42 @@ func (b *admittedBody) Read(buffer []byte) (int, error) {
 // refuse discards the rest of the body and returns err. An HTTP/1.1 client that sends the whole body
 // before it reads would otherwise see a connection reset, which means "outcome unknown".
 func (b *admittedBody) refuse(err error) error {
-	_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDiscardedBytes)
+	if b.controller == nil { // The body of a stream has no end to wait for.
+		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDiscardedBytes)
+	}
 	return err
 }
 
-func (b *admittedBody) resizeReservation(byteCount int64) error {
-	// A call that is larger than the whole budget runs alone.
-	byteCount = min(byteCount, b.handler.options.MaxBufferedBytes)
-	switch increase := byteCount - b.reservedBytes; {
-	case increase < 0:
-		b.handler.bytes.Release(-increase)
-	case increase > 0 && !b.handler.bytes.TryAcquire(increase):
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
-			"coordinator cannot buffer %d bytes within its limit of %d bytes", byteCount, b.handler.options.MaxBufferedBytes))
+// reservation is one of MaxCalls, with its share of MaxBufferedBytes.
+type reservation struct {
+	handler       *admissionHandler
+	reservedBytes int64
+}
+
+func (h *admissionHandler) admitCall() (reservation, error) {
+	if !h.calls.TryAcquire(1) {
+		return reservation{}, connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("coordinator is at its limit of %d calls in progress", h.options.MaxCalls))
 	}
-	b.reservedBytes = byteCount
+	return reservation{handler: h}, nil
+}
+
+func (r *reservation) release() {
+	r.handler.bytes.Release(r.reservedBytes)
+	r.handler.calls.Release(1)
+}
+
+func (r *reservation) resize(byteCount int64) error {
+	// A call that is larger than the whole budget runs alone.
+	byteCount = min(byteCount, r.handler.options.MaxBufferedBytes)
+	switch increase := byteCount - r.reservedBytes; {
+	case increase < 0:
+		r.handler.bytes.Release(-increase)
+	case increase > 0 && !r.handler.bytes.TryAcquire(increase):
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
+			"coordinator cannot buffer %d bytes within its limit of %d bytes", byteCount, r.handler.options.MaxBufferedBytes))
+	}
+	r.reservedBytes = byteCount
 	return nil
 }
 
@@ -164,7 +190,7 @@ func accountMessageSizes(next connect.UnaryFunc) connect.UnaryFunc {
 		if body.expansion > 1 {
 			encodedBytes = int64(proto.Size(request.Any().(proto.Message)))
 		}
-		if err := body.resizeReservation(encodedBytes + elementBytes*int64(countElements(request.Any()))); err != nil {
+		if err := body.resize(encodedBytes + elementBytes*int64(countElements(request.Any()))); err != nil {
 			return nil, err
 		}
 		response, err := next(ctx, request)
@@ -172,7 +198,7 @@ func accountMessageSizes(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		if reply, isRead := response.Any().(*jubileev1.ReadResponse); isRead {
-			if err := body.resizeReservation(body.reservedBytes + int64(proto.Size(reply))); err != nil {
+			if err := body.resize(body.reservedBytes + int64(proto.Size(reply))); err != nil {
 				return nil, err
 			}
 		}

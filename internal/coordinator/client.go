@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
@@ -19,6 +18,8 @@ type ClientOptions struct {
 	APIToken string
 	// UseJSON selects JSON over HTTP/1.1 instead of gRPC.
 	UseJSON bool
+	// UseStream sends gRPC calls through the method Execute.
+	UseStream bool
 	// RootCAs verifies the coordinator of an https URL.
 	RootCAs *x509.CertPool
 }
@@ -58,19 +59,29 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 	if options.UseJSON {
 		protocol = connect.WithCodec(jsonCodec{name: "json"})
 	}
-	authorization := "Bearer " + options.APIToken
-	addAuthorization := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			request.Header().Set("Authorization", authorization)
-			return next(ctx, request)
-		}
-	})
-	return &Client{
-		transport: transport,
-		TransactionServiceClient: jubileev1connect.NewTransactionServiceClient(&http.Client{Transport: transport}, options.URL,
-			protocol, connect.WithInterceptors(addAuthorization), connect.WithClientOptions(connectOptions...)),
+	httpClient := authorizingClient{transport, "Bearer " + options.APIToken}
+	service := jubileev1connect.NewTransactionServiceClient(httpClient, options.URL, protocol, connect.WithClientOptions(connectOptions...))
+	if options.UseStream {
+		service = &streamClient{TransactionServiceClient: service}
 	}
+	return &Client{TransactionServiceClient: service, transport: transport}
 }
 
-// Close closes the connections that carry no call.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// authorizingClient adds the header Authorization to each request. It follows no redirects.
+type authorizingClient struct {
+	transport     *http.Transport
+	authorization string
+}
+
+func (c authorizingClient) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", c.authorization)
+	return c.transport.RoundTrip(request)
+}
+
+// Close ends the stream, if there is one, and closes the connections that carry no call.
+func (c *Client) Close() {
+	if streaming, isStreaming := c.TransactionServiceClient.(*streamClient); isStreaming {
+		streaming.closeStream()
+	}
+	c.transport.CloseIdleConnections()
+}

@@ -39,19 +39,29 @@ func GetErrorCode(err error) connect.Code {
 // convertError returns the API error of a library error, with a detail that names the condition or shard.
 func convertError(err error) *connect.Error {
 	apiError := connect.NewError(GetErrorCode(err), err)
-	var message proto.Message
-	if shardError, isShardError := errors.AsType[*jubilee.ShardError](err); isShardError {
-		message = &jubileev1.UnavailableShard{Shard: int32(shardError.Shard)}
-	}
-	if condition, isConditionError := errors.AsType[*jubilee.ConditionError](err); isConditionError && apiError.Code() == connect.CodeFailedPrecondition {
+	failed, unavailable := getErrorDetails(apiError)
+	return addErrorDetails(apiError, failed, unavailable)
+}
+
+// getErrorDetails describes the library error that apiError wraps. At most one result is not nil.
+func getErrorDetails(apiError *connect.Error) (*jubileev1.FailedCondition, *jubileev1.UnavailableShard) {
+	if condition, isConditionError := errors.AsType[*jubilee.ConditionError](apiError); isConditionError && apiError.Code() == connect.CodeFailedPrecondition {
 		failed := &jubileev1.FailedCondition{Index: int32(condition.Index), Key: condition.Key, Field: condition.Name}
 		if condition.AfterID != (jubilee.TransactionID{}) {
 			failed.AfterTransactionId = condition.AfterID.String()
 		}
-		message = failed
+		return failed, nil
 	}
-	if message != nil {
-		if detail, err := connect.NewErrorDetail(message); err == nil {
+	if shardError, isShardError := errors.AsType[*jubilee.ShardError](apiError); isShardError {
+		return nil, &jubileev1.UnavailableShard{Shard: int32(shardError.Shard)}
+	}
+	return nil, nil
+}
+
+// addErrorDetails adds the messages that are not nil pointers, and returns apiError.
+func addErrorDetails(apiError *connect.Error, messages ...proto.Message) *connect.Error {
+	for _, message := range messages {
+		if detail, err := connect.NewErrorDetail(message); err == nil && message.ProtoReflect().IsValid() {
 			apiError.AddDetail(detail)
 		}
 	}

@@ -64,11 +64,20 @@ func startTestServer(t *testing.T, clientOptions ClientOptions, options Options)
 
 // runOnBothProtocols runs test with a new server over gRPC, and with another over JSON.
 func runOnBothProtocols(t *testing.T, options Options, test func(s *testServer)) {
+	runWithClients(t, map[string]ClientOptions{"grpc": {}, "json": {UseJSON: true}}, options, test)
+}
+
+// runOnAllProtocols is runOnBothProtocols, and also runs test over the method Execute.
+func runOnAllProtocols(t *testing.T, options Options, test func(s *testServer)) {
+	runWithClients(t, map[string]ClientOptions{"grpc": {}, "json": {UseJSON: true}, "stream": {UseStream: true}}, options, test)
+}
+
+func runWithClients(t *testing.T, clients map[string]ClientOptions, options Options, test func(s *testServer)) {
 	t.Parallel()
-	for name, useJSON := range map[string]bool{"grpc": false, "json": true} {
+	for name, clientOptions := range clients {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(startTestServer(t, ClientOptions{UseJSON: useJSON}, options))
+			test(startTestServer(t, clientOptions, options))
 		})
 	}
 }
@@ -115,7 +124,9 @@ func (s *testServer) mustCommit(requestJSON string) *jubileev1.CommitResponse {
 	response, err := s.commit(newTransactionID(), requestJSON)
 	require.NoError(s, err)
 	require.NotEmpty(s, response.Msg.GetSessionToken())
-	require.Equal(s, response.Msg.GetSessionToken(), response.Header().Get(SessionTokenHeader))
+	if !s.clientOptions.UseStream {
+		require.Equal(s, response.Msg.GetSessionToken(), response.Header().Get(SessionTokenHeader))
+	}
 	return response.Msg
 }
 

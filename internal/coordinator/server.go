@@ -26,6 +26,8 @@ const (
 	maxCallTimeout = time.Minute
 	// transferTimeout bounds the transfer of one request or reply.
 	transferTimeout = time.Minute
+	// idleTimeout ends a connection or a stream that carries no call.
+	idleTimeout = 10 * time.Minute
 )
 
 // Options configures a Server. A zero limit or timeout selects the default.
@@ -50,6 +52,7 @@ type Options struct {
 // Server is a coordinator.
 type Server struct {
 	options   Options
+	service   *service
 	admission *admissionHandler
 }
 
@@ -64,7 +67,8 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 256<<20)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
-	_, handler := jubileev1connect.NewTransactionServiceHandler(&service{client: client},
+	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{})}
+	_, handler := jubileev1connect.NewTransactionServiceHandler(methods,
 		connect.WithCodec(binaryCodec{}),
 		connect.WithCodec(jsonCodec{name: "json"}),
 		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
@@ -73,10 +77,11 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithInterceptors(newTimeoutInterceptor(options.DefaultTimeout), connect.UnaryInterceptorFunc(accountMessageSizes)),
 	)
-	return &Server{options: options, admission: newAdmissionHandler(handler, options)}, nil
+	return &Server{options: options, service: methods, admission: newAdmissionHandler(handler, options)}, nil
 }
 
 // Serve serves calls until ctx ends. It then closes listener and completes the calls in progress.
+// It may be called once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
 	if address := listener.Addr().String(); s.options.TLS == nil && !topology.IsLoopback(address) {
@@ -96,6 +101,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	case <-ctx.Done():
 	}
+	close(s.service.shutdown)
 	shutdownContext, cancel := context.WithTimeout(context.Background(), s.options.ShutdownTimeout)
 	defer cancel()
 	if err := server.Shutdown(shutdownContext); err != nil {
@@ -122,7 +128,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      max(maxCallTimeout, s.options.DefaultTimeout) + 2*transferTimeout,
-		IdleTimeout:       10 * time.Minute,
+		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
 	}
 }
@@ -144,16 +150,20 @@ func newHealthHandler(checkName string, isHealthy func() bool) http.HandlerFunc 
 	}
 }
 
-// newTimeoutInterceptor gives every call a deadline. It shortens a caller's own deadline, so that an
-// error that names the unavailable shard arrives before the caller stops waiting.
-func newTimeoutInterceptor(defaultTimeout time.Duration) connect.UnaryInterceptorFunc {
+// limitTimeout shortens a caller's own timeout, so that an error that names the unavailable shard
+// arrives before the caller stops waiting.
+func limitTimeout(timeout time.Duration) time.Duration {
 	const maxReplyMargin = 100 * time.Millisecond
+	return min(timeout-min(timeout/10, maxReplyMargin), maxCallTimeout)
+}
+
+// newTimeoutInterceptor gives every unary call a deadline.
+func newTimeoutInterceptor(defaultTimeout time.Duration) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			timeout := defaultTimeout
 			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-				remaining := time.Until(deadline)
-				timeout = min(remaining-min(remaining/10, maxReplyMargin), maxCallTimeout)
+				timeout = limitTimeout(time.Until(deadline))
 			}
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()

@@ -21,7 +21,7 @@ import (
 )
 
 func TestWrongAPITokenIsUnauthenticated(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		for _, token := range []string{"wrong", testAPIToken + "x", testAPIToken[:len(testAPIToken)-1], strings.ToUpper(testAPIToken)} {
 			options := s.clientOptions
 			options.APIToken = token

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,53 +16,74 @@ import (
 // SessionTokenHeader carries the session token of a reply. In a request it is merged with the body's token.
 const SessionTokenHeader = "Jubilee-Session-Token"
 
-type service struct{ client *jubilee.Client }
+type service struct {
+	client         *jubilee.Client
+	defaultTimeout time.Duration
+	// shutdown is closed when the server stops accepting calls.
+	shutdown chan struct{}
+}
+
+// tokenHeader holds the values of SessionTokenHeader in a request and in its reply.
+type tokenHeader struct{ request, reply string }
+
+// serveUnary runs method for a unary call. It sets the reply's token header also when method fails.
+func serveUnary[Request, Response any](ctx context.Context, call *connect.Request[Request],
+	method func(context.Context, *Request, *tokenHeader) (*Response, error),
+) (*connect.Response[Response], error) {
+	header := tokenHeader{request: strings.Join(call.Header().Values(SessionTokenHeader), ",")}
+	response, err := method(ctx, call.Msg, &header)
+	if info, _ := connect.CallInfoForHandlerContext(ctx); header.reply != "" {
+		info.ResponseHeader().Set(SessionTokenHeader, header.reply)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
 
 // runInSession runs operation in a session that starts from the request's tokens. It returns the
-// session's new token, and puts it in the reply header also when operation fails.
-func (s *service) runInSession(ctx context.Context, requestToken string, operation func(*jubilee.Session) error) (string, error) {
-	call, _ := connect.CallInfoForHandlerContext(ctx)
+// session's new token, and puts it in header also when operation fails.
+func (s *service) runInSession(header *tokenHeader, requestToken string, operation func(*jubilee.Session) error) (string, error) {
 	session, err := s.client.ResumeSession(jubilee.Token(requestToken))
 	if err != nil {
 		return "", convertError(fmt.Errorf("sessionToken: %w", err))
 	}
-	if err := session.MergeToken(jubilee.Token(strings.Join(call.RequestHeader().Values(SessionTokenHeader), ","))); err != nil {
+	if err := session.MergeToken(jubilee.Token(header.request)); err != nil {
 		return "", convertError(fmt.Errorf("header %s: %w", SessionTokenHeader, err))
 	}
 	err = operation(session)
-	token := string(session.GetToken())
-	call.ResponseHeader().Set(SessionTokenHeader, token)
+	header.reply = string(session.GetToken())
 	if err != nil {
 		return "", convertError(err)
 	}
-	return token, nil
+	return header.reply, nil
 }
 
-func (s *service) Read(ctx context.Context, call *connect.Request[jubileev1.ReadRequest]) (*connect.Response[jubileev1.ReadResponse], error) {
-	request, err := convertReadRequest(call.Msg)
+func (s *service) read(ctx context.Context, message *jubileev1.ReadRequest, header *tokenHeader) (*jubileev1.ReadResponse, error) {
+	request, err := convertReadRequest(message)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	var result jubilee.ReadResult
-	token, err := s.runInSession(ctx, call.Msg.GetSessionToken(), func(session *jubilee.Session) (err error) {
+	token, err := s.runInSession(header, message.GetSessionToken(), func(session *jubilee.Session) (err error) {
 		result, err = session.Read(ctx, request)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&jubileev1.ReadResponse{
+	return &jubileev1.ReadResponse{
 		SessionToken: token, Items: convertItems(result.Items), RoundCount: int32(result.RoundCount),
-	}), nil
+	}, nil
 }
 
-func (s *service) Commit(ctx context.Context, call *connect.Request[jubileev1.CommitRequest]) (*connect.Response[jubileev1.CommitResponse], error) {
-	request, err := ConvertCommitRequest(call.Msg)
+func (s *service) commit(ctx context.Context, message *jubileev1.CommitRequest, header *tokenHeader) (*jubileev1.CommitResponse, error) {
+	request, err := ConvertCommitRequest(message)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	var result jubilee.CommitResult
-	token, err := s.runInSession(ctx, call.Msg.GetSessionToken(), func(session *jubilee.Session) (err error) {
+	token, err := s.runInSession(header, message.GetSessionToken(), func(session *jubilee.Session) (err error) {
 		result, err = session.Commit(ctx, request)
 		// out_of_range states that this call executed nothing, which is false if the ID expired after
 		// the call had sent its Commit message.
@@ -73,7 +95,7 @@ func (s *service) Commit(ctx context.Context, call *connect.Request[jubileev1.Co
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&jubileev1.CommitResponse{SessionToken: token, Version: result.Version.String()}), nil
+	return &jubileev1.CommitResponse{SessionToken: token, Version: result.Version.String()}, nil
 }
 
 // outcomeRequest is a SettleRequest or a GetOutcomeRequest.
@@ -85,41 +107,61 @@ type outcomeRequest interface {
 // outcomeQuery is Session.Settle or Session.GetOutcome.
 type outcomeQuery func(*jubilee.Session, context.Context, jubilee.TransactionID) (jubilee.OutcomeResult, error)
 
-func (s *service) queryOutcome(ctx context.Context, request outcomeRequest, query outcomeQuery) (result jubilee.OutcomeResult, token string, err error) {
+func (s *service) queryOutcome(ctx context.Context, request outcomeRequest, header *tokenHeader, query outcomeQuery) (result jubilee.OutcomeResult, token string, err error) {
 	id, err := parseTransactionID(request.GetTransactionId())
 	if err != nil {
 		return result, "", convertError(err)
 	}
-	token, err = s.runInSession(ctx, request.GetSessionToken(), func(session *jubilee.Session) (err error) {
+	token, err = s.runInSession(header, request.GetSessionToken(), func(session *jubilee.Session) (err error) {
 		result, err = query(session, ctx, id)
 		return err
 	})
 	return result, token, err
 }
 
-func (s *service) Settle(ctx context.Context, call *connect.Request[jubileev1.SettleRequest]) (*connect.Response[jubileev1.SettleResponse], error) {
-	result, token, err := s.queryOutcome(ctx, call.Msg, (*jubilee.Session).Settle)
+func (s *service) settle(ctx context.Context, message *jubileev1.SettleRequest, header *tokenHeader) (*jubileev1.SettleResponse, error) {
+	result, token, err := s.queryOutcome(ctx, message, header, (*jubilee.Session).Settle)
 	if err != nil {
 		return nil, err
 	}
 	outcome, version := convertOutcome(result)
-	return connect.NewResponse(&jubileev1.SettleResponse{SessionToken: token, Outcome: outcome, Version: version}), nil
+	return &jubileev1.SettleResponse{SessionToken: token, Outcome: outcome, Version: version}, nil
+}
+
+func (s *service) getOutcome(ctx context.Context, message *jubileev1.GetOutcomeRequest, header *tokenHeader) (*jubileev1.GetOutcomeResponse, error) {
+	result, token, err := s.queryOutcome(ctx, message, header, (*jubilee.Session).GetOutcome)
+	if err != nil {
+		return nil, err
+	}
+	outcome, version := convertOutcome(result)
+	return &jubileev1.GetOutcomeResponse{SessionToken: token, Outcome: outcome, Version: version}, nil
+}
+
+func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTransactionIdRequest, _ *tokenHeader) (*jubileev1.NewTransactionIdResponse, error) {
+	id, err := s.client.NewTransactionID(ctx, message.GetHomeKey())
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return &jubileev1.NewTransactionIdResponse{TransactionId: id.String()}, nil
+}
+
+func (s *service) Read(ctx context.Context, call *connect.Request[jubileev1.ReadRequest]) (*connect.Response[jubileev1.ReadResponse], error) {
+	return serveUnary(ctx, call, s.read)
+}
+
+func (s *service) Commit(ctx context.Context, call *connect.Request[jubileev1.CommitRequest]) (*connect.Response[jubileev1.CommitResponse], error) {
+	return serveUnary(ctx, call, s.commit)
+}
+
+func (s *service) Settle(ctx context.Context, call *connect.Request[jubileev1.SettleRequest]) (*connect.Response[jubileev1.SettleResponse], error) {
+	return serveUnary(ctx, call, s.settle)
 }
 
 func (s *service) GetOutcome(ctx context.Context, call *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error) {
-	result, token, err := s.queryOutcome(ctx, call.Msg, (*jubilee.Session).GetOutcome)
-	if err != nil {
-		return nil, err
-	}
-	outcome, version := convertOutcome(result)
-	return connect.NewResponse(&jubileev1.GetOutcomeResponse{SessionToken: token, Outcome: outcome, Version: version}), nil
+	return serveUnary(ctx, call, s.getOutcome)
 }
 
 //nolint:revive // The generated service interface fixes the name.
 func (s *service) NewTransactionId(ctx context.Context, call *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error) {
-	id, err := s.client.NewTransactionID(ctx, call.Msg.GetHomeKey())
-	if err != nil {
-		return nil, convertError(err)
-	}
-	return connect.NewResponse(&jubileev1.NewTransactionIdResponse{TransactionId: id.String()}), nil
+	return serveUnary(ctx, call, s.newTransactionID)
 }

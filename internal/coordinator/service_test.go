@@ -51,7 +51,7 @@ func TestEveryWriteKindIsApplied(t *testing.T) {
 }
 
 func TestReadSelectsFieldsAndPages(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		s.mustCommit(createList)
 		response, err := s.read(`{"keys": [{"key": "acl", "fields": ["bob", "nobody"]},
 			{"key": "acl", "fieldRange": {"limit": 2}}, {"key": "acl", "fieldRange": {"startAfter": "bob", "limit": 2}}]}`)
@@ -65,7 +65,7 @@ func TestReadSelectsFieldsAndPages(t *testing.T) {
 }
 
 func TestConditionsGuardReadsAndCommits(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		version, absentVersion := s.mustCommit(createList).GetVersion(), s.readItem("absent").GetVersion()
 		var commitCount int64
 		for _, test := range []struct {
@@ -111,7 +111,7 @@ func TestConditionsGuardReadsAndCommits(t *testing.T) {
 }
 
 func TestConcurrentSubmissionsCommitOnce(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		id := newTransactionID()
 		versions := make([]string, 8)
 		var group errgroup.Group
@@ -141,7 +141,7 @@ func TestConcurrentSubmissionsCommitOnce(t *testing.T) {
 }
 
 func TestSettledIDIsAborted(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		id := newTransactionID()
 		require.Equal(s, jubileev1.Outcome_OUTCOME_UNDECIDED, s.getOutcome(id).GetOutcome())
 		settled := s.settle(id)
@@ -155,7 +155,7 @@ func TestSettledIDIsAborted(t *testing.T) {
 }
 
 func TestAfterTransactionIDsMustBeCommitted(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		committedID, unsentID := newTransactionID(), newTransactionID()
 		_, err := s.commit(committedID, createList)
 		require.NoError(s, err)
@@ -169,7 +169,7 @@ func TestAfterTransactionIDsMustBeCommitted(t *testing.T) {
 }
 
 func TestOldAndFutureIDsAreOutOfRange(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		oldID := record.NewID(time.Now().Add(-24*time.Hour).UnixMilli(), 1, 2).String()
 		futureID := record.NewID(time.Now().Add(24*time.Hour).UnixMilli(), 1, 2).String()
 		for id, expected := range map[string]string{oldID: "retention", futureID: "future"} {
@@ -234,7 +234,7 @@ func TestSessionTokensAreMergedAndAuthenticated(t *testing.T) {
 }
 
 func TestNewTransactionIDIsOnTheHomeShard(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		for index := range 20 {
 			key := fmt.Sprint("acl/", index)
 			response, err := s.client.NewTransactionId(s.Context(), connect.NewRequest(&jubileev1.NewTransactionIdRequest{HomeKey: key}))
@@ -247,7 +247,7 @@ func TestNewTransactionIDIsOnTheHomeShard(t *testing.T) {
 }
 
 func TestLostCommitReplyIsUnknownUntilRetried(t *testing.T) {
-	runOnBothProtocols(t, Options{DefaultTimeout: time.Second}, func(s *testServer) {
+	runOnAllProtocols(t, Options{DefaultTimeout: time.Second}, func(s *testServer) {
 		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 		defer cancel()
 		for index, shouldCommit := range []bool{true, false} {
@@ -263,7 +263,7 @@ func TestLostCommitReplyIsUnknownUntilRetried(t *testing.T) {
 }
 
 func TestUnreachableShardIsNamed(t *testing.T) {
-	runOnBothProtocols(t, Options{DefaultTimeout: time.Second}, func(s *testServer) {
+	runOnAllProtocols(t, Options{DefaultTimeout: time.Second}, func(s *testServer) {
 		shard := s.cluster.GetKeyShard("card")
 		s.cluster.SetShardReachable(shard, false)
 		_, readErr := s.read(`{"keys": [{"key": "card"}]}`)

@@ -19,7 +19,7 @@ import (
 )
 
 func TestMalformedRequestsAreRefused(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		for _, id := range []string{"", "42", uuid.NewString(), uuid.Nil.String(), "{" + newTransactionID() + "}"} {
 			_, err := s.commit(id, incrementViews)
 			s.requireError(err, connect.CodeInvalidArgument, "transactionId")
@@ -136,7 +136,7 @@ func commitWrites(s *testServer, client *Client, writes ...*jubileev1.Write) err
 
 func TestLimitsAcceptTheBoundAndRefuseMore(t *testing.T) {
 	type writes = []*jubileev1.Write
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		longName := strings.Repeat("n", record.MaxNameBytes)
 		for _, test := range []struct {
 			limit             int
@@ -168,7 +168,7 @@ func TestLimitsAcceptTheBoundAndRefuseMore(t *testing.T) {
 }
 
 func TestOversizedBodyIsInvalidAlsoAfterDecompression(t *testing.T) {
-	runOnBothProtocols(t, Options{}, func(s *testServer) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		gzipClient := NewClient(s.clientOptions, connect.WithSendGzip())
 		defer gzipClient.Close()
 		oversized := newPuts("large", 1, MaxBodyBytes)

@@ -49,6 +49,9 @@ const (
 	// TransactionServiceNewTransactionIdProcedure is the fully-qualified name of the
 	// TransactionService's NewTransactionId RPC.
 	TransactionServiceNewTransactionIdProcedure = "/jubilee.v1.TransactionService/NewTransactionId"
+	// TransactionServiceExecuteProcedure is the fully-qualified name of the TransactionService's
+	// Execute RPC.
+	TransactionServiceExecuteProcedure = "/jubilee.v1.TransactionService/Execute"
 )
 
 // TransactionServiceClient is a client for the jubilee.v1.TransactionService service.
@@ -63,6 +66,8 @@ type TransactionServiceClient interface {
 	GetOutcome(context.Context, *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error)
 	// NewTransactionId returns an ID whose status key is on the shard of a given key.
 	NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error)
+	// Execute carries many calls of the other methods on one HTTP/2 stream, at a lower cost per call.
+	Execute(context.Context) *connect.BidiStreamForClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
 }
 
 // NewTransactionServiceClient constructs a client for the jubilee.v1.TransactionService service. By
@@ -106,6 +111,12 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(transactionServiceMethods.ByName("NewTransactionId")),
 			connect.WithClientOptions(opts...),
 		),
+		execute: connect.NewClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse](
+			httpClient,
+			baseURL+TransactionServiceExecuteProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("Execute")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -116,6 +127,7 @@ type transactionServiceClient struct {
 	settle           *connect.Client[jubileev1.SettleRequest, jubileev1.SettleResponse]
 	getOutcome       *connect.Client[jubileev1.GetOutcomeRequest, jubileev1.GetOutcomeResponse]
 	newTransactionId *connect.Client[jubileev1.NewTransactionIdRequest, jubileev1.NewTransactionIdResponse]
+	execute          *connect.Client[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
 }
 
 // Read calls jubilee.v1.TransactionService.Read.
@@ -143,6 +155,11 @@ func (c *transactionServiceClient) NewTransactionId(ctx context.Context, req *co
 	return c.newTransactionId.CallUnary(ctx, req)
 }
 
+// Execute calls jubilee.v1.TransactionService.Execute.
+func (c *transactionServiceClient) Execute(ctx context.Context) *connect.BidiStreamForClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse] {
+	return c.execute.CallBidiStream(ctx)
+}
+
 // TransactionServiceHandler is an implementation of the jubilee.v1.TransactionService service.
 type TransactionServiceHandler interface {
 	// Read returns items from one snapshot.
@@ -155,6 +172,8 @@ type TransactionServiceHandler interface {
 	GetOutcome(context.Context, *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error)
 	// NewTransactionId returns an ID whose status key is on the shard of a given key.
 	NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error)
+	// Execute carries many calls of the other methods on one HTTP/2 stream, at a lower cost per call.
+	Execute(context.Context, *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) error
 }
 
 // NewTransactionServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -194,6 +213,12 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		connect.WithSchema(transactionServiceMethods.ByName("NewTransactionId")),
 		connect.WithHandlerOptions(opts...),
 	)
+	transactionServiceExecuteHandler := connect.NewBidiStreamHandler(
+		TransactionServiceExecuteProcedure,
+		svc.Execute,
+		connect.WithSchema(transactionServiceMethods.ByName("Execute")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/jubilee.v1.TransactionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TransactionServiceReadProcedure:
@@ -206,6 +231,8 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceGetOutcomeHandler.ServeHTTP(w, r)
 		case TransactionServiceNewTransactionIdProcedure:
 			transactionServiceNewTransactionIdHandler.ServeHTTP(w, r)
+		case TransactionServiceExecuteProcedure:
+			transactionServiceExecuteHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -233,4 +260,8 @@ func (UnimplementedTransactionServiceHandler) GetOutcome(context.Context, *conne
 
 func (UnimplementedTransactionServiceHandler) NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.NewTransactionId is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) Execute(context.Context, *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.Execute is not implemented"))
 }

@@ -1,0 +1,130 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"jubilee.example/jubilee/api/jubileev1"
+)
+
+func newCommitCall(callID int64, writes ...*jubileev1.Write) *jubileev1.Call {
+	commit := &jubileev1.CommitRequest{TransactionId: newTransactionID(), Writes: writes}
+	return &jubileev1.Call{CallId: callID, Request: &jubileev1.Call_Commit{Commit: commit}}
+}
+
+func openExecuteStream(s *testServer, calls ...*jubileev1.Call) *connect.BidiStreamForClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse] {
+	stream := s.client.Execute(s.Context())
+	s.Cleanup(func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
+	require.NoError(s, stream.Send(&jubileev1.ExecuteRequest{Calls: calls}))
+	return stream
+}
+
+// receiveErrorCodes returns the error code of each call ID, empty after success, and the stream's error.
+func receiveErrorCodes(stream *connect.BidiStreamForClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) (map[int64]string, error) {
+	codes := map[int64]string{}
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return codes, err
+		}
+		for _, result := range response.GetResults() {
+			codes[result.GetCallId()] = result.GetError().GetCode()
+		}
+	}
+}
+
+func TestStreamMatchesResultsToConcurrentCallsAndReleasesCapacity(t *testing.T) {
+	t.Parallel()
+	const maxCalls, maxBytes = 1000, 64 << 20
+	s := startTestServer(t, ClientOptions{UseStream: true}, Options{MaxCalls: maxCalls, MaxBufferedBytes: maxBytes})
+	var group errgroup.Group
+	for index := range 200 {
+		group.Go(func() error {
+			prefix := fmt.Sprint("key/", index, "/")
+			if err := commitWrites(s, s.client, newPuts(prefix, 1, 1000*index)...); err != nil {
+				return err
+			}
+			response, err := s.client.Read(s.Context(), connect.NewRequest(&jubileev1.ReadRequest{Keys: []*jubileev1.KeySelector{{Key: prefix + "0"}}}))
+			if err == nil && len(response.Msg.GetItems()[0].GetValue()) != 1000*index {
+				return fmt.Errorf("read of %s0 returned key %s", prefix, response.Msg.GetItems()[0].GetKey())
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	for range MaxBodyBytes>>20 + 1 { // The size limit applies to a message, not to the stream.
+		require.NoError(t, commitWrites(s, s.client, newPuts("large", 1, 1<<20)...))
+	}
+	acquireCapacity(s, s.server.admission.bytes, maxBytes)
+	s.client.Close()
+	acquireCapacity(s, s.server.admission.calls, maxCalls)
+}
+
+func TestStreamRefusesSingleCallsAndContinues(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, ClientOptions{UseStream: true}, Options{MaxCalls: 2})
+	require.False(t, s.readItem("card0").GetExists())
+	acquireCapacity(s, s.server.admission.calls, 1) // The stream holds the other.
+	s.requireError(commitWrites(s, s.client, newPuts("card", 1, 1)...), connect.CodeResourceExhausted, "2 calls")
+	s.server.admission.calls.Release(1)
+	require.False(t, s.readItem("card0").GetExists())
+}
+
+func TestStreamAnswersEveryCallAfterTheCallerHasFinishedSending(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, ClientOptions{}, Options{})
+	expired := newCommitCall(3, newPuts("expired", 1, 1)...)
+	expired.TimeoutMs = -1
+	stream := openExecuteStream(s, newCommitCall(1, newPuts("card", 1, 1)...), &jubileev1.Call{CallId: 2}, expired)
+	require.NoError(t, stream.CloseRequest())
+	actual, err := receiveErrorCodes(stream)
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, map[int64]string{1: "", 2: "invalid_argument", 3: "unavailable"}, actual)
+}
+
+func TestUnknownFieldEndsTheStreamAfterEarlierResults(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, ClientOptions{}, Options{})
+	stream := openExecuteStream(s, newCommitCall(1, newPuts("accepted", 1, 1)...))
+	malformed := newCommitCall(2, newPuts("refused", 1, 1)...)
+	malformed.GetCommit().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	require.NoError(t, stream.Send(&jubileev1.ExecuteRequest{Calls: []*jubileev1.Call{malformed}}))
+	actual, err := receiveErrorCodes(stream)
+	s.requireError(err, connect.CodeInvalidArgument, "no field number 99")
+	require.Equal(t, map[int64]string{1: ""}, actual)
+	require.False(t, s.readItem("refused0").GetExists())
+}
+
+func TestShutdownEndsAnOpenStream(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, ClientOptions{}, Options{ShutdownTimeout: time.Hour})
+	stream := openExecuteStream(s, newCommitCall(1, newPuts("card", 1, 1)...))
+	_, err := stream.Receive()
+	require.NoError(t, err)
+	go s.stop()
+	_, err = receiveErrorCodes(stream)
+	s.requireError(err, connect.CodeUnavailable, "shutting down")
+}
+
+func TestStreamClientReopensItsStream(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, ClientOptions{UseStream: true}, Options{})
+	s.mustCommit(incrementViews)
+	s.client.Close()
+	s.mustCommit(incrementViews)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := s.client.Commit(ctx, s.newCommit(newTransactionID(), incrementViews)); err != nil {
+		require.True(t, errors.Is(err, context.Canceled) && !connect.IsWireError(err), "an abandoned call has an unknown outcome: %v", err)
+	}
+}
