@@ -9,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/faults"
+	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/localcluster"
 	"jubilee.example/jubilee/internal/workload"
 )
@@ -85,6 +86,7 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	heap.Configure()
 	result, err := bench.Run(ctx, bench.Options{
 		Workload: workload.Config{
 			Name: c.Workload, Seed: c.Seed, KeyCount: c.Keys, MemberCount: c.Members,

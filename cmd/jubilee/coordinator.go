@@ -9,11 +9,11 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/coordinator"
 	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/gctuning"
+	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/topology"
 )
 
-const coordinatorHeadroomBytes = 128 << 20
+const coordinatorHeadroomBytes = 64 << 20
 
 func init() {
 	registerCommand[coordinatorCommand]("coordinator", "Run one coordinator, which serves the gRPC and HTTP/JSON API.")
@@ -35,7 +35,8 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	defer gctuning.ReserveHeadroom(coordinatorHeadroomBytes)()
+	heap.Configure()
+	defer heap.ReserveHeadroom(coordinatorHeadroomBytes)()
 	options.Logger = env.Logger
 	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls})
 	if err != nil {

@@ -11,19 +11,22 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/gctuning"
+	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/workload"
 )
 
 // headroomBytes gives a few collections per second at 100,000 transactions/s.
-const headroomBytes = 256 << 20
+const headroomBytes = 128 << 20
+
+const checkerGCPercent = 50
 
 // ErrViolation is matched by the error of a run in which an answer broke a promise.
 var ErrViolation = errors.New("consistency violation")
@@ -147,7 +150,7 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 }
 
 func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
-	defer gctuning.ReserveHeadroom(headroomBytes)()
+	defer heap.ReserveHeadroom(headroomBytes)()
 	defer r.settler.group.Wait()
 	defer r.abort(nil)
 
@@ -212,32 +215,11 @@ func (r *runner) closeClients() {
 	}
 }
 
-func (r *runner) searchRate(ctx context.Context) (float64, error) {
-	startTime := time.Now()
-	scaleDuration := func(duration time.Duration) time.Duration {
-		return time.Duration(float64(duration) * r.options.SearchDuration.Seconds() / maxSearchDuration.Seconds())
-	}
-	return rateSearch{
-		hasTimeFor: func(duration time.Duration) bool {
-			longestDrain := maxResubmissionDelay + r.options.SlowWriterDelay + r.options.Timeout
-			return time.Since(startTime)+scaleDuration(probeWarmup+duration+longestDrain) <= r.options.SearchDuration
-		},
-		runProbe: func(rate float64, duration time.Duration) (bool, error) {
-			meter := newMeter(time.Now().Add(scaleDuration(probeWarmup)), scaleDuration(duration))
-			if err := r.offerLoad(ctx, rate, meter); err != nil {
-				return false, err
-			}
-			summary := meter.summarize()
-			isMet := r.options.meetsLimits(summary)
-			r.logf("probe %7.0f/s  %s  within the limits: %t", rate, summary.formatLine(), isMet)
-			return isMet, nil
-		},
-	}.findRate()
-}
-
 // checkHistory returns an error that matches ErrViolation if the checker or a direct assertion found one.
 func (r *runner) checkHistory(ctx context.Context, path string) (*history.Report, error) {
 	startTime := time.Now()
+	// The checker's heap is large and has few pointers, so frequent collections cost little.
+	defer debug.SetGCPercent(debug.SetGCPercent(checkerGCPercent))
 	report, err := &history.Report{}, error(nil)
 	if r.options.System == nil || r.options.System.HasVersions() {
 		report, err = history.CheckFiles(ctx, path)

@@ -1,28 +1,37 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"math"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
 const (
 	maxSearchDuration = 3 * time.Minute
 	firstProbeRate    = 1000
 	minProbeRate      = 10
-	// A short probe suffices to bracket the rate. Near the limit, a probe must be long enough for a
-	// queue to build up and for compactions to run.
-	bracketProbeDuration = 3 * time.Second
-	refineProbeDuration  = 10 * time.Second
-	probeWarmup          = time.Second
-	// searchPrecision is the ratio between a failing and a passing rate at which the search ends.
-	searchPrecision   = 1.05
+	probeWarmup       = time.Second
+	// Short probes locate the rate. Only a long one meets full caches, flushes and compactions.
+	bracketProbeDuration = 2 * time.Second
+	refineProbeDuration  = 5 * time.Second
+	confirmProbeDuration = 30 * time.Second
+	// searchPrecision is the ratio between a failing and a passing rate at which bisection ends.
+	searchPrecision = 1.05
+	// confirmStep multiplies the rate after a failed confirmation.
+	confirmStep = 0.9
+	// searchMargin multiplies the result, since a rate that has only just passed fails half the time.
+	searchMargin = 0.96
+
 	maxFailedFraction = 0.001
+	maxLateFraction   = 0.01
 )
 
 var errNoRate = errors.New("no rate meets the latency and failure limits")
 
-// rateSearch finds the highest rate that meets the limits, by doubling and then by bisection.
+// rateSearch finds the highest rate that meets the limits: it doubles, bisects and then confirms.
 type rateSearch struct {
 	// runProbe offers rate for probeWarmup plus duration, and reports whether the limits were met.
 	runProbe func(rate float64, duration time.Duration) (bool, error)
@@ -32,44 +41,41 @@ type rateSearch struct {
 
 func (s rateSearch) findRate() (float64, error) {
 	passing, failing, err := s.bracketRate()
-	// A rate that passed only a short probe is confirmed by a long one. If that fails, the bracket moves down.
-	isConfirmed := false
-	for err == nil && passing > 0 && s.hasTimeFor(refineProbeDuration) {
-		rate := passing
-		if isConfirmed {
-			if rate = math.Round(math.Sqrt(passing * failing)); failing/passing <= searchPrecision || rate == passing || rate == failing {
-				break
-			}
-		}
-		var isMet bool
-		switch isMet, err = s.runProbe(rate, refineProbeDuration); {
-		case isMet:
-			passing, isConfirmed = rate, true
-		case isConfirmed:
+	for err == nil && passing > 0 && failing/passing > searchPrecision && s.hasTimeFor(refineProbeDuration+confirmProbeDuration) {
+		rate, isMet := math.Sqrt(passing*failing), false
+		if isMet, err = s.runProbe(rate, refineProbeDuration); isMet {
+			passing = rate
+		} else {
 			failing = rate
-		case rate/2 >= minProbeRate:
-			passing, failing = math.Round(rate/2), rate
-		default:
-			passing = 0
 		}
 	}
-	if err == nil && passing == 0 {
+	for duration, isMet := confirmProbeDuration, false; err == nil && !isMet && passing >= minProbeRate && duration >= refineProbeDuration; {
+		if !s.hasTimeFor(duration) {
+			duration -= refineProbeDuration
+		} else if isMet, err = s.runProbe(passing, duration); !isMet {
+			passing *= confirmStep
+		}
+	}
+	if err == nil && passing < minProbeRate {
 		err = errNoRate
 	}
-	return passing, err
+	return math.Round(passing * searchMargin), err
 }
 
 // bracketRate returns a rate that passed and one that failed. Either is 0 if none was found.
 func (s rateSearch) bracketRate() (passing, failing float64, err error) {
 	for rate := float64(firstProbeRate); (passing == 0 || failing == 0) && rate >= minProbeRate && rate <= maxRate; {
-		// Bisection never looks above a failing rate, so one stall must not decide it.
+		// Bisection never looks above a failing rate, so one stall must not decide it. The second try is
+		// longer, so that a stall counts for less.
 		isMet := false
-		for try := 0; try < 2 && !isMet; try++ {
-			if !s.hasTimeFor(bracketProbeDuration) {
+		for _, duration := range []time.Duration{bracketProbeDuration, refineProbeDuration} {
+			if !s.hasTimeFor(duration) {
 				return passing, failing, nil
 			}
-			if isMet, err = s.runProbe(rate, bracketProbeDuration); err != nil {
+			if isMet, err = s.runProbe(rate, duration); err != nil {
 				return 0, 0, err
+			} else if isMet {
+				break
 			}
 		}
 		if isMet {
@@ -79,6 +85,69 @@ func (s rateSearch) bracketRate() (passing, failing float64, err error) {
 		}
 	}
 	return passing, failing, nil
+}
+
+func (r *runner) searchRate(ctx context.Context) (float64, error) {
+	startTime := time.Now()
+	scaleDuration := func(duration time.Duration) time.Duration {
+		return time.Duration(float64(duration) * r.options.SearchDuration.Seconds() / maxSearchDuration.Seconds())
+	}
+	return rateSearch{
+		hasTimeFor: func(duration time.Duration) bool {
+			longestDrain := maxResubmissionDelay + r.options.SlowWriterDelay + r.options.Timeout
+			return time.Since(startTime)+scaleDuration(probeWarmup+duration+longestDrain) <= r.options.SearchDuration
+		},
+		runProbe: func(rate float64, duration time.Duration) (bool, error) {
+			return r.runProbe(ctx, rate, newMeter(time.Now().Add(scaleDuration(probeWarmup)), scaleDuration(duration)))
+		},
+	}.findRate()
+}
+
+// runProbe stops early once it cannot pass, which saves time and spares the next probe a backlog.
+func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter) (isMet bool, err error) {
+	const checkInterval = 250 * time.Millisecond
+	probeContext, stopProbe := context.WithCancel(ctx)
+	defer stopProbe()
+	go func() {
+		for sleepContext(probeContext, checkInterval) == nil {
+			if meter.hasExceededLimits(&r.options, rate*meter.end.Sub(meter.start).Seconds()) {
+				stopProbe()
+			}
+		}
+	}()
+	isStopped := r.offerLoad(probeContext, rate, meter) != nil
+	if ctx.Err() != nil {
+		return false, context.Cause(ctx)
+	}
+	summary := meter.summarize()
+	isMet = !isStopped && r.options.meetsLimits(summary)
+	r.logf("probe %7.0f/s for %4.1f s  %s  within the limits: %t", rate, min(time.Since(meter.start), meter.end.Sub(meter.start)).Seconds(), summary.formatLine(), isMet)
+	return isMet, nil
+}
+
+// hasExceededLimits reports whether a window of expectedCount transactions fails the limits even if
+// all remaining ones succeed in time.
+func (m *meter) hasExceededLimits(options *Options, expectedCount float64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var failedCount int64
+	for _, count := range m.scheduled.failureCounts {
+		failedCount += count
+	}
+	lateCount := countLatenciesAbove(m.scheduled.commitLatencies, options.CommitLimit) + countLatenciesAbove(m.scheduled.readLatencies, options.ReadLimit)
+	return float64(failedCount) > maxFailedFraction*expectedCount || float64(lateCount) > maxLateFraction*expectedCount
+}
+
+func countLatenciesAbove(latencies *hdrhistogram.Histogram, limit time.Duration) (count int64) {
+	if latencies.ValueAtPercentile(100*(1-maxLateFraction)) <= limit.Microseconds() {
+		return 0 // Too few to matter, and Distribution is costly.
+	}
+	for _, bar := range latencies.Distribution() {
+		if bar.From > limit.Microseconds() {
+			count += bar.Count
+		}
+	}
+	return count
 }
 
 func (o *Options) meetsLimits(summary Summary) bool {

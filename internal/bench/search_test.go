@@ -2,11 +2,15 @@ package bench
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/workload"
 )
 
 // searchModel runs a search in simulated time, in which every probe drains for drainDuration.
@@ -30,7 +34,7 @@ func TestSearchFindsTheCapacity(t *testing.T) {
 		rate, err := searchModel(t, time.Second, func(rate float64, _ time.Duration) bool { return rate <= capacity })
 		require.NoError(t, err)
 		assert.LessOrEqual(t, rate, capacity)
-		assert.GreaterOrEqual(t, rate, capacity/searchPrecision)
+		assert.GreaterOrEqual(t, rate, math.Floor(capacity/searchPrecision*searchMargin))
 	}
 }
 
@@ -41,21 +45,22 @@ func TestSearchToleratesOneStallWhileDoubling(t *testing.T) {
 		return probeCount != 2 && rate <= 20_000
 	})
 	require.NoError(t, err)
-	assert.Greater(t, rate, 19_000.0)
+	assert.Greater(t, rate, 18_000.0)
 }
 
 func TestSearchRejectsARateThatOnlyAShortProbeSustains(t *testing.T) {
 	rate, err := searchModel(t, 0, func(rate float64, duration time.Duration) bool {
-		return rate <= 6000 || rate <= 9000 && duration == bracketProbeDuration
+		return rate <= 6000 || rate <= 7500 && duration <= refineProbeDuration
 	})
 	require.NoError(t, err)
-	assert.InDelta(t, 5850, rate, 150)
+	assert.LessOrEqual(t, rate, 6000.0)
+	assert.Greater(t, rate, 6000*confirmStep*searchMargin)
 }
 
 func TestSearchReturnsAPassingRateWhenTimeEnds(t *testing.T) {
 	rate, err := searchModel(t, 30*time.Second, func(rate float64, _ time.Duration) bool { return rate <= 100_000 })
 	require.NoError(t, err)
-	assert.Equal(t, 16_000.0, rate)
+	assert.Equal(t, 16_000*searchMargin, rate)
 }
 
 func TestSearchFailsWithoutAPassingRate(t *testing.T) {
@@ -67,6 +72,22 @@ func TestSearchFailsWithoutAPassingRate(t *testing.T) {
 		runProbe:   func(float64, time.Duration) (bool, error) { return false, context.Canceled },
 	}.findRate()
 	assert.ErrorIs(t, err, context.Canceled)
+}
+
+func TestProbeStopsOnlyWhenItCannotPass(t *testing.T) {
+	var options Options
+	options.applyDefaults()
+	start := time.Now()
+	late, failed := newMeter(start, time.Hour), newMeter(start, time.Hour)
+	for range 100 {
+		require.False(t, late.hasExceededLimits(&options, 9999))
+		late.addReply(&workload.Transaction{Kind: workload.Read}, &reply{outcome: history.OutcomeOK}, start, start.Add(2*options.ReadLimit))
+		late.addReply(&workload.Transaction{Kind: workload.Commit}, &reply{outcome: history.OutcomeOK}, start, start.Add(options.CommitLimit/2))
+	}
+	require.True(t, late.hasExceededLimits(&options, 9999))
+	failed.addUnstarted(failureShed, 10, start)
+	require.False(t, failed.hasExceededLimits(&options, 10_000))
+	require.True(t, failed.hasExceededLimits(&options, 9999))
 }
 
 func TestLimits(t *testing.T) {

@@ -4,6 +4,7 @@ package heap
 import (
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -40,4 +41,12 @@ func Configure() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+}
+
+// ReserveHeadroom makes the collector count byteCount more bytes as live, but at most an eighth of the
+// budget, until release is called. A process that allocates quickly and retains little then collects
+// far less often. Unlike a higher GOGC, this does not multiply a heap that grows large.
+func ReserveHeadroom(byteCount int64) (release func()) {
+	ballast := make([]byte, min(byteCount, GetBudgetBytes()/8))
+	return func() { runtime.KeepAlive(ballast) }
 }

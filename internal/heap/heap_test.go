@@ -2,6 +2,7 @@ package heap
 
 import (
 	"math"
+	"runtime"
 	"runtime/debug"
 	"testing"
 
@@ -28,4 +29,23 @@ func TestConfigureKeepsExplicitSettings(t *testing.T) {
 	t.Setenv("GOGC", "")
 	Configure()
 	require.Equal(t, gcPercent, debug.SetGCPercent(percent))
+}
+
+func TestHeadroomRaisesTheHeapGoalWithinTheBudget(t *testing.T) {
+	const headroomBytes = 64 << 20
+	getHeapGoal := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.NextGC)
+	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(8 * headroomBytes))
+	release := ReserveHeadroom(headroomBytes)
+	require.Greater(t, getHeapGoal(), headroomBytes)
+	release()
+	require.Less(t, getHeapGoal(), headroomBytes)
+
+	debug.SetMemoryLimit(2 * headroomBytes)
+	defer ReserveHeadroom(headroomBytes)()
+	require.Less(t, getHeapGoal(), headroomBytes)
 }
