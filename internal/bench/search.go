@@ -121,7 +121,10 @@ func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter) (isMe
 	}
 	summary := meter.summarize()
 	isMet = !isStopped && r.options.meetsLimits(summary)
-	r.logf("probe %7.0f/s for %4.1f s  %s  within the limits: %t", rate, min(time.Since(meter.start), meter.end.Sub(meter.start)).Seconds(), summary.formatLine(), isMet)
+	duration := meter.end.Sub(meter.start)
+	elapsed := min(time.Since(meter.start), duration)
+	summary.TransactionsPerSecond *= duration.Seconds() / elapsed.Seconds()
+	r.logf("probe %7.0f/s for %4.1f s  %s  within the limits: %t", rate, elapsed.Seconds(), summary.formatLine(), isMet)
 	return isMet, nil
 }
 
