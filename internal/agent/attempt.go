@@ -151,8 +151,7 @@ func (a *Agent) reviewAttempts() time.Duration {
 		if !attempt.hasReplied {
 			return
 		}
-		// The first three attempts get the same timeout, so that a crash in an ordinary retry settles as fast.
-		if a.now-attempt.repliedAt >= scaleTimeout(a.config.OrphanTimeout, max(attempt.Number, 3)-2) {
+		if a.now-attempt.repliedAt >= attempt.scaleOrphanTimeout(a.config.OrphanTimeout) {
 			a.countPath(pathOrphanAborted)
 			a.requestAbort(attempt)
 		} else {
@@ -164,6 +163,12 @@ func (a *Agent) reviewAttempts() time.Duration {
 // getBlockerTimeout returns a few typical commit latencies.
 func (a *Agent) getBlockerTimeout() time.Duration {
 	return max(a.config.MinBlockerTimeout, 4*a.commitLatency)
+}
+
+// scaleOrphanTimeout gives the first three attempts the same timeout, so that a crash in an ordinary
+// retry settles as fast.
+func (s *attemptState) scaleOrphanTimeout(timeout time.Duration) time.Duration {
+	return scaleTimeout(timeout, max(s.Number, 3)-2)
 }
 
 // scaleTimeout doubles timeout for each attempt after the first, so that a slow writer succeeds eventually.

@@ -16,6 +16,9 @@ type Config struct {
 	CeilingLead time.Duration
 	// GuardWindow is the lifetime of the guard of a first attempt (C3). Later attempts get more.
 	GuardWindow time.Duration
+	// CommitWindow is how far the maxCommitTs of a version is above its prepareTs (C4). It should exceed
+	// OrphanTimeout, and CeilingLead, by which a takeover advances the clocks.
+	CommitWindow time.Duration
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
 	RequestTimeout time.Duration
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
@@ -62,6 +65,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		IDFutureTolerance:  min(max(idRetention, time.Minute), 10*time.Minute),
 		CeilingLead:        time.Second,
 		GuardWindow:        400 * time.Millisecond,
+		CommitWindow:       1500 * time.Millisecond,
 		RequestTimeout:     2 * time.Second,
 		RetryInterval:      100 * time.Millisecond,
 		MinBlockerTimeout:  10 * time.Millisecond,

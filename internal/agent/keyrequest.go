@@ -60,13 +60,13 @@ func (r *keyRequest) waitForKey(k *keyState, blocker *attemptState) {
 
 // awaitVersions starts the refresh of each version of k that overlaps footprint, may commit at or
 // below refreshTs, and is not skipped.
-func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSkipped func(*attemptState) bool) {
+func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSkipped func(*version) bool) {
 	for _, v := range k.undecided {
 		if !v.Footprint.Overlaps(footprint) || v.getLowerBound() > r.refreshTs {
 			continue
 		}
 		if v.state == versionUndecided {
-			if isSkipped != nil && isSkipped(v.attempt) {
+			if isSkipped != nil && isSkipped(v) {
 				continue
 			}
 			r.agent.requestRefresh(v.attempt, r.refreshTs)

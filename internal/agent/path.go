@@ -45,6 +45,7 @@ const (
 	pathLateDuplicateDropped
 	pathExpiredVersionRemoved
 	pathFoldBlocked
+	pathVersionOverwritten
 	pathExceptionsListed
 	pathExceptionsFull
 	pathDelayedVersionDropped
@@ -110,6 +111,7 @@ var pathNames = [pathCount]string{
 	pathLateDuplicateDropped:      "G2 late duplicate dropped",
 	pathExpiredVersionRemoved:     "G3 expired version removed",
 	pathFoldBlocked:               "G4 fold blocked",
+	pathVersionOverwritten:        "G9 overwritten version dropped",
 	pathExceptionsListed:          "G5 exceptions listed",
 	pathExceptionsFull:            "G5 settledTs held back",
 	pathDelayedVersionDropped:     "G6 unlisted version dropped",

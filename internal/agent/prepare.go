@@ -118,9 +118,11 @@ func (r *prepareRequest) start() bool {
 // issued for this shard, in any epoch up to this one, is already at or below the clock.
 func (r *prepareRequest) startRefresh() {
 	r.refreshTs = r.agent.clock.Tick()
-	isSkipped := func(other *attemptState) bool { return other == r.attempt || other.statusShard == r.agent.config.Shard }
 	for index := range r.keys {
-		r.awaitVersions(r.keys[index].key, &r.keys[index].write.Footprint, isSkipped)
+		write := &r.keys[index].write
+		r.awaitVersions(r.keys[index].key, &write.Footprint, func(v *version) bool {
+			return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard || v.isOverwrittenBy(write, r.refreshTs)
+		})
 	}
 	if len(r.awaited) > 0 {
 		r.agent.countPath(pathPrepareRefresh)
@@ -221,6 +223,9 @@ func (r *prepareRequest) confirm() {
 		key.guard = nil // It outlives the request.
 		if key.version != nil {
 			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
+			if bound := key.version.stored.MaxCommitTs; bound != 0 && (reply.MaxCommitTs == 0 || bound < reply.MaxCommitTs) {
+				reply.MaxCommitTs = bound
+			}
 		}
 		if key.key.writeRate.isHot(a.now) {
 			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))

@@ -57,6 +57,7 @@ func (v *version) getLowerBound() hlc.Timestamp {
 // addVersion adds the tentative version of a Prepare (C4).
 func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write, sizeBytes int) *version {
 	stored := &record.Version{Attempt: attempt.encoded, PrepareTs: a.clock.Tick(), Operations: write.Operations}
+	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow))
 	v := &version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
 	v.attach(attempt)
 	return v
@@ -130,13 +131,21 @@ func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
 	}
 }
 
-// foldVersions implements G4.
+// foldVersions implements G4 and G9.
 func (a *Agent) foldVersions(k *keyState) {
+	for a.foldUnblockedVersions(k); len(k.committed) > 0 && a.dropOverwrittenVersions(k); {
+		a.foldUnblockedVersions(k)
+		k.base.TrimHistory(a.now) // The older states may lack a committed write.
+	}
+	if len(k.committed) >= maxQuietBacklog {
+		a.refreshFoldBlockers(k)
+	}
+}
+
+func (a *Agent) foldUnblockedVersions(k *keyState) {
 	unfolded := k.committed[:0]
 	for _, v := range k.committed {
-		isBlocker := func(other *version) bool {
-			return other.Footprint.Overlaps(&v.Footprint) && other.getLowerBound() <= v.CommitTs
-		}
+		isBlocker := func(other *version) bool { return other.blocksFolding(v) }
 		if slices.ContainsFunc(unfolded, isBlocker) || slices.ContainsFunc(k.undecided, isBlocker) {
 			a.countPath(pathFoldBlocked)
 			unfolded = append(unfolded, v)
@@ -150,9 +159,6 @@ func (a *Agent) foldVersions(k *keyState) {
 	}
 	clear(k.committed[len(unfolded):])
 	k.committed = unfolded
-	if len(unfolded) >= maxQuietBacklog {
-		a.refreshFoldBlockers(k)
-	}
 }
 
 // refreshFoldBlockers asks about the versions that hold back the oldest committed one. Without this,
@@ -160,7 +166,7 @@ func (a *Agent) foldVersions(k *keyState) {
 func (a *Agent) refreshFoldBlockers(k *keyState) {
 	oldest := k.committed[0]
 	for _, v := range k.undecided {
-		if v.state == versionUndecided && v.Footprint.Overlaps(&oldest.Footprint) && v.getLowerBound() <= oldest.CommitTs {
+		if v.state == versionUndecided && v.blocksFolding(oldest) {
 			a.requestRefresh(v.attempt, a.clock.Read())
 		}
 	}

@@ -65,6 +65,20 @@ func IsFarFromLimits(base *Item, pending Totals, write *Write) bool {
 		pending.largeDeltaCount == 0 && !slices.ContainsFunc(write.Operations, isLargeCounter)
 }
 
+// Overwrites reports whether w replaces everything that other writes to an existing item.
+func (w *Write) Overwrites(other *Write) bool {
+	if w.Footprint.IsWhole() || other.Footprint.IsWhole() {
+		return w.Footprint.IsWhole()
+	}
+	return !slices.ContainsFunc(w.Operations, isAddition) && !slices.ContainsFunc(other.Operations, func(operation *record.Operation) bool {
+		return isAddition(operation) || !w.Footprint.Contains(operation.Name)
+	})
+}
+
+func isAddition(operation *record.Operation) bool {
+	return operation.Kind == record.Operation_ADD_COUNTER
+}
+
 // CheckLimits returns an error if write could overflow an item or a counter. base is the folded
 // state; any subset of the pending writes may commit, in any order.
 func CheckLimits(base *Item, pending []*Write, write *Write) error {
@@ -147,7 +161,6 @@ func measureGrowth(start *Item, writes []*Write) (growthBytes, newEntryCount int
 // checkCounters checks the counters that added changes. Each range includes 0, the value after a
 // put or delete that arrives later.
 func checkCounters(start *Item, writes []*Write, added *Write) error {
-	isAddition := func(operation *record.Operation) bool { return operation.Kind == record.Operation_ADD_COUNTER }
 	if !slices.ContainsFunc(added.Operations, isAddition) {
 		return nil
 	}

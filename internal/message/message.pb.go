@@ -952,7 +952,7 @@ type PrepareReply struct {
 	// If set, nothing was prepared.
 	FailedCondition *FailedCondition `protobuf:"bytes,1,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
 	MinCommitTs     uint64           `protobuf:"fixed64,2,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
-	// 0 if the request placed no guard.
+	// The least bound of the request's guards and versions (C4).
 	MaxCommitTs uint64 `protobuf:"fixed64,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
 	// Indexes of the keys that are written often; candidates for the home key (T3).
 	HotKeyIndexes []uint32 `protobuf:"varint,4,rep,packed,name=hot_key_indexes,json=hotKeyIndexes,proto3" json:"hot_key_indexes,omitempty"`
@@ -1085,7 +1085,7 @@ type CommitRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Attempt     *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	MinCommitTs uint64                 `protobuf:"fixed64,2,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
-	// 0 if the attempt has no guard.
+	// 0 means no bound.
 	MaxCommitTs   uint64 `protobuf:"fixed64,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

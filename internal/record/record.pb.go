@@ -503,8 +503,10 @@ type Version struct {
 	Attempt   *AttemptRef            `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	PrepareTs uint64                 `protobuf:"fixed64,2,opt,name=prepare_ts,json=prepareTs,proto3" json:"prepare_ts,omitempty"`
 	// 0 while the version is unresolved.
-	CommitTs      uint64       `protobuf:"fixed64,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	Operations    []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
+	CommitTs   uint64       `protobuf:"fixed64,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	Operations []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The attempt commits at or below this, unless it is 0 (C4).
+	MaxCommitTs   uint64 `protobuf:"fixed64,5,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *Version) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Version) GetMaxCommitTs() uint64 {
+	if x != nil {
+		return x.MaxCommitTs
+	}
+	return 0
 }
 
 // ChunkRun names the immutable chunks with indexes 0 to chunk_count - 1 that one agent wrote.
@@ -1101,7 +1110,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x05field\x18\x03 \x01(\fR\x05field\x12\x1f\n" +
 	"\vhas_counter\x18\x04 \x01(\bR\n" +
 	"hasCounter\x12\x18\n" +
-	"\acounter\x18\x05 \x01(\x12R\acounter\"\xbc\x01\n" +
+	"\acounter\x18\x05 \x01(\x12R\acounter\"\xe0\x01\n" +
 	"\aVersion\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -1109,7 +1118,8 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x03 \x01(\x06R\bcommitTs\x12<\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"f\n" +
+	"operations\x12\"\n" +
+	"\rmax_commit_ts\x18\x05 \x01(\x06R\vmaxCommitTs\"f\n" +
 	"\bChunkRun\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rserial_number\x18\x02 \x01(\x04R\fserialNumber\x12\x1f\n" +

@@ -104,6 +104,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.IDFutureTolerance = chooseMilliseconds(s, 50, 1000)
 	config.GuardWindow = chooseMilliseconds(s, 6, 30, 200)
 	config.CeilingLead = config.GuardWindow + chooseMilliseconds(s, 10, 40, 300)
+	config.CommitWindow = chooseMilliseconds(s, 10, 30, 300)
 	config.RequestTimeout = chooseMilliseconds(s, 20, 100)
 	config.RetryInterval = chooseMilliseconds(s, 2, 6)
 	config.MinBlockerTimeout = chooseMilliseconds(s, 1, 4, 15)

@@ -134,6 +134,7 @@ func favorSessions(s *scheduler, p *parameters) {
 	p.clockLossRate, p.stallRate = choose(s, 0, 1.0, 1), 0
 	p.storeErrorRate, p.slowStoreRate, p.faultDuration = 0, 0, 100*time.Millisecond
 	p.agentConfig.GuardWindow, p.agentConfig.CeilingLead = 2*time.Second, 5*time.Second
+	p.agentConfig.CommitWindow = 10 * time.Second
 	p.agentConfig.CollectInterval, p.agentConfig.HistoryRetention = chooseMilliseconds(s, 4, 40), chooseMilliseconds(s, 1, 1000)
 }
 

@@ -19,7 +19,7 @@ var commitMutations = []mutation{
 		"(!status.isLoaded || isOutdated)", "(!status.isLoaded || isOutdated && false)").
 		addEdit("agent/statuscache.go", "s.id.GetTimeMs() < s.horizonMs:", "s.id.GetTimeMs() < s.horizonMs+20:"),
 	newMutation("C2.refresh", "all", "agent/prepare.go",
-		"other == r.attempt || other.statusShard == r.agent.config.Shard", "true"),
+		"v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard", "true"),
 	newMutation("C3.earlierWaiters", "all", "agent/blocker.go",
 		"earlier.request.attempt != r.attempt &&", "false &&"),
 	newMutation("C3.wait", "all", "agent/blocker.go",

@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"jubilee.example/jubilee/internal/agent"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/writer"
+)
+
+const shortCommitWindow = 100 * time.Millisecond
+
+func shortenCommitWindow(config *agent.Config) { config.CommitWindow = shortCommitWindow }
+
+// commitInDoubt commits write with its status key on the third shard, and keeps the outcome from all
+// other agents until the version's maxCommitTs has passed.
+func (s *scenario) commitInDoubt(write writer.Write) *messageFilter {
+	held := s.holdMessages(func(e envelope) bool {
+		return isResolve(e) && e.message.GetResolve().Attempt.Decode().ID.GetShard(3) == 2 || isStatus(e)
+	})
+	s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{write}})().Err)
+	s.runFor(2 * shortCommitWindow)
+	return held
+}
+
+func setField(key, name string) writer.Write {
+	return writer.Write{Key: key, Kind: record.Operation_SET_FIELD, Name: name, Value: []byte(name)}
+}
+
+func deleteField(key, name string) writer.Write {
+	return writer.Write{Key: key, Kind: record.Operation_DELETE_FIELD, Name: name}
+}
+
+func TestPutUnblocksKeyWhoseStatusShardIsCutOff(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.commitInDoubt(addCounter(s.keys[0], 1))
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
+		s.requireCounters(5)
+	}, shortenCommitWindow)
+}
+
+func TestFieldWriteUnblocksFieldWhoseStatusShardIsCutOff(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
+		s.commitInDoubt(setField(s.keys[0], "b"))
+		s.requireCommit(s.addClient(), deleteField(s.keys[0], "b"))
+		s.requireCounters(5)
+	}, shortenCommitWindow)
+}
+
+func TestRaceFieldWriteDoesNotOverwriteCounterOrCreation(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
+		for index, write := range []writer.Write{addCounter(s.keys[0], 1), setField(s.keys[1], "a")} {
+			held := s.commitInDoubt(write)
+			request := writer.CommitRequest{ID: s.newID(index), Writes: []writer.Write{deleteField(write.Key, "a")}}
+			waitForCommit := s.startCommit(s.addWaitingClient(), request)
+			s.runFor(shortCommitWindow / 2)
+			held.deliverAll()
+			s.NoError(waitForCommit().Err)
+		}
+		s.requireCounters(6, 0)
+	}, shortenCommitWindow)
+}
