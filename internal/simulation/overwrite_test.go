@@ -13,13 +13,13 @@ const shortCommitWindow = 100 * time.Millisecond
 
 func shortenCommitWindow(config *agent.Config) { config.CommitWindow = shortCommitWindow }
 
-// commitInDoubt commits write with its status key on the third shard, and keeps the outcome from all
-// other agents until the version's maxCommitTs has passed.
-func (s *scenario) commitInDoubt(write writer.Write) *messageFilter {
+// commitInDoubt commits writes with their status key on the third shard, and keeps the outcome from all
+// other agents until the versions' maxCommitTs has passed.
+func (s *scenario) commitInDoubt(writes ...writer.Write) *messageFilter {
 	held := s.holdMessages(func(e envelope) bool {
 		return isResolve(e) && e.message.GetResolve().Attempt.Decode().ID.GetShard(3) == 2 || isStatus(e)
 	})
-	s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{write}})().Err)
+	s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: writes})().Err)
 	s.runFor(2 * shortCommitWindow)
 	return held
 }
@@ -49,12 +49,14 @@ func TestFieldWriteUnblocksFieldWhoseStatusShardIsCutOff(t *testing.T) {
 	}, shortenCommitWindow)
 }
 
-func TestRaceFieldWriteDoesNotOverwriteCounterOrCreation(t *testing.T) {
+func TestRaceFieldWriteOverwritesOnlyItsField(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
-		for index, write := range []writer.Write{addCounter(s.keys[0], 1), setField(s.keys[1], "a")} {
-			held := s.commitInDoubt(write)
-			request := writer.CommitRequest{ID: s.newID(index), Writes: []writer.Write{deleteField(write.Key, "a")}}
+		for index, writes := range [][]writer.Write{
+			{addCounter(s.keys[0], 1)}, {setField(s.keys[1], "a")}, {setField(s.keys[0], "a"), setField(s.keys[0], "b")},
+		} {
+			held := s.commitInDoubt(writes...)
+			request := writer.CommitRequest{ID: s.newID(index % 2), Writes: []writer.Write{deleteField(writes[0].Key, "a")}}
 			waitForCommit := s.startCommit(s.addWaitingClient(), request)
 			s.runFor(shortCommitWindow / 2)
 			held.deliverAll()

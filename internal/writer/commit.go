@@ -267,7 +267,9 @@ func (c *Commit) cancel(cause error) {
 		c.finishUnknown(cause)
 		return
 	}
-	c.resolveAttempt(0)
+	if c.resolveAttempt(0); errors.Is(c.failure, cause) {
+		cause = c.failure // A closure's read has failed for the same reason, and names the shard.
+	}
 	unsettledIndex := slices.IndexFunc(c.requests, func(r *request) bool { return r.isLive && r.index < len(c.unknownIDs) })
 	switch {
 	case c.phase == phaseSettling && unsettledIndex >= 0:
