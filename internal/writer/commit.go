@@ -263,13 +263,14 @@ func (c *Commit) confirmFailure() {
 }
 
 func (c *Commit) cancel(cause error) {
+	if errors.Is(c.failure, cause) {
+		cause = c.failure // A closure's read has failed for the same reason, and names the shard.
+	}
 	if c.phase == phaseCommitting {
 		c.finishUnknown(cause)
 		return
 	}
-	if c.resolveAttempt(0); errors.Is(c.failure, cause) {
-		cause = c.failure // A closure's read has failed for the same reason, and names the shard.
-	}
+	c.resolveAttempt(0)
 	unsettledIndex := slices.IndexFunc(c.requests, func(r *request) bool { return r.isLive && r.index < len(c.unknownIDs) })
 	switch {
 	case c.phase == phaseSettling && unsettledIndex >= 0:

@@ -198,3 +198,14 @@ func FuzzReceive(f *testing.F) {
 		h.requireIdle()
 	})
 }
+
+func TestClosureWithCallerIDNamesTheShardOfItsFailedRead(t *testing.T) {
+	h := newHarness(t)
+	transaction, err := NewTransaction(h.writer.config.ShardCount, &Session{}, TransactionOptions{ID: newTestID(0)})
+	require.NoError(t, err)
+	read := h.extendSnapshot(transaction, 1)
+	h.advanceTime(2 * testTimeout)
+	rollback := transaction.NewRollback(read.Err)
+	h.writer.Start(rollback, Call{CancelCause: context.DeadlineExceeded})
+	require.ErrorContains(t, rollback.Err, "shard 1")
+}
