@@ -29,7 +29,8 @@ func (a *Agent) startCollector() {
 }
 
 func (a *Agent) collectGarbage() {
-	a.scheduleAfter(a.config.CollectInterval, a.collectGarbage)
+	// The agents of one host run at the same times, so that the writes of idle shards share a sync.
+	a.scheduleAfter(a.config.CollectInterval-a.now%a.config.CollectInterval, a.collectGarbage)
 	if a.isScanned {
 		a.proposeSettled()
 	}

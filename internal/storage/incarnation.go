@@ -179,8 +179,8 @@ func (inc *incarnation) runLoop() {
 			panic(cause)
 		}
 	}()
-	ticker := time.NewTicker(inc.config.TickInterval)
-	defer ticker.Stop()
+	tickTimer, plannedTickCount := time.NewTimer(inc.config.TickInterval), 1
+	defer tickTimer.Stop()
 	inc.pacer.timer = time.NewTimer(0)
 	defer inc.pacer.timer.Stop()
 	closing := inc.node.closing
@@ -195,7 +195,7 @@ func (inc *incarnation) runLoop() {
 		case <-closing:
 			closing = nil
 			inc.startClosing()
-		case <-ticker.C:
+		case <-tickTimer.C:
 			isTick = true
 		case <-inc.pacer.timer.C:
 			inc.endPause()
@@ -205,7 +205,12 @@ func (inc *incarnation) runLoop() {
 			event()
 		}
 		if isTick {
-			inc.handleTick()
+			for range plannedTickCount {
+				inc.handleTick()
+			}
+			var delay time.Duration
+			delay, plannedTickCount = inc.planTicks(time.Now())
+			tickTimer.Reset(delay)
 		}
 	}
 }

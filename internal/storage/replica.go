@@ -22,7 +22,7 @@ const (
 )
 
 // idleTicks is the time without an append after which a follower considers its shard idle.
-const idleTicks = 2 * electionTicks
+const idleTicks = 2 * heartbeatTicks
 
 // raftLogger discards Raft's log, which has several lines per election and shard. It still panics
 // on a violated invariant.

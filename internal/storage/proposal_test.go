@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/kv"
+)
+
+// slowDownElections keeps the first leader in place on a busy machine.
+func slowDownElections(config *Config) { config.TickInterval = 200 * time.Millisecond }
+
+func TestProposalInFlightAffectsLaterWritesButNoResult(t *testing.T) {
+	c := startCluster(t, 1, slowDownElections)
+	leader := c.nodes[1].Load()
+	var droppedCount atomic.Int64
+	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
+		if bytes.Contains(message, []byte("first")) {
+			droppedCount.Add(1)
+		}
+		frame, _ := decodeFrame(message)
+		return !slices.ContainsFunc(frame.RaftMessages, func(m *storagepb.RaftMessage) bool { return len(m.Entries) > 0 })
+	}))
+	submitCreation := func(value string) chan []kv.Result {
+		done := make(chan []kv.Result, 1)
+		operations := []kv.Operation{{Kind: kv.CompareAndSwap, Key: "key", Value: []byte(value)}, {Kind: kv.Get, Key: "key"}}
+		leader.Submit(0, kv.Batch{Operations: operations, HasFinalGet: true}, func(results []kv.Result, _ error) { done <- results })
+		return done
+	}
+	firstDone := submitCreation("first")
+	c.waitUntil("the first batch is proposed", func() bool { return droppedCount.Load() > 0 })
+	secondDone := submitCreation("second")
+	time.Sleep(quietPeriod)
+	require.Empty(t, firstDone)
+	require.Empty(t, secondDone, "a mismatch against an uncommitted write was delivered")
+	require.Zero(t, c.executeOnLeader(0, kv.Operation{Kind: kv.GetRelaxed, Key: "key"}))
+
+	c.filter.Store(nil)
+	first := <-firstDone
+	require.Len(t, first, 2)
+	expected := kv.Result{Version: first[0].Version, Value: []byte("first")}
+	require.Equal(t, expected, first[1])
+	require.Equal(t, []kv.Result{{Mismatch: true}, expected}, <-secondDone)
+	c.waitUntilIdentical()
+}
+
+func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
+	c := startCluster(t, 1, slowDownElections, func(config *Config) { config.KeyCacheBytes, config.LogRetentionBytes = 1<<20, 1<<20 })
+	var value []byte
+	for index := range 4000 {
+		value = fmt.Append(value, index)
+	}
+	version := c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", Value: value}).Version
+	c.waitUntilIdentical() // Flushes each replica.
+	c.startNode(3, c.crashNode(3))
+	c.createKeys(0, "other", 1)
+	c.waitUntilIdentical() // The leader has finished probing node 3, which resends entries.
+
+	var hasSentValue atomic.Bool
+	unchanged := value[5000:6000]
+	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
+		hasSentValue.CompareAndSwap(false, bytes.Contains(message, unchanged))
+		return true
+	}))
+	for index := range 20 {
+		value = slices.Concat(value[100:], fmt.Append(nil, "suffix", index))
+		result := c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", ExpectedVersion: version, Value: value})
+		require.False(t, result.Mismatch)
+		version = result.Version
+	}
+	c.waitUntilIdentical()
+	require.False(t, hasSentValue.Load(), "an unchanged range was replicated again")
+	require.Zero(t, c.getStatus(3).DiskFailureCount)
+}
