@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"jubilee.example/jubilee/benchmarks/classic"
+	"jubilee.example/jubilee/internal/heap"
 )
 
 type command struct {
@@ -76,6 +77,7 @@ func runCommandLine(arguments []string) error {
 	if _, err := newParser(&c).Parse(arguments); err != nil {
 		return err
 	}
+	heap.Configure()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	return c.runComparison(ctx, os.Stdout, os.Stderr)
