@@ -21,6 +21,8 @@ const storeRetryDelay = 10 * time.Millisecond
 // refused, but not one that was lost, because the comparison injects no network fault.
 type storeClient struct {
 	transport     *transport.Transport
+	coalescer     *transport.Coalescer
+	roundCount    atomic.Int32 // In progress.
 	placement     *topology.Placement
 	leaders       []atomic.Uint32 // By shard.
 	lastRequestID atomic.Uint64
@@ -48,7 +50,7 @@ func newStoreClient(cluster *topology.Config) (*storeClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &storeClient{placement: topology.NewPlacement(cluster), leaders: make([]atomic.Uint32, cluster.ShardCount)}
+	s := &storeClient{coalescer: transport.NewCoalescer(), placement: topology.NewPlacement(cluster), leaders: make([]atomic.Uint32, cluster.ShardCount)}
 	for shard := range s.leaders {
 		s.leaders[shard].Store(s.placement.GetReplicas(shard)[0])
 	}
@@ -89,16 +91,20 @@ func (s *storeClient) groupByShard(operations []*classicpb.Operation) (calls []*
 	return calls
 }
 
-// sendCall leaves the write to the connection's goroutine, which combines the frames of all callers.
+// sendCall queues a frame. The caller then submits it to the coalescer.
 func (s *storeClient) sendCall(call *shardCall) bool {
 	call.target = s.leaders[call.request.Shard].Load()
-	return s.transport.Send(call.target, transport.ChannelProtocol, &call.request, nil)
+	return s.transport.Send(call.target, transport.ChannelProtocol, &call.request, s.coalescer.GetBatch())
 }
 
 // sendOperations submits operations once, and asks for no reply.
 func (s *storeClient) sendOperations(operations ...*classicpb.Operation) {
-	for _, call := range s.groupByShard(operations) {
+	calls := s.groupByShard(operations)
+	for _, call := range calls {
 		s.sendCall(call)
+	}
+	if len(calls) > 0 {
+		s.coalescer.Submit(len(calls), int(s.roundCount.Load()))
 	}
 }
 
@@ -139,6 +145,8 @@ func (s *storeClient) runRound(ctx context.Context, calls []*shardCall) error {
 			call.completeCall(&classicpb.Reply{Error: fmt.Sprintf("storage node %d is unreachable", call.target)})
 		}
 	}
+	s.coalescer.Submit(len(calls), int(s.roundCount.Add(1)))
+	defer s.roundCount.Add(-1)
 	select {
 	case <-current.done:
 		return nil
