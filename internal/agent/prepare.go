@@ -51,19 +51,20 @@ type prepareKey struct {
 	requiredWrite      uint64
 }
 
-func newPrepareRequest(body *message.PrepareRequest) *request {
-	r := &prepareRequest{body: body}
+// newPrepareRequest tracks the attempt at once, so that a retraction before the next Flush ends it (C8).
+func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
+	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
 	r.handler = r
 	return &r.request
 }
 
 func (r *prepareRequest) advance() {
-	if r.attempt == nil && !r.start() {
-		return
-	}
 	if r.attempt.isEnded {
 		r.agent.countPath(pathPrepareOfDecidedAttempt)
 		r.fail(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
+		return
+	}
+	if r.pins == nil && !r.start() {
 		return
 	}
 	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {
@@ -93,11 +94,10 @@ func (r *prepareRequest) advance() {
 
 func (r *prepareRequest) start() bool {
 	a := r.agent
-	if failure := a.checkFutureID(r.body.Attempt.Decode().ID); failure != nil {
+	if failure := a.checkFutureID(r.attempt.ID); failure != nil {
 		r.fail(failure)
 		return false
 	}
-	r.attempt = a.trackAttempt(r.body.Attempt)
 	r.attempt.prepares = append(r.attempt.prepares, &r.task)
 	r.pins, r.keys = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineKey, len(r.body.Keys))
 	for index, body := range r.body.Keys {
@@ -235,7 +235,7 @@ func (r *prepareRequest) confirm() {
 }
 
 func (r *prepareRequest) release() {
-	if r.attempt == nil {
+	if r.pins == nil {
 		return
 	}
 	r.leaveQueues()

@@ -95,7 +95,7 @@ func (a *Agent) createRequest(m *message.Message) *request {
 	case *message.Message_Read:
 		return newReadRequest(body.Read)
 	case *message.Message_Prepare:
-		return newPrepareRequest(body.Prepare)
+		return a.newPrepareRequest(body.Prepare)
 	case *message.Message_Begin:
 		return newBeginRequest(body.Begin)
 	case *message.Message_Commit:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/writer"
 )
@@ -55,5 +56,19 @@ func TestCollectedKeyLeavesTheCache(t *testing.T) {
 		s.requireCommit(c, deleteKey(s.keys[0]))
 		s.runFor(time.Second)
 		s.Equal(1, s.getNewestHost(0).agent.GetStatistics().CachedKeys)
+	})
+}
+
+// A partition between storage nodes found this one (journal/bugs-machines.md).
+func TestRetractionInTheSameFlushAsItsPrepareLeavesNoVersion(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		host, attempt := s.getNewestHost(0), record.Attempt{ID: s.newID(1), Number: 1, Nonce: 1}.Encode()
+		key := &message.KeyPrepare{Key: s.keys[0], Operations: []*record.Operation{{Kind: record.Operation_PUT}}}
+		prepare := &message.PrepareRequest{Attempt: attempt, Keys: []*message.KeyPrepare{key}}
+		host.Receive(0, &message.Message{RequestId: 1, Body: &message.Message_Prepare{Prepare: prepare}})
+		host.Receive(0, &message.Message{Body: &message.Message_Resolve{Resolve: &message.Resolve{Attempt: attempt}}})
+		host.requestFlush(0)
+		s.runFor(100 * time.Millisecond)
+		s.Zero(host.agent.GetStatistics().TentativeVersions)
 	})
 }
