@@ -8,6 +8,7 @@ import (
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/router"
 	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
 	"jubilee.example/jubilee/kv"
 )
@@ -61,6 +62,12 @@ func (o *outbox) SendReply(to agent.Address, reply *message.Message) {
 }
 
 func (o *outbox) Flush() { o.batch.Flush() }
+
+func (n *Node) handleUnreachableNode(peer topology.NodeID) {
+	if store := n.store.Load(); store != nil {
+		store.HandlePeerLoss(storage.NodeID(peer))
+	}
+}
 
 // raftNetwork implements storage.Network. The store already combines what goes to one peer, so each
 // message is written at once, on the store's goroutine.

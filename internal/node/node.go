@@ -142,7 +142,9 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		cutOffShards: make([]atomic.Bool, cluster.ShardCount),
 		stopGossip:   func() {},
 	}
-	n.transport = transport.New(transport.Config{Cluster: cluster, Credentials: nodeCredentials, Handler: n.handleFrames, Logger: config.Logger})
+	n.transport = transport.New(transport.Config{
+		Cluster: cluster, Credentials: nodeCredentials, Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, Logger: config.Logger,
+	})
 	n.routes = router.NewTable(placement, n.transport)
 	n.agents = agenthost.New(agenthost.Config{
 		Store:              &n.store,

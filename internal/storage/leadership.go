@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -144,6 +146,7 @@ func (r *replica) balanceLeadership() {
 		}
 	case r.leader == 0:
 		r.campaignIfPreferred()
+		r.campaignAfterLoss()
 	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick%heartbeatTicks == 0 &&
 		tick >= max(r.stableSinceTick, r.incarnation.catchUpTick)+stableTicks:
 		r.raft.TransferLeader(r.incarnation.config.NodeID)
@@ -159,5 +162,31 @@ func (r *replica) campaignIfPreferred() {
 	if status := r.raft.BasicStatus(); status.Lead == 0 && status.RaftState != raft.StateCandidate {
 		_ = r.raft.Campaign()
 		r.markDirty()
+	}
+}
+
+// handlePeerLoss lets this replica grant pre-votes if peer is its leader. The two followers campaign on
+// different ticks, to avoid a split vote: first the one after the leader in Replicas.
+func (r *replica) handlePeerLoss(peer NodeID) {
+	if r.raft == nil || r.leader != peer {
+		return
+	}
+	inc := r.incarnation
+	nodes := inc.config.Replicas[r.shard]
+	distance := (slices.Index(nodes, inc.config.NodeID) - slices.Index(nodes, peer) + len(nodes)) % len(nodes)
+	r.campaignTick, r.lostTerm = inc.tickCount+uint64(distance), r.log.term
+	_ = r.raft.ForgetLeader()
+	r.markDirty()
+}
+
+// campaignAfterLoss repeats the campaign, because the other follower may learn of the loss later, or
+// have the longer log. It stops once an election has raised the term or the leader is heard again.
+func (r *replica) campaignAfterLoss() {
+	const retryTicks = 2
+	if r.incarnation.tickCount == r.campaignTick && r.log.term == r.lostTerm && r.canCampaign() {
+		if r.campaignTick < r.stableSinceTick+electionTicks {
+			r.campaignTick += retryTicks
+		}
+		_ = r.raft.Campaign()
 	}
 }

@@ -242,6 +242,19 @@ func (n *Node) Receive(from NodeID, message []byte) {
 	}
 }
 
+// HandlePeerLoss reports that the connection to peer has broken, as it does when its process ends.
+// The shards that peer leads then hold an election at once, if their third replica has lost it too.
+// It affects only progress, and does not block.
+func (n *Node) HandlePeerLoss(peer NodeID) {
+	if current := n.current.Load(); current != nil {
+		current.events.pushItem(func() {
+			for _, r := range current.replicas {
+				r.handlePeerLoss(peer)
+			}
+		})
+	}
+}
+
 // Close hands over leadership if a peer can take it, fails pending requests and releases the data
 // directory. The network should keep running until Close returns.
 func (n *Node) Close() error {

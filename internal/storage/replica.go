@@ -62,6 +62,8 @@ type replica struct {
 	appendTick uint64
 	// stableSinceTick is the last tick at which the leader changed or this replica was unfit to lead.
 	stableSinceTick uint64
+	// campaignTick is the next tick at which to replace the disconnected leader of lostTerm.
+	campaignTick, lostTerm uint64
 	// leadership is nil unless this replica is the leader.
 	leadership *leadership
 }

@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,4 +40,38 @@ func TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends(t *testing.T) {
 	c.network.setFilter(nil)
 	require.Positive(t, appendCount)
 	require.LessOrEqual(t, appendCount, 10+int(time.Since(startTime)/testTick), "one append per tick")
+}
+
+// TestSpuriousPeerLossesPreserveLinearizability reports losses of live leaders, at one follower or both.
+func TestSpuriousPeerLossesPreserveLinearizability(t *testing.T) {
+	c, load := startLoadedCluster(t)
+	for round := range 30 {
+		lost := c.ids[round%3]
+		for _, id := range c.ids[:2+round%2] {
+			if id != lost {
+				c.machines[id].process.Load().node.HandlePeerLoss(lost)
+			}
+		}
+		time.Sleep(3 * testTick)
+	}
+	load.waitForProgress()
+	load.finishAndCheck()
+}
+
+// TestPeerLossElectsWhileHeartbeatsArrive lets no election timeout expire: the followers keep
+// receiving heartbeats, so only the reports can cause the election.
+func TestPeerLossElectsWhileHeartbeatsArrive(t *testing.T) {
+	c, leader, followers, _ := startScriptedCluster(t)
+	var hasVoteRequest atomic.Bool
+	c.network.setFilter(func(sent message) bool {
+		hasVoteRequest.CompareAndSwap(false, sent.hasRaftMessage(raftpb.MsgVote))
+		return true
+	})
+	c.waitUntil("a follower requests votes", func() bool {
+		for _, id := range followers {
+			c.machines[id].process.Load().node.HandlePeerLoss(leader.id)
+		}
+		return hasVoteRequest.Load()
+	})
+	c.requireValue("old", c.ids...)
 }
