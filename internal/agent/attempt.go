@@ -151,13 +151,23 @@ func (a *Agent) reviewAttempts() time.Duration {
 		if !attempt.hasReplied {
 			return
 		}
-		if a.now-attempt.repliedAt >= attempt.scaleOrphanTimeout(a.config.OrphanTimeout) {
+		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
 			a.countPath(pathOrphanAborted)
 			a.requestAbort(attempt)
 		} else {
 			a.requestRefresh(attempt, a.clock.Tick())
 		}
 	})
+}
+
+// getOrphanTimeout is shorter for a first attempt on a hot key, because every CAS of the key rewrites
+// its version and every read examines it.
+func (a *Agent) getOrphanTimeout(attempt *attemptState) time.Duration {
+	timeout := attempt.scaleOrphanTimeout(a.config.OrphanTimeout)
+	if attempt.Number == 1 && slices.ContainsFunc(attempt.versions, func(v *version) bool { return v.key.writeRate.isHot(a.now) }) {
+		return min(timeout, max(timeout/(2*reviewsPerTimeout), youngerWaiterTimeouts*a.getBlockerTimeout()))
+	}
+	return timeout
 }
 
 // getBlockerTimeout returns a few typical commit latencies.
