@@ -38,6 +38,7 @@ type benchCommand struct {
 	ReadP99Limit   time.Duration `group:"Load" name:"read-p99-limit" default:"25ms" help:"Read latency limit of the search."`
 	Timeout        time.Duration `group:"Load" default:"5s" help:"Deadline of a transaction, from its scheduled start."`
 	MaxOutstanding *int          `group:"Load" placeholder:"N" help:"Transactions in progress beyond which new ones are shed (default: 8192, or 65536 with --scenario)."`
+	ClosedLoop     []int         `group:"Load" placeholder:"N" help:"After the timed run, keep N transactions in progress for --duration; repeatable."`
 	Clients        int           `group:"Load" default:"2" help:"Number of library clients, or of connection pools per coordinator."`
 
 	Config       string        `group:"Cluster" placeholder:"FILE" help:"cluster.yaml of a running cluster (default: start a temporary cluster)."`
@@ -101,6 +102,7 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, CommitLimit: c.CommitP99Limit, ReadLimit: c.ReadP99Limit,
 		Timeout: c.Timeout, MaxOutstanding: *cmp.Or(c.MaxOutstanding, new(0)), RecoveryTimeout: c.RecoveryTimeout,
 		AbandonRate: c.AbandonRate, SlowWriterDelay: c.SlowWriterDelay, Faults: faultKinds, FaultInterval: c.FaultInterval,
+		ClosedLoopConcurrencies: c.ClosedLoop, ClosedLoopDuration: c.Duration,
 		Scenario: c.Scenario, LoadFactor: c.LoadFactor, SearchDuration: c.SearchDuration,
 		HistoryPath: c.History, CPUProfilePath: c.CPUProfile, NodeLogDirectory: c.LogDir,
 		Log: env.Stderr, ShowProgress: c.Progress,
