@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"jubilee.example/jubilee/internal/credentials"
 )
@@ -117,6 +118,8 @@ type frameReader struct {
 	buffer      []byte
 	parsedBytes int // The prefix of buffer that earlier calls have returned.
 	frames      []Frame
+	// retainedBuffer is nil, or the buffer of retainedReadBytes that a larger one has replaced.
+	retainedBuffer []byte
 }
 
 // readBatch performs one read, and returns the frames that it completed, except keepalives. They
@@ -164,8 +167,38 @@ func (r *frameReader) prepareBuffer() {
 	case len(rest) < retainedReadBytes:
 		capacity = min(capacity, retainedReadBytes)
 	}
-	if capacity != cap(r.buffer) {
-		r.buffer = make([]byte, 0, capacity)
+	previous := r.buffer
+	if capacity != cap(previous) {
+		r.buffer = r.getReadBuffer(capacity)
 	}
 	r.buffer, r.parsedBytes = append(r.buffer[:0], rest...), 0
+	if capacity != cap(previous) {
+		r.releaseReadBuffer(previous)
+	}
+}
+
+// largeReadBuffers holds buffers above retainedReadBytes, so that a busy connection does not allocate
+// and double one for every large frame.
+var largeReadBuffers sync.Pool
+
+// getReadBuffer returns a buffer of capacity bytes, or a larger one that already exists.
+func (r *frameReader) getReadBuffer(capacity int) []byte {
+	if capacity == cap(r.retainedBuffer) {
+		return r.retainedBuffer
+	}
+	if capacity > retainedReadBytes {
+		if pooled, _ := largeReadBuffers.Get().(*[]byte); pooled != nil && cap(*pooled) >= capacity {
+			return *pooled
+		}
+	}
+	return make([]byte, 0, capacity)
+}
+
+func (r *frameReader) releaseReadBuffer(buffer []byte) {
+	switch {
+	case cap(buffer) == retainedReadBytes:
+		r.retainedBuffer = buffer
+	case cap(buffer) > retainedReadBytes && cap(buffer) <= maxPooledBytes && cap(r.buffer) < cap(buffer): // An outgrown one is dropped.
+		largeReadBuffers.Put(new(buffer))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -114,7 +115,11 @@ func FuzzFrameReader(f *testing.F) {
 			rest = rest[headerBytes+size:]
 		}
 		actual, reader, err := parseStream(stream, seed, 1+int(seed%5000))
-		require.LessOrEqual(t, cap(reader.buffer), max(initialReadBytes, 2*len(stream)))
+		if len(stream) >= retainedReadBytes { // The buffer may come from largeReadBuffers.
+			require.LessOrEqual(t, cap(reader.buffer), max(maxPooledBytes, 2*len(stream)))
+		} else {
+			require.LessOrEqual(t, cap(reader.buffer), max(initialReadBytes, 2*len(stream)))
+		}
 		if isValid {
 			require.ErrorIs(t, err, io.EOF)
 		} else {
@@ -123,4 +128,20 @@ func FuzzFrameReader(f *testing.F) {
 		}
 		require.Equal(t, encodeFrames(t, expected...), encodeFrames(t, actual...))
 	})
+}
+
+func BenchmarkReadLargeFrame(b *testing.B) {
+	for _, size := range []int{100 << 10, 1 << 20} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			stream := append(encodeHeader(uint32(size), ChannelProtocol), make([]byte, size)...)
+			source := bytes.NewReader(nil)
+			reader := frameReader{source: source}
+			b.ReportAllocs()
+			for b.Loop() {
+				for source.Reset(stream); source.Len() > 0; {
+					_, _ = reader.readBatch() // The stream is valid.
+				}
+			}
+		})
+	}
 }
