@@ -66,9 +66,9 @@ func (e *commandEncoder) appendWrite(record, base engine.Record) {
 	e.command = appendString(appendString(append(e.command, writeValue), key), written.Value)
 }
 
-// finishCommand returns a copy of the command.
+// finishCommand returns the command, which is valid until startCommand.
 func (e *commandEncoder) finishCommand() []byte {
-	command := append([]byte(nil), e.command...)
+	command := e.command
 	if cap(e.command)+cap(e.deltaBuffer) > 4*maxAppendBytes {
 		e.command, e.deltaBuffer = nil, nil
 	}

@@ -48,6 +48,7 @@ func (r *replica) proposeWrites() {
 	if len(p.requests) == 0 {
 		return
 	}
+	// Propose copies the command.
 	if err := r.raft.Propose(encoder.finishCommand()); err != nil {
 		r.hosted.requests.failRequests(p.requests, "leadership is being transferred")
 		return

@@ -18,7 +18,8 @@ const (
 	tableBits = 12
 	// The base is indexed at multiples of a power of two, and the target is probed at an odd stride. The
 	// two meet in any common range that is longer than their product.
-	probeStride = 3
+	minProbeStride = 3
+	maxProbeStride = 15
 )
 
 // Encoder computes deltas. Its zero value is ready for use. It is not safe for concurrent use.
@@ -34,6 +35,9 @@ func loadWord(data []byte, offset int) uint64 { return binary.LittleEndian.Uint6
 
 // AppendDelta appends the delta from base to target. Both must be shorter than 4 GiB.
 func (e *Encoder) AppendDelta(buffer, base, target []byte) []byte {
+	if len(base) < wordBytes {
+		return append(appendLiteral(buffer, target), 0)
+	}
 	indexStride := wordBytes << bits.Len(uint(len(base)/(wordBytes*len(e.offsets)/2)))
 	for offset := 0; offset+wordBytes <= len(base); offset += indexStride {
 		e.offsets[hashWord(loadWord(base, offset))] = uint32(offset)
@@ -41,9 +45,10 @@ func (e *Encoder) AppendDelta(buffer, base, target []byte) []byte {
 	literalStart := 0
 	for position := 0; position+wordBytes <= len(target); {
 		word := loadWord(target, position)
-		source := int(e.offsets[hashWord(word)])
-		if source+wordBytes > len(base) || loadWord(base, source) != word {
-			position += probeStride
+		source := min(int(e.offsets[hashWord(word)]), len(base)-wordBytes)
+		if loadWord(base, source) != word {
+			// The stride grows within a long literal.
+			position += min(minProbeStride+(position-literalStart)/64*4, maxProbeStride)
 			continue
 		}
 		for position > literalStart && source > 0 && target[position-1] == base[source-1] {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -173,12 +174,26 @@ func (s *Shard) decodeValue(iterator *pebble.Iterator) (kv.Result, error) {
 func (s *Shard) Apply(records []Record, state []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, record := range records {
-		if previous := s.table.putDirty(record); (previous == nil || previous.GetVersion() == 0) && record.GetVersion() != 0 {
+	for chunk := range slices.Chunk(records, prefetchCount) {
+		s.applyChunk(chunk)
+	}
+	s.state = state
+}
+
+// prefetchCount is the number of writes whose cache misses overlap.
+const prefetchCount = 32
+
+func (s *Shard) applyChunk(records []Record) {
+	var lookups [prefetchCount]Lookup
+	for index, record := range records {
+		lookups[index].hash = hashKey(record.GetKey())
+	}
+	s.table.prefetchRecords(lookups[:len(records)])
+	for index, record := range records {
+		if previous := s.table.putDirty(record, lookups[index].hash); (previous == nil || previous.GetVersion() == 0) && record.GetVersion() != 0 {
 			s.newKeys.addKey(strings.Clone(record.GetKey()))
 		}
 	}
-	s.state = state
 }
 
 // GetPressure reports whether a Flush should start, and whether one must complete before the next Apply.

@@ -111,10 +111,8 @@ func (t *recordTable) putClean(record Record, hash uint32) Record {
 }
 
 // putDirty stores a written record, and returns the record that it replaces, or nil.
-func (t *recordTable) putDirty(record Record) Record {
-	key := record.GetKey()
-	hash := hashKey(key)
-	s := t.findSlot(key, hash)
+func (t *recordTable) putDirty(record Record, hash uint32) Record {
+	s := t.findSlot(record.GetKey(), hash)
 	previous := s.record
 	if previous == nil {
 		t.recordCount++
