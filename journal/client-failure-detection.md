@@ -20,6 +20,8 @@ overloaded cluster collapses if every slow request is repeated or retracted.
 The probe asks about an ID from 1970, so its reply also carries the cluster time, which corrects the
 time in generated IDs.
 
+Later changes to these timings are in `failover-under-load.md`.
+
 ## Slow agents
 
 The timeout is twice the mean latency plus four deviations, between 50 ms and 1 s. Latency counts from

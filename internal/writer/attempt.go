@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
@@ -256,7 +257,11 @@ func (c *Commit) retryStalledAttempt() {
 // so that a shard that is only slow cannot prevent the commit.
 func (c *Commit) handleShardDown(int) {
 	if w := c.writer; c.phase == phasePreparing && c.isPrepared && c.hasDownShard() {
-		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(w.config.MinTimeout/2, c.stallCount, Never)))
+		timeout := w.config.MinTimeout / 2
+		for _, part := range c.plan.parts { // Large values can themselves be the reason for the silence.
+			timeout += 2 * time.Duration(part.byteCount) * transferTimePerByte
+		}
+		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(timeout, c.stallCount, Never)))
 	}
 }
 
