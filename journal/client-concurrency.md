@@ -31,13 +31,10 @@ on a shared 32-core VM with a load average of 37. Microseconds of wall time per 
 The first guess, at most 8, was too low. The limit is now 32, and never more than GOMAXPROCS, because
 each stripe learns latency, hot keys and down shards by itself.
 
-These figures do not show good scaling: on the same busy machine one core alone took 8.6 to 18 µs per
-read and 14 to 31 µs per commit, and eight cores with 8 stripes were only 37% busy. A preempted mutex holder is the
-suspect; it has not been confirmed on an idle machine. A read makes 47 allocations and a commit 57,
-counting the echo router's replies. In the profile, allocation is 16% of CPU time.
+On that busy machine eight cores were only 37% busy, and a preempted mutex holder was the suspect. An
+idle machine did not confirm it: see [client-coalescing.md](client-coalescing.md). A read makes 47
+allocations and a commit 57, counting the echo router's replies.
 
 ## Not tried
 
-Sending outside the mutex; writing to the socket on the caller's goroutine (`router.Sender`), which
-saves a wake-up when idle but may batch less under load; pooling messages, which needs the router to
-say when it has finished with one.
+Encoding outside the mutex; pooling messages, which needs the router to say when it has finished with one.

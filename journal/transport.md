@@ -24,7 +24,8 @@ system time of the process per round trip, setup included.
 | 256 | 1.09, 1.09, 1.05 | 1.45, 1.51, 1.60 | 2.2, 2.3, 2.2 | 2.1, 2.1, 2.3 |
 
 Inline halves time and CPU when there is nothing to batch, which is the state of most connections in a large
-cluster. With batches the CPU is equal. Both are kept: event loops pass a `Batch`, other callers pass nil.
+cluster. With batches the CPU is equal. Both are kept: event loops pass a `Batch`, clients pass the
+one of a [`Coalescer`](client-coalescing.md), and other callers pass nil.
 
 ## Decided by reasoning, not measured
 
