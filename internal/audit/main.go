@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -108,7 +109,7 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 	return violations, errors.Join(runErr, err)
 }
 
-// runPhases runs the traffic under faults, kills and restarts every node, and reads every key.
+// runPhases runs the traffic under faults, then idle trials after restarts of one and of all nodes, and reads every key.
 func runPhases(ctx context.Context, flags options, load *traffic, injector *injector, faultNames []string) error {
 	trafficContext, cancel := context.WithTimeout(ctx, flags.Duration)
 	defer cancel()
@@ -122,8 +123,16 @@ func runPhases(ctx context.Context, flags options, load *traffic, injector *inje
 	if err != nil {
 		return err
 	}
-	if err := injector.runFault(ctx, "kill-all"); err != nil {
-		return err
+	idleClient := load.newClient(flags.Clients)
+	for _, name := range append(slices.Repeat([]string{"kill"}, int(flags.Duration/idleRoundPeriod)), "kill-all") {
+		if err := injector.runFault(ctx, name); err != nil {
+			return err
+		}
+		for range idleTrialCount {
+			if err := idleClient.runIdleTrial(ctx, injector.cluster.ConfigPath); err != nil {
+				return err
+			}
+		}
 	}
 	if err := load.readFinalState(ctx); err != nil {
 		return err

@@ -118,7 +118,7 @@ func (c *client) runSetStep(ctx context.Context) {
 }
 
 func (c *client) selectKeys(keys []string, maxCount int) []string {
-	indexes := c.random.Perm(len(keys))[:1+c.random.IntN(maxCount)]
+	indexes := c.random.Perm(len(keys))[:1+c.random.IntN(min(maxCount, len(keys)))]
 	return convertSlice(indexes, func(index int) string { return keys[index] })
 }
 
