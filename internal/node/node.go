@@ -48,6 +48,8 @@ type Config struct {
 	LostNodes []topology.NodeID
 	// CacheBytes is the total size of the caches of the store and the agents. The default is MaxDefaultCacheBytes.
 	CacheBytes int64
+	// LeaseReads is storage.Config.LeaseReads.
+	LeaseReads bool
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
 	Listener net.Listener
 	// Logger defaults to discarding all records.
@@ -182,6 +184,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		Network:         raftNetwork{n.transport},
 		KeyCacheBytes:   n.config.CacheBytes / 12 * keyCacheTwelfths,
 		BlockCacheBytes: n.config.CacheBytes / 12 * blockCacheTwelfths,
+		LeaseReads:      n.config.LeaseReads,
 		OnLeaderChange:  n.handleLeaderChange,
 		Logger:          n.config.Logger,
 		LostNodes:       convertNodeIDs[storage.NodeID](n.config.LostNodes),

@@ -51,6 +51,11 @@ type Config struct {
 	// restarted replica then stops waiting for them. Writes that only they held are lost.
 	LostNodes []NodeID
 
+	// LeaseReads lets a leader serve Get without a quorum for 3 ticks after a quorum has
+	// confirmed it. Get is then linearizable only if the monotonic clocks of the nodes run at nearly
+	// the same rate and never stop, as they can when a machine is suspended.
+	LeaseReads bool
+
 	// TickInterval is the unit of Raft timing: a heartbeat is sent every 3 ticks, and an election
 	// starts after 10 to 20 ticks without one. The default is 50 ms.
 	TickInterval time.Duration

@@ -46,6 +46,7 @@ func (r *replica) updateLeadership() {
 		r.leader, r.stableSinceTick = status.Lead, max(r.stableSinceTick, tick)
 	}
 	if r.leadership != nil && (!isLeader || status.GetTerm() != r.leadership.term) {
+		r.revokeLease()
 		r.leadership = nil
 		r.publishStatus()
 		r.hosted.requests.failAll("leadership was lost")
@@ -100,6 +101,7 @@ func (r *replica) findSuccessor() (successor NodeID) {
 
 func (r *replica) startHandover(successor NodeID) {
 	if l := r.leadership; l != nil && l.successor == 0 && successor != 0 {
+		r.revokeLease()
 		l.successor, l.isTransferStarted, l.handoverTick = successor, false, r.incarnation.tickCount
 		r.publishStatus()
 		r.markDirty()

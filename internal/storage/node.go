@@ -187,7 +187,7 @@ func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) 
 	}
 	switch target := n.admitRequest(shard, r, batch.Validate()); {
 	case target == nil:
-	case isRelaxed:
+	case isRelaxed || (r.mutationCount == 0 && target.hasLease()):
 		target.startRead(r)
 	default:
 		target.submitRequest(r)

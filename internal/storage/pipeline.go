@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -23,14 +24,17 @@ type pipeline struct {
 	// readRounds is in the order of the ReadIndex calls, which is also the order of confirmation.
 	readRounds     []readRound
 	readRoundCount uint64
+	// The rounds through revokedRoundCount start no lease.
+	revokedRoundCount uint64
 	// pruneTick is the tick at which expired requests were last removed from the waiting lists.
 	pruneTick uint64
 }
 
 // readRound is the reads that share one ReadIndex call.
 type readRound struct {
-	number   uint64
-	requests []*request
+	number    uint64
+	startTime time.Time
+	requests  []*request
 	// index is the commit index that the reads must observe. It is zero until a quorum has confirmed it.
 	index uint64
 }
@@ -76,7 +80,7 @@ func (r *replica) startWaitingRequests() {
 	if len(l.waitingReads) > 0 && len(l.readRounds) < maxReadsInFlight {
 		inc.pacer.hasStartedRound = true
 		l.readRoundCount++
-		l.readRounds = append(l.readRounds, readRound{number: l.readRoundCount, requests: l.waitingReads})
+		l.readRounds = append(l.readRounds, readRound{number: l.readRoundCount, startTime: time.Now(), requests: l.waitingReads})
 		l.waitingReads = nil
 		r.raft.ReadIndex(encodeReadContext(l.term, l.readRoundCount))
 	}
@@ -104,6 +108,7 @@ func (r *replica) recordConfirmedReads(states []raft.ReadState) {
 func (r *replica) startConfirmedReads() {
 	l := r.leadership
 	for l != nil && len(l.readRounds) > 0 && l.readRounds[0].index != 0 && l.readRounds[0].index <= r.log.applied.Index {
+		r.renewLease(&l.readRounds[0])
 		for _, confirmed := range l.readRounds[0].requests {
 			r.startRead(confirmed)
 		}

@@ -178,6 +178,7 @@ func (r *replica) handlePeerRestart(id NodeID) {
 	}
 	peer.cancelTransfer()
 	*peer = replicaPeer{session: peer.session}
+	r.revokeLease() // The peer has forgotten its promise not to vote.
 	if r.leadership != nil {
 		// Raft never lowers the index that a follower has acknowledged. Removing the follower and adding
 		// it again, on this leader only, resets it. In between the quorum is all other voters, so nothing

@@ -5,6 +5,8 @@ import (
 	"io"
 	"log"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,12 +32,14 @@ var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // replica is this node's member of the Raft group of one shard.
 type replica struct {
-	// These fields are constant.
+	// These fields are constant or safe for concurrent use.
 	incarnation *incarnation
 	shard       uint32
 	hosted      *hostedShard
 	applier     *applier
 	isPreferred bool
+	// leaseEnd is nil unless the replica has had a read lease in its current term.
+	leaseEnd atomic.Pointer[time.Time]
 
 	peers    []*replicaPeer
 	recovery recovery
