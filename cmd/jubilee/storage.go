@@ -23,7 +23,7 @@ type storageCommand struct {
 	EnableFaultHooks bool              `help:"Let administrators inject network faults. For tests only."`
 	LostNodes        []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
 	CacheMiB         int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or a third of the memory budget if that is less)."`
-	LeaseReads       bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Faster, but a clock that stops or runs slow can cause a stale read."`
+	LeaseReads       bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
 	ShutdownTimeout  time.Duration     `default:"10s" help:"Longest time to hand over leadership and close after SIGINT or SIGTERM."`
 }
 

@@ -53,7 +53,8 @@ type Config struct {
 
 	// LeaseReads lets a leader serve Get without a quorum for 3 ticks after a quorum has
 	// confirmed it. Get is then linearizable only if the monotonic clocks of the nodes run at nearly
-	// the same rate and never stop, as they can when a machine is suspended.
+	// the same rate and never stop, as they can when a machine is suspended. All nodes must have the same
+	// setting.
 	LeaseReads bool
 
 	// TickInterval is the unit of Raft timing: a heartbeat is sent every 3 ticks, and an election

@@ -46,6 +46,7 @@ type incarnation struct {
 
 	sessions  map[NodeID]*session
 	tickCount uint64
+	ticks     tickSchedule
 	// catchUpTick is the last tick at which any replica was far behind its leader.
 	catchUpTick uint64
 	pacer       pacer
@@ -179,8 +180,8 @@ func (inc *incarnation) runLoop() {
 			panic(cause)
 		}
 	}()
-	tickTimer, plannedTickCount := time.NewTimer(inc.config.TickInterval), 1
-	defer tickTimer.Stop()
+	inc.ticks = tickSchedule{timer: time.NewTimer(inc.config.TickInterval), tickCount: 1}
+	defer inc.ticks.timer.Stop()
 	inc.pacer.timer = time.NewTimer(0)
 	defer inc.pacer.timer.Stop()
 	closing := inc.node.closing
@@ -195,7 +196,7 @@ func (inc *incarnation) runLoop() {
 		case <-closing:
 			closing = nil
 			inc.startClosing()
-		case <-tickTimer.C:
+		case <-inc.ticks.timer.C:
 			isTick = true
 		case <-inc.pacer.timer.C:
 			inc.endPause()
@@ -205,12 +206,7 @@ func (inc *incarnation) runLoop() {
 			event()
 		}
 		if isTick {
-			for range plannedTickCount {
-				inc.handleTick()
-			}
-			var delay time.Duration
-			delay, plannedTickCount = inc.planTicks(time.Now())
-			tickTimer.Reset(delay)
+			inc.handleTickTimer()
 		}
 	}
 }

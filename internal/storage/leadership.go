@@ -168,9 +168,10 @@ func (r *replica) campaignIfPreferred() {
 }
 
 // handlePeerLoss lets this replica grant pre-votes if peer is its leader. The two followers campaign on
-// different ticks, to avoid a split vote: first the one after the leader in Replicas.
+// different ticks, to avoid a split vote: first the one after the leader in Replicas. With leases
+// they must wait for the election timeout, since the leader may be alive.
 func (r *replica) handlePeerLoss(peer NodeID) {
-	if r.raft == nil || r.leader != peer {
+	if r.raft == nil || r.leader != peer || r.incarnation.config.LeaseReads {
 		return
 	}
 	inc := r.incarnation

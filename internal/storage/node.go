@@ -248,6 +248,9 @@ func (n *Node) Receive(from NodeID, message []byte) {
 func (n *Node) HandlePeerLoss(peer NodeID) {
 	if current := n.current.Load(); current != nil {
 		current.events.pushItem(func() {
+			if current.ticks.tickCount > 1 {
+				current.scheduleTicks(1)
+			}
 			for _, r := range current.replicas {
 				r.handlePeerLoss(peer)
 			}

@@ -36,7 +36,7 @@ type replicaLog struct {
 	voters []NodeID
 
 	term, vote uint64
-	// The log holds the entries in (truncated, last]. applied is in the engine's memtable or files.
+	// The log holds the entries in (truncated, last]. applied is in the engine's memory or files.
 	truncated, applied, last position
 	// tail ends at last. Every entry before it has been written to disk.
 	tail []*raftpb.Entry

@@ -5,18 +5,40 @@ import "time"
 // maxIdleOperationRate is the rate, per second, below which a node counts as idle.
 const maxIdleOperationRate = 200
 
-// planTicks returns the delay of the next ticks, and their number. Waking the process is most of an
-// idle node's cost. Such a node takes the ticks of one heartbeat interval together, at a multiple of
-// the interval on the wall clock, when the heartbeats of its idle peers arrive too.
-func (inc *incarnation) planTicks(now time.Time) (delay time.Duration, tickCount int) {
-	tickCount = 1
-	if inc.isIdle() {
-		tickCount = heartbeatTicks
+// tickSchedule is the next expiry of the Raft clock.
+type tickSchedule struct {
+	timer *time.Timer
+	// tickCount is the number of ticks that the expiry stands for.
+	tickCount int
+}
+
+// handleTickTimer takes the ticks that are due. Waking the process is most of an idle node's cost, so
+// such a node takes the ticks of one heartbeat interval together.
+func (inc *incarnation) handleTickTimer() {
+	for range inc.ticks.tickCount {
+		inc.handleTick()
 	}
+	if inc.isIdle() {
+		inc.scheduleTicks(heartbeatTicks)
+	} else {
+		inc.scheduleTicks(1)
+	}
+}
+
+func (inc *incarnation) scheduleTicks(tickCount int) {
+	inc.ticks.tickCount = tickCount
+	inc.ticks.timer.Reset(inc.getTickDelay(time.Now(), tickCount))
+}
+
+// getTickDelay returns between 0.5 and 1.5 times the duration of tickCount ticks. Grouped ticks fall
+// on the same wall clock times on all nodes, so one wake-up also receives the heartbeats of the peers.
+// Single ticks have a random phase, or two followers with the same election timeout would split the vote.
+func (inc *incarnation) getTickDelay(now time.Time, tickCount int) time.Duration {
 	interval := time.Duration(tickCount) * inc.config.TickInterval
-	now = now.Round(0) // Strips the monotonic reading.
-	// Whatever the wall clock does, the delay is between 0.5 and 1.5 intervals.
-	return now.Add(interval).Round(interval).Sub(now), tickCount
+	if now = now.Round(0); tickCount == 1 { // Round(0) strips the monotonic reading.
+		now = now.Add(time.Duration(inc.id % uint64(interval)))
+	}
+	return now.Add(interval).Round(interval).Sub(now)
 }
 
 // isIdle is false as soon as any replica needs the precision of single ticks, as for an election.

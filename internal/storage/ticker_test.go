@@ -7,23 +7,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTicksAreGroupedOnlyWhileIdle(t *testing.T) {
-	inc := &incarnation{config: &Config{TickInterval: 50 * time.Millisecond}, tickCount: 100}
+func TestNodeIsIdleOnlyWithoutLoadAndWithLiveLeaders(t *testing.T) {
 	leader := &replicaPeer{session: &session{peer: 2}, heardTick: 98}
-	inc.replicas = map[uint32]*replica{0: {leader: 2, peers: []*replicaPeer{leader}, recovery: recovery{isCaughtUp: true}}}
-	requireTickCount := func(expectedCount int) {
-		t.Helper()
-		interval := time.Duration(expectedCount) * inc.config.TickInterval
-		for now := time.Unix(1, 0); now.Unix() == 1; now = now.Add(7 * time.Millisecond) {
-			delay, tickCount := inc.planTicks(now)
-			require.Equal(t, expectedCount, tickCount)
-			require.InDelta(t, interval, delay, float64(interval/2))
-			require.Equal(t, now.Add(delay).Truncate(interval), now.Add(delay))
-		}
-	}
-	requireTickCount(heartbeatTicks)
+	follower := &replica{leader: 2, peers: []*replicaPeer{leader}, recovery: recovery{isCaughtUp: true}}
+	inc := &incarnation{tickCount: 100, replicas: map[uint32]*replica{0: follower}}
+	require.True(t, inc.isIdle())
 	inc.pacer.operationRate = 2 * maxIdleOperationRate
-	requireTickCount(1)
+	require.False(t, inc.isIdle())
 	inc.pacer.operationRate, leader.heardTick = 0, 90
-	requireTickCount(1)
+	require.False(t, inc.isIdle())
+}
+
+func TestOnlyGroupedTicksCoincideAcrossNodes(t *testing.T) {
+	config := &Config{TickInterval: 50 * time.Millisecond}
+	first, second := &incarnation{config: config, id: 1}, &incarnation{config: config, id: uint64(20 * time.Millisecond)}
+	for now := time.Unix(1, 0); now.Unix() == 1; now = now.Add(7 * time.Millisecond) {
+		require.Equal(t, first.getTickDelay(now, heartbeatTicks), second.getTickDelay(now, heartbeatTicks))
+		require.NotEqual(t, first.getTickDelay(now, 1), second.getTickDelay(now, 1))
+		require.InDelta(t, config.TickInterval, second.getTickDelay(now, 1), float64(config.TickInterval/2))
+	}
 }

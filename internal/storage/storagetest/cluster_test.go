@@ -35,7 +35,7 @@ type clusterOptions struct {
 	adjustConfig          func(*storage.Config)
 }
 
-// cluster is an in-process cluster. Its logs, memtables and caches are tiny, so that a short test
+// cluster is an in-process cluster. Its logs and caches are tiny, so that a short test
 // rotates segments, flushes tables and needs snapshots.
 type cluster struct {
 	t        *testing.T

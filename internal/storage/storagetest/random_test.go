@@ -10,13 +10,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 )
 
 var (
-	seedCount  = flag.Uint64("seeds", 4, "number of runs of TestRandomFaults")
-	firstSeed  = flag.Uint64("first-seed", 1, "seed of the first run of TestRandomFaults")
-	faultCount = flag.Int("faults", 16, "number of faults in each run of TestRandomFaults")
+	seedCount     = flag.Uint64("seeds", 4, "number of runs of TestRandomFaults")
+	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first run of TestRandomFaults")
+	useLeaseReads = flag.Bool("lease-reads", false, "set LeaseReads in TestRandomFaults")
+	faultCount    = flag.Int("faults", 16, "number of faults in each run of TestRandomFaults")
 )
 
 // TestRandomFaults overlaps faults of every kind under load.
@@ -29,6 +31,7 @@ func TestRandomFaults(t *testing.T) {
 			if seed%4 == 0 {
 				options.nodeCount, options.shardCount = 5, 5
 			}
+			options.adjustConfig = func(config *storage.Config) { config.LeaseReads = *useLeaseReads }
 			c := startCluster(t, options)
 			injector := &faultInjector{cluster: c, workload: c.startWorkload(), random: rand.New(rand.NewPCG(seed, 2)), images: make(map[nodeID][]faultfs.Image)}
 			for range *faultCount {
