@@ -47,7 +47,8 @@ type Config struct {
 	MaxKeyVersions int
 	// MaxExceptions bounds the exceptions of G5. At the bound, settledTs stops advancing.
 	MaxExceptions int
-	// CacheBytes bounds the memory of idle keys. Those not recently used are evicted.
+	// CacheBytes bounds the memory of idle keys that have entries; others get a 32nd of it.
+	// Those not recently used are evicted.
 	CacheBytes int
 	// MaxInlineBytes is the size of entries above which a data record moves them to chunks.
 	MaxInlineBytes int
@@ -70,8 +71,8 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		RetryInterval:      100 * time.Millisecond,
 		MinBlockerTimeout:  10 * time.Millisecond,
 		OrphanTimeout:      time.Second,
-		RewriteDelay:       time.Second,
-		HistoryRetention:   3 * time.Second,
+		RewriteDelay:       500 * time.Millisecond,
+		HistoryRetention:   time.Second,
 		CollectInterval:    2 * time.Second,
 		ScanInterval:       10 * time.Minute,
 		ScanPageInterval:   10 * time.Millisecond,

@@ -54,22 +54,34 @@ type keyState struct {
 	writeRate      rateMeter
 
 	// wasReused gives the key a second chance before eviction.
-	wasReused                                        bool
-	isChanged, isRewriteQueued, isTrimQueued, isIdle bool
-	node                                             listNode[keyState] // In activeKeys or idleKeys.
-	idleBytes                                        int
+	wasReused                                bool
+	isChanged, isRewriteQueued, isTrimQueued bool
+	node                                     listNode[keyState] // In idleList, or in activeKeys if that is nil.
+	idleList                                 *idleList
+	idleBytes                                int
+}
+
+// plainKeyCacheDivisor is the ratio of CacheBytes to the memory of the idle keys without entries.
+const plainKeyCacheDivisor = 32
+
+// idleList holds idle keys, starting with the next to evict.
+type idleList struct {
+	linkedList[keyState]
+	sizeBytes int
 }
 
 // keyCache holds the keys in memory. A key is active while it has work that must not be forgotten,
 // and otherwise idle. Only idle keys are evicted.
 type keyCache struct {
-	keys                    map[string]*keyState
-	activeKeys, idleKeys    linkedList[keyState] // idleKeys starts with the next to evict.
-	idleKeyBytes            int
-	changedKeys             []*keyState
-	keysToWrite             []*keyState
-	rewriteQueue, trimQueue delayQueue[*keyState]
-	scratchData             record.Data
+	keys       map[string]*keyState
+	activeKeys linkedList[keyState]
+	// An idle key without entries is cheap to load again, and the store has its own cache. Keeping few
+	// of them keeps the heap that the garbage collector traverses small.
+	idlePlainKeys, idleMapKeys idleList
+	changedKeys                []*keyState
+	keysToWrite                []*keyState
+	rewriteQueue, trimQueue    delayQueue[*keyState]
+	scratchData                record.Data
 }
 
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.
@@ -128,45 +140,62 @@ func (k *keyState) hasWork() bool {
 		len(k.undecided)+len(k.committed)+len(k.unsettled) > 0
 }
 
-// updateResidency moves k between activeKeys and idleKeys.
+// updateResidency moves k between activeKeys and the idle lists.
 func (a *Agent) updateResidency(k *keyState) {
-	isIdle := !k.hasWork() && !k.hasTombstone()
-	switch {
-	case isIdle && !k.isIdle:
-		state := k.base.GetItem()
-		k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
-		a.idleKeyBytes += k.idleBytes
+	switch isIdle := !k.hasWork() && !k.hasTombstone(); {
+	case isIdle && k.idleList == nil:
 		a.activeKeys.remove(&k.node)
-		if k.isCollected {
-			a.idleKeys.insertAfter(nil, &k.node, k)
-		} else {
-			a.idleKeys.pushBack(&k.node, k)
-		}
-		if len(k.waiters)+len(k.watchers) == 0 {
-			k.resetSlices()
-		}
-	case !isIdle && k.isIdle:
-		a.idleKeyBytes -= k.idleBytes
-		a.idleKeys.remove(&k.node)
+		a.addIdleKey(k)
+	case !isIdle && k.idleList != nil:
+		k.leaveIdleList()
 		a.activeKeys.pushBack(&k.node, k)
 	}
-	k.isIdle = isIdle
+}
+
+func (a *Agent) addIdleKey(k *keyState) {
+	state := k.base.GetItem()
+	if k.idleList = &a.idlePlainKeys; state.CountEntries() > 0 {
+		k.idleList = &a.idleMapKeys
+	}
+	k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
+	k.idleList.sizeBytes += k.idleBytes
+	if k.isCollected {
+		k.idleList.insertAfter(nil, &k.node, k)
+	} else {
+		k.idleList.pushBack(&k.node, k)
+	}
+	if len(k.waiters)+len(k.watchers) == 0 {
+		k.resetSlices()
+	}
+}
+
+func (k *keyState) leaveIdleList() {
+	k.idleList.remove(&k.node)
+	k.idleList.sizeBytes -= k.idleBytes
+	k.idleList = nil
 }
 
 func (a *Agent) evictKeys() {
-	for remaining := a.idleKeys.length; remaining > 0; remaining-- {
-		k := a.idleKeys.first.value
-		if a.idleKeyBytes <= a.config.CacheBytes && !k.isCollected {
+	a.evictFromList(&a.idlePlainKeys, a.config.CacheBytes/plainKeyCacheDivisor)
+	a.evictFromList(&a.idleMapKeys, a.config.CacheBytes)
+}
+
+// evictFromList shrinks keys to maxBytes. It keeps a last key that is larger, unless maxBytes is 0,
+// so that a cache smaller than one list does not load that list for each read.
+func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
+	for remaining := keys.length; remaining > 0; remaining-- {
+		k := keys.first.value
+		if fits := keys.sizeBytes <= maxBytes || keys.length == 1 && maxBytes > 0; fits && !k.isCollected {
 			return
 		}
-		a.idleKeys.remove(&k.node)
 		if k.pinCount > 0 || k.isChanged || k.wasReused && !k.isCollected {
 			k.wasReused = false
-			a.idleKeys.pushBack(&k.node, k)
+			keys.remove(&k.node)
+			keys.pushBack(&k.node, k)
 			continue
 		}
 		a.countPath(pathKeyEvicted)
-		a.idleKeyBytes -= k.idleBytes
+		k.leaveIdleList()
 		delete(a.keys, k.key)
 	}
 }

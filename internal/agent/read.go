@@ -61,8 +61,31 @@ func (r *readRequest) advance() {
 	}
 	isCovered := r.agent.passCeiling(&r.task, r.refreshTs)
 	if r.agent.passOwnershipCheck(&r.task) && isCovered {
+		r.extendValidity()
 		r.finish(r.reply)
 	}
+}
+
+// extendValidity raises validUntilTs as far as the states are known to hold (R3). The keys of a
+// read are served at different times, and this saves the second round at those that were early.
+func (r *readRequest) extendValidity() {
+	reply := r.reply.GetReadReply()
+	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() {
+		return
+	}
+	untilTs := min(r.agent.clock.Read(), r.agent.storedShard.CeilingTs)
+	for _, pin := range r.pins {
+		k := pin.key
+		if k.base.GetTs() > r.refreshTs || k.base.GetFloorTs() > r.refreshTs || len(k.committed) > 0 {
+			return
+		}
+		for _, v := range k.undecided {
+			if untilTs = min(untilTs, max(v.getLowerBound(), 1)-1); untilTs <= r.refreshTs {
+				return
+			}
+		}
+	}
+	reply.ValidUntilTs = max(reply.ValidUntilTs, untilTs)
 }
 
 func (r *readRequest) pinKeys() {
