@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/kv"
@@ -81,13 +83,45 @@ func BenchmarkSubmit(b *testing.B) {
 				}
 				clients.Wait()
 				b.StopTimer()
-				slices.Sort(latencies)
-				b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
-				b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
+				reportLatencies(b, latencies)
 				b.ReportMetric(float64(frameCount.Load())/float64(b.N), "frames/op")
 			})
 		}
 	}
+}
+
+// BenchmarkSlowDisk measures writes on three shards while each sync of node 1 takes longer. That node
+// leads one shard and follows the other two.
+func BenchmarkSlowDisk(b *testing.B) {
+	for _, syncDelay := range []time.Duration{0, 50 * time.Millisecond} {
+		b.Run(syncDelay.String(), func(b *testing.B) {
+			c := newCluster(b, 3, Config{ClusterID: "benchmark", LogSegmentBytes: 1 << 20, LogRetentionBytes: 8 << 20})
+			c.startDiskNode(2)
+			c.startDiskNode(3)
+			c.config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+					time.Sleep(syncDelay)
+				}
+				return nil
+			}))
+			c.startDiskNode(1)
+			c.waitUntilBalanced()
+			var latencies []time.Duration
+			for index := 0; b.Loop(); index++ {
+				start := time.Now()
+				_, err := execute(c.nodes[index%3+1].Load(), index%3, newCreation(4<<10))
+				require.NoError(b, err)
+				latencies = append(latencies, time.Since(start))
+			}
+			reportLatencies(b, latencies)
+		})
+	}
+}
+
+func reportLatencies(b *testing.B, latencies []time.Duration) {
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
 }
 
 // BenchmarkFailover measures the time from the loss of a leader to the next acknowledged write.

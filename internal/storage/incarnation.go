@@ -187,7 +187,7 @@ func (inc *incarnation) runLoop() {
 	closing := inc.node.closing
 	for inc.handleTick(); !inc.isReadyToClose(); {
 		inc.processReplicas()
-		inc.pacer.finishIteration()
+		inc.startPause()
 		inc.flushOutput()
 		isTick := false
 		select {

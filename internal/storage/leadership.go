@@ -60,7 +60,7 @@ func (r *replica) updateLeadership() {
 	case l == nil || l.successor == 0:
 	case l.isTransferStarted && status.LeadTransferee == 0:
 		l.successor = 0 // Raft has abandoned the transfer.
-	case !l.isTransferStarted && (r.hosted.requests.isEmpty() || tick >= l.handoverTick+drainTicks):
+	case !l.isTransferStarted && (r.hosted.requests.getPendingCount() == 0 || tick >= l.handoverTick+drainTicks):
 		l.isTransferStarted = true
 		r.raft.TransferLeader(l.successor)
 	}

@@ -13,9 +13,13 @@ const (
 	maxPause     = 2 * time.Millisecond
 )
 
-// maxCountedOperations is the most that one request counts, so that a single client with large
-// batches causes no pause.
-const maxCountedOperations = 8
+const (
+	// maxCountedOperations is the most that one request counts toward the rate.
+	maxCountedOperations = 8
+	// minPendingRequests is the concurrency below which there is no pause. A client that waits for each
+	// result adds nothing to a round during a pause, however high its rate.
+	minPendingRequests = 8
+)
 
 // pacer makes the leaders of a busy node start their proposals and read rounds together, with a pause
 // in between. A round costs frames, syncs and wake-ups whatever it carries, so without a pause a node
@@ -49,13 +53,18 @@ func (p *pacer) updatePause(now time.Time) {
 	}
 }
 
-// finishIteration starts the pause if the loop iteration has started a round.
-func (p *pacer) finishIteration() {
+// startPause pauses if the loop iteration has started a round on a busy node.
+func (inc *incarnation) startPause() {
+	p, pendingCount := &inc.pacer, 0
 	if p.hasStartedRound && p.pause > 0 {
+		for _, shard := range inc.node.hosted {
+			pendingCount += shard.requests.getPendingCount()
+		}
+	}
+	if p.hasStartedRound = false; pendingCount >= minPendingRequests {
 		p.isPaused.Store(true)
 		p.timer.Reset(p.pause)
 	}
-	p.hasStartedRound = false
 }
 
 // endPause must precede taking the events, which submitRequest pushes without a wake-up during a pause.

@@ -28,3 +28,14 @@ func TestPauseFollowsTheOperationRate(t *testing.T) {
 	require.Equal(t, maxPause, runOneSecond(20000, 4))
 	require.Zero(t, runOneSecond(0, 0))
 }
+
+func TestPauseNeedsConcurrentRequests(t *testing.T) {
+	shard := &hostedShard{requests: requestTable{isAccepting: true}}
+	inc := &incarnation{node: &Node{hosted: []*hostedShard{shard}}, pacer: pacer{pause: maxPause, timer: time.NewTimer(time.Hour)}}
+	for count := 1; count <= minPendingRequests; count++ {
+		require.True(t, shard.requests.addRequest(&request{}))
+		inc.pacer.hasStartedRound = true
+		inc.startPause()
+		require.Equal(t, count == minPendingRequests, inc.pacer.isPaused.Load())
+	}
+}

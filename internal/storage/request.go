@@ -132,10 +132,10 @@ func (t *requestTable) isPending(r *request) bool {
 	return r.element != nil
 }
 
-func (t *requestTable) isEmpty() bool {
+func (t *requestTable) getPendingCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.pending.Len() == 0
+	return t.pending.Len()
 }
 
 func (t *requestTable) setAccepting(isAccepting bool) {
