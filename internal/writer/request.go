@@ -142,7 +142,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 
 func (r *request) park() {
 	r.setParked(true)
-	r.retransmitAt, r.wasParked = Never, true
+	r.retransmitAt, r.wasParked, r.task.outage = Never, true, &ShardError{Shard: r.getShard()}
 }
 
 // unpark resumes r after a random delay of up to spread, unless its attempt holds versions that block

@@ -209,3 +209,13 @@ func TestClosureWithCallerIDNamesTheShardOfItsFailedRead(t *testing.T) {
 	h.writer.Start(rollback, Call{CancelCause: context.DeadlineExceeded})
 	require.ErrorContains(t, rollback.Err, "shard 1")
 }
+
+func TestTimeoutAfterAnOutageNamesTheShardThatWasDown(t *testing.T) {
+	h := newHarness(t)
+	h.markDown(1)
+	read := h.startRead(0, 1)
+	h.replyOutcome(h.takeMessages("Probe 1")[0], &message.Outcome{State: message.Outcome_EXPIRED})
+	h.advanceTime(0)
+	h.writer.Cancel(read, context.DeadlineExceeded)
+	require.ErrorContains(t, read.Err, "shard 1")
+}

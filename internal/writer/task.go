@@ -43,8 +43,10 @@ type task struct {
 	timerAt   time.Duration
 	heapIndex int
 	// blockage is what a Read or Prepare on blockedShard last reported waiting for, or nil.
-	blockage          *ShardError
-	blockedShard      int
+	blockage     *ShardError
+	blockedShard int
+	// outage names the shard that last parked a request, or is nil.
+	outage            *ShardError
 	isOverParkedLimit bool
 	isDone            bool
 	sample            LatencySample
@@ -95,6 +97,9 @@ func (t *task) runTimers() {
 // explainCancellation adds to cause the shard that the task is most likely waiting for.
 func (t *task) explainCancellation(cause error) error {
 	shardError := t.blockage
+	if shardError == nil && errors.Is(cause, context.DeadlineExceeded) {
+		shardError = t.outage // It used up the time, even if it has returned.
+	}
 	for _, r := range t.requests {
 		if r.isParked {
 			shardError = &ShardError{Shard: r.getShard()}
