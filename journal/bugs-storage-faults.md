@@ -40,3 +40,11 @@ that replica was the only source for a rebuild.
 reaches the damage; checksums keep it from serving damaged data.
 
 **Test.** `TestCorruptFileIsRebuilt/table_block`. It accepts detection by any read, so it does not isolate the scan.
+
+## A returning follower stalled its leaders' nodes
+
+**Found by** `bench --scenario pause` and `kill`: about 5 s without service on most shards, after the node had returned.
+
+**Cause and fix.** See `failover-under-load.md`.
+
+**Regression test.** `TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends` in `internal/storage/storagetest`.

@@ -1,0 +1,58 @@
+# A cut-off shard: keys that stay in doubt
+
+## Problem
+
+A writer that has not sent Commit retracts its attempt (C8), and prepares nothing more while the shard is down. That leaves
+the attempts whose Commit was in flight at the cut. Nobody outside the shard can know their outcome, and their versions block
+keys on healthy shards for the whole cut. There are few: commit rate × one commit latency ÷ shards. But they are on keys
+in proportion to popularity, so the damage has a long tail.
+
+The first `--scenario cut-shard` run (`boards`, 12,000/s, 102 shards, 400,000 keys, `--ids random`, an otherwise idle 32-core VM)
+had 10 blocked keys until the cut ended. Transactions that avoided the shard had 99.61% success; the target is 99.9%.
+
+## Options
+
+| option | assessment |
+|---|---|
+| Put the status key on the hottest written key's shard (T3) | Already the library's default. It does not help a caller's own random ID, or the second hottest key. |
+| Ask the writer, which knows that it has acknowledged nothing | Unsafe: another agent may have learned "committed" before the cut and shown it to a reader. |
+| Keep the decision on two shards | A third replicated write in every commit, for a rare fault. Not built. |
+| Bound every commit timestamp by the ceiling, as guards are | No format change, but every commit would have to finish in 400 ms. Not built. |
+| **Store a bound in the version, and let a later write overwrite it (G9)** | Chosen. |
+
+Once the clock is above a version's maxCommitTs, a new write is certainly ordered after it, so C2 needs no query. If that write
+replaces everything that the version wrote, the outcome no longer matters. The hotter the key, the sooner this happens. The cost is
+9 bytes per unfolded version, and a retry for an attempt that takes over 1.5 s, which the orphan timeout would have aborted.
+
+Three conditions came from working through it on paper. The version is dropped only in the step that folds the overwriting write;
+otherwise a reloaded record could serve a snapshot between the two. The key's history is discarded for the same reason. And a field
+write counts only on an item that certainly exists, because the version in doubt could have created it. Six mutations check the
+rule. Random seeds (about 2,900 drops in 5,000 seeds) find three; the field cases needed a script.
+
+## Results
+
+To get versions in doubt in every run, these use 6 shards: `--rate 5000 --shards 6 --storage-nodes 3 --keys 20000 --ids random
+--timeout 2s`, an 8 s cut, six busy cores, one run each. The figures are for transactions that avoid the shard.
+
+| workload | G9 | throughput during/before | success | blocked keys, most and at the end |
+|---|---|---|---|---|
+| `hot-put` | off | 0.004 | 7.6% | 9, 9 |
+| `hot-put` | on | 0.984 | 99.92% | 37, 4 |
+| `hot-list` | on | 1.006 | 99.74% | 16, 1 |
+
+The hot value is unavailable for about 1.7 s, which is the p99 of that phase.
+
+`boards` at 20,000/s with 102 shards, 1.2 million keys and `--ids random`, a 10 s cut on the idle VM: 100% success, commit p99 36 ms
+(38 ms after the cut), no blocked key. Errors of the affected transactions came at most 28 ms after their deadline.
+
+## Errors that named no shard, or the wrong one
+
+- A closure under a caller's ID whose read timed out reported only "deadline exceeded": the rollback was canceled before it
+  started, and dropped the read's error. 19 of 352 errors in one run.
+- A call that had waited for the whole cut and timed out just after it named whichever healthy shard it was then waiting for:
+  15 of 5,260. It now names the shard that was down.
+
+## What stays blocked
+
+A cold key, until something overwrites it. A counter with an addition in doubt. One member of a list, and with it reads of the whole
+list, until that member is set or deleted again. Conditions on any of these. They fail by their deadline and name the shard.
