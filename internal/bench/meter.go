@@ -64,6 +64,7 @@ func (t *tally) summarize(duration time.Duration) Summary {
 		ReadP50Ms:             getMilliseconds(t.readLatencies, 50),
 		ReadP99Ms:             getMilliseconds(t.readLatencies, 99),
 		ReadMaxMs:             getMilliseconds(t.readLatencies, 100),
+		RefusalP50Ms:          getMilliseconds(t.refusalLatencies, 50),
 		RefusalP99Ms:          getMilliseconds(t.refusalLatencies, 99),
 		OneRoundReadFraction:  float64(t.oneRoundReadCount) / float64(max(1, readCount)),
 		SucceededCount:        commitCount + readCount,

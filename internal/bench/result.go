@@ -21,7 +21,8 @@ type Summary struct {
 	ReadP50Ms             float64 `json:"read_p50_ms"`
 	ReadP99Ms             float64 `json:"read_p99_ms"`
 	ReadMaxMs             float64 `json:"read_max_ms"`
-	// RefusalP99Ms covers the calls that failed as overloaded.
+	// The refusal latencies cover the transactions that failed as overloaded.
+	RefusalP50Ms         float64 `json:"refusal_p50_ms"`
 	RefusalP99Ms         float64 `json:"refusal_p99_ms"`
 	OneRoundReadFraction float64 `json:"one_round_read_fraction"`
 	// FailedFraction is FailedCount over all transactions that were not abandoned on purpose.
