@@ -1,0 +1,31 @@
+# The cost of orphans
+
+## Method
+
+`bench --scenario orphans` adds 300 abandoned commits a second to the middle third of a run, and none to the others. One run then has
+its own reference, on the same data and machine. The orphans come on top of the load, so that they do not lower throughput by
+replacing it. With `--slow-writer-delay 2s`, half of them are live writers that race with their own abort.
+
+`--scenario client-crash` abandons 300 consecutive commits at random steps, once per second. The cluster sees the messages that a dying
+process would leave, except that the connection stays open; agents do not use connection state.
+
+`GetOutcome` cannot measure the time to settle: an agent aborts one attempt, and the ID stays undecided because its owner may retry.
+The bench instead samples the age of the oldest undecided version on every shard, four times a second. That covers keys that nobody
+reads, which are most of the cards. An orphan that sent only Begin blocks nothing, and its record is collected with its ID.
+
+## Results
+
+An otherwise idle 32-core VM, 6 storage nodes, 400,000 keys, `--slow-writer-delay 2s`, one run each. Ratios are during/before.
+
+| workload, rate | orphans on a hot key are aborted after | throughput | commit p99 | read p99 | oldest undecided |
+|---|---|---|---|---|---|
+| `boards`, 12,000/s | 1 s | 1.001 | 0.97 | 1.17 | 1.29 s |
+| `hot-list`, 10,000/s | 1 s | 1.001 | 1.53 | 1.54 | 1.25 s |
+| `hot-list`, 10,000/s | 250 ms | 0.997 | 1.17 | 1.19 | 1.25 s |
+
+Nobody waits for an orphan unless a condition overlaps it, so `boards` needed no change. On `hot-list` every orphan is on the list. A few
+hundred of them were in its record at any time, and each CAS wrote them again. A first attempt on a hot key is therefore aborted at its
+first review, unless commits are so slow that 16 of their latencies have not passed. A live writer that is that slow retries, and
+then has the full second. Other work on the agent landed between the two runs; the p99 without orphans was 17 ms and 16 ms.
+
+Shortening the timeout for all keys was not tried. Cold orphans cost nothing while they wait, and more live writers would be aborted.

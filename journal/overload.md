@@ -1,0 +1,56 @@
+# Overload: wait and refuse in the client
+
+## Problem
+
+`bench --scenario overload` doubles the rate for the middle third of a run. With `boards` at 5,000/s on three nodes and six busy
+cores, goodput fell to 2,604/s, and to 1,136/s after the excess had ended. A refusal took 4.5 s at p99. Agents admitted 8,192
+requests each, so queues passed every timeout first. Writers then retransmitted and retracted, and agents aborted live
+attempts, which kept the cluster overloaded at the normal rate.
+
+## Options
+
+| option | assessment |
+|---|---|
+| Lower bounds, or delay-based refusal, in agents | Not built. One shard's refusal wastes the Prepares on the others, and with 5.6 keys a small refusal rate per shard fails many transactions. It cannot tell a burst from overload without a queue of its own. |
+| A fixed concurrency per client | Not built. A value that protects a cluster from 400 clients throttles one client of a distant cluster. |
+| A window per shard | Not built. With 2,000 shards a client has less than one call per shard, so there is nothing to adjust. |
+| A target that is relearned when the limit reaches its floor | Rejected on paper: two clients starve each other in turn and raise their targets without bound. |
+| **One delay-based limit per client, and a queue before it** | Chosen. Coordinators use the library, so they have it too. |
+
+**Signal.** Each call reports its slowest request, divided by 50 ms plus twice the least recent latency. Requests that waited for a
+down shard or, by the agent's flag, for a conflicting transaction do not count. Otherwise 1,000 writers of one key would throttle
+the client. A call's ratio is capped at 4, so a slow shard that few calls touch does not either; the agent's own bound covers that shard.
+
+**Slots expire** after 300 ms. One rule then covers calls that wait for a dead shard, a hot key or their own closure.
+
+**Burst or overload.** At first they look the same, and so does a closed loop with many workers. So the queue refuses nothing until it
+holds 6,144 calls or has used a quarter of a timeout. After that it refuses whenever the wait exceeds 50 ms, until a second passes with no
+refusal. The price is about a second of high latency when an overload begins.
+
+Wrong guess: an interval without samples has no congestion. On `hot-list`, the saturated shard answered so late that it counted as down,
+its replies were not sampled, and the limit grew. Goodput was 1,300 to 1,900/s. A late reply to the original copy is now a sample, and an
+empty interval continues growth only if the last one grew. The agent became faster before the next run, so this gain was not isolated.
+
+## Results
+
+An otherwise idle 32-core VM, 6 storage nodes, 400,000 keys, thirds of 5 s, one run each. The first rate is at or near saturation.
+
+| workload, interface | offered | goodput before, during, after | refusal p99 | largest node, before and during |
+|---|---|---|---|---|
+| `boards`, library | 30,000, then 60,000 | 27,691, 34,197, 31,005 | 284 ms | 1,161, 1,209 MiB |
+| `hot-list`, library | 35,000, then 70,000 | 34,800, 35,405, 35,569 | 47 ms | 1,057, 1,170 MiB |
+| `boards`, gRPC stream | 30,000, then 60,000 | 31,627, 33,323, 36,898 | 2,832 ms | 1,145, 1,208 MiB |
+| `boards`, unary gRPC | 20,000, then 40,000 | 15,717, 14,406, 13,979 | none refused | 1,003, 1,031 MiB |
+
+In the library rows, every failure was a refusal or a step skipped after one. Latency counts from the scheduled start, so it includes the
+generator's own delay; the first row ran while the host withheld 76 s of CPU time.
+
+With default settings on a real cluster, none of these was refused: 6,000 concurrent commits on distinct keys (1.2 s), 6,000 on one list
+(0.4 s), 1,000 closures on one key (4.1 s). Sixteen concurrent commits of 16 MiB took 12 s on busy cores; before this work, none finished in 40 s.
+
+## Limits
+
+- A coordinator can refuse only what reaches it. In the two gRPC rows, calls queued in the caller's four HTTP/2 connections. Goodput
+  held, but calls timed out there. A caller should bound its calls per connection.
+- The limit counts calls and not bytes, and stays above about 40 calls per client.
+- A cluster whose latency varies by far more than 50 ms at any load, for a quarter of the calls, is throttled as if it were overloaded.
