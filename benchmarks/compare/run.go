@@ -25,15 +25,17 @@ type scenario struct {
 	name, workload string
 	// abandonRate is the number of commits abandoned per second.
 	abandonRate float64
-	systems     []string
+	// postgresWriterCount, if positive, replaces the default. Writers that wait for a hot row only cost CPU time.
+	postgresWriterCount int
+	systems             []string
 }
 
 var (
 	peerSystems    = []string{systemJubilee, systemPostgres, systemEtcd}
 	classicSystems = []string{systemJubilee, systemClassic}
 	scenarios      = []scenario{
-		{name: "peer-mix", workload: "peer-mix", systems: peerSystems},
-		{name: "peer-write", workload: "peer-write", systems: peerSystems},
+		{name: "peer-mix", workload: "peer-mix", postgresWriterCount: 12, systems: peerSystems},
+		{name: "peer-write", workload: "peer-write", postgresWriterCount: 12, systems: peerSystems},
 		{name: "peer-uniform", workload: "peer-uniform", systems: peerSystems},
 		{name: "hot-list", workload: "hot-list", systems: []string{systemJubilee, systemClassic, systemPostgres, systemEtcd}},
 		{name: "boards", workload: "boards", systems: classicSystems},
@@ -138,7 +140,7 @@ func (c *command) executeRun(ctx context.Context, current *run, binaryPath strin
 	if err := pinProcess(&cores.servers); err != nil {
 		return err
 	}
-	system, err := c.startSystem(ctx, current.System, binaryPath, directory)
+	system, err := c.startSystem(ctx, current, binaryPath, directory)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,12 +66,12 @@ func (c *command) locateBinary(ctx context.Context, system, buildDirectory strin
 	return path, nil
 }
 
-func (c *command) startSystem(ctx context.Context, system, binaryPath, directory string) (*runningSystem, error) {
-	switch system {
+func (c *command) startSystem(ctx context.Context, current *run, binaryPath, directory string) (*runningSystem, error) {
+	switch current.System {
 	case systemPostgres:
 		return adaptPeer(peers.StartPostgres(ctx, peers.PostgresOptions{
 			BinaryDirectory: filepath.Dir(binaryPath), Directory: directory, Settings: c.PostgresSetting,
-			ReadConnectionCount: c.PostgresReaders, WriteConnectionCount: c.PostgresWriters,
+			ReadConnectionCount: c.PostgresReaders, WriteConnectionCount: cmp.Or(c.PostgresWriters, current.scenario.postgresWriterCount),
 		}))
 	case systemEtcd:
 		return adaptPeer(peers.StartEtcd(ctx, peers.EtcdOptions{
@@ -85,7 +86,7 @@ func (c *command) startSystem(ctx context.Context, system, binaryPath, directory
 	if err != nil {
 		return nil, err
 	}
-	if system == systemJubilee {
+	if current.System == systemJubilee {
 		return &runningSystem{configPath: cluster.ConfigPath, close: cluster.Close}, nil
 	}
 	client, err := classic.NewClient(cluster.Config, classic.Options{Expiry: c.ClassicExpiry, MaxBackoff: c.ClassicBackoff, DisableQueues: c.ClassicNoQueues})

@@ -48,7 +48,7 @@ type PostgresOptions struct {
 	// Directory is an empty directory for the data. If the caller is root, the user nobody must be
 	// able to reach both directories.
 	Directory string
-	// The pools are separate, so that no read queues behind writes that wait for a lock. Defaults: 32 and 64.
+	// The pools are separate, so that no read queues behind writes that wait for a lock. Defaults: 32 and 200.
 	ReadConnectionCount, WriteConnectionCount int
 	// Settings have the form name=value, and override the defaults.
 	Settings []string
@@ -146,7 +146,7 @@ func (p *Peer) openPools(ctx context.Context, options *PostgresOptions, connecti
 	if err != nil {
 		return err
 	}
-	writePool, err := openPool(cmp.Or(options.WriteConnectionCount, 64))
+	writePool, err := openPool(cmp.Or(options.WriteConnectionCount, 200))
 	if err != nil {
 		readPool.Close()
 		return err
