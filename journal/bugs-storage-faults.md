@@ -41,6 +41,10 @@ reaches the damage; checksums keep it from serving damaged data.
 
 **Test.** `TestCorruptFileIsRebuilt/table_block`. It accepts detection by any read, so it does not isolate the scan.
 
+**Second fix.** A review reproduced the remaining gap: with one damaged block 7 MiB into a table, the replica restarted
+as a follower. A node now checks the block checksums of its table files before it joins Raft, four files at a time,
+and starts no file after 1.5 s. The regression test is `TestCorruptTableIsFoundBeforeTheReplicaVotes`.
+
 ## A returning follower stalled its leaders' nodes
 
 **Found by** `bench --scenario pause` and `kill`: about 5 s without service on most shards, after the node had returned.
@@ -48,3 +52,18 @@ reaches the damage; checksums keep it from serving damaged data.
 **Cause and fix.** See `failover-under-load.md`.
 
 **Regression test.** `TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends` in `internal/storage/storagetest`.
+
+## A lost node that returned with its old disk let writes commit on one disk
+
+**Found by** a review. The manual forbade the return, but nothing prevented it.
+
+**Cause.** Node 3 held entries through index 25 and was declared lost. Nodes 1 and 2 continued from index 6. When node 3
+returned, Raft answered each append below its commit index with "I have index 25", and the leader believed it. With node 2 cut
+off, the leader then acknowledged three writes, at indexes 13 to 15, that only its own disk held. Node 3 never converged.
+
+**Fix.** A replica that joins without the report of a lost node creates a marker file. While it exists, the replica reads
+nothing from that node except reports, and sends it no report, so a restarted lost node stays out of Raft at both of its peers.
+A report of an empty log removes the marker. This does not cover a lost node whose process never ended, nor the loss of
+the marker with its disk. Covering those needs a new Raft ID for the replacement, and so membership changes.
+
+**Regression test.** `TestLostNodeIsRefusedUntilItsDirectoryIsEmpty` in `internal/storage`.

@@ -48,7 +48,8 @@ type Config struct {
 	Logger *slog.Logger
 
 	// LostNodes is the operator's declaration that the data of these nodes is permanently lost. A
-	// restarted replica then stops waiting for them. Writes that only they held are lost.
+	// restarted replica then stops waiting for them. Writes that only they held are lost. It ignores
+	// such a node from then on, until that has an empty directory.
 	LostNodes []NodeID
 
 	// LeaseReads lets a leader serve Get without a quorum for 3 ticks after a quorum has

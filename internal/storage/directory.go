@@ -89,11 +89,7 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 
 func (d *dataDirectory) createIdentity(config *Config) error {
 	name := fmt.Sprintf("jubilee-storage-v%d-node-%d-cluster-%s", formatVersion, config.NodeID, url.PathEscape(config.ClusterID))
-	file, err := d.fs.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close(), d.syncDirectory(d.path)); err != nil {
+	if err := d.createEmptyFile(name); err != nil {
 		return err
 	}
 	// MkdirAll may have created any ancestor. One that cannot be opened was not created by it.
@@ -104,6 +100,14 @@ func (d *dataDirectory) createIdentity(config *Config) error {
 		}
 	}
 	return nil
+}
+
+func (d *dataDirectory) createEmptyFile(name string) error {
+	file, err := d.fs.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), d.syncDirectory(d.path))
 }
 
 func (d *dataDirectory) syncDirectory(path string) error {

@@ -113,12 +113,19 @@ func (inc *incarnation) openDisk() error {
 	if err != nil {
 		return err
 	}
+	skippedCount, err := inc.engine.VerifyTables(verificationTimeout)
+	if err != nil {
+		return err
+	}
+	if skippedCount > 0 {
+		config.Logger.Info("table files are left to the background scrub", "file_count", skippedCount, "verification_timeout", verificationTimeout)
+	}
 	for _, hosted := range inc.node.hosted {
 		if err := inc.openReplica(hosted); err != nil {
 			return err
 		}
 	}
-	return nil
+	return inc.loadLostMarkers()
 }
 
 // closeDisk ignores errors: nothing depends on closing, and the next incarnation verifies the files.

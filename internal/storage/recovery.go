@@ -58,6 +58,11 @@ func (r *replica) listIncarnations() []uint64 {
 	return incarnations
 }
 
+func (r *replica) requestReport(peer *replicaPeer) {
+	frame := peer.session.getFrame(messageOverheadBytes)
+	frame.ReportRequests = append(frame.ReportRequests, r.shard)
+}
+
 func (r *replica) sendReport(peer *replicaPeer) {
 	if r.isDirty {
 		r.processReady() // Brings r.log up to date with the messages that Raft has accepted.
@@ -70,7 +75,10 @@ func (r *replica) sendReport(peer *replicaPeer) {
 
 // handleReport keeps the first usable report of a peer, so that the floor does not follow a growing log.
 func (r *replica) handleReport(peer *replicaPeer, report *storagepb.StateReport) {
-	if r.recovery.isCaughtUp || r.hasUsableReport(peer) {
+	if peer.isLost {
+		r.readmitLostPeer(peer, report.GetLast().GetIndex())
+	}
+	if peer.isLost || r.recovery.isCaughtUp || r.hasUsableReport(peer) {
 		return
 	}
 	peer.report = report
@@ -111,8 +119,7 @@ func (r *replica) listMissingReports() []NodeID {
 func (r *replica) advanceRecovery() {
 	for _, peer := range r.peers {
 		if !r.hasUsableReport(peer) {
-			frame := peer.session.getFrame(messageOverheadBytes)
-			frame.ReportRequests = append(frame.ReportRequests, r.shard)
+			r.requestReport(peer)
 		}
 	}
 	r.evaluateReports()
@@ -138,6 +145,10 @@ func (r *replica) evaluateReports() {
 	}
 	if isAnyDamaged && floor.Index == 0 && r.log.last.Index == 0 {
 		r.blockEmptyRestart()
+		return
+	}
+	if err := r.markExcusedPeers(); err != nil {
+		r.incarnation.stop(err)
 		return
 	}
 	r.recovery.floor, r.recovery.hasIncompletePeer = floor, hasIncompletePeer
@@ -177,7 +188,7 @@ func (r *replica) handlePeerRestart(id NodeID) {
 		return
 	}
 	peer.cancelTransfer()
-	*peer = replicaPeer{session: peer.session}
+	*peer = replicaPeer{session: peer.session, isLost: peer.isLost}
 	r.revokeLease() // The peer has forgotten its promise not to vote.
 	if r.leadership != nil {
 		// Raft never lowers the index that a follower has acknowledged. Removing the follower and adding

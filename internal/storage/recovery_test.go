@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/kv"
 )
 
 func TestWipedFollowerRebuildsFromSnapshot(t *testing.T) {
@@ -171,6 +173,45 @@ func TestLostNodesOverridesTheWait(t *testing.T) {
 	c.startNode(3, vfs.NewCrashableMem())
 	c.waitUntilCaughtUp(3)
 	c.waitUntilIdentical()
+}
+
+// Nodes 1 and 2 reuse the log indexes of writes that only node 3 still holds. If it joined, it would
+// acknowledge those indexes, and the leader would commit new entries that are on one disk only.
+func TestLostNodeIsRefusedUntilItsDirectoryIsEmpty(t *testing.T) {
+	c := startCluster(t, 1)
+	c.createKeys(0, "key", 5)
+	c.waitUntilIdentical()
+	oldDisk, laggingDisk := c.copyDisk(1), c.crashNode(2)
+	c.createKeys(0, "abandoned", 20)
+	lostDisk := c.disks[3]
+	require.NoError(t, c.nodes[3].Load().Close()) // It flushes what it has applied.
+	c.crashNode(1)
+	c.config.LostNodes = []NodeID{3}
+	c.startNode(1, oldDisk)
+	c.startNode(2, laggingDisk)
+	c.createKeys(0, "later", 5)
+
+	// The refusal outlives the setting and the processes.
+	c.config.LostNodes = nil
+	c.startNode(3, lostDisk)
+	time.Sleep(quietPeriod)
+	c.waitUntil("node 1 leads", func() bool { return c.getStatus(1).Shards[0].IsReadyLeader })
+	c.isIsolated[2].Store(true)
+	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "unreplicated"})
+	require.ErrorIs(t, err, kv.ErrUnavailable)
+	c.startNode(1, c.crashNode(1))
+	c.startNode(2, c.crashNode(2))
+	c.requireUnavailable(testNodeIDs...)
+
+	c.crashNode(3)
+	c.startNode(3, vfs.NewCrashableMem())
+	c.waitUntilBalanced()
+	c.waitUntilIdentical()
+	c.requireKeys(0, "later", 5)
+	for _, id := range testNodeIDs { // The replacement is an ordinary replica.
+		c.startNode(id, c.crashNode(id))
+		c.waitUntilBalanced()
+	}
 }
 
 // corruptFiles inverts the start of each file in a directory of the state whose name has infix.

@@ -77,6 +77,8 @@ type replicaPeer struct {
 	session *session
 	// report is its answer to this replica's recovery, if that is still valid.
 	report *storagepb.StateReport
+	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
+	isLost bool
 	// heardTick is the tick of its last Raft message, or zero.
 	heardTick uint64
 	// acceptedTerm is the term of its last append response, or zero if that was a rejection. In any other
@@ -196,6 +198,9 @@ func (r *replica) handleTick() {
 		r.sendDeferred(peer, &peer.deferredAppend)
 		if isHeartbeatTick {
 			r.sendDeferred(peer, &peer.deferredHeartbeatResponse)
+		}
+		if isHeartbeatTick && peer.isLost {
+			r.requestReport(peer)
 		}
 		if peer.transfer != nil && r.incarnation.tickCount > peer.heardTick+transferTimeoutTicks {
 			peer.transfer.cancel()

@@ -11,6 +11,9 @@ const (
 	scrubPageEntries = 8192
 	scrubPageTicks   = 5
 	scrubInterval    = 24 * time.Hour
+	// verificationTimeout bounds the verification of table files that precedes each start. It is part
+	// of the 5 s within which a restarted replica votes again.
+	verificationTimeout = 1500 * time.Millisecond
 )
 
 // scrubEngine reads all keys after each start and then periodically, which verifies their checksums.

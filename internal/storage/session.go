@@ -26,6 +26,8 @@ type session struct {
 	epoch       uint64
 	// peerIncarnation is the accepted incarnation, or zero. peerEpoch is its latest known epoch.
 	peerIncarnation, peerEpoch uint64
+	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
+	refusedIncarnation uint64
 
 	// frame collects the output of the current loop iteration. It is nil if there is none.
 	frame      *storagepb.Frame
@@ -101,18 +103,25 @@ func (inc *incarnation) enqueueFrame(from NodeID, frame *storagepb.Frame, encode
 }
 
 func (inc *incarnation) dispatchFrame(from NodeID, frame *storagepb.Frame) {
-	dispatch := func(shard uint32, handle func(*replica, *replicaPeer)) {
+	dispatchFromAnyPeer := func(shard uint32, handle func(*replica, *replicaPeer)) {
 		if r := inc.replicas[shard]; r != nil {
 			if peer := r.findPeer(from); peer != nil {
 				handle(r, peer)
 			}
 		}
 	}
+	dispatch := func(shard uint32, handle func(*replica, *replicaPeer)) {
+		dispatchFromAnyPeer(shard, func(r *replica, peer *replicaPeer) {
+			if !peer.isLost {
+				handle(r, peer)
+			}
+		})
+	}
 	for _, shard := range frame.ReportRequests {
 		dispatch(shard, (*replica).sendReport)
 	}
 	for _, report := range frame.Reports {
-		dispatch(report.Shard, func(r *replica, peer *replicaPeer) { r.handleReport(peer, report) })
+		dispatchFromAnyPeer(report.Shard, func(r *replica, peer *replicaPeer) { r.handleReport(peer, report) })
 	}
 	for _, message := range frame.RaftMessages {
 		dispatch(message.Shard, func(r *replica, peer *replicaPeer) { r.handleRaftMessage(peer, message) })

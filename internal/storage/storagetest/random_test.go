@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/kv/kvtest"
 )
 
 var (
@@ -23,21 +24,51 @@ var (
 
 // TestRandomFaults overlaps faults of every kind under load.
 func TestRandomFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		options := clusterOptions{seed: seed, nodeCount: 3, shardCount: 1 + int(seed%3)}
+		if seed%4 == 0 {
+			options.nodeCount, options.shardCount = 5, 5
+		}
+		options.adjustConfig = func(config *storage.Config) { config.LeaseReads = *useLeaseReads }
+		injector := newFaultInjector(startCluster(t, options))
+		for range *faultCount {
+			injector.injectRandomFault()
+		}
+		injector.workload.finishAndCheck()
+	})
+}
+
+// TestRandomFaultsWithCacheMisses adds concurrent traffic on more keys than the write-back tables
+// hold, and reports of lost connections. With the largest KeyCacheBytes, only the log causes flushes.
+func TestRandomFaultsWithCacheMisses(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, shardCount: 1 + int(seed/4%2), adjustConfig: func(config *storage.Config) {
+			config.LeaseReads, config.KeyCacheBytes = *useLeaseReads, []int64{1, 4 << 10, 16 << 10, 1 << 20}[seed%4]
+		}})
+		injector, config := newFaultInjector(c), c.newLoadConfig("warm/")
+		config.KeyCount, config.ClientCount, config.Interval = 64, 24, time.Millisecond
+		warm := kvtest.StartLoad(config)
+		t.Cleanup(warm.Stop)
+		for range *faultCount {
+			injector.injectRandomFault()
+			injector.reportPeerLosses()
+		}
+		c.removeFaults()
+		require.NoError(t, warm.WaitForWrites(20))
+		summary, err := warm.StopAndCheck()
+		require.NoError(t, err)
+		t.Logf("%+v", summary)
+		injector.workload.finishAndCheck()
+	})
+}
+
+// runSeeds runs test in parallel for each selected seed.
+func runSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			options := clusterOptions{seed: seed, nodeCount: 3, shardCount: 1 + int(seed%3)}
-			if seed%4 == 0 {
-				options.nodeCount, options.shardCount = 5, 5
-			}
-			options.adjustConfig = func(config *storage.Config) { config.LeaseReads = *useLeaseReads }
-			c := startCluster(t, options)
-			injector := &faultInjector{cluster: c, workload: c.startWorkload(), random: rand.New(rand.NewPCG(seed, 2)), images: make(map[nodeID][]faultfs.Image)}
-			for range *faultCount {
-				injector.injectRandomFault()
-			}
-			injector.workload.finishAndCheck()
+			test(t, seed)
 		})
 	}
 }
@@ -53,6 +84,11 @@ type faultInjector struct {
 	// damage at any later time.
 	dataLossNode        nodeID
 	hasLatentCorruption bool
+}
+
+// newFaultInjector starts the workload of c.
+func newFaultInjector(c *cluster) *faultInjector {
+	return &faultInjector{cluster: c, workload: c.startWorkload(), random: rand.New(rand.NewPCG(c.options.seed, 2)), images: make(map[nodeID][]faultfs.Image)}
 }
 
 var randomFaults = []struct {
@@ -87,6 +123,16 @@ func (f *faultInjector) injectRandomFault() {
 	f.t.Logf("%s fault %q, node %d", time.Now().Format("15:04:05.000"), fault.name, id)
 	fault.inject(f, id)
 	f.sleepRandomly()
+}
+
+// reportPeerLosses tells about half of the running nodes that their connection to one node has broken.
+func (f *faultInjector) reportPeerLosses() {
+	lost := f.drawNode()
+	for _, id := range f.ids {
+		if current := f.machines[id].process.Load(); f.random.IntN(2) == 0 && current != nil && id != lost {
+			current.node.HandlePeerLoss(lost)
+		}
+	}
 }
 
 // sleepRandomly favors short intervals, so that faults also interrupt the recovery from earlier ones.

@@ -1,7 +1,9 @@
 package storagetest
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/kv"
 )
 
 // dataLoss damages the disk of a node that is down. oldImage is an earlier copy of that disk.
@@ -170,4 +173,33 @@ func TestRestartedReplicaVotesWithinFiveSeconds(t *testing.T) {
 			c.requireValue(value, c.ids...)
 		}
 	})
+}
+
+// TestCorruptTableIsFoundBeforeTheReplicaVotes damages a block that neither the start of a replica nor
+// the first page of the scrub reads. The long tick keeps the scrub from reaching its second page.
+func TestCorruptTableIsFoundBeforeTheReplicaVotes(t *testing.T) {
+	t.Parallel()
+	tickInterval := testTick
+	c := startCluster(t, clusterOptions{adjustConfig: func(config *storage.Config) {
+		config.TickInterval, config.RequestTimeout = tickInterval, testTimeout
+		config.KeyCacheBytes, config.LogSegmentBytes, config.LogRetentionBytes = 0, 1<<20, 0
+	}})
+	value := make([]byte, 64<<10)
+	for index := range 128 {
+		c.executeOnLeader(kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprintf("%03d", index), Value: value}, c.ids...)
+	}
+	c.requireEqualReplicas()
+	c.closeNode(nodeB)
+	largest := slices.MaxFunc(c.listStateFiles(nodeB, ".sst"), func(a, b faultfs.File) int { return cmp.Compare(a.SizeBytes, b.SizeBytes) })
+	corruptFiles(largest.Path, 0.9)(c, nodeB, faultfs.Image{})
+
+	tickInterval = time.Hour
+	c.startNodes(nodeB)
+	c.waitUntil("node B reports the corruption", c.machines[nodeB].isCorruptionReported.Load)
+	require.Equal(t, storage.RoleFailed, c.machines[nodeB].getShardStatus(0).Role)
+
+	tickInterval = testTick
+	c.closeNode(nodeB)
+	c.startNodes(nodeB)
+	c.requireEqualReplicas()
 }

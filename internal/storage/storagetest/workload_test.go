@@ -17,15 +17,20 @@ type workload struct {
 	hot, cold *kvtest.Load
 }
 
-// startWorkload writes the cold keys and starts the traffic on the hot ones.
-func (c *cluster) startWorkload() *workload {
-	c.t.Helper()
+func (c *cluster) newLoadConfig(keyPrefix string) kvtest.LoadConfig {
 	config := kvtest.LoadConfig{
-		ShardCount: len(c.replicas), KeyPrefix: "cold/", KeyCount: 200, ValueBytes: 400, Timeout: testTimeout, Seed: c.options.seed,
+		ShardCount: len(c.replicas), KeyPrefix: keyPrefix, KeyCount: 200, ValueBytes: 400, Timeout: testTimeout, Seed: c.options.seed,
 	}
 	for _, id := range c.ids {
 		config.Stores = append(config.Stores, c.machines[id])
 	}
+	return config
+}
+
+// startWorkload writes the cold keys and starts the traffic on the hot ones.
+func (c *cluster) startWorkload() *workload {
+	c.t.Helper()
+	config := c.newLoadConfig("cold/")
 	w := &workload{cluster: c, cold: kvtest.StartLoad(config)}
 	err := w.cold.WaitForWrites(100)
 	w.cold.Stop()

@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A replica that joins Raft without the report of a lost node may reuse terms and log indexes of which
+// that node holds other entries. Raft would not notice the difference. So the replica ignores that
+// node, which therefore cannot complete its recovery, until it reports an empty log. An empty file in
+// the data directory keeps this state across restarts.
+
+func formatLostMarker(peer NodeID) string { return fmt.Sprintf("lost-node-%d", peer) }
+
+// loadLostMarkers runs before the Raft loop.
+func (inc *incarnation) loadLostMarkers() error {
+	names, err := inc.config.FS.List(inc.config.DataDirectory)
+	for _, r := range inc.replicas {
+		for _, peer := range r.peers {
+			peer.isLost = slices.Contains(names, formatLostMarker(peer.session.peer))
+		}
+	}
+	return err
+}
+
+func (inc *incarnation) hasLostReplica(id NodeID) bool {
+	for _, r := range inc.replicas {
+		if peer := r.findPeer(id); peer != nil && peer.isLost {
+			return true
+		}
+	}
+	return false
+}
+
+// markExcusedPeers blocks the Raft loop for one file creation per lost node.
+func (r *replica) markExcusedPeers() error {
+	for _, peer := range r.peers {
+		if id := peer.session.peer; r.isExcused(peer) {
+			if !r.incarnation.hasLostReplica(id) {
+				if err := r.incarnation.node.directory.createEmptyFile(formatLostMarker(id)); err != nil {
+					return err
+				}
+			}
+			peer.isLost = true
+		}
+	}
+	return nil
+}
+
+// readmitLostPeer handles the end of the log that a lost peer reports.
+func (r *replica) readmitLostPeer(peer *replicaPeer, lastIndex uint64) {
+	inc, id := r.incarnation, peer.session.peer
+	if lastIndex != 0 {
+		if peer.session.refusedIncarnation != peer.session.peerIncarnation {
+			peer.session.refusedIncarnation = peer.session.peerIncarnation
+			inc.config.Logger.Error("a node that was declared lost has returned with data; restart it with an empty directory", "lost_node", id, "shard_id", r.shard)
+		}
+		return
+	}
+	if peer.isLost = false; !inc.hasLostReplica(id) {
+		d := inc.node.directory
+		if err := errors.Join(d.fs.RemoveAll(d.getPath(formatLostMarker(id))), d.syncDirectory(d.path)); err != nil {
+			peer.isLost = true
+			inc.stop(err)
+		}
+	}
+}
