@@ -5,9 +5,10 @@
 set -euo pipefail
 binary=$1
 shift
-[ $# -gt 0 ] || set -- boards:1:{10,1000}:50000:1024 boards:1:1048576:400:32 \
-  boards:20:{10,1000}:50000:512 boards:20:524288:800:8 boards:1000:{10,1000}:200000:16 boards:1000:15000:40000:4 \
-  {boards,commits,reads,hot-list,hot-put,churn,peer-mix,peer-write,peer-uniform}:0:0:50000:1024 hot-update:0:0:50000:16
+[ $# -gt 0 ] || set -- peer-uniform:1:{10,1000}:50000:256 peer-uniform:1:1048576:200:16 \
+  peer-uniform:20:{10,1000}:50000:128 peer-uniform:20:524288:400:4 peer-uniform:1000:{10,1000}:50000:8 peer-uniform:1000:15000:10000:4 \
+  boards:{1,20}:0:50000:256 boards:1000:0:50000:8 \
+  {boards,commits,reads,hot-list,hot-put,churn,peer-mix,peer-write,peer-uniform}:0:0:50000:256 hot-update:0:0:50000:16
 
 for case in "$@"; do
   IFS=: read -r workload transaction_keys value_bytes key_count concurrency <<<"$case"
