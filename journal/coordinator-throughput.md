@@ -1,0 +1,49 @@
+# Throughput through a coordinator
+
+## Problem
+
+The targets are 70% of the library's peak with gRPC and 50% with JSON. With about 400 µs per transaction in the library, the extra hop may
+cost 170 µs and 400 µs, counting both ends. The unit costs measured before any code gave 200 to 460 µs for a unary call of Connect over
+HTTP/2, and 14 to 41 µs for a message on a stream.
+
+## gRPC
+
+| option | |
+|---|---|
+| Tune the unary path | The profile has no peak: the goroutines of the HTTP/2 server, and a write each for headers, data and trailers. |
+| Serve gRPC with grpc-go | Not built. Its unary calls cost 90 to 150 µs, but sharing the port needs sniffing of HTTP/2 connections, and admission would exist twice. |
+| A unary batch call | Not built. A read would wait for the slowest commit of its batch. |
+| **A stream of batches, `Execute`** | Chosen. The five methods are unchanged, and each call in the stream passes the same admission and the same strict codec. |
+
+A message takes whatever is already queued, so an idle stream adds no delay. The coordinator sends every result before it ends a
+stream, which is what lets a final `resource_exhausted` or `invalid_argument` keep its meaning "executed nothing".
+
+**Failed: waiting for a fuller batch.** With 16 or more calls in progress, both ends waited up to 0.5 ms for half of them. Against nodes
+that only answer, on six busy cores, three of three runs at 20,000/s then collapsed to about 17,000/s with a p50 of 200 to 400 ms, while all
+three without the wait kept up. At 25,000/s one of three collapsed. The cause was not found, and the saving was at most 15 µs, so it was removed.
+
+## JSON
+
+protojson took about a fifth of the CPU at each end, since it handles base64 text rune by rune. Libraries that map JSON to Go structs differ
+from it in aliases, integer forms and duplicates, and strictness is part of the API. So `json.go` reads only the canonical form, with the
+tokenizer of `encoding/json/v2`, and passes everything else, including every error, to protojson. A fuzz test compares the two.
+
+`BenchmarkCodec`, six values of 500 bytes, one busy core, µs, three runs:
+
+| | protojson | `json.go` |
+|---|---|---|
+| decode | 66, 63, 65 | 35, 40, 39 |
+| encode | 47, 43, 46 | 17, 18, 16 |
+
+I expected a factor of five and got two: reflection and base64 remain. vtprotobuf was not tried for the API, since binary decoding costs 8 µs.
+
+## Result
+
+`boards` in a closed loop of 256, three nodes, everything on six busy cores, one run of 3 s each:
+
+| interface | transactions/s | share | µs of CPU per transaction |
+|---|---|---|---|
+| library | 9,981 | | 477 |
+| `Execute` | 9,202 | 92% | 537 |
+| unary gRPC | 6,055 | 61% | 829 |
+| JSON over HTTP/1.1 | 6,872 | 69% | 736 |
