@@ -50,6 +50,7 @@ func newScenario(t *testing.T, seed uint64, adjustments []func(*agent.Config)) *
 	config := agent.NewConfig(0, 0, 0, scenarioRetention)
 	config.RetryInterval, config.RewriteDelay, config.HistoryRetention = 20*time.Millisecond, 20*time.Millisecond, 50*time.Millisecond
 	config.CollectInterval, config.ScanInterval = 50*time.Millisecond, 500*time.Millisecond
+	config.CommitWindow = time.Hour // A script that delays a commit must reach its race, and not the maxCommitTs of its versions.
 	for _, adjust := range adjustments {
 		adjust(&config)
 	}
