@@ -45,10 +45,15 @@ with overlapping cases and late commits.
 
 ## Rate search
 
-Doubling uses 3 s probes and bisection 10 s probes. Bisection never looks above a failing rate, so a failure during doubling is
+At first, doubling used 3 s probes and bisection 10 s probes. Bisection never looks above a failing rate, so a failure during doubling is
 probed twice. The first version trusted the bracket's lower end: 8,000/s passed a 3 s probe, all four longer probes above it failed,
 and so did the timed run at 8,000/s. A long probe now confirms that end first. The search can still overestimate, so the
 result has `meets_limits`, and a figure without it must not be quoted as a peak.
+
+That version returned a rate within 5% of one that had failed, on the evidence of 10 s, for a run of 60 s. Now probes of 2 s and 5 s only locate the
+rate. One of 30 s must confirm it, each failure lowers it by 10%, and the result is 96% of what passed. The time comes from stopping a probe
+once its late or failed transactions exceed what the whole probe allows; that also keeps a probe at twice the peak from leaving a backlog.
+No margin helps against a neighbor: on six shared cores a rate confirmed at a p99 of 30 ms then ran at 102 ms.
 
 ## Faults
 

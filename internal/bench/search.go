@@ -108,9 +108,12 @@ func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter) (isMe
 	const checkInterval = 250 * time.Millisecond
 	probeContext, stopProbe := context.WithCancel(ctx)
 	defer stopProbe()
+	duration := meter.end.Sub(meter.start)
+	stopTime := make(chan time.Time, 1)
 	go func() {
+		defer func() { stopTime <- time.Now() }()
 		for sleepContext(probeContext, checkInterval) == nil {
-			if meter.hasExceededLimits(&r.options, rate*meter.end.Sub(meter.start).Seconds()) {
+			if meter.hasExceededLimits(&r.options, rate*duration.Seconds()) {
 				stopProbe()
 			}
 		}
@@ -121,8 +124,8 @@ func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter) (isMe
 	}
 	summary := meter.summarize()
 	isMet = !isStopped && r.options.meetsLimits(summary)
-	duration := meter.end.Sub(meter.start)
-	elapsed := min(time.Since(meter.start), duration)
+	stopProbe()
+	elapsed := min((<-stopTime).Sub(meter.start), duration)
 	summary.TransactionsPerSecond *= duration.Seconds() / elapsed.Seconds()
 	r.logf("probe %7.0f/s for %4.1f s  %s  within the limits: %t", rate, elapsed.Seconds(), summary.formatLine(), isMet)
 	return isMet, nil
