@@ -133,7 +133,7 @@ func (a *attempt) finalizeKeys() {
 // lockKeys writes a tentative version to every key, in parallel. It writes nothing while it knows
 // of another lock, and never waits while it holds one. Its CAS also finalizes a decided predecessor.
 func (a *attempt) lockKeys(ctx context.Context) error {
-	for pending := slices.Clone(a.keys); len(pending) > 0; {
+	for pending, isRetry := slices.Clone(a.keys), false; len(pending) > 0; isRetry = true {
 		// The CAS validates this read, so it needs no quorum.
 		if err := a.collectKeys(ctx, pending, kv.GetRelaxed); err != nil {
 			return err
@@ -161,10 +161,10 @@ func (a *attempt) lockKeys(ctx context.Context) error {
 				k.stored, k.version, k.isLocked = records[index], results[index].Version, true
 			}
 		}
-		// A mismatch is often the predecessor's own finalization, so those keys get another try. The
+		// A mismatch is often the predecessor's own finalization, so those keys get one more try. The
 		// writes of an update depend on what it read, so it starts again.
 		pending = slices.DeleteFunc(pending, func(k *keyState) bool { return k.isLocked })
-		if len(pending) > 0 && a.transaction.Kind == workload.Update {
+		if len(pending) > 0 && (isRetry || a.transaction.Kind == workload.Update) {
 			a.conflict = pending[0]
 			return jubilee.ErrConflict
 		}
