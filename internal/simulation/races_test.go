@@ -422,3 +422,27 @@ func TestRaceChunkIsDeletedDuringLoad(t *testing.T) {
 		s.Equal([]int64{2}, getCounters(waitForRead().Result.States))
 	}, func(config *agent.Config) { config.MaxInlineBytes, config.CacheBytes = 1, 0 })
 }
+
+// The store may reorder a batch unless it has a final Get.
+func TestRaceOwnershipCheckFollowsTheCASOfItsBatch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		waitForCAS := s.holdNextCAS(record.GetDataKey(s.keys[0]))
+		waitForCommit := s.startCommit(s.addWaitingClient(), s.newIncrement())
+		held := waitForCAS()
+		if !held.batch.HasFinalGet {
+			shard, done := s.store.getKey(held.host.zone, record.ShardKey).getCurrent(), held.done
+			held.done = func(results []kv.Result, err error) {
+				results[len(results)-1] = kv.Result{Value: shard.value, Version: shard.version}
+				done(results, err)
+			}
+		}
+		prepares := s.holdMessages(func(e envelope) bool { return isPrepare(e) && e.message.Shard == 0 })
+		s.deposeSilently(0)
+		s.requireCounters(0)
+		held.executeNow()()
+		s.runFor(20 * time.Millisecond)
+		prepares.isStopped = true
+		s.NoError(waitForCommit().Err)
+		s.requireCounters(1, 1)
+	})
+}

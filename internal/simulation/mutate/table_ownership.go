@@ -87,7 +87,7 @@ var ownershipMutations = []mutation{
 		"needsCheck || outcome.GetCommitTs() == 0 && outcome.GetState() != message.Outcome_EXPIRED"),
 	newMutation("O3.abortedAsExpired", "TestRaceRecreatedAbortIsNotReported", "agent/statusrequest.go",
 		"outcome.CommitTs == 0 && a.mayHaveExpired(id) {", "false {"),
-	newMutation("O3.checkLast", "all", "agent/store.go",
+	newMutation("O3.checkLast", "TestRaceOwnershipCheckFollowsTheCASOfItsBatch", "agent/store.go",
 		"HasFinalGet: isChecked", "HasFinalGet: false"),
 	newMutation("O4.timedOut", "all", "agent/store.go",
 		"func() { *queue = append(*queue, submitted...) }",
