@@ -66,9 +66,10 @@ func (s *benchmarkShard) SendReply(to Address, reply *message.Message) {
 func (s *benchmarkShard) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 	results := make([]kv.Result, len(batch.Operations))
 	for index, operation := range batch.Operations {
-		if operation.Kind == kv.Get || operation.Kind == kv.GetRelaxed {
+		switch operation.Kind {
+		case kv.Get, kv.GetRelaxed:
 			results[index] = s.records[operation.Key]
-		} else if operation.Kind == kv.CompareAndSwap {
+		case kv.CompareAndSwap:
 			s.lastVersion++
 			s.writtenBytes += len(operation.Value)
 			results[index].Version = s.lastVersion
