@@ -55,6 +55,9 @@ rate. One of 30 s must confirm it, each failure lowers it by 10%, and the result
 once its late or failed transactions exceed what the whole probe allows; that also keeps a probe at twice the peak from leaving a backlog.
 No margin helps against a neighbor: on six shared cores a rate confirmed at a p99 of 30 ms then ran at 102 ms.
 
+Checking 6 million synthetic events, a minute at 100,000/s, took 7.3 s and 4.1 GB on six cores with `GOGC=50`, which bench now sets for the
+check, and 8.4 s and 5.1 GB with 200 (one run each). A full search at that rate adds about twice as many events.
+
 ## Faults
 
 One fault at a time is easy to read but never tests a rebuild over a bad network. Unrestricted overlap can destroy two replicas of
