@@ -6,7 +6,7 @@
 its own reference, on the same data and machine. The orphans come on top of the load, so that they do not lower throughput by
 replacing it. With `--slow-writer-delay 2s`, half of them are live writers that race with their own abort.
 
-`--scenario client-crash` abandons 300 consecutive commits at random steps, once per second. The cluster sees the messages that a dying
+`--scenario client-crash` adds the 300 in one burst per second, each abandoned at a random step. The cluster sees the messages that a dying
 process would leave, except that the connection stays open; agents do not use connection state.
 
 `GetOutcome` cannot measure the time to settle: an agent aborts one attempt, and the ID stays undecided because its owner may retry.

@@ -26,7 +26,7 @@ const (
 	ScenarioOverload = "overload"
 	// ScenarioOrphans adds Options.AbandonRate abandoned commits per second. The other phases have none.
 	ScenarioOrphans = "orphans"
-	// ScenarioClientCrash abandons Options.AbandonRate consecutive commits, once per second.
+	// ScenarioClientCrash adds a burst of Options.AbandonRate abandoned commits, once per second.
 	ScenarioClientCrash = "client-crash"
 	// ScenarioCutShard makes all replicas of one shard unreachable.
 	ScenarioCutShard = "cut-shard"
@@ -39,6 +39,8 @@ var scenarioNames = []string{ScenarioOverload, ScenarioOrphans, ScenarioClientCr
 
 const (
 	defaultScenarioAbandonRate = 300
+	// crashFraction is the share of abandoned commits among the arrivals during a crash.
+	crashFraction = 0.4
 	// scenarioMaxOutstanding is above the clients' own bounds, so that they refuse and the generator does not shed.
 	scenarioMaxOutstanding = 1 << 16
 	scenarioSampleInterval = 250 * time.Millisecond
@@ -118,7 +120,7 @@ func (s *scenario) shapeLoad(rate float64, scheduledTime time.Time) float64 {
 		rate += abandonRate
 		fraction = abandonRate / rate
 	case s.remainingCrashCount > 0:
-		fraction = 1
+		rate, fraction = rate/(1-crashFraction), crashFraction
 	case !scheduledTime.Before(s.nextCrashTime):
 		s.nextCrashTime, s.remainingCrashCount = s.nextCrashTime.Add(time.Second), int(abandonRate)
 	}

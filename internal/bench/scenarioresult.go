@@ -43,8 +43,8 @@ func (r *ScenarioResult) addRows(addRow func(name, format string, arguments ...a
 			phase.MaxBlockedKeys, phase.LastBlockedKeys, phase.MaxUndecidedSeconds, phase.MaxNodeResidentMiB, phase.MaxBenchResidentMiB)
 	}
 	getRatio := func(value, reference float64) float64 { return value / max(reference, 1e-9) }
-	addRow(r.Name, "during/before: throughput %.3f, commit p99 %.2f, read p99 %.2f; success %.3f%%; %d abandoned; refusal p50 %.1f p99 %.1f ms",
-		getRatio(during.TransactionsPerSecond, before.TransactionsPerSecond), getRatio(during.CommitP99Ms, before.CommitP99Ms),
+	addRow("scenario", "%s, during/before: throughput %.3f, commit p99 %.2f, read p99 %.2f; success %.3f%%; %d abandoned; refusal p50 %.1f p99 %.1f ms",
+		r.Name, getRatio(during.TransactionsPerSecond, before.TransactionsPerSecond), getRatio(during.CommitP99Ms, before.CommitP99Ms),
 		getRatio(during.ReadP99Ms, before.ReadP99Ms), 100*(1-during.FailedFraction), during.AbandonedCount, during.RefusalP50Ms, during.RefusalP99Ms)
 	if len(r.AffectedShards) > 0 {
 		addRow("outage", "%.2f s on shards %v; errors at most %.0f ms after the deadline; %d name no such shard  %s",
