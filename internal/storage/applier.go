@@ -17,6 +17,9 @@ const (
 	maxInlineBytes   = 1 << 20
 )
 
+// A deferred batch of entries waits for the next tick, or until maxDeferredApplies are queued.
+const maxDeferredApplies = 8
+
 // errNeedsDisk means that an entry cannot be applied without I/O.
 var errNeedsDisk = errors.New("entry needs disk I/O")
 
@@ -67,7 +70,10 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 	r.dispatchedIndex = entries[len(entries)-1].GetIndex()
 	proposals := r.listProposals(entries)
 	isApplierIdle := r.queuedApplyCount == 0 && !r.hasQueuedChunk && a.incoming.writer == nil
-	if isApplierIdle && len(entries) <= maxInlineEntries && getEntriesBytes(entries) <= maxInlineBytes {
+	isSmall := len(entries) <= maxInlineEntries && getEntriesBytes(entries) <= maxInlineBytes
+	// No request waits for a follower's state. On a busy node it is updated in larger steps, beside the loop.
+	isDeferred := isSmall && r.leadership == nil && inc.pacer.pause == maxPause
+	if isApplierIdle && isSmall && !isDeferred {
 		// Any other error recurs on the goroutine, which ends the incarnation.
 		if a.applyEntries(entries, proposals, false) == nil {
 			r.finishApply(message)
@@ -75,19 +81,25 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 		}
 	}
 	r.queuedApplyCount++
-	a.tasks.pushItem(func() error {
+	a.tasks.pushLazily(func() error {
 		if err := a.applyEntries(entries, proposals, true); err != nil {
 			return err
 		}
 		if a.appliedIndex.Load() >= a.incoming.index {
 			a.incoming.discardFiles()
 		}
-		inc.events.pushItem(func() {
+		inc.events.pushLazily(func() {
 			r.queuedApplyCount--
 			r.finishApply(message)
 		})
+		if !isDeferred {
+			inc.events.wakeConsumer()
+		}
 		return nil
 	})
+	if !isDeferred || r.queuedApplyCount%maxDeferredApplies == 0 {
+		a.tasks.wakeConsumer()
+	}
 }
 
 func (r *replica) finishApply(message *raftpb.Message) {

@@ -185,6 +185,9 @@ func (r *replica) handleTick() {
 	if r.raft == nil {
 		return
 	}
+	if r.queuedApplyCount > 0 {
+		r.applier.tasks.wakeConsumer()
+	}
 	isHeartbeatTick := r.incarnation.tickCount%heartbeatTicks == 0
 	if r.leadership == nil {
 		r.raft.Tick()
