@@ -234,6 +234,9 @@ func (inc *incarnation) flushOutput() {
 	for _, s := range inc.sessions {
 		s.flushFrame()
 	}
+	if cap(inc.frameBuffer) > frameTargetBytes {
+		inc.frameBuffer = nil
+	}
 }
 
 func (inc *incarnation) handleTick() {

@@ -73,6 +73,7 @@ func (p *pipeline) newProposal(lastIndex uint64) *proposal {
 // evaluateBatch adds batch, whose keys have been found, to current.
 func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *commandEncoder) {
 	batch.results = make([]kv.Result, len(batch.operations))
+	encoder.command = slices.Grow(encoder.command, batch.sizeBytes)
 	for index, operation := range batch.operations {
 		// A follower looks up the base of a delta before it applies the entry, so a record of the same
 		// entry cannot be one.

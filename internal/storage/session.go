@@ -56,11 +56,9 @@ func (s *session) flushFrame() {
 func (s *session) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoint) {
 	frame.Sender = &storagepb.Endpoint{Incarnation: s.incarnation.id, Epoch: s.epoch}
 	frame.Recipient = recipient
-	encoded := encodeFrame(s.incarnation.frameBuffer, frame)
-	s.incarnation.config.Network.Send(s.peer, encoded)
-	if cap(encoded) <= frameTargetBytes {
-		s.incarnation.frameBuffer = encoded
-	}
+	inc := s.incarnation
+	inc.frameBuffer = encodeFrame(inc.frameBuffer, frame)
+	inc.config.Network.Send(s.peer, inc.frameBuffer)
 }
 
 // acceptFrame reports whether the payload of frame may be used. If not, it answers with an empty
