@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -96,16 +97,25 @@ func (n *network) unblockLinks() {
 	clear(n.blocked)
 }
 
+// maxInspectedBytes is the size above which a message is neither copied nor decoded for the filters.
+// That work runs on the sender's Raft loop, and takes seconds for the largest batch under -race.
+const maxInspectedBytes = 16 << 20
+
 func (n *network) sendMessage(route link, data []byte) {
 	sent := message{link: route, data: data, frame: &storagepb.Frame{}}
-	if err := sent.frame.UnmarshalVT(data[frameHeaderBytes:]); err != nil || len(data) > storage.MaxMessageBytes {
+	var err error
+	if len(data) <= maxInspectedBytes {
+		sent.data, err = bytes.Clone(data), sent.frame.UnmarshalVT(data[frameHeaderBytes:])
+	}
+	if err != nil || len(data) > storage.MaxMessageBytes {
 		n.reportErrorf("node %d sent an invalid message of %d bytes: %v", route.from, len(data), err)
 	}
 	for _, delay := range n.drawDelays(sent) {
 		if delay == 0 {
 			n.receive(sent)
 		} else {
-			time.AfterFunc(delay, func() { n.receive(sent) })
+			delayed := message{link: route, data: bytes.Clone(data), frame: sent.frame}
+			time.AfterFunc(delay, func() { n.receive(delayed) })
 		}
 	}
 }

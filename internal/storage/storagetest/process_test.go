@@ -1,7 +1,6 @@
 package storagetest
 
 import (
-	"bytes"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -56,7 +55,7 @@ func (p *process) Send(to nodeID, data []byte) {
 	p.pauseMutex.RLock()
 	defer p.pauseMutex.RUnlock()
 	if !p.isDead.Load() {
-		p.network.sendMessage(link{p.id, to}, bytes.Clone(data))
+		p.network.sendMessage(link{p.id, to}, data)
 	}
 }
 
