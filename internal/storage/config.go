@@ -75,6 +75,9 @@ type Config struct {
 	KeyCacheBytes int64
 	// SnapshotChunkBytes is the target size of one snapshot message. The default is 1 MiB.
 	SnapshotChunkBytes int64
+
+	// deferredApplyRate is the operations per second above which followers apply beside the Raft loop.
+	deferredApplyRate float64
 }
 
 func (c *Config) applyDefaults() {
@@ -93,6 +96,7 @@ func (c *Config) applyDefaults() {
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 512<<20)
 	c.BlockCacheBytes = cmp.Or(c.BlockCacheBytes, 256<<20)
 	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
+	c.deferredApplyRate = cmp.Or(c.deferredApplyRate, 32_000)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
 }
 

@@ -79,3 +79,14 @@ func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
 	require.False(t, hasSentValue.Load(), "an unchanged range was replicated again")
 	require.Zero(t, c.getStatus(3).DiskFailureCount)
 }
+
+func TestNewLeaderEvaluatesAgainstItsDeferredEntries(t *testing.T) {
+	c := startCluster(t, 1, func(config *Config) { config.deferredApplyRate = -1 })
+	c.createKeys(0, "key", 3*maxDeferredApplies+1)
+	c.isIsolated[1].Store(true)
+	for index := range 3*maxDeferredApplies + 1 {
+		require.True(t, c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("key", index)}).Mismatch)
+	}
+	c.isIsolated[1].Store(false)
+	c.waitUntilIdentical()
+}
