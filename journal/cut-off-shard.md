@@ -45,6 +45,8 @@ The hot value is unavailable for about 1.7 s, which is the p99 of that phase.
 `boards` at 20,000/s with 102 shards, 1.2 million keys and `--ids random`, a 10 s cut on the idle VM: 100% success, commit p99 36 ms
 (38 ms after the cut), no blocked key. Errors of the affected transactions came at most 28 ms after their deadline.
 
+With `--ids home`, at 3,000/s on three nodes and six shared cores: 100% success, no blocked key, and all 511 errors named the shard.
+
 ## Errors that named no shard, or the wrong one
 
 - A closure under a caller's ID whose read timed out reported only "deadline exceeded": the rollback was canceled before it

@@ -23,6 +23,9 @@ An otherwise idle 32-core VM, 6 storage nodes, 400,000 keys, `--slow-writer-dela
 | `hot-list`, 10,000/s | 1 s | 1.001 | 1.53 | 1.54 | 1.25 s |
 | `hot-list`, 10,000/s | 250 ms | 0.997 | 1.17 | 1.19 | 1.25 s |
 
+With `client-crash` at 4,000/s on three nodes and six shared cores, the same ratios were 1.000, 1.10 and 1.28 for `boards`, and 1.001, 0.82
+and 0.66 for `hot-list`. The oldest undecided version was 1.18 s old.
+
 Nobody waits for an orphan unless a condition overlaps it, so `boards` needed no change. On `hot-list` every orphan is on the list. A few
 hundred of them were in its record at any time, and each CAS wrote them again. A first attempt on a hot key is therefore aborted at its
 first review, unless commits are so slow that 16 of their latencies have not passed. A live writer that is that slow retries, and

@@ -50,7 +50,12 @@ With default settings on a real cluster, none of these was refused: 6,000 concur
 
 ## Limits
 
-- A coordinator can refuse only what reaches it. In the two gRPC rows, calls queued in the caller's four HTTP/2 connections. Goodput
-  held, but calls timed out there. A caller should bound its calls per connection.
+- A coordinator can refuse only what reaches it. In the two gRPC rows, calls took longer than the coordinators' queues explain, so
+  they apparently waited in the caller's four HTTP/2 connections. Goodput held, but some timed out.
+- A refusal over JSON still costs an HTTP exchange. On six shared cores, `boards` at 6,000 and then 12,000/s delivered 6,447/s, but refusals
+  took 2.4 s at the median and the bench grew to 2 GB. From 8,000/s, already above the peak, goodput fell from 5,471/s to 3,183/s and most
+  failures were timeouts. With `--max-outstanding 1024`, the first load delivered 8,401/s and recovered at once. So callers must bound their
+  own concurrency; `docs/api.md` says so.
+- HTTP/2 receive windows of 4 MiB instead of 1 MiB gave a refusal p99 of 211 ms against 362 ms on busy cores, within the noise. Not kept.
 - The limit counts calls and not bytes, and stays above about 40 calls per client.
 - A cluster whose latency varies by far more than 50 ms at any load, for a quarter of the calls, is throttled as if it were overloaded.
