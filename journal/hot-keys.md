@@ -13,6 +13,19 @@ While reading that code we found a second stall. A Prepare does not refresh vers
 (C2), so on a key that nobody reads, one orphan held back folding until its review after 250 ms. At 20,000 commits/s that
 exceeds the 1,024 versions. A key with 8 unfolded commits now asks about their blockers.
 
+That first fix asked only about the blockers of the oldest commit, and folded at the key's next change, so a backlog
+drained one step at a time. It showed as `hot-put` having a worse tail with `--ids home` (p99 47 to 80 ms at 20,000/s) than with
+random IDs (29 to 75 ms). Asking about the newest commit's blockers too, and folding again at once, gave 18,227 and 19,147
+commits/s against 15,710 and 16,939 (3 nodes, 400 outstanding, 12 busy cores, alternating).
+
+## Whole-list reads took the hot shard's loop
+
+On a cluster, `hot-list` at 10,000 members reached only 61% of its rate at 100 (28,271 against 46,554 transactions/s, medians
+of three), although the agent's benchmark below is flat. The 1% of reads that return the whole list were the cause: sizing
+and encoding their entries, three passes of cache misses, took 40% of the loop. The agent no longer sizes a reply that cannot
+exceed the limit, and two workers encode replies of 256 entries or more. On 3 nodes the rate at 10,000 members went from 15,906
+to 25,393 transactions/s (one run each, busy machine).
+
 ## The agent's cost does not grow with the list
 
 `go test ./internal/agent -bench Hot -cpu 1 -benchtime 60000x`: one member change and one member read per operation, five

@@ -10,6 +10,9 @@ import (
 	"jubilee.example/jubilee/internal/record"
 )
 
+// maxUnmeasuredKeys items cannot exceed MaxReplyBytes, even if encoding doubles their size.
+const maxUnmeasuredKeys = record.MaxReplyBytes / (2 * record.MaxItemBytes)
+
 type readPhase uint8
 
 const (
@@ -178,6 +181,9 @@ func (r *readRequest) buildReply() *message.Message {
 		selected := &states[index]
 		selectState(selected, state, r.body.Keys[index], footprint)
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
+		if len(r.pins) <= maxUnmeasuredKeys {
+			continue
+		}
 		if sizeBytes += selected.SizeVT(); sizeBytes > record.MaxReplyBytes {
 			return wrapFailure(&message.Failure{
 				Reason: message.Failure_INVALID,

@@ -139,6 +139,7 @@ func (a *Agent) foldVersions(k *keyState) {
 	}
 	if len(k.committed) >= maxQuietBacklog {
 		a.refreshFoldBlockers(k)
+		a.foldUnblockedVersions(k) // A status key on this shard answers at once.
 	}
 }
 
@@ -161,12 +162,12 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 	k.committed = unfolded
 }
 
-// refreshFoldBlockers asks about the versions that hold back the oldest committed one. Without this,
+// refreshFoldBlockers asks about the versions that hold back the committed ones. Without this,
 // one orphan on a key that nobody reads would fill its record until the orphan's next review.
 func (a *Agent) refreshFoldBlockers(k *keyState) {
-	oldest := k.committed[0]
+	oldest, newest := k.committed[0], k.committed[len(k.committed)-1]
 	for _, v := range k.undecided {
-		if v.state == versionUndecided && v.blocksFolding(oldest) {
+		if v.state == versionUndecided && (v.blocksFolding(oldest) || v.blocksFolding(newest)) {
 			a.requestRefresh(v.attempt, a.clock.Read())
 		}
 	}

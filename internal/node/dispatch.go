@@ -56,7 +56,7 @@ func (o *outbox) SendRequest(request *message.Message, isRetry bool) {
 }
 
 func (o *outbox) SendReply(to agent.Address, reply *message.Message) {
-	if connection := o.node.transport.GetConnection(uint64(to)); connection != nil {
+	if connection := o.node.transport.GetConnection(uint64(to)); connection != nil && !o.node.encoder.offerReply(connection, reply) {
 		connection.Send(transport.ChannelProtocol, reply, &o.batch)
 	}
 }

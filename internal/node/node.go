@@ -68,13 +68,14 @@ type Node struct {
 	clusterTime *clustertime.Estimator
 	gossiper    *gossip.Gossiper
 	adminServer *admin.Server
+	encoder     replyEncoder
 
 	leaders      []atomic.Uint32 // By shard; 0 if unknown.
 	cutOffShards []atomic.Bool   // By shard.
 	faultsMutex  sync.Mutex      // Serializes SetFaults.
 
-	stopGossip  context.CancelFunc
-	gossipGroup sync.WaitGroup
+	stopWorkers context.CancelFunc
+	workers     sync.WaitGroup
 }
 
 // Start opens the data directory and serves until Close. It does not wait for other nodes.
@@ -100,8 +101,11 @@ func Start(config Config) (*Node, error) {
 	}
 	n.transport.Serve(listener)
 	var ctx context.Context
-	ctx, n.stopGossip = context.WithCancel(context.Background())
-	n.gossipGroup.Go(func() { n.gossiper.Run(ctx) })
+	ctx, n.stopWorkers = context.WithCancel(context.Background())
+	n.workers.Go(func() { n.gossiper.Run(ctx) })
+	for range encoderCount {
+		n.workers.Go(func() { n.encoder.runWorker(ctx) })
+	}
 	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
 		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,
 		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
@@ -138,11 +142,12 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	cluster := config.Cluster
 	n := &Node{
 		config:       config,
+		encoder:      make(replyEncoder, maxQueuedReplies),
 		startTime:    time.Now(),
 		clusterTime:  clustertime.New(len(cluster.StorageNodes), clustertime.NewSystemClock()),
 		leaders:      make([]atomic.Uint32, cluster.ShardCount),
 		cutOffShards: make([]atomic.Bool, cluster.ShardCount),
-		stopGossip:   func() {},
+		stopWorkers:  func() {},
 	}
 	n.transport = transport.New(transport.Config{
 		Cluster: cluster, Credentials: nodeCredentials, Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, Logger: config.Logger,
@@ -212,8 +217,8 @@ func (n *Node) Close() (err error) {
 	if store := n.store.Load(); store != nil {
 		err = store.Close()
 	}
-	n.stopGossip()
-	n.gossipGroup.Wait()
+	n.stopWorkers()
+	n.workers.Wait()
 	n.transport.Close()
 	n.adminServer.Wait()
 	n.agents.Close()

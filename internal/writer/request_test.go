@@ -37,9 +37,9 @@ func TestSilentStatusShardRetractsEarlyAndPreparesNothing(t *testing.T) {
 	h.requireIdle()
 }
 
-// markDown returns after a read of shard has timed out.
-func (h *harness) markDown(shard int) {
-	read := h.startRead(shard)
+// markShardOneDown returns after a read of shard 1 has timed out.
+func (h *harness) markShardOneDown() {
+	read := h.startRead(1)
 	h.advanceTime(2 * testTimeout)
 	require.ErrorIs(h.t, read.Err, ErrShardUnavailable)
 	h.requireIdle()
@@ -48,7 +48,7 @@ func (h *harness) markDown(shard int) {
 
 func TestRetryOfCommittedIDNeedsOnlyTheStatusShard(t *testing.T) {
 	h := newHarness(t)
-	h.markDown(1)
+	h.markShardOneDown()
 	commit := h.startCommit(CommitRequest{ID: newTestID(0), Writes: newPuts(1, 2)})
 	query := h.expectMessages("Status 0", "Probe 1")[0]
 	h.replyOutcome(query, &message.Outcome{State: message.Outcome_ABORTED, CommitTs: 70, Digest: commit.plan.digest})
@@ -58,7 +58,7 @@ func TestRetryOfCommittedIDNeedsOnlyTheStatusShard(t *testing.T) {
 func TestParkedRequestsAreBounded(t *testing.T) {
 	h := newHarness(t)
 	h.writer.config.MaxParkedRequests = 1
-	h.markDown(1)
+	h.markShardOneDown()
 	parked, refused := h.startRead(1), h.startRead(1)
 	h.advanceTime(0)
 	require.False(t, parked.isDone)
@@ -125,7 +125,7 @@ func TestElectionRetractsWithoutWaitingForAProbe(t *testing.T) {
 func TestBacklogOfAnOutageResumesGradually(t *testing.T) {
 	const readCount = 200
 	h := newHarness(t)
-	h.markDown(1)
+	h.markShardOneDown()
 	for range readCount {
 		h.startRead(1)
 	}
@@ -212,7 +212,7 @@ func TestClosureWithCallerIDNamesTheShardOfItsFailedRead(t *testing.T) {
 
 func TestTimeoutAfterAnOutageNamesTheShardThatWasDown(t *testing.T) {
 	h := newHarness(t)
-	h.markDown(1)
+	h.markShardOneDown()
 	read := h.startRead(0, 1)
 	h.replyOutcome(h.takeMessages("Probe 1")[0], &message.Outcome{State: message.Outcome_EXPIRED})
 	h.advanceTime(0)
