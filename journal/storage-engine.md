@@ -58,3 +58,37 @@ syncs to. One shard is flushed for each share of log growth instead.
 The three changes were built together, so I have no separate gain for each. The first pair understates it: the baseline was
 saturated and so had large batches, and the new code spent its savings on smaller ones. Applying a write on a follower takes
 about 2 µs, and evaluating and proposing a CAS 4 µs.
+
+### Near the limits
+
+The same idle VM, later, with faster agents and clients too. 12 s after 8 s of warm-up, one run each; no run failed its check.
+
+| Offered | Variant | Achieved | Per core | Storage CPU (µs) | Disk (MB/s) | Commit p50, p99 (ms) | Read p50, p99 (ms) |
+|---|---|---|---|---|---|---|---|
+| 30,000 | | 29,986 | 1,737 | 440 | 287 | 14, 58 | 6.3, 41 |
+| 45,000 | | 44,887 | 2,164 | 349 | 407 | 17, 57 | 7.8, 37 |
+| 45,000 | `--lease-reads` | 45,052 | 2,111 | 345 | 417 | 14, 50 | 2.6, 23 |
+| 60,000 | | 53,178 | 2,323 | 316 | 474 | 157, 305 | 117, 254 |
+| 60,000 | `GOMAXPROCS=6` | 52,939 | 2,352 | 331 | 478 | 160, 288 | 122, 244 |
+| 20,000 | `--cache-mib 42`, `GOMEMLIMIT=500MiB` | 15,699 | 738 | 1,180 | 780 | 549, 721 | 479, 642 |
+
+The disk takes 18 KB per commit, against the roofline's 14 KB for the log alone.
+
+**Data ten times the caches reaches 30% of the cached rate, not the 50% of the target.** With 1.6 MB per shard, a record
+is flushed before its rewrite, and compactions merge small flushes into a large level: 100 KB per commit. The ratio should be
+better with the default caches and ten times the data, which I did not run. The page cache was not limited.
+
+**Lease reads** save no CPU on one machine, where read rounds share frames with writes. They cut the median read to a
+third. They stay off: they make reads depend on clocks, and rule out the early election after a broken connection.
+`TestRandomFaults -lease-reads` passed 100 seeds, with one clock for all nodes.
+
+**Follower applies beside the loop.** At 53,000/s nine cores were idle. Extrapolating the profiles put the Raft loop at 0.8
+cores, so above 32,000 operations/s followers apply on their own goroutines, eight batches at a time. Forced on at
+16,000 transactions/s on shared cores, it took the loop from 0.30 and 0.31 cores to 0.26 and 0.23, and cost 1-3% more CPU in all.
+Its effect on the peak was not measured.
+
+## A regression
+
+Under `-race`, the 40 MiB batch of the conformance suite lost leadership in three runs of three. The Raft loop stalled for 8.7 s,
+6.3 s of it while sending: reusing the frame buffer had made the test's network copy each message once more, on that loop, and
+each copy page-faults. Both the store and the test's network now copy less; the test's timeouts are unchanged.

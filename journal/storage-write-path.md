@@ -1,5 +1,7 @@
 # The store's write path
 
+This describes the baseline. [storage-engine.md](storage-engine.md) and [storage-pacing.md](storage-pacing.md) continue it.
+
 All figures are from `internal/storage` benchmarks: three nodes in one process, a shared 32-core VM with
 load averages from 17 to 180. Wall times are noisy; CPU and frame counts repeat better. The variants were
 built with `go build -overlay` from the one-line changes named here, and run alternately three times.
