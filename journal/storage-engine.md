@@ -89,6 +89,6 @@ Its effect on the peak was not measured.
 
 ## A regression
 
-Under `-race`, the 40 MiB batch of the conformance suite lost leadership in three runs of three. The Raft loop stalled for 8.7 s,
+Under `-race`, the 40 MiB batch of the conformance suite lost leadership in three runs of the whole package. The Raft loop stalled for 8.7 s,
 6.3 s of it while sending: reusing the frame buffer had made the test's network copy each message once more, on that loop, and
 each copy page-faults. Both the store and the test's network now copy less; the test's timeouts are unchanged.
