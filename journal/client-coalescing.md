@@ -73,3 +73,7 @@ With a pool, `BenchmarkReadLargeFrame` takes 3.3 µs instead of 30 for 100 KiB, 
 The profile is flat: system calls 11%, allocation 13%, the scheduler 11%, the state machines about 20%, the generator 5%. Most of it is
 cache misses, since a transaction passes through three to five cores. At 5,000/s nothing batches, and a transaction costs 320 to 400 µs,
 as before.
+
+The final code against the start, alternated at 30,000/s on six shared cores: 96, 78 and 82 µs against 142, 136 and 122. The goal of 50 µs is not met.
+Offered 150,000/s on the idle VM, the first coalescing rule delivered 128,000 to 156,000/s, with queues and shedding; the start plus headroom delivered
+71,000 to 120,000. The final rule was not run at that rate, and fewer than 32 stripes were not tried on that VM.

@@ -47,3 +47,16 @@ I expected a factor of five and got two: reflection and base64 remain. vtprotobu
 | `Execute` | 9,202 | 92% | 537 |
 | unary gRPC | 6,055 | 61% | 829 |
 | JSON over HTTP/1.1 | 6,872 | 69% | 736 |
+
+Then the nodes became faster, which makes the same hop a larger share. Closed loop of 512, otherwise as above, three alternating runs:
+
+| interface | transactions/s | share of the library in the same round | µs of CPU per transaction |
+|---|---|---|---|
+| library | 17,059, 17,432, 18,571 | | 305, 257, 289 |
+| `Execute` | 15,072, 11,280, 10,470 | 88%, 65%, 56% | 316, 466, 501 |
+| unary gRPC | 8,513, 10,157, 10,726 | 50%, 58%, 58% | 621, 532, 493 |
+| JSON | 8,007, 9,388, 10,572 | 47%, 54%, 57% | 528, 587, 510 |
+
+Two further runs gave 55% and 46% for `Execute`, and one gave 39% for JSON. **So neither target is shown to hold**; these shared cores are too noisy to
+decide it, and an idle machine was not available. Random IDs alone cost the library 10% (one run). A coordinator's profile is flat. Its largest
+avoidable parts are the stack growth of each call's goroutine, 6.5%, and the repeated `proto.Size`, 5.5%.
