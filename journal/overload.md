@@ -45,6 +45,10 @@ An otherwise idle 32-core VM, 6 storage nodes, 400,000 keys, thirds of 5 s, one 
 In the library rows, every failure was a refusal or a step skipped after one. Latency counts from the scheduled start, so it includes the
 generator's own delay; the first row ran while the host withheld 76 s of CPU time.
 
+`hot-list` through gRPC streams, on three nodes and six shared cores, delivered 16,147/s at 16,000/s offered and 13,880/s at twice that: refusals
+take CPU time from the same cores. They took 31 ms at the median. In that phase 1,164 of 87,425 failures were not refusals: a shard counted as down
+for a moment, and the bound on waiting requests was reached. The cause was not found.
+
 With default settings on a real cluster, none of these was refused: 6,000 concurrent commits on distinct keys (1.2 s), 6,000 on one list
 (0.4 s), 1,000 closures on one key (4.1 s). Sixteen concurrent commits of 16 MiB took 12 s on busy cores; before this work, none finished in 40 s.
 
