@@ -63,3 +63,9 @@ With default settings on a real cluster, none of these was refused: 6,000 concur
 - HTTP/2 receive windows of 4 MiB instead of 1 MiB gave a refusal p99 of 211 ms against 362 ms on busy cores, within the noise. Not kept.
 - The limit counts calls and not bytes, and stays above about 40 calls per client.
 - A cluster whose latency varies by far more than 50 ms at any load, for a quarter of the calls, is throttled as if it were overloaded.
+
+## A burst on one key was refused by the agent
+
+`TestBurstIsNotRefused` failed in a CI run on busy cores, and then in 6 of 12 processes that shared two cores. A commit on its
+home key has two requests on that shard, so the 5,000 calls that the client rightly admitted exceeded the agent's bound of
+8,192. The bound is now 16,384, above twice the client's queue of 6,144. The same 12 processes then passed.

@@ -77,7 +77,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ScanInterval:       10 * time.Minute,
 		ScanPageInterval:   10 * time.Millisecond,
 		ScanPageSize:       256,
-		MaxPendingRequests: 8192,
+		MaxPendingRequests: 16384,
 		MaxPendingBytes:    128 << 20,
 		MaxKeyVersions:     1024,
 		MaxExceptions:      1024,
