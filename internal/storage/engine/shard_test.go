@@ -52,7 +52,7 @@ func TestShardMatchesModelAtEveryCapacity(t *testing.T) {
 		shard, random, model := openTestShard(t, capacityBytes), rand.New(rand.NewPCG(1, 2)), map[string]kv.Result{}
 		drawKey := func() string { return fmt.Sprint(random.IntN(100)) }
 		retained := newLookupSet(drawKey(), drawKey(), drawKey())
-		for step := range kv.Version(4000) {
+		for step := range kv.Version(8000) {
 			switch key, choice := drawKey(), random.IntN(100); {
 			case choice < 40:
 				written := kv.Result{Version: step + 1, Value: fmt.Append(nil, step)}
@@ -137,7 +137,7 @@ func TestReadsNeverGoBackDuringFlushesAndEvictions(t *testing.T) {
 			assert.GreaterOrEqual(t, page.Entries[0].Version, minVersion)
 		}
 	})
-	for range 150 {
+	for range 300 {
 		shard.Apply(nil, []byte("state"))
 		require.NoError(t, shard.Flush())
 	}
