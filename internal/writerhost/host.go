@@ -12,6 +12,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,7 +151,7 @@ func (h *Host) ExplainError(err error) error {
 		return err
 	}
 	if connectionError := client.GetConnectionError(shardError.Shard); connectionError != nil {
-		return fmt.Errorf("%w (%s)", err, connectionError.Error())
+		return fmt.Errorf("%w (%s)", err, strings.ReplaceAll(connectionError.Error(), "\n", "; "))
 	}
 	return err
 }
