@@ -1,0 +1,78 @@
+# Memory, disk and metadata over 30 minutes, with a shard cut off
+
+Short tests show that each kind of record can be collected. They do not show that nothing else grows, or that one
+unreachable shard does not stop collection on the others.
+
+## Setup
+
+Six two-core VMs with 8 GiB each, and a four-core VM for the load. 102 shards, `--id-retention 1m`, nodes started with
+`--enable-fault-hooks`. The VMs' processors and network are slow and vary, so the latencies are no benchmark.
+
+```sh
+jubilee bench --config cluster.yaml --workload churn --keys 120000 --rate 1500 --duration 30m --progress
+jubilee set-faults --config cluster.yaml --node-ids 1,2,3,4,5,6 '{"cut_off_shards": [7]}'   # at 480 s
+jubilee set-faults --config cluster.yaml --node-ids 1,2,3,4,5,6 '{}'                        # at 1,380 s
+```
+
+Every 15 s we sampled `jubilee status --json` and `du` of each data directory.
+
+## Result, at commit cb6d748
+
+- No violation in 2,664,074 checked transactions. 22 outcomes stayed unknown; the cut was 15 times the retention.
+- Tentative versions, status records and tombstones were level from the second minute, and no higher during the cut.
+  At most 4 keys were blocked in the samples below. About 5.5% of the transactions failed during the cut, and none from 2 s after it.
+- Tentative versions and tombstones were zero 7 s after the load ended, and status records after at most 67 s. The target was 120 s.
+- Disk use levels off at 573 MiB, when the Raft log reaches its 512 MiB. Memory levels off at about 900 MiB.
+- Both then **grow during the cut**, by 21 MiB and about 230 MiB per node, and level off again after it. We attribute that
+  to live data: the load does not repeat a failed deletion, and the agents gained 107,000 cached keys. Between two heap profiles
+  17 minutes apart, a node's live heap went from 284 to 320 MB, nearly all in cached keys and values. The collector's
+  target is three times the live heap, which multiplies that. The caches are bounded, but this run did not reach their bound.
+- The last rise in memory is the benchmark reading back 2.9 million keys, nearly all absent.
+
+Every fourth sample is shown. Memory and disk are the least and the most of the six nodes. The last three columns
+cover the preceding minute; p99 is the median of the per-second values.
+
+| Time (s) | Serving shards | Tentative versions | Status records | Tombstones | Blocked keys | Cached keys | Memory (MiB) | Disk (MiB) | Succeeded/s | Failed/s | Commit p99 (ms) |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 52 | 102 | 5996 | 64656 | 9754 | 0 | 134604 | 557-571 | 141-143 | 1491 | 0 | 49 |
+| 112 | 102 | 5863 | 71572 | 9669 | 0 | 134507 | 633-656 | 241-243 | 1506 | 0 | 44 |
+| 172 | 102 | 6501 | 71780 | 10002 | 0 | 134826 | 696-718 | 341-345 | 1503 | 0 | 45 |
+| 232 | 102 | 6167 | 71090 | 9556 | 0 | 134428 | 751-768 | 439-445 | 1498 | 0 | 43 |
+| 292 | 102 | 6130 | 71382 | 9898 | 0 | 134754 | 802-821 | 537-544 | 1503 | 0 | 45 |
+| 352 | 102 | 6482 | 71153 | 9716 | 0 | 134579 | 831-866 | 571-572 | 1500 | 0 | 46 |
+| 412 | 102 | 5881 | 71282 | 9958 | 0 | 134798 | 857-876 | 572-573 | 1496 | 0 | 49 |
+| 472 | 102 | 5761 | 71693 | 9563 | 0 | 134400 | 878-905 | 573-573 | 1504 | 0 | 51 |
+| 532 | 101 | 5264 | 68171 | 8826 | 4 | 136625 | 886-909 | 573-574 | 1427 | 62 | 44 |
+| 592 | 101 | 5242 | 67396 | 8816 | 4 | 142893 | 886-909 | 573-574 | 1396 | 82 | 42 |
+| 652 | 101 | 5424 | 67340 | 8827 | 4 | 149173 | 888-934 | 573-575 | 1396 | 83 | 48 |
+| 712 | 101 | 5144 | 67718 | 8424 | 4 | 156194 | 929-985 | 573-574 | 1400 | 84 | 52 |
+| 772 | 101 | 5009 | 67575 | 8631 | 4 | 163890 | 931-985 | 573-574 | 1403 | 81 | 52 |
+| 832 | 101 | 5718 | 67738 | 8885 | 4 | 169726 | 943-1007 | 574-576 | 1399 | 81 | 48 |
+| 892 | 101 | 5858 | 67579 | 8687 | 4 | 176757 | 955-1009 | 575-575 | 1397 | 83 | 59 |
+| 952 | 101 | 5536 | 67413 | 9168 | 4 | 184251 | 956-1017 | 576-577 | 1400 | 84 | 48 |
+| 1012 | 101 | 5441 | 67038 | 9166 | 4 | 191884 | 964-1027 | 577-578 | 1390 | 84 | 49 |
+| 1072 | 101 | 5389 | 67426 | 9014 | 4 | 199279 | 967-1028 | 579-579 | 1392 | 84 | 43 |
+| 1132 | 101 | 5276 | 67854 | 8837 | 4 | 205971 | 969-1030 | 580-581 | 1397 | 83 | 47 |
+| 1192 | 101 | 4904 | 67207 | 8505 | 4 | 213674 | 979-1032 | 581-583 | 1391 | 83 | 51 |
+| 1252 | 101 | 5597 | 67547 | 8994 | 4 | 220399 | 1033-1075 | 583-584 | 1401 | 82 | 49 |
+| 1312 | 101 | 5348 | 67379 | 8855 | 4 | 226876 | 1047-1091 | 584-586 | 1392 | 81 | 43 |
+| 1372 | 101 | 5478 | 67788 | 9102 | 4 | 234348 | 1071-1117 | 586-587 | 1403 | 83 | 43 |
+| 1432 | 102 | 6482 | 70724 | 9682 | 0 | 240896 | 1071-1131 | 588-589 | 1473 | 12 | 47 |
+| 1492 | 102 | 5798 | 71232 | 9751 | 0 | 241910 | 1085-1135 | 589-591 | 1498 | 0 | 44 |
+| 1552 | 102 | 6191 | 71195 | 9937 | 0 | 242076 | 1087-1155 | 591-592 | 1499 | 0 | 44 |
+| 1612 | 102 | 6348 | 71171 | 9611 | 0 | 241780 | 1089-1156 | 593-593 | 1493 | 0 | 42 |
+| 1672 | 102 | 5710 | 71108 | 9303 | 0 | 241458 | 1103-1158 | 593-594 | 1495 | 0 | 48 |
+| 1732 | 102 | 5986 | 71047 | 9381 | 0 | 241580 | 1103-1162 | 594-595 | 1496 | 0 | 44 |
+| 1792 | 102 | 6022 | 71690 | 9612 | 0 | 241764 | 1104-1164 | 594-595 | 1509 | 0 | 41 |
+| 1807 | 102 | 0 | 62946 | 0 | 0 | 1073604 | 1117-1232 | 594-595 |  | |  |
+| 1822 | 102 | 0 | 47043 | 0 | 0 | 2670868 | 1343-1620 | 594-595 |  | |  |
+| 1837 | 102 | 0 | 29069 | 0 | 0 | 2670868 | 1343-1620 | 594-595 |  | |  |
+| 1852 | 102 | 0 | 13228 | 0 | 0 | 2670868 | 1351-1620 | 594-595 |  | |  |
+| 1867 | 102 | 0 | 0 | 0 | 0 | 2670868 | 1366-1620 | 594-595 |  | |  |
+
+## Earlier runs
+
+| Build | What happened |
+|---|---|
+| 96e7391, at 2,000/s | **Failed.** The counts were level, but the agents' caches gained 2,100 keys/s, to 1.9 million keys and 1.3 GiB per node after 15 minutes. Then the cluster fell into sustained overload, and we stopped the run. Both causes are in [bugs-machines.md](bugs-machines.md). |
+| 9c9edae with client admission | No violation in 2,662,742 transactions, level counts, and zero after at most 67 s. But **memory did not level off**: 700 MiB at 8 minutes, 1,350 MiB at 30. The store's key cache kept the records of deleted keys, toward its bound of 1 GiB: 280 MB of a live heap of 522 MB. Since 83d7ec9 a flush evicts them. |
