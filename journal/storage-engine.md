@@ -85,7 +85,21 @@ third. They stay off: they make reads depend on clocks, and rule out the early e
 **Follower applies beside the loop.** At 53,000/s nine cores were idle. Extrapolating the profiles put the Raft loop at 0.8
 cores, so above 32,000 operations/s followers apply on their own goroutines, eight batches at a time. Forced on at
 16,000 transactions/s on shared cores, it took the loop from 0.30 and 0.31 cores to 0.26 and 0.23, and cost 1-3% more CPU in all.
-Its effect on the peak was not measured.
+
+The extrapolation was wrong: the loop was not saturated. On the idle VM, in this order, with the agents of that time:
+
+| Offered | Follower applies | Achieved | Per core | Raft loop (cores) | Commit p50, p99 (ms) | Read p50, p99 (ms) |
+|---|---|---|---|---|---|---|
+| 60,000 | On the loop; first run on a fresh VM | 56,405 | 2,462 | 0.56 | 104, 343 | 71, 282 |
+| 60,000 | Beside it | 59,858 | 2,624 | 0.45 | 17, 57 | 7.9, 39 |
+| 60,000 | On the loop | 60,108 | 2,628 | 0.61 | 19, 99 | 9.2, 72 |
+| 60,000 | Beside it | 59,905 | 2,555 | 0.48 | 18, 72 | 8.5, 53 |
+| 50,000 | Beside it | 49,821 | 2,400 | 0.47 | 12, 30 | 5.6, 18 |
+| 12,000 | `--cache-mib 42`, `GOMEMLIMIT=500MiB` | 12,007 | 615 | 0.34 | 17, 41 | 5.1, 15 |
+
+It stays for the lower p99, on two runs each. 50,000/s meets the latency limits and 60,000/s does not. At 60,000/s a transaction
+takes 385 µs in all, 3.3 times the roofline: 95 in the bench process and 290 in the nodes. Of the latter, the store's own code
+and system calls are about 95 and the agent loops 115; the rest is the transport, the scheduler and the collector. The disk writes 543 MB/s.
 
 ## A regression
 
