@@ -19,6 +19,8 @@ func findBinary(t *testing.T, name string) string {
 	if err != nil {
 		t.Skip(err)
 	}
+	path, err = filepath.EvalSymlinks(path) // The other programs of an installation are beside the target.
+	require.NoError(t, err)
 	return path
 }
 

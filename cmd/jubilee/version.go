@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
 )
@@ -21,6 +22,7 @@ type versionResult struct {
 	GoVersion     string `json:"go_version"`
 	WireFormat    int    `json:"wire_format"`
 	StorageFormat int    `json:"storage_format"`
+	RecordFormat  int    `json:"record_format"`
 	ConfigFormat  int    `json:"config_format"`
 }
 
@@ -31,13 +33,13 @@ func (*versionCommand) Run(_ context.Context, env *environment) error {
 	}
 	result := versionResult{
 		Release: build.Main.Version, Commit: "unknown", GoVersion: build.GoVersion,
-		WireFormat: transport.WireVersion, StorageFormat: record.FormatVersion, ConfigFormat: topology.FormatVersion,
+		WireFormat: transport.WireVersion, StorageFormat: storage.FormatVersion, RecordFormat: record.FormatVersion, ConfigFormat: topology.FormatVersion,
 	}
 	for _, setting := range build.Settings {
 		if setting.Key == "vcs.revision" {
 			result.Commit = setting.Value
 		}
 	}
-	return env.printResult(result, fmt.Sprintf("jubilee %s (commit %s, %s)\nwire format %d, storage format %d, configuration format %d",
-		result.Release, result.Commit, result.GoVersion, result.WireFormat, result.StorageFormat, result.ConfigFormat))
+	return env.printResult(result, fmt.Sprintf("jubilee %s (commit %s, %s)\nwire format %d, storage format %d, record format %d, configuration format %d",
+		result.Release, result.Commit, result.GoVersion, result.WireFormat, result.StorageFormat, result.RecordFormat, result.ConfigFormat))
 }

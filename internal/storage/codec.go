@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// formatVersion is the version of the data directory, of commands and of frames.
-	formatVersion = 2
-	// A frame starts with formatVersion and the CRC-32C of the rest.
+	// FormatVersion is the version of the data directory, of commands and of frames.
+	FormatVersion = 2
+	// A frame starts with FormatVersion and the CRC-32C of the rest.
 	frameHeaderBytes = 5
 	// readContextBytes is the size of the context that Raft puts in a heartbeat to confirm reads.
 	readContextBytes = 8
@@ -64,7 +64,7 @@ func encodeFrame(buffer []byte, frame *storagepb.Frame) []byte {
 	if _, err := frame.MarshalToSizedBufferVT(data[frameHeaderBytes:]); err != nil {
 		panic(err) // The generated code has no failure path for these messages.
 	}
-	data[0] = formatVersion
+	data[0] = FormatVersion
 	binary.LittleEndian.PutUint32(data[1:], crc32.Checksum(data[frameHeaderBytes:], castagnoli))
 	return data
 }
@@ -73,8 +73,8 @@ func decodeFrame(data []byte) (*storagepb.Frame, error) {
 	switch {
 	case len(data) < frameHeaderBytes || len(data) > MaxMessageBytes:
 		return nil, fmt.Errorf("frame size %d bytes is outside %d to %d", len(data), frameHeaderBytes, MaxMessageBytes)
-	case data[0] != formatVersion:
-		return nil, fmt.Errorf("frame has format version %d, expected %d", data[0], formatVersion)
+	case data[0] != FormatVersion:
+		return nil, fmt.Errorf("frame has format version %d, expected %d", data[0], FormatVersion)
 	case binary.LittleEndian.Uint32(data[1:]) != crc32.Checksum(data[frameHeaderBytes:], castagnoli):
 		return nil, errors.New("frame checksum mismatch")
 	}

@@ -47,7 +47,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Add(encodeFrame(nil, newTestFrame(raftpb.MsgHeartbeatResp))[frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, _ = decodeFrame(payload)
-		header := binary.LittleEndian.AppendUint32([]byte{formatVersion}, crc32.Checksum(payload, castagnoli))
+		header := binary.LittleEndian.AppendUint32([]byte{FormatVersion}, crc32.Checksum(payload, castagnoli))
 		frame, err := decodeFrame(append(header, payload...))
 		if err != nil {
 			return

@@ -71,8 +71,8 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 		switch {
 		case match == nil:
 			continue
-		case match[1] != strconv.Itoa(formatVersion):
-			return false, fmt.Errorf("directory has format version %s, but this build supports version %d", match[1], formatVersion)
+		case match[1] != strconv.Itoa(FormatVersion):
+			return false, fmt.Errorf("directory has format version %s, but this build supports version %d", match[1], FormatVersion)
 		case match[3] != url.PathEscape(config.ClusterID):
 			return false, fmt.Errorf("directory belongs to cluster %q, expected cluster %q", match[3], config.ClusterID)
 		case match[2] != strconv.FormatUint(config.NodeID, 10):
@@ -88,7 +88,7 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 }
 
 func (d *dataDirectory) createIdentity(config *Config) error {
-	name := fmt.Sprintf("jubilee-storage-v%d-node-%d-cluster-%s", formatVersion, config.NodeID, url.PathEscape(config.ClusterID))
+	name := fmt.Sprintf("jubilee-storage-v%d-node-%d-cluster-%s", FormatVersion, config.NodeID, url.PathEscape(config.ClusterID))
 	if err := d.createEmptyFile(name); err != nil {
 		return err
 	}
