@@ -72,3 +72,7 @@ None had a failure.
 | `TestRandomFaultsWithCacheMisses` | 120 | 40 |
 | Both, under `-race` | 16 each | 30 |
 | Both, with `deferredApplyRate` set to 1 by an overlay; they do not reach the default | 40 each | 40 |
+| Both, with `-lease-reads` | 100 each | 40 |
+
+A 70 s run of `jubilee bench --workload boards --via grpc --faults all` on three real nodes checked 82,825 transactions
+and found no violation. The review covers the commits through 85eac32.
