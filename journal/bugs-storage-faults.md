@@ -67,3 +67,14 @@ A report of an empty log removes the marker. This does not cover a lost node who
 the marker with its disk. Covering those needs a new Raft ID for the replacement, and so membership changes.
 
 **Regression test.** `TestLostNodeIsRefusedUntilItsDirectoryIsEmpty` in `internal/storage`.
+
+## Two faults of the tests themselves
+
+Both appeared in one `go test -race ./...` on 12 busy cores. Neither is a defect of the store.
+
+- `TestCorruptStateIsKeptUntilTheRebuildCompletes` hung. Pebble's in-memory file system takes its clone lock twice in `Link`,
+  which deadlocks with a concurrent `CrashClone`. Flushing by ingestion made `Link` frequent. The test cluster now excludes the two,
+  as `faultfs` already did.
+- `TestConformanceOnThreeReplicas` lost its leader during the 40 MiB batch, which took 18 s under the race detector against an
+  election timeout of 5 s. The suite requires a store without elections, so the test asserted a speed. Its tick is now 2 s instead of
+  0.5 s, and its checks are unchanged. A batch that large does occupy the Raft loop; agents send at most 1 MiB plus one record.

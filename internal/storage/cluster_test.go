@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -30,15 +31,41 @@ var testNodeIDs = []NodeID{1, 2, 3}
 
 // testCluster is three nodes with in-memory disks and a network that delivers at once or not at all.
 type testCluster struct {
-	t      testing.TB
-	config Config
-	disks  [4]*vfs.MemFS
+	t          testing.TB
+	config     Config
+	disks      [4]*vfs.MemFS
+	cloneMutex sync.Mutex
 	// diskHooks run before each disk operation, and may block or fail it.
 	diskHooks  [4]atomic.Pointer[func(errorfs.Op) error]
 	nodes      [4]atomic.Pointer[Node]
 	isIsolated [4]atomic.Bool
 	// filter, if set, returns false to drop a message.
 	filter atomic.Pointer[func(from, to NodeID, message []byte) bool]
+}
+
+// cloneSafeFS excludes CrashClone from the methods of MemFS that acquire its clone lock recursively,
+// and would deadlock with it.
+type cloneSafeFS struct {
+	*vfs.MemFS
+	cloneMutex *sync.Mutex
+}
+
+func (f cloneSafeFS) Link(oldName, newName string) error {
+	f.cloneMutex.Lock()
+	defer f.cloneMutex.Unlock()
+	return f.MemFS.Link(oldName, newName)
+}
+
+func (f cloneSafeFS) Lock(name string) (io.Closer, error) {
+	f.cloneMutex.Lock()
+	defer f.cloneMutex.Unlock()
+	return f.MemFS.Lock(name)
+}
+
+func (f cloneSafeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.cloneMutex.Lock()
+	defer f.cloneMutex.Unlock()
+	return f.MemFS.ReuseForWrite(oldName, newName, category)
 }
 
 type testNetwork struct {
@@ -93,7 +120,7 @@ func startCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *t
 func (c *testCluster) startNode(id NodeID, disk *vfs.MemFS) {
 	config := c.config
 	config.NodeID, config.Network = id, testNetwork{cluster: c, from: id}
-	config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	config.FS = errorfs.Wrap(cloneSafeFS{disk, &c.cloneMutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if hook := c.diskHooks[id].Load(); hook != nil {
 			return (*hook)(operation)
 		}
@@ -111,6 +138,8 @@ func (c *testCluster) startNode(id NodeID, disk *vfs.MemFS) {
 
 // copyDisk returns what the node's disk would hold after a power loss.
 func (c *testCluster) copyDisk(id NodeID) *vfs.MemFS {
+	c.cloneMutex.Lock()
+	defer c.cloneMutex.Unlock()
 	return c.disks[id].CrashClone(vfs.CrashCloneCfg{})
 }
 

@@ -24,11 +24,14 @@ func startLoadedCluster(t *testing.T) (*cluster, *workload) {
 // machine from causing an election, which the suite would report as a failed request.
 func TestConformanceOnThreeReplicas(t *testing.T) {
 	t.Parallel()
+	// The suite needs a store without elections. Under the race detector, the largest batch can occupy
+	// a node for longer than 5 s.
+	const conformanceTick = 2 * time.Second
 	directory := t.TempDir()
 	c := startCluster(t, clusterOptions{adjustConfig: func(config *storage.Config) {
 		*config = storage.Config{
 			ClusterID: config.ClusterID, NodeID: config.NodeID, Replicas: config.Replicas, Network: config.Network,
-			DataDirectory: vfs.Default.PathJoin(directory, fmt.Sprint(config.NodeID)), TickInterval: 500 * time.Millisecond, RequestTimeout: testTimeout,
+			DataDirectory: vfs.Default.PathJoin(directory, fmt.Sprint(config.NodeID)), TickInterval: conformanceTick, RequestTimeout: testTimeout,
 		}
 	}})
 	kvtest.Run(t, kvtest.Config{Store: c.machines[nodeA], ShardCount: 1})
