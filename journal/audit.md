@@ -45,7 +45,8 @@ commits would be wrong: without a token, their order is not promised.
 
 ## Results
 
-All runs used 6 cores of a shared VM under other load. None found a violation.
+All runs were on a shared VM, those through 0880ad3 on 6 cores under other load. The last two ran concurrently. None
+found a violation.
 
 | Commit | Flags | Faults | Calls |
 |---|---|---|---|
@@ -59,6 +60,8 @@ All runs used 6 cores of a shared VM under other load. None found a violation.
 | 8668e9e | `--seed 9 --duration 4m` | 49 | 172,179 |
 | 467a0ef | `--seed 10 --duration 5m` | 70 | 344,073 |
 | 0880ad3 | `--seed 11 --duration 3m --id-retention 10m --storage-nodes 4 --shards 8 --fault-time 1500ms` | 60 | 171,326 |
+| d9228f8 | `--seed 11 --duration 4m` | 57 | 423,592 |
+| d9228f8 | `--seed 12 --duration 4m --id-retention 10m --storage-nodes 4 --shards 8 --fault-time 1500ms` | 90 | 368,729 |
 
 The first two runs used the audit before its first commit. The slowest recovery was 26 s, a rebuild after corruption under load.
 
@@ -109,4 +112,4 @@ Open:
 - 24 concurrent reads of 60 MiB raised each storage node by about 1 GB, and 20 of them timed out. Nothing bounds the sum of replies in progress.
 - 700 idle unauthenticated connections to a storage port delayed a new connection by 5 s. Existing ones were served.
 - A usage error repeats the unexpected command-line argument, which can be a value that the user meant to store.
-- `jubilee agent` does not exist.
+- There is no `jubilee agent` command: agents run only inside storage nodes.

@@ -70,11 +70,12 @@ the marker with its disk. Covering those needs a new Raft ID for the replacement
 
 ## Two faults of the tests themselves
 
-Both appeared in one `go test -race ./...` on 12 busy cores. Neither is a defect of the store.
+Both appeared in one `go test -race ./...` on 12 busy cores. Neither gave a wrong result, but the second reflects a limit of the store.
 
 - `TestCorruptStateIsKeptUntilTheRebuildCompletes` hung. Pebble's in-memory file system takes its clone lock twice in `Link`,
   which deadlocks with a concurrent `CrashClone`. Flushing by ingestion made `Link` frequent. The test cluster now excludes the two,
   as `faultfs` already did.
-- `TestConformanceOnThreeReplicas` lost its leader during the 40 MiB batch, which took 18 s under the race detector against an
-  election timeout of 5 s. The suite requires a store without elections, so the test asserted a speed. Its tick is now 2 s instead of
+- `TestConformanceOnThreeReplicas` lost its leader during the 40 MiB batch. That subtest failed after 18 s under the race
+  detector, against an election timeout of 5 to 10 s. The suite requires a store without elections, so the test asserted a speed. Its tick is now 2 s instead of
   0.5 s, and its checks are unchanged. A batch that large does occupy the Raft loop; agents send at most 1 MiB plus one record.
+  That record can itself hold 20 MiB of versions; see [review.md](review.md#changed-tests).

@@ -13,7 +13,7 @@ answered reads at once and the two rounds of a commit after 1 to 2 ms each, with
 check no answer. That program was not kept: the real cluster now shows the same costs in the `cores` line of `bench`.
 
 Unless stated: 60,000 transactions/s, two clients, runs of 2 s on an otherwise idle 32-core VM, three runs per row. Figures are µs of
-CPU per transaction. The two tables are separate sessions. In the first, the VM's host was busy, and variants in different rows were not always alternated.
+CPU per transaction. The two tables are separate series of runs. In the first, the VM's host was busy, and variants in different rows were not always alternated.
 
 | step | bench process | its writes per transaction | answering process |
 |---|---|---|---|

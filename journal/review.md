@@ -1,6 +1,6 @@
 # Independent review of the changed tests and of the code outside the simulator
 
-The reviewer wrote none of the code. The store, the transport and the coordinator had just been rewritten for speed,
+This is a model's review, made independently of the writing of the code. The store, the transport and the coordinator had just been rewritten for speed,
 and the deterministic simulation runs none of them.
 
 ## Changed tests
@@ -26,6 +26,8 @@ lines of every other test file.
 | The frame fuzzer allows a 4 MiB buffer for streams of 32 KiB or more | Looser, by design: such a buffer comes from a pool and is not allocated. |
 | `FuzzDecodeCommand` and the engine's model test | Moved and adapted to the new formats. |
 | Table corruption must be reported; session order needs a final abort; the audit counts data races | Stricter. |
+| The store's test cluster excludes `CrashClone` from `Link`, `Lock` and `ReuseForWrite` (b018436) | As strict, and the diagnosis is right. In Pebble 2.1.7 these three, and no other methods of `MemFS`, take the clone lock's read side twice. The goroutine dump has `Link` at the second acquisition and `CrashClone` waiting to write. The clone already excluded these operations, so no crash state is lost. |
+| `TestConformanceOnThreeReplicas` has a tick of 2 s instead of 0.5 s (b018436) | As strict about the `kv` contract: no assertion changed, and a failed request still fails it. **Looser about stalls:** it tolerates 20 s without a heartbeat instead of 5 s, so the speed assumption is wider, not removed. The log shows the lost leadership but not its cause; a busy Raft loop is likely and was not profiled. This is the second change to the tests for this symptom, and it reflects a limit of the store: the default election timeout is 0.5 to 1 s, and an agent's record can hold 20 MiB of versions. The suite does not cover that combination. `docs/storage.md` lists the limit. |
 
 ## Code that was read
 
@@ -75,4 +77,5 @@ None had a failure.
 | Both, with `-lease-reads` | 100 each | 40 |
 
 A 70 s run of `jubilee bench --workload boards --via grpc --faults all` on three real nodes checked 82,825 transactions
-and found no violation. The review covers the commits through 85eac32.
+and found no violation. The review covers the commits through 85eac32. Commit b018436 was reviewed separately, from its
+source and the failing run's log, without running the tests.

@@ -3,7 +3,7 @@
 ## Problem
 
 Marking and allocation were 28% of a node's CPU, mostly cache and TLB misses. A dependent load from 1 GiB takes 410-450 ns
-on this VM with small pages, and 250 ns with huge pages. The kernel gives those only on request, and Go does not ask.
+on the 32-core VM with small pages, and 250 ns with huge pages. The kernel gives those only on request, and Go does not ask.
 
 ## Options
 

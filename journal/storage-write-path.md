@@ -49,5 +49,5 @@ the memtables; and letting followers take the CAS outcome from the leader.
 
 One run each. A whole storage process, with TLS and agents, used 3.2% before, and 3.6% and 2.6% in two
 runs after, on an overloaded machine, with 36 MB resident. That misses the 2% target, and the noise hides
-the change. Most of the cost is outside the Raft loop, or is the price of a wake-up on this VM. Stopping
+the change. Most of the cost is outside the Raft loop, or is the price of a wake-up on that VM. Stopping
 the ticks of idle groups is the next step.
