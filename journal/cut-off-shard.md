@@ -58,3 +58,14 @@ With `--ids home`, at 3,000/s on three nodes and six shared cores: 100% success,
 
 A cold key, until something overwrites it. A counter with an addition in doubt. One member of a list, and with it reads of the whole
 list, until that member is set or deleted again. Conditions on any of these. They fail by their deadline and name the shard.
+
+## The tail during a cut still misses its target
+
+Six runs at `b018436` (`docs/performance.md` has the command) gave 1.3 to 14 times the normal commit p99 for transactions that avoid
+the shard; the target is 1.5. In the four quietest, p99 went from 17-18 ms to 24-49 ms while p50 rose by at most 0.6 ms. This has not
+been profiled. There are two suspects. The load process grows by 250 to 300 MiB as about 5,000 calls wait for the shard until their deadline,
+each with a goroutine, and a paused node shows the same pattern with more calls and a worse tail. And for the first 200 ms of a cut, before
+writers retract, versions that wait for that shard delay their readers, which is 3% of a 6 s phase.
+
+Two runs with a 20 s cut were meant to separate the two. By then the VM served only 5,000 to 7,500 transactions/s even before the cut,
+with the same binary, so they show nothing. Its lifetime CPU steal was high, but steal was not sampled during the runs.
