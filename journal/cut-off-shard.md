@@ -68,4 +68,4 @@ each with a goroutine, and a paused node shows the same pattern with more calls 
 writers retract, versions that wait for that shard delay their readers, which is 3% of a 6 s phase.
 
 Two runs with a 20 s cut were meant to separate the two. By then the VM served only 5,000 to 7,500 transactions/s even before the cut,
-with the same binary, so they show nothing. Its lifetime CPU steal was high, but steal was not sampled during the runs.
+with the same binary, so they show nothing. CPU steal was 36% a few minutes later; it was not sampled during the runs.
