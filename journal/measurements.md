@@ -2,7 +2,7 @@
 
 Every run behind [docs/performance.md](../docs/performance.md), which has the commands, and [docs/comparisons.md](../docs/comparisons.md).
 Each section ran on a new, otherwise idle 32-core AMD EPYC VM, whose host had other tenants. Latencies are in ms, and 0 means that the
-workload has no reads. No checked run had a violation. All failures were shed arrivals, except one `aborted` in each of three `boards` runs:
+workload has no reads. No checked run had a violation. Outside the comparison, all failures were shed arrivals, except one `aborted` in each of three `boards` runs:
 60,000/s in round 1, `grpc` in round 3, and the warm-up benchmark of `b018436`.
 
 ## Hot keys, commit `c77be54`
@@ -58,6 +58,36 @@ With `--duration 4s`. A `hot-update` commit waits 3 s behind 1,000 writers, so t
 | `hot-update --rate 3000 --timeout 20s --max-outstanding 1000` | 2 | 305 | 305 | 64 | 2924.5 | 3321.9 | 3328 | 0 | 0 | 10808 | no | 3751 |  |
 | `hot-update --rate 3000 --timeout 20s --max-outstanding 1000` | 3 | 309 | 309 | 65 | 2983.9 | 3246.1 | 3250.2 | 0 | 0 | 10767 | no | 3755 |  |
 
+## Comparison, commit `b018436`
+
+One run per workload and system, with `compare --duration 4s --workloads NAME`, after one warm-up benchmark of Jubilee's `boards`.
+**The host was contended during `peer-uniform`:** the virtual CPUs together waited for it 14.5 s in 93 s. Which system that slowed is unknown;
+Jubilee's peak was 24% below its [earlier run](peers.md), and those of the peers were 6% to 7% above theirs. It was not rerun. The waits
+were 3.3 s for `peer-write`, 5.0 s for `hot-list`, and under 1 s for the others.
+
+Cells are transactions/s; commit p50/p99; read p50/p99. The only closed loop with failures was the classic design's `hot-list` at 2,048,
+with 209. The per-core and open-loop figures are in [docs/comparisons.md](../docs/comparisons.md). PostgreSQL is not checked.
+
+| Workload | System | 32 in progress | 256 | 2,048 | Checked |
+|---|---|---|---|---|---|
+| `peer-mix` | Jubilee | 8183; 5.8/9.7; 2.6/7.7 | 28575; 11.1/18.2; 7.1/16.7 | 51442; 39.6/84.5; 39.6/88.5 | 617019 |
+| `peer-mix` | PostgreSQL | 8086; 10.1/43.5; 0.3/0.6 | 8006; 105.1/138.5; 0.3/0.7 | 7838; 844.3/927.2; 0.3/0.7 | 0 |
+| `peer-mix` | etcd | 9068; 3.1/6.7; 3.5/6.8 | 19360; 10.7/22.1; 13.7/26.5 | 20120; 74.6/126.1; 108.9/185.5 | 235652 |
+| `peer-write` | Jubilee | 4584; 6.8/12.2; 0/0 | 17660; 14.4/24.4; 0/0 | 29062; 69.0/127.2; 0/0 | 405485 |
+| `peer-write` | PostgreSQL | 2612; 10.4/36.8; 0/0 | 2570; 98.5/135.6; 0/0 | 2788; 735.7/768.5; 0/0 | 0 |
+| `peer-write` | etcd | 6767; 4.3/12.0; 0/0 | 9082; 27.3/41.0; 0/0 | 8329; 229.5/308.2; 0/0 | 189470 |
+| `peer-uniform` | Jubilee | 8054; 6.6/12.6; 2.7/6.1 | 37372; 10.8/19.0; 4.8/10.1 | 70904; 36.1/129.6; 20.0/97.5 | 859748 |
+| `peer-uniform` | PostgreSQL | 33796; 2.1/4.2; 0.3/1.1 | 45931; 14.0/39.4; 0.7/6.6 | 46000; 143.2/177.7; 0.6/9.1 | 0 |
+| `peer-uniform` | etcd | 9932; 2.8/6.1; 3.2/6.7 | 20931; 9.9/22.0; 12.6/27.1 | 20222; 76.5/112.5; 110.5/164.2 | 300251 |
+| `boards` | Jubilee | 6870; 6.4/10.9; 2.7/5.0 | 23618; 12.1/37.1; 5.6/25.4 | 41926; 51.9/156.5; 33.0/129.6 | 523246 |
+| `boards` | classic | 5806; 7.2/28.1; 2.6/8.1 | 8020; 9.6/1366.0; 3.6/13.6 | 11875; 12.3/3098.6; 5.0/26.5 | 155518 |
+| `boards-orphans` | Jubilee | 6693; 6.3/10.5; 2.8/5.6 | 28075; 11.8/21.9; 5.3/13.5 | 48748; 47.6/109.2; 28.3/94.5 | 618779 |
+| `boards-orphans` | classic | 5453; 6.9/54.2; 2.5/7.7 | 7894; 9.7/1212.4; 3.7/14.3 | 11592; 12.5/3119.1; 5.0/25.0 | 137975 |
+| `hot-list` | Jubilee | 7144; 6.8/10.3; 2.1/4.5 | 29745; 12.2/19.9; 4.5/8.8 | 40246; 67.3/129.7; 29.3/76.2 | 645796 |
+| `hot-list` | PostgreSQL | 22866; 2.2/4.7; 0.3/1.9 | 32038; 13.5/41.0; 0.4/5.0 | 33828; 116.6/157.1; 0.4/4.6 | 0 |
+| `hot-list` | etcd | 8153; 3.4/8.1; 3.9/10.5 | 19519; 11.2/26.3; 13.1/31.2 | 23430; 72.1/129.5; 104.8/179.6 | 395809 |
+| `hot-list` | classic | 691; 89.3/98.4; 1.7/3.3 | 601; 814.1/831.5; 1.7/3.5 | 670; 4984.8/5005.3; 1.7/3.9 | 27153 |
+
 ## `boards`, tag `baseline` and commit `b018436`
 
 **The host was contended during round 1.** The virtual CPUs together waited for it 13 s during the baseline's 32 s run, and 23 s
@@ -76,7 +106,7 @@ Saturation with 1,000 in progress:
 | `b018436` | 3 | 69896 | 34913 | 2931 | 18.2 | 37.3 | 237.2 | 8 | 25 | 299183 | no | 915649 | 93.5% |
 
 Is 1,000 fair to both? The warm-up benchmarks used `--max-outstanding 4000 --warmup 2s --duration 6s`. Neither commit exceeded its median
-at 1,000, and latencies tripled. These are single runs on a new VM, and lower bounds than 1,000 were not tried.
+at 1,000, and commit p99 rose about fivefold. These are single runs on a new VM, and no bound below 1,000 was tried.
 
 | Variant | Round | Transactions/s | Commits/s | Per core | Commit p50 | p99 | max | Read p50 | p99 | Failed | Within limits | Checked | One round |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
