@@ -79,3 +79,11 @@ Both appeared in one `go test -race ./...` on 12 busy cores. Neither gave a wron
   detector, against an election timeout of 5 to 10 s. The suite requires a store without elections, so the test asserted a speed. Its tick is now 2 s instead of
   0.5 s, and its checks are unchanged. A batch that large does occupy the Raft loop; agents send at most 1 MiB plus one record.
   That record can itself hold 20 MiB of versions; see [review.md](review.md#changed-tests).
+
+## The race detector on a contended host
+
+One CI run with 32 threads per package, all packages at once, and 36% CPU steal failed 15 tests of the fault suite and one of `bench`.
+In the fault suite, each failure was a lack of progress within the timeout, or lost leadership in the conformance test; none was a wrong
+answer. The kernel used more CPU than the tests. No test was changed. `.ci/run` now runs the detector with 4 threads and 3 packages at a time. Those
+packages then passed, but steal had fallen to zero for the second half of that run, so the two effects are not separated. The suite's 100 ms
+election timeout is in real time, and can still starve on a slow enough machine; a simulated clock would remove that.

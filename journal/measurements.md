@@ -143,3 +143,7 @@ Interfaces, at saturation with 200,000 keys. The library uses home IDs and the o
 | `json` | 1 | 36246 | 18079 | 1385 | 32.4 | 95.8 | 3813.4 | 17.6 | 52.4 | 254550 | no | 211953 | 83.4% |
 | `json` | 2 | 36430 | 18218 | 1381 | 32.7 | 84.9 | 3420.2 | 17.6 | 52.3 | 253764 | no | 217249 | 83.6% |
 | `json` | 3 | 36426 | 18204 | 1377 | 32.5 | 83.1 | 3950.6 | 17.6 | 53.1 | 254614 | no | 214626 | 83.1% |
+
+## Faults under load
+
+Those runs are not repeated here: `docs/performance.md` lists each one, and [cut-off-shard.md](cut-off-shard.md) discusses the misses.
