@@ -20,6 +20,9 @@ var (
 	ErrUnavailable = errors.New("shard unavailable")
 	// ErrInvalidRequest means that the request is malformed or exceeds a limit. Nothing was executed.
 	ErrInvalidRequest = errors.New("invalid store request")
+	// ErrMisconfigured accompanies ErrUnavailable if an operator must act: for example, the server is
+	// configured to lose acknowledged writes, or refuses the password. An agent does not start then.
+	ErrMisconfigured = errors.New("store refused")
 )
 
 // Version identifies one value of a key. The versions of a key never repeat, except that every

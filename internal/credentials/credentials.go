@@ -9,6 +9,7 @@
 //	client.crt, .key            library clients and coordinators
 //	session-token.key           library clients and coordinators
 //	admin.crt, .key             administration commands
+//	agent.crt, .key             agent nodes in front of this cluster's store
 //	coordinator.crt, .key       coordinators that serve TLS
 //	api-token                   coordinators and their callers
 //	ca.key                      no process; it signs further certificates
@@ -47,6 +48,8 @@ const (
 	RoleStorage Role = "storage"
 	RoleClient  Role = "client"
 	RoleAdmin   Role = "admin"
+	// RoleAgent permits raw store operations on storage nodes that run no agents themselves.
+	RoleAgent Role = "agent"
 	// RoleCoordinator is valid only as the server certificate of the coordinator API.
 	RoleCoordinator Role = "coordinator"
 )
@@ -75,7 +78,7 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	nodeID, _ := strconv.ParseUint(idText, 10, 32)
 	identity := Identity{Role: Role(role), NodeID: topology.NodeID(nodeID)}
 	switch identity.Role {
-	case RoleStorage, RoleClient, RoleAdmin, RoleCoordinator:
+	case RoleStorage, RoleClient, RoleAdmin, RoleAgent, RoleCoordinator:
 		if identity.String() == name {
 			return identity, nil
 		}

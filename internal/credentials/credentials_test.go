@@ -118,7 +118,7 @@ func TestFilesArePrivateAndEachRoleNeedsOnlyItsOwn(t *testing.T) {
 	config := initializeTestCluster(t)
 	paths, err := filepath.Glob(filepath.Join(config.CredentialsDirectory, "*"))
 	require.NoError(t, err)
-	require.Len(t, paths, 16)
+	require.Len(t, paths, 18)
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		require.NoError(t, err)

@@ -40,7 +40,7 @@ func generateFiles(config *topology.Config) (fileSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	identities := []Identity{{Role: RoleClient}, {Role: RoleAdmin}, {Role: RoleCoordinator}}
+	identities := []Identity{{Role: RoleClient}, {Role: RoleAdmin}, {Role: RoleAgent}, {Role: RoleCoordinator}}
 	for _, node := range config.StorageNodes {
 		identities = append(identities, Identity{Role: RoleStorage, NodeID: node.ID})
 	}

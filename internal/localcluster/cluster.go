@@ -51,6 +51,10 @@ type Options struct {
 	// BasePort is the first of consecutive ports: coordinators, then storage nodes. Default: free ports.
 	BasePort int
 
+	// Initialize, if set, replaces credentials.InitializeCluster for a new cluster. If it adds a
+	// topology.Store, agent nodes take the place of the storage nodes.
+	Initialize func(ctx context.Context, directory string, config *topology.Config) error
+
 	// EnableFaultHooks starts the storage nodes with --enable-fault-hooks.
 	EnableFaultHooks bool
 	// StorageArguments are appended to the command of each storage node.
@@ -155,10 +159,13 @@ func (c *Cluster) loadConfig(ctx context.Context) error {
 	if err := waitUntilPortsFree(ctx, config); err != nil {
 		return err
 	}
-	if isNew {
-		if _, err := credentials.InitializeCluster(c.Directory, config); err != nil {
-			return err
-		}
+	if isNew && c.options.Initialize != nil {
+		err = c.options.Initialize(ctx, c.Directory, config)
+	} else if isNew {
+		_, err = credentials.InitializeCluster(c.Directory, config)
+	}
+	if err != nil {
+		return err
 	}
 	if c.Config, err = topology.Load(c.ConfigPath); err != nil {
 		return err
@@ -184,9 +191,12 @@ func newConfig(options Options) (*topology.Config, error) {
 
 func (c *Cluster) createNodes() {
 	for _, entry := range c.Config.StorageNodes {
-		node := c.newNode("storage", entry)
-		node.DataDirectory = filepath.Join(c.Directory, node.Name)
-		node.Command = append(node.Command, "--data-dir", node.DataDirectory)
+		node := c.newNode("agent", entry)
+		if c.Config.Store == nil {
+			node = c.newNode("storage", entry)
+			node.DataDirectory = filepath.Join(c.Directory, node.Name)
+			node.Command = append(node.Command, "--data-dir", node.DataDirectory)
+		}
 		if c.options.EnableFaultHooks {
 			node.Command = append(node.Command, "--enable-fault-hooks")
 		}

@@ -50,6 +50,8 @@ type Config struct {
 	CacheBytes int64
 	// LeaseReads is storage.Config.LeaseReads.
 	LeaseReads bool
+	// External separates the agents from the store. An agent node needs no DataDirectory.
+	External ExternalConfig
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
 	Listener net.Listener
 	// Logger defaults to discarding all records.
@@ -69,6 +71,7 @@ type Node struct {
 	gossiper    *gossip.Gossiper
 	adminServer *admin.Server
 	encoder     replyEncoder
+	candidates  []shardCandidate // Of an agent node.
 
 	leaders      []atomic.Uint32 // By shard; 0 if unknown.
 	cutOffShards []atomic.Bool   // By shard.
@@ -88,7 +91,12 @@ func Start(config Config) (*Node, error) {
 	}
 	placement := topology.NewPlacement(config.Cluster)
 	n := newNode(config, placement, nodeCredentials)
-	store, err := storage.Open(n.newStorageConfig(placement))
+	var store *storage.Node // nil in an agent node.
+	if config.External.Store != nil {
+		err = n.openExternalStore()
+	} else {
+		store, err = storage.Open(n.newStorageConfig(placement))
+	}
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
@@ -103,6 +111,9 @@ func Start(config Config) (*Node, error) {
 	var ctx context.Context
 	ctx, n.stopWorkers = context.WithCancel(context.Background())
 	n.workers.Go(func() { n.gossiper.Run(ctx) })
+	for _, candidate := range n.candidates {
+		n.workers.Go(func() { candidate.Run(ctx) })
+	}
 	for range encoderCount {
 		n.workers.Go(func() { n.encoder.runWorker(ctx) })
 	}
@@ -116,6 +127,9 @@ func Start(config Config) (*Node, error) {
 func loadIdentity(config Config) (topology.Node, *credentials.Credentials, error) {
 	self, err := config.Cluster.GetStorageNode(config.NodeID)
 	if err != nil {
+		return self, nil, err
+	}
+	if err := checkStoreKind(config); err != nil {
 		return self, nil, err
 	}
 	if slices.Contains(config.LostNodes, config.NodeID) {
@@ -154,7 +168,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	})
 	n.routes = router.NewTable(placement, n.transport)
 	n.agents = agenthost.New(agenthost.Config{
-		Store:              &n.store,
+		Store:              n.getAgentStore(),
 		ShardCount:         cluster.ShardCount,
 		IDRetention:        cluster.IDRetention,
 		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n} },
@@ -205,7 +219,7 @@ func convertNodeIDs[To, From topology.NodeID | storage.NodeID](nodes []From) (co
 
 func (n *Node) handleLeaderChange(shard int, leader storage.NodeID, isReadyLeader bool) {
 	n.leaders[shard].Store(uint32(leader))
-	if isReadyLeader {
+	if isReadyLeader && !n.config.External.ServesRawStore {
 		n.agents.StartAgent(shard)
 	} else {
 		n.agents.StopAgent(shard)

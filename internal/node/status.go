@@ -26,7 +26,7 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 	for _, agentStatus := range agentStatuses {
 		agents[agentStatus.Shard] = agentStatus
 	}
-	storeStatus, statistics := n.store.Load().GetStatus(), n.transport.GetStatistics()
+	storeStatus, statistics := n.getStoreStatus(), n.transport.GetStatistics()
 	status := &admin.NodeStatus{
 		ProcessId:              uint32(os.Getpid()),
 		UptimeSeconds:          time.Since(n.startTime).Seconds(),
@@ -53,11 +53,12 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor),
 		}
+		replica.IsServing = shard.IsReadyLeader && n.config.External.ServesRawStore
 		if agentStatus, hasAgent := agents[shard.Shard]; hasAgent {
 			replica.IsServing = shard.IsReadyLeader && agentStatus.IsReady && !n.cutOffShards[shard.Shard].Load()
 			replica.Agent = convertAgentStatus(agentStatus, options)
 			if options.GetCountStatusRecords() {
-				replica.Agent.StatusRecords = countStatusRecords(ctx, &n.store, shard.Shard)
+				replica.Agent.StatusRecords = countStatusRecords(ctx, n.getAgentStore(), shard.Shard)
 			}
 		}
 		status.Replicas = append(status.Replicas, replica)

@@ -46,6 +46,8 @@ type Config struct {
 	CredentialsDirectory string `yaml:"credentials_directory"`
 	StorageNodes         []Node `yaml:"storage_nodes"`
 	Coordinators         []Node `yaml:"coordinators,omitempty"`
+	// Store is nil if the storage nodes hold the data.
+	Store *Store `yaml:"store,omitempty"`
 }
 
 // Node is a storage node or a coordinator.
@@ -131,6 +133,9 @@ func (c *Config) Validate() error {
 		return errors.New("credentials_directory is missing")
 	case len(c.StorageNodes) < ReplicaCount:
 		return fmt.Errorf("storage_nodes has %d nodes, below the minimum %d", len(c.StorageNodes), ReplicaCount)
+	}
+	if err := c.Store.validate(c.ShardCount); err != nil {
+		return err
 	}
 	addressUsers := map[string]string{}
 	if err := validateNodes("storage_nodes", c.StorageNodes, addressUsers); err != nil {

@@ -37,6 +37,9 @@ const (
 	ChannelAdmin
 )
 
+// ChannelStore carries Get, CAS and Scan from agent nodes to storage nodes, and their replies.
+const ChannelStore Channel = 6
+
 // lane selects one of the connections to a node.
 type lane uint8
 
@@ -60,6 +63,8 @@ func (c Channel) isPermitted(sender, receiver credentials.Role) bool {
 		return true
 	case ChannelGossip, ChannelRaft:
 		return sender == credentials.RoleStorage && receiver == credentials.RoleStorage
+	case ChannelStore:
+		return sender == credentials.RoleAgent || receiver == credentials.RoleAgent
 	case ChannelAdmin:
 		return sender == credentials.RoleAdmin || receiver == credentials.RoleAdmin
 	}
