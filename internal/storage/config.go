@@ -35,9 +35,16 @@ type Config struct {
 	DataDirectory string
 	// FS is the file system. The default is vfs.Default.
 	FS vfs.FS
-	// Replicas lists the nodes of each shard, indexed by shard, with the preferred leader first.
-	// The node hosts the shards that list NodeID.
+	// Replicas lists the initial nodes of each shard, indexed by shard, with the preferred leader first.
+	// It is the same on all nodes for the life of the cluster. A node that joins later is not in it.
 	Replicas [][]NodeID
+	// Placement, if set, is the table that applies until Node.SetPlacement. The default is Replicas.
+	Placement *Placement
+	// IsPlacementCurrent is consulted when two or more voters of a shard have empty disks, as at the first
+	// start. They cannot tell whether the shard has moved to other nodes, so they wait until it returns true:
+	// the node has been given a table that was current at some time after Open, or the cluster is new.
+	// Nil means true, which is safe if shards never move. It must not block.
+	IsPlacementCurrent func(shard int) bool
 	// Network may be nil if every hosted shard has one replica.
 	Network Network
 	// OnLeaderChange, if set, reports the leader of a hosted shard (zero if unknown). isReadyLeader
@@ -75,6 +82,9 @@ type Config struct {
 	KeyCacheBytes int64
 	// SnapshotChunkBytes is the target size of one snapshot message. The default is 1 MiB.
 	SnapshotChunkBytes int64
+	// RebuildBytesPerSecond bounds the snapshot data that the node sends, and separately the data that it
+	// receives. The default is 64 MiB.
+	RebuildBytesPerSecond int64
 
 	// deferredApplyRate is the operations per second above which followers apply beside the Raft loop.
 	deferredApplyRate float64
@@ -98,6 +108,7 @@ func (c *Config) applyDefaults() {
 	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
 	c.deferredApplyRate = cmp.Or(c.deferredApplyRate, 32_000)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
+	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 64<<20)
 }
 
 func (c *Config) validate() error {
@@ -116,16 +127,15 @@ func (c *Config) validate() error {
 	for name, value := range map[string]int64{
 		"TickInterval": int64(c.TickInterval), "RequestTimeout": int64(c.RequestTimeout),
 		"LogSegmentBytes": c.LogSegmentBytes, "LogRetentionBytes": c.LogRetentionBytes,
-		"BlockCacheBytes": c.BlockCacheBytes,
-		"KeyCacheBytes":   c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes,
+		"BlockCacheBytes": c.BlockCacheBytes, "RebuildBytesPerSecond": c.RebuildBytesPerSecond,
+		"KeyCacheBytes": c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes,
 	} {
 		if value < 0 {
 			return fmt.Errorf("parameter %s is %d, expected a positive value", name, value)
 		}
 	}
 	for shard, nodes := range c.Replicas {
-		distinctCount := len(slices.Compact(slices.Sorted(slices.Values(nodes))))
-		if (len(nodes) != 1 && len(nodes) != 3) || distinctCount != len(nodes) || slices.Contains(nodes, 0) {
+		if (len(nodes) != 1 && len(nodes) != 3) || !hasDistinctIDs(nodes) {
 			return fmt.Errorf("parameter Replicas[%d] is %v, expected 1 or 3 distinct positive node IDs", shard, nodes)
 		}
 		if c.Network == nil && len(nodes) > 1 && slices.Contains(nodes, c.NodeID) {

@@ -37,6 +37,8 @@ type Node struct {
 	shards []*hostedShard
 	hosted []*hostedShard
 
+	placement atomic.Pointer[Placement]
+
 	// current is nil while the disk is closed. diskMutex is held shared by readers of its disk that
 	// are not among its goroutines.
 	current   atomic.Pointer[incarnation]

@@ -19,6 +19,8 @@ const (
 	RoleRecovering Role = "recovering"
 	// RoleFollower is a voting replica that is not the leader.
 	RoleFollower Role = "follower"
+	// RoleLearner is a replica that receives the log but does not vote: it is being added or removed.
+	RoleLearner Role = "learner"
 	// RoleLeader is the Raft leader.
 	RoleLeader Role = "leader"
 )
@@ -37,6 +39,10 @@ type ShardStatus struct {
 	FirstIndex uint64
 	// WaitingFor lists the nodes whose answer a recovering replica lacks.
 	WaitingFor []NodeID
+	// Configuration is the latest committed membership that this node knows.
+	Configuration Configuration
+	// Progress describes the other replicas. It is nil unless this replica is the leader.
+	Progress []ReplicaProgress
 }
 
 // Status describes a node. It is at most a few ticks old.

@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Placement is one version of the table that assigns shards to nodes. It is advice: the leader of each
+// shard changes its Raft configuration step by step until the voters are the assigned nodes.
+type Placement struct {
+	// Version orders the tables. A leader does not undo the changes that a later table caused.
+	Version uint64
+	// Shards is indexed by shard.
+	Shards []Assignment
+}
+
+// Assignment is the entry of one shard in a Placement.
+type Assignment struct {
+	// Replicas lists the desired voters, with the preferred leader first.
+	Replicas []NodeID
+	// Configuration is the latest Configuration.Encoded that any node has reported, or nil. It lets a node
+	// with an old or empty disk find the shard although its former peers are gone.
+	Configuration []byte
+}
+
+// Configuration is a committed membership of a shard's Raft group. Its slices must not be modified.
+type Configuration struct {
+	// Generation counts the changes. Generation 0 is the shard's entry in Config.Replicas.
+	Generation uint64
+	// Voters and Learners are in ascending order.
+	Voters, Learners []NodeID
+	// IsSettled means that no move is in progress: there are no learners, and as many voters as initially.
+	IsSettled bool
+	// Encoded is the value for Assignment.Configuration. It is nil in generation 0.
+	Encoded []byte
+}
+
+// ReplicaProgress is what a leader knows of another replica of its shard.
+type ReplicaProgress struct {
+	Node NodeID
+	// IsLive means that it has answered within the election timeout.
+	IsLive bool
+	// IsCurrent means that it is live and its log is near the leader's.
+	IsCurrent  bool
+	MatchIndex uint64
+	// SnapshotBytes is the acknowledged part of the snapshot that it is receiving, or zero.
+	SnapshotBytes int64
+}
+
+// SetPlacement replaces the node's table, unless that has a higher Version. It does not block. The
+// caller must not modify placement afterwards.
+func (n *Node) SetPlacement(placement Placement) error {
+	if err := n.config.validatePlacement(&placement); err != nil {
+		return fmt.Errorf("set placement version %d: %w", placement.Version, err)
+	}
+	for {
+		previous := n.placement.Load()
+		if (previous != nil && previous.Version > placement.Version) || n.placement.CompareAndSwap(previous, &placement) {
+			return nil
+		}
+	}
+}
+
+func (c *Config) validatePlacement(placement *Placement) error {
+	if len(placement.Shards) != len(c.Replicas) {
+		return fmt.Errorf("parameter Shards has %d elements, expected %d", len(placement.Shards), len(c.Replicas))
+	}
+	for shard, assignment := range placement.Shards {
+		nodes, initial := assignment.Replicas, c.Replicas[shard]
+		if len(nodes) != len(initial) || !hasDistinctIDs(nodes) {
+			return fmt.Errorf("parameter Shards[%d].Replicas is %v, expected %d distinct positive node IDs", shard, nodes, len(initial))
+		}
+		if len(initial) == 1 && nodes[0] != initial[0] {
+			return fmt.Errorf("parameter Shards[%d].Replicas is %v, but a shard with the single replica %d cannot move", shard, nodes, initial[0])
+		}
+	}
+	return nil
+}
+
+func hasDistinctIDs(nodes []NodeID) bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(nodes)))) == len(nodes) && !slices.Contains(nodes, 0)
+}
