@@ -86,12 +86,13 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	return Identity{}, fmt.Errorf("certificate common name %q is not a Jubilee identity", name)
 }
 
-// GetPeerIdentity returns the verified identity of the peer of a completed handshake.
+// GetPeerIdentity returns the identity of the peer of a completed handshake. Every TLS configuration
+// of this package that receives a certificate verifies it.
 func GetPeerIdentity(state tls.ConnectionState) (Identity, error) {
-	if len(state.VerifiedChains) == 0 {
+	if len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the peer has no verified certificate")
 	}
-	return parseIdentity(state.VerifiedChains[0][0])
+	return parseIdentity(state.PeerCertificates[0])
 }
 
 // Credentials is the certificate of one identity, with the CA that verifies its peers.
@@ -152,6 +153,24 @@ func (c *Credentials) NewClientConfig(nodeID topology.NodeID) *tls.Config {
 	config := c.newConfig()
 	config.RootCAs = c.authority
 	config.ServerName = Identity{Role: RoleStorage, NodeID: nodeID}.getServerName()
+	return config
+}
+
+// NewSeedConfig returns the TLS configuration that accepts any storage node of the cluster as the server.
+func (c *Credentials) NewSeedConfig() *tls.Config {
+	config := c.newConfig()
+	// The built-in verification needs the name of one node. VerifyConnection replaces it.
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: c.authority}); err != nil {
+			return err
+		}
+		identity, err := parseIdentity(state.PeerCertificates[0])
+		if err == nil && identity.Role != RoleStorage {
+			return fmt.Errorf("the seed has identity %q, expected a storage node", identity)
+		}
+		return err
+	}
 	return config
 }
 

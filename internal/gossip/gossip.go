@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/agenthost"
@@ -33,20 +34,31 @@ type Network interface {
 // Gossiper is one node's side of the gossip. Receive may be called concurrently.
 type Gossiper struct {
 	network   Network
-	neighbors []topology.NodeID
+	self      topology.NodeID
+	neighbors atomic.Pointer[[]topology.NodeID]
 	settled   *agenthost.SettledTable
 	time      *clustertime.Estimator
 }
 
 // New returns the Gossiper of the node self. Every node must pass the same set of nodes.
 func New(self topology.NodeID, nodes []topology.NodeID, network Network, settled *agenthost.SettledTable, estimator *clustertime.Estimator) *Gossiper {
-	return &Gossiper{network: network, neighbors: findNeighbors(self, nodes), settled: settled, time: estimator}
+	gossiper := &Gossiper{network: network, self: self, settled: settled, time: estimator}
+	gossiper.SetNodes(nodes)
+	return gossiper
 }
+
+// SetNodes replaces the set of nodes, which need not include this node.
+func (g *Gossiper) SetNodes(nodes []topology.NodeID) {
+	g.neighbors.Store(new(findNeighbors(g.self, nodes)))
+}
+
+// GetNeighbors returns the nodes with which this node starts exchanges. The caller must not modify the result.
+func (g *Gossiper) GetNeighbors() []topology.NodeID { return *g.neighbors.Load() }
 
 // findNeighbors returns the nodes whose distance from self, on the ring of node IDs, is a power of
 // two. With n nodes, that limits a node to 2 log2(n) connections and a path to log2(n) steps.
 func findNeighbors(self topology.NodeID, nodes []topology.NodeID) (neighbors []topology.NodeID) {
-	ring := slices.Sorted(slices.Values(nodes))
+	ring := slices.Compact(slices.Sorted(slices.Values(append([]topology.NodeID{self}, nodes...))))
 	index := slices.Index(ring, self)
 	for distance := 1; distance < len(ring); distance *= 2 {
 		neighbors = append(neighbors, ring[(index+distance)%len(ring)], ring[(index-distance+len(ring))%len(ring)])
@@ -74,9 +86,9 @@ func (g *Gossiper) Run(ctx context.Context) {
 
 func (g *Gossiper) runRound(random *rand.Rand) {
 	g.time.Update()
-	request := g.buildExchange(nil)
-	for _, index := range random.Perm(len(g.neighbors))[:min(exchangesPerRound, len(g.neighbors))] {
-		g.network.Send(g.neighbors[index], transport.ChannelGossip, request, nil)
+	request, neighbors := g.buildExchange(nil), g.GetNeighbors()
+	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
+		g.network.Send(neighbors[index], transport.ChannelGossip, request, nil)
 	}
 }
 

@@ -88,7 +88,7 @@ func TestCopiesAndTimeReachEveryNode(t *testing.T) {
 			require.Less(t, roundCount, test.maxRounds, "%+v", test)
 			network.runRound()
 		}
-		require.LessOrEqual(t, len(network.gossipers[0].neighbors), 18)
+		require.LessOrEqual(t, len(network.gossipers[0].GetNeighbors()), 18)
 		t.Logf("%+v: %d rounds", test, roundCount)
 	}
 }

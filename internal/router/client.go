@@ -1,49 +1,71 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/placement"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
 )
+
+const seedTimeout = 3 * time.Second
 
 // Client is the Router of a process that is not a storage node.
 type Client struct {
 	transport *transport.Transport
 	coalescer *transport.Coalescer
 	table     *Table
+	follower  *placement.Follower
 	receiver  Receiver
 }
 
 var _ Router = (*Client)(nil)
 
 // NewClient loads the client certificate of cluster and returns a Router that connects to each node
-// when it first sends to it. logger may be nil.
+// when it first sends to it. If cluster lists only seeds, it waits up to seedTimeout for the placement
+// table. logger may be nil.
 func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
 	clientCredentials, err := credentials.Load(cluster, credentials.Identity{Role: credentials.RoleClient})
 	if err != nil {
 		return nil, err
 	}
 	client := &Client{receiver: receiver, coalescer: transport.NewCoalescer()}
+	initial := topology.NewPlacement(cluster)
 	client.transport = transport.New(transport.Config{
 		Cluster:           cluster,
+		Placement:         initial,
 		Credentials:       clientCredentials,
 		Handler:           client.handleFrames,
 		OnNodeUnreachable: client.handleUnreachableNode,
 		Logger:            logger,
 	})
-	client.table = NewTable(topology.NewPlacement(cluster), client.transport)
+	client.table = NewTable(initial, client.transport)
+	client.follower = placement.NewFollower(placement.FollowerConfig{
+		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, Logger: logger,
+	})
+	if initial.GetVersion() == 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), seedTimeout)
+		defer cancel()
+		_ = client.follower.Fetch(ctx) // GetConnectionError reports a failure, and the Follower retries.
+	}
+	client.follower.Start()
 	return client, nil
 }
 
 // Send implements Router.
 func (c *Client) Send(request *message.Message, isRetry bool) bool {
-	return c.table.Send(request, isRetry, c.coalescer.GetBatch())
+	isSent := c.table.Send(request, isRetry, c.coalescer.GetBatch())
+	if isRetry || !isSent {
+		c.follower.RequestRefresh()
+	}
+	return isSent
 }
 
 // Flush implements Router.
@@ -51,6 +73,7 @@ func (c *Client) Flush(requestCount, callCount int) { c.coalescer.Submit(request
 
 // Close implements Router.
 func (c *Client) Close() error {
+	c.follower.Close()
 	c.transport.Close()
 	return nil
 }
@@ -58,8 +81,8 @@ func (c *Client) Close() error {
 // GetConnectionError returns the reason why each unreachable replica of shard is unreachable, or
 // nil. It explains a timeout, for example by a refused certificate.
 func (c *Client) GetConnectionError(shard int) error {
-	var failures []error
-	for _, node := range c.table.placement.GetReplicas(shard) {
+	failures := []error{c.follower.GetError()}
+	for _, node := range c.table.GetPlacement().GetHolders(shard) {
 		if err := c.transport.GetFailure(node); err != nil {
 			failures = append(failures, fmt.Errorf("storage node %d: %w", node, err))
 		}
@@ -72,9 +95,21 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 		c.table.Observe(connection.GetPeer().NodeID, replies)
 		c.receiver.ReceiveReplies(replies)
 	})
+	for _, frame := range frames {
+		if frame.Channel == transport.ChannelPlacement {
+			c.follower.Receive(connection, frame.Payload)
+		}
+	}
+}
+
+func (c *Client) handlePlacementChange(next *topology.Placement) {
+	if shards := c.table.SetPlacement(next); len(shards) > 0 {
+		c.receiver.HandleConnectionLoss(shards)
+	}
 }
 
 func (c *Client) handleUnreachableNode(node topology.NodeID) {
+	c.follower.RequestRefresh()
 	if shards := c.table.GetRoutedShards(node); len(shards) > 0 {
 		c.receiver.HandleConnectionLoss(shards)
 	}

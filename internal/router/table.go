@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,12 +40,24 @@ type shardState struct {
 	probedAt atomic.Int64
 }
 
+// view is the part of a Table that one version of the placement determines.
+type view struct {
+	*topology.Placement
+	repliedAt map[topology.NodeID]*atomic.Int64 // The keys are immutable.
+}
+
+func (v *view) getReplyTime(node topology.NodeID) time.Duration {
+	if repliedAt := v.repliedAt[node]; repliedAt != nil {
+		return time.Duration(repliedAt.Load())
+	}
+	return 0
+}
+
 // Table chooses the replica for each request, and learns from replies. It is lock-free.
 type Table struct {
 	network    Network
-	placement  *topology.Placement
+	view       atomic.Pointer[view]
 	shards     []shardState
-	repliedAt  map[topology.NodeID]*atomic.Int64 // The keys are immutable.
 	getElapsed func() time.Duration
 }
 
@@ -53,17 +66,32 @@ func NewTable(placement *topology.Placement, network Network) *Table {
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	table := &Table{
 		network:    network,
-		placement:  placement,
 		shards:     make([]shardState, placement.GetShardCount()),
-		repliedAt:  map[topology.NodeID]*atomic.Int64{},
 		getElapsed: func() time.Duration { return time.Since(origin) },
 	}
-	for shard := range table.shards {
-		replicas := placement.GetReplicas(shard)
-		table.shards[shard].route.Store(&route{target: replicas[0]})
-		table.repliedAt[replicas[0]], table.repliedAt[replicas[1]], table.repliedAt[replicas[2]] = new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)
-	}
+	table.view.Store(&view{})
+	table.SetPlacement(placement)
 	return table
+}
+
+// GetPlacement returns the placement that the Table uses.
+func (t *Table) GetPlacement() *topology.Placement { return t.view.Load().Placement }
+
+// SetPlacement routes each shard whose target is no holder in placement to its preferred leader, and
+// returns those shards. Calls must be sequential.
+func (t *Table) SetPlacement(placement *topology.Placement) (reroutedShards []int) {
+	previous, next := t.view.Load(), &view{Placement: placement, repliedAt: map[topology.NodeID]*atomic.Int64{}}
+	for _, node := range placement.GetNodes() {
+		next.repliedAt[node.ID] = cmp.Or(previous.repliedAt[node.ID], new(atomic.Int64))
+	}
+	t.view.Store(next)
+	for shard := range t.shards {
+		if current := t.shards[shard].route.Load(); current == nil || !slices.Contains(placement.GetHolders(shard), current.target) {
+			t.shards[shard].route.Store(&route{target: placement.GetReplicas(shard)[0]})
+			reroutedShards = append(reroutedShards, shard)
+		}
+	}
+	return reroutedShards
 }
 
 // Send is Router.Send. batch may be nil.
@@ -86,7 +114,7 @@ func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Ba
 }
 
 func (t *Table) isSilent(current *route) bool {
-	return t.getElapsed()-max(current.changedAt, time.Duration(t.repliedAt[current.target].Load())) >= silenceThreshold
+	return t.getElapsed()-max(current.changedAt, t.view.Load().getReplyTime(current.target)) >= silenceThreshold
 }
 
 func (t *Table) takeProbe(shard int) bool {
@@ -97,8 +125,8 @@ func (t *Table) takeProbe(shard int) bool {
 // findNextReplica returns the first reachable replica after the target, preferring one that is not
 // the suspect. It returns the target if there is none.
 func (t *Table) findNextReplica(shard int, current *route) topology.NodeID {
-	replicas := t.placement.GetReplicas(shard)
-	targetIndex, next := slices.Index(replicas[:], current.target), current.target
+	replicas := t.view.Load().GetHolders(shard)
+	targetIndex, next := slices.Index(replicas, current.target), current.target
 	for offset := 1; offset < len(replicas); offset++ {
 		if candidate := replicas[(targetIndex+offset)%len(replicas)]; t.network.GetFailure(candidate) == nil {
 			if next = candidate; candidate != current.suspect {
@@ -122,7 +150,7 @@ func (t *Table) replaceRoute(shard int, current *route, target, suspect topology
 
 // Observe learns from the replies among messages, which the storage node from sent.
 func (t *Table) Observe(from topology.NodeID, messages []*message.Message) {
-	repliedAt := t.repliedAt[from]
+	repliedAt := t.view.Load().repliedAt[from]
 	if repliedAt == nil {
 		return
 	}
@@ -139,21 +167,21 @@ func (t *Table) Observe(from topology.NodeID, messages []*message.Message) {
 }
 
 func (t *Table) observeReply(from topology.NodeID, shard int, failure *message.Failure) {
-	current, replicas := t.shards[shard].route.Load(), t.placement.GetReplicas(shard)
+	current, replicas := t.shards[shard].route.Load(), t.view.Load().GetHolders(shard)
 	hint := failure.GetOwnerNode()
 	switch {
-	case !slices.Contains(replicas[:], from):
+	case !slices.Contains(replicas, from) && from != current.target:
 	case failure.GetReason() != message.Failure_NOT_OWNER:
 		t.replaceRoute(shard, current, from, 0)
 	case from == current.suspect:
 		t.replaceRoute(shard, current, current.target, 0)
 	case from != current.target: // The route has changed since the request was sent.
-	case !slices.Contains(replicas[:], hint):
+	case !slices.Contains(replicas, hint):
 		// The target knows no leader, and may be the one that is isolated.
 		if next := t.findNextReplica(shard, current); next != current.suspect {
 			t.replaceRoute(shard, current, next, current.suspect)
 		}
-	case hint == current.suspect && time.Duration(t.repliedAt[hint].Load()) < current.changedAt:
+	case hint == current.suspect && t.view.Load().getReplyTime(hint) < current.changedAt:
 	case t.network.GetFailure(hint) == nil:
 		t.replaceRoute(shard, current, hint, current.suspect)
 	}
@@ -161,7 +189,7 @@ func (t *Table) observeReply(from topology.NodeID, shard int, failure *message.F
 
 // GetRoutedShards returns the shards whose requests go to node.
 func (t *Table) GetRoutedShards(node topology.NodeID) []int {
-	return slices.DeleteFunc(t.placement.GetShards(node), func(shard int) bool {
+	return slices.DeleteFunc(t.view.Load().GetShards(node), func(shard int) bool {
 		return t.shards[shard].route.Load().target != node
 	})
 }

@@ -44,8 +44,11 @@ type Config struct {
 	// CredentialsDirectory holds the files of package credentials. In the file it is absolute or
 	// relative to the file's directory; Load resolves it.
 	CredentialsDirectory string `yaml:"credentials_directory"`
-	StorageNodes         []Node `yaml:"storage_nodes"`
-	Coordinators         []Node `yaml:"coordinators,omitempty"`
+	// Seeds holds addresses of storage nodes, which a process asks for the placement table.
+	Seeds []string `yaml:"seeds,omitempty"`
+	// StorageNodes lists the nodes with which the cluster was created. It may be empty if Seeds is not.
+	StorageNodes []Node `yaml:"storage_nodes,omitempty"`
+	Coordinators []Node `yaml:"coordinators,omitempty"`
 	// Store is nil if the storage nodes hold the data.
 	Store *Store `yaml:"store,omitempty"`
 }
@@ -131,11 +134,16 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("id_retention %s is below the minimum %s", c.IDRetention, MinIDRetention)
 	case c.CredentialsDirectory == "":
 		return errors.New("credentials_directory is missing")
-	case len(c.StorageNodes) < ReplicaCount:
+	case len(c.StorageNodes) < ReplicaCount && (len(c.StorageNodes) > 0 || len(c.Seeds) == 0):
 		return fmt.Errorf("storage_nodes has %d nodes, below the minimum %d", len(c.StorageNodes), ReplicaCount)
 	}
 	if err := c.Store.validate(c.ShardCount); err != nil {
 		return err
+	}
+	for index, address := range c.Seeds {
+		if !isValidAddress(address) || (Node{Address: address}).GetHost() == "" {
+			return fmt.Errorf("seeds[%d] %q is not host:port with a port from 1 to 65535", index, address)
+		}
 	}
 	addressUsers := map[string]string{}
 	if err := validateNodes("storage_nodes", c.StorageNodes, addressUsers); err != nil {

@@ -13,9 +13,9 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const fileHeader = `# Jubilee cluster configuration. Every node and client of the cluster needs the same copy.
-# cluster_id, shard_count and the id and zone of each storage node determine where data is stored:
-# they must not change. Addresses may change.
+const fileHeader = `# Jubilee cluster configuration, for the nodes and clients of one cluster.
+# cluster_id, shard_count and the id and zone of each entry of storage_nodes must not change.
+# Addresses and seeds may change. The command "jubilee node" adds and removes storage nodes.
 `
 
 // Load reads and validates the configuration file at path, and resolves its CredentialsDirectory.

@@ -63,8 +63,8 @@ func TestPlacementSeparatesZonesOfEqualSize(t *testing.T) {
 
 // Stored data depends on these values. A change needs a new FormatVersion and a migration.
 func TestPlacementIsStableAcrossReleases(t *testing.T) {
-	expected := [][ReplicaCount]NodeID{{1, 3, 5}, {2, 4, 6}, {3, 5, 7}, {4, 6, 2}, {5, 7, 1}, {6, 2, 4}, {7, 1, 3}, {1, 5, 3}}
-	require.Equal(t, expected, NewPlacement(newPlacementConfig(7, 8)).replicas)
+	expected := [][]NodeID{{1, 3, 5}, {2, 4, 6}, {3, 5, 7}, {4, 6, 2}, {5, 7, 1}, {6, 2, 4}, {7, 1, 3}, {1, 5, 3}}
+	require.Equal(t, expected, computeInitialReplicas(newPlacementConfig(7, 8)))
 	require.Equal(t, "5deae9c98134483b", fmt.Sprintf("%016x", NewPlacement(newPlacementConfig(400, 2000)).GetFingerprint()))
 }
 

@@ -23,7 +23,7 @@ func startCoalescerTest(t *testing.T, maxDelay time.Duration) coalescerTest {
 	test.maxDelay = maxDelay
 	test.sendFrame("connect", 1)
 	test.node.expectPayload(t, "connect")
-	connection := test.client.nodes[1].links[laneProtocol].current.Load()
+	connection := test.client.getDestination(1).links[laneProtocol].current.Load()
 	transporttest.WaitUntil(t, "the connection is idle", func() bool {
 		connection.mutex.Lock()
 		defer connection.mutex.Unlock()

@@ -35,6 +35,8 @@ const (
 	ChannelRaft
 	// ChannelAdmin carries requests of administrators. Faults do not apply to it.
 	ChannelAdmin
+	// ChannelPlacement carries topologypb.Message. Every role may use it.
+	ChannelPlacement
 )
 
 // ChannelStore carries Get, CAS and Scan from agent nodes to storage nodes, and their replies.
@@ -59,7 +61,7 @@ func (c Channel) getLane() lane {
 // isPermitted reports whether the role sender may send on c to the role receiver.
 func (c Channel) isPermitted(sender, receiver credentials.Role) bool {
 	switch c {
-	case channelKeepalive, ChannelProtocol:
+	case channelKeepalive, ChannelProtocol, ChannelPlacement:
 		return true
 	case ChannelGossip, ChannelRaft:
 		return sender == credentials.RoleStorage && receiver == credentials.RoleStorage

@@ -13,14 +13,14 @@ import (
 )
 
 // WireVersion is the version of the frames and of the messages in them. Peers must have the same.
-const WireVersion = 1
+const WireVersion = 2
 
 // hello is the first thing that each side sends after the TLS handshake. Its layout is the same in
 // every wire version.
 type hello struct {
 	WireVersion          uint16
-	Lane                 lane // Chosen by the side that dialled.
-	PlacementFingerprint uint64
+	Lane                 lane   // Chosen by the side that dialled.
+	PlacementFingerprint uint64 // 0 if the process started with only seeds.
 }
 
 // session is an authenticated stream.
@@ -33,17 +33,21 @@ type session struct {
 
 // dialSession connects to node.
 func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*session, error) {
-	destination := t.nodes[node]
+	destination := t.getDestination(node)
 	if destination == nil {
-		return nil, fmt.Errorf("storage_nodes has no node with id %d", node)
+		return nil, fmt.Errorf("the placement table has no node with id %d", node)
 	}
+	return t.dialAddress(ctx, *destination.address.Load(), lane, t.config.Credentials.NewClientConfig(node))
+}
+
+func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, tlsConfig *tls.Config) (*session, error) {
 	dialer := net.Dialer{Timeout: t.config.DeadPeerTimeout, KeepAlive: tcpKeepaliveInterval}
-	connection, err := dialer.DialContext(ctx, "tcp", destination.address)
+	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	return t.openSession(ctx, connection, lane, func(socket net.Conn) *tls.Conn {
-		return tls.Client(socket, withFullRecords(t.config.Credentials.NewClientConfig(node)))
+		return tls.Client(socket, withFullRecords(tlsConfig))
 	})
 }
 
@@ -91,7 +95,7 @@ func (s *session) exchangeHello(local hello) (err error) {
 		return err
 	case remote.WireVersion != local.WireVersion:
 		return fmt.Errorf("peer %s has wire version %d, but this process has version %d", s.peer, remote.WireVersion, local.WireVersion)
-	case remote.PlacementFingerprint != local.PlacementFingerprint:
+	case remote.PlacementFingerprint != local.PlacementFingerprint && min(remote.PlacementFingerprint, local.PlacementFingerprint) != 0:
 		return fmt.Errorf("peer %s has placement fingerprint %016x, but this process has %016x: shard_count or storage_nodes differ between their configurations",
 			s.peer, remote.PlacementFingerprint, local.PlacementFingerprint)
 	case remote.Lane >= laneCount:

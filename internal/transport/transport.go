@@ -38,6 +38,8 @@ type Handler func(connection *Connection, frames []Frame)
 type Config struct {
 	Cluster     *topology.Config
 	Credentials *credentials.Credentials
+	// Placement supplies the first storage nodes. The default is the initial placement of Cluster.
+	Placement *topology.Placement
 	// Handler receives the frames of every connection, except those opened by Dial.
 	Handler Handler
 	// OnNodeUnreachable, if set, is called when GetFailure(node) changes from nil to an error. It
@@ -59,19 +61,13 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// destination is one storage node.
-type destination struct {
-	address string
-	links   [laneCount]link
-}
-
 // Transport owns the connections of one process. Its methods are safe for concurrent use.
 type Transport struct {
 	config               Config
 	wireVersion          uint16
 	placementFingerprint uint64
-	nodes                map[NodeID]*destination // Immutable.
-	connections          sync.Map                // From ID to *Connection.
+	nodes                atomic.Pointer[map[NodeID]*destination] // Copied on write.
+	connections          sync.Map                                // From ID to *Connection.
 	lastConnectionID     atomic.Uint64
 	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
 
@@ -92,19 +88,12 @@ func New(config Config) *Transport {
 	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	t := &Transport{
-		config:               config,
-		wireVersion:          WireVersion,
-		placementFingerprint: topology.NewPlacement(config.Cluster).GetFingerprint(),
-		nodes:                map[NodeID]*destination{},
+	if config.Placement == nil {
+		config.Placement = topology.NewPlacement(config.Cluster)
 	}
+	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	for _, node := range config.Cluster.StorageNodes {
-		t.nodes[node.ID] = &destination{address: node.Address}
-		for lane := range laneCount {
-			t.nodes[node.ID].links[lane] = link{transport: t, node: node.ID, lane: lane}
-		}
-	}
+	t.SetNodes(config.Placement.GetNodes())
 	t.goroutines.Go(t.monitorLiveness)
 	return t
 }
@@ -141,7 +130,7 @@ func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *C
 // Send is Connection.Send on the connection to node. It also returns false during the delay after a
 // failed dial.
 func (t *Transport) Send(node NodeID, channel Channel, payload Payload, batch *Batch) bool {
-	if destination := t.nodes[node]; destination != nil {
+	if destination := t.getDestination(node); destination != nil {
 		if connection := destination.links[channel.getLane()].getConnection(); connection != nil {
 			return connection.Send(channel, payload, batch)
 		}
@@ -153,7 +142,11 @@ func (t *Transport) Send(node NodeID, channel Channel, payload Payload, batch *B
 // GetFailure returns nil, or the reason why the last connection to the storage node failed if none
 // has been established since. In that case it dials again, once the delay has passed.
 func (t *Transport) GetFailure(node NodeID) error {
-	link := &t.nodes[node].links[laneProtocol]
+	destination := t.getDestination(node)
+	if destination == nil {
+		return errUnknownNode
+	}
+	link := &destination.links[laneProtocol]
 	failure := link.failure.Load()
 	if failure == nil {
 		return nil
@@ -176,6 +169,10 @@ func (t *Transport) Dial(ctx context.Context, node NodeID, handler Handler) (*Co
 	if err != nil {
 		return nil, err
 	}
+	return t.startConnection(session, handler)
+}
+
+func (t *Transport) startConnection(session *session, handler Handler) (*Connection, error) {
 	connection := t.newConnection(session.peer, handler)
 	if !t.startGoroutine(func() { connection.run(session) }) {
 		session.socket.Close()
@@ -224,13 +221,8 @@ func (t *Transport) Serve(listener net.Listener) {
 
 func (t *Transport) serveSession(session *session) {
 	connection := t.newConnection(session.peer, t.config.Handler)
-	if session.peer.Role == credentials.RoleStorage && session.peer != t.config.Credentials.Identity {
-		destination := t.nodes[session.peer.NodeID]
-		if destination == nil {
-			connection.Refuse(errors.New("node is not in storage_nodes"))
-			connection.finish(session.socket.Close())
-			return
-		}
+	// A storage node that this process does not know may connect: one of the two needs a newer table.
+	if destination := t.getDestination(session.peer.NodeID); destination != nil && session.peer != t.config.Credentials.Identity {
 		connection.link = &destination.links[session.lane]
 		connection.link.offerConnection(connection)
 	}

@@ -152,7 +152,7 @@ func TestBatchIsOneWrite(t *testing.T) {
 	node, client := startNode(t, cluster, 1), startClient(t, cluster)
 	client.Send(1, ChannelProtocol, Bytes("first"), nil)
 	node.expectPayload(t, "first")
-	connection := client.nodes[1].links[laneProtocol].current.Load()
+	connection := client.getDestination(1).links[laneProtocol].current.Load()
 	transporttest.WaitUntil(t, "the writer is idle", func() bool {
 		connection.mutex.Lock()
 		defer connection.mutex.Unlock()
@@ -330,7 +330,7 @@ func TestKeepaliveAnswersUnansweredMessageOnce(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	node, client := startNode(t, cluster, 1), startClient(t, cluster)
 	client.Send(1, ChannelProtocol, Bytes("notification"), nil)
-	accepted, dialled := node.expectPayload(t, "notification").connection, client.nodes[1].links[laneProtocol].current.Load()
+	accepted, dialled := node.expectPayload(t, "notification").connection, client.getDestination(1).links[laneProtocol].current.Load()
 	require.NotZero(t, dialled.unansweredTicks.value.Load())
 	for range keepaliveTicks {
 		accepted.checkLiveness()
