@@ -115,6 +115,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	mux.Handle("/"+jubileev1connect.TransactionServiceName+"/", s.admission)
 	mux.Handle("GET /livez", newHealthHandler("process", func() bool { return true }))
 	mux.Handle("GET /readyz", newHealthHandler("shutdown", func() bool { return ctx.Err() == nil }))
+	s.registerDiscovery(ctx, mux)
 	protocols := &http.Protocols{}
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)

@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+)
+
+// maxDiscoveryRequestBytes bounds a health or reflection request, which holds only a name.
+const maxDiscoveryRequestBytes = 4 << 10
+
+// registerDiscovery adds the standard gRPC health and reflection services to mux. Health needs no API
+// token, and reports NOT_SERVING once ctx ends. Reflection is admitted like any other call.
+func (s *Server) registerDiscovery(ctx context.Context, mux *http.ServeMux) {
+	sizeLimit := connect.WithReadMaxBytes(maxDiscoveryRequestBytes)
+	mux.Handle(grpchealth.NewHandler(healthChecker{shutdown: ctx.Done()}, sizeLimit))
+
+	reflector := grpcreflect.NewStaticReflector(jubileev1connect.TransactionServiceName, grpchealth.HealthV1ServiceName)
+	registerAdmitted := func(path string, handler http.Handler) {
+		admission := *s.admission
+		admission.next = handler
+		mux.Handle(path, &admission)
+	}
+	registerAdmitted(grpcreflect.NewHandlerV1(reflector, sizeLimit))
+	registerAdmitted(grpcreflect.NewHandlerV1Alpha(reflector, sizeLimit))
+}
+
+// healthChecker omits Watch, whose streams would need no token, have no bound and delay a shutdown.
+type healthChecker struct{ shutdown <-chan struct{} }
+
+func (c healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if request.Service != "" && request.Service != jubileev1connect.TransactionServiceName {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("service %.100q is unknown", request.Service))
+	}
+	select {
+	case <-c.shutdown:
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	default:
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+	}
+}
