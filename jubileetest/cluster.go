@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"jubilee.example/jubilee"
@@ -69,6 +70,21 @@ func StartCluster(options Options) (*Cluster, error) {
 	return c, nil
 }
 
+// NewCluster is StartCluster for a test: it fails t on an error, and closes the cluster when t ends.
+func NewCluster(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	cluster, err := StartCluster(options)
+	if err != nil {
+		t.Fatalf("start the Jubilee test cluster: %v", err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Close(); err != nil {
+			t.Errorf("close the Jubilee test cluster: %v", err)
+		}
+	})
+	return cluster
+}
+
 func (c *Cluster) waitUntilReady() error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
@@ -95,7 +111,8 @@ func (c *Cluster) NewClient(options jubilee.Options) (*jubilee.Client, error) {
 		ShardCount: len(c.isCutOff),
 		Tokens:     c.tokens,
 		Connect: func(receiver router.Receiver) (router.Router, error) {
-			return faultyRouter{c.agents.Connect(faultyReceiver{receiver, &c.faults}), &c.faults}, nil
+			host := receiver.(*writerhost.Host)
+			return faultyRouter{c.agents.Connect(faultyReceiver{host, &c.faults}), host, &c.faults}, nil
 		},
 	}, writerhost.Options(options))
 	return (*jubilee.Client)(host), err
@@ -108,7 +125,9 @@ func (c *Cluster) Close() error {
 }
 
 // InjectUnknownOutcome makes the next transaction that reaches its commit point end with
-// jubilee.ErrOutcomeUnknown at its deadline. It is committed only if shouldCommit is set.
+// jubilee.ErrOutcomeUnknown, at once but as if its deadline had passed. It is committed only if
+// shouldCommit is set; otherwise it stays undecided until it is retried or settled. Each call
+// affects one transaction, of any client.
 func (c *Cluster) InjectUnknownOutcome(shouldCommit bool) {
 	if shouldCommit {
 		c.faults.lostReply.arm()

@@ -1,6 +1,7 @@
 package jubileetest_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,4 +34,47 @@ func TestIDsExpireAfterTheRetention(t *testing.T) {
 	require.ErrorIs(t, err, jubilee.ErrIDOutOfRange)
 	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
 	require.Empty(t, session.GetUnknownCommits())
+}
+
+// The timeout of an hour makes the test binary time out if a call waits for its deadline.
+func TestInjectedUnknownOutcomeAffectsOneCommit(t *testing.T) {
+	options := jubilee.Options{DefaultTimeout: time.Hour}
+	cluster := jubileetest.NewCluster(t, jubileetest.Options{Client: options})
+	second, err := cluster.NewClient(options)
+	require.NoError(t, err)
+	defer second.Close()
+	for index := range 40 {
+		shouldCommit, session := index%2 == 0, []*jubilee.Client{cluster.Client, second}[index/2%2].NewSession()
+		key := fmt.Sprint("key/", index)
+		request := jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.AddCounter(key, "count", 1), jubilee.AddCounter("total", "count", 1)}}
+		cluster.InjectUnknownOutcome(shouldCommit)
+		result, err := session.Commit(t.Context(), request)
+		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+		require.NotErrorIs(t, err, jubilee.ErrNotCommitted)
+		read, err := session.Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
+		require.NoError(t, err)
+		require.Equal(t, shouldCommit, read.Items[0].Exists)
+
+		request.ID = result.ID
+		_, err = session.Commit(t.Context(), request)
+		require.NoError(t, err)
+		read, err = session.Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys("total")})
+		require.NoError(t, err)
+		require.EqualValues(t, index+1, read.Items[0].Counters["count"])
+	}
+}
+
+// BenchmarkStartCluster times the start, a first commit and the close.
+func BenchmarkStartCluster(b *testing.B) {
+	for _, shardCount := range []int{4, 2000} {
+		b.Run(fmt.Sprint("shards=", shardCount), func(b *testing.B) {
+			for b.Loop() {
+				cluster, err := jubileetest.StartCluster(jubileetest.Options{ShardCount: shardCount})
+				require.NoError(b, err)
+				_, err = cluster.Client.NewSession().Commit(b.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("key", nil)}})
+				require.NoError(b, err)
+				require.NoError(b, cluster.Close())
+			}
+		})
+	}
 }

@@ -1,15 +1,17 @@
 package jubileetest
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/writerhost"
 )
 
-// outcomeFaults loses Commit messages, or the replies that report success.
+// outcomeFaults loses Commit messages, or the replies that report success, of all clients.
 type outcomeFaults struct{ lostRequest, lostReply messageLoss }
 
 // messageLoss loses, for each call of arm, every copy of one message.
@@ -33,27 +35,37 @@ func (l *messageLoss) shouldDrop(m *message.Message) bool {
 	return false
 }
 
+// expireCall ends the call that waits for a lost message, so that a test need not wait for its deadline.
+// It uses a goroutine because Send runs under a lock of host.
+func expireCall(host *writerhost.Host, lost *message.Message) {
+	go host.CancelRequest(lost.RequestId, context.DeadlineExceeded)
+}
+
 type faultyRouter struct {
 	router.Router
+	host   *writerhost.Host
 	faults *outcomeFaults
 }
 
 func (r faultyRouter) Send(request *message.Message, isRetry bool) bool {
 	if request.GetCommit() != nil && r.faults.lostRequest.shouldDrop(request) {
+		expireCall(r.host, request)
 		return true
 	}
 	return r.Router.Send(request, isRetry)
 }
 
 type faultyReceiver struct {
-	router.Receiver
+	*writerhost.Host
 	faults *outcomeFaults
 }
 
 func (r faultyReceiver) ReceiveReplies(replies []*message.Message) {
 	for _, reply := range replies {
-		if reply.GetOutcome().GetState() != message.Outcome_COMMITTED || !r.faults.lostReply.shouldDrop(reply) {
-			r.Receiver.ReceiveReplies([]*message.Message{copyMessage(reply)})
+		if reply.GetOutcome().GetState() == message.Outcome_COMMITTED && r.faults.lostReply.shouldDrop(reply) {
+			expireCall(r.Host, reply)
+		} else {
+			r.Host.ReceiveReplies([]*message.Message{copyMessage(reply)})
 		}
 	}
 }
