@@ -26,6 +26,9 @@ func (s *Session) Read(ctx context.Context, request ReadRequest) (ReadResult, er
 
 func (s *Session) readStates(ctx context.Context, request ReadRequest) (writer.ReadResult, error) {
 	read, err := writer.NewRead(s.host.GetShardCount(), &s.state, convertKeyReads(request.Keys), convertConditions(request.Conditions))
+	if err == nil && request.ReserveFor != (TransactionID{}) {
+		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
+	}
 	if err == nil {
 		err = s.runOperation(ctx, read)
 	}

@@ -110,6 +110,9 @@ type ReadRequest struct {
 	Keys []KeyRead
 	// Conditions are evaluated in the same snapshot. If one is false, the read returns no item.
 	Conditions []Condition
+	// ReserveFor, if not zero, is the ID of a commit that will follow at once with conditions on Keys. The
+	// read waits for its turn on them, and then briefly holds off other writes. RunTransaction does this by itself.
+	ReserveFor TransactionID
 }
 
 // ReadResult has one item per key, in request order, absent keys included.

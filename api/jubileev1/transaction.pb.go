@@ -86,10 +86,13 @@ type ReadRequest struct {
 	// Optional. Several tokens may be joined by commas.
 	SessionToken string `protobuf:"bytes,1,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// Evaluated in the same snapshot. If one fails, no item is returned.
-	Conditions    []*Condition   `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	Keys          []*KeySelector `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conditions []*Condition   `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Keys       []*KeySelector `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Optional: the ID of a commit that will follow at once with conditions on `keys`. The read waits for
+	// its turn on them, and then briefly holds off other writes. Use it to retry after a conflict.
+	ReserveForTransactionId string `protobuf:"bytes,4,opt,name=reserve_for_transaction_id,json=reserveForTransactionId,proto3" json:"reserve_for_transaction_id,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -141,6 +144,13 @@ func (x *ReadRequest) GetKeys() []*KeySelector {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetReserveForTransactionId() string {
+	if x != nil {
+		return x.ReserveForTransactionId
+	}
+	return ""
 }
 
 // KeySelector selects a whole item, or part of it with either `fields` or `field_range`.
@@ -2071,13 +2081,14 @@ var File_jubilee_v1_transaction_proto protoreflect.FileDescriptor
 const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x1cjubilee/v1/transaction.proto\x12\n" +
-	"jubilee.v1\"\x96\x01\n" +
+	"jubilee.v1\"\xd3\x01\n" +
 	"\vReadRequest\x12#\n" +
 	"\rsession_token\x18\x01 \x01(\tR\fsessionToken\x125\n" +
 	"\n" +
 	"conditions\x18\x02 \x03(\v2\x15.jubilee.v1.ConditionR\n" +
 	"conditions\x12+\n" +
-	"\x04keys\x18\x03 \x03(\v2\x17.jubilee.v1.KeySelectorR\x04keys\"p\n" +
+	"\x04keys\x18\x03 \x03(\v2\x17.jubilee.v1.KeySelectorR\x04keys\x12;\n" +
+	"\x1areserve_for_transaction_id\x18\x04 \x01(\tR\x17reserveForTransactionId\"p\n" +
 	"\vKeySelector\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x127\n" +

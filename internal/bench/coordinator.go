@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/google/uuid"
@@ -17,8 +15,6 @@ import (
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/workload"
 )
-
-const maxConflictBackoff = 200 * time.Millisecond
 
 // coordinatorDriver calls one coordinator, as an application in another language would.
 type coordinatorDriver struct {
@@ -51,7 +47,15 @@ type coordinatorSession struct {
 func (s *coordinatorSession) getToken() jubilee.Token { return jubilee.Token(s.token) }
 
 func (s *coordinatorSession) read(ctx context.Context, selectors []workload.Selector) reply {
+	return s.readReserved(ctx, selectors, uuid.Nil)
+}
+
+// readReserved reserves the keys for the commit of id, unless that is uuid.Nil.
+func (s *coordinatorSession) readReserved(ctx context.Context, selectors []workload.Selector, id uuid.UUID) reply {
 	request := &jubileev1.ReadRequest{SessionToken: s.token, Keys: convertSlice(selectors, encodeSelector)}
+	if id != uuid.Nil {
+		request.ReserveForTransactionId = id.String()
+	}
 	response, err := s.driver.client.Read(ctx, connect.NewRequest(request))
 	if err != nil {
 		return newRefusal(classifyConnectError(err), err)
@@ -74,21 +78,22 @@ func (s *coordinatorSession) commit(ctx context.Context, id uuid.UUID, transacti
 }
 
 // update reads, and commits if the versions are unchanged. A false condition aborts its ID, so each
-// retry has a new one.
+// retry has a new one, for which it reserves the keys.
 func (s *coordinatorSession) update(ctx context.Context, transaction *workload.Transaction) reply {
-	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxConflictBackoff) {
-		read := s.read(ctx, transaction.Reads)
+	for id := uuid.Nil; ; {
+		read := s.readReserved(ctx, transaction.Reads, id)
 		if read.err != nil {
 			return read
 		}
-		result := s.submit(ctx, uuid.Nil, transaction, convertSlice(read.items, func(item jubilee.Item) *jubileev1.Condition {
+		result := s.submit(ctx, id, transaction, convertSlice(read.items, func(item jubilee.Item) *jubileev1.Condition {
 			return &jubileev1.Condition{Key: item.Key, Kind: &jubileev1.Condition_VersionEquals{VersionEquals: item.Version.String()}}
 		}))
 		if result.outcome != history.OutcomeFailedCondition {
 			result.items = read.items
 			return result
 		}
-		if err := sleepContext(ctx, rand.N(backoff)); err != nil {
+		var err error
+		if id, err = s.driver.newTransactionID(ctx, getHomeKey(s.driver.ids, transaction)); err != nil {
 			return newRefusal(failureConflict, fmt.Errorf("retry update after a conflict: %w", err))
 		}
 	}

@@ -74,6 +74,11 @@ func convertReadRequest(message *jubileev1.ReadRequest) (request jubilee.ReadReq
 			request.Keys[index].FieldRange = &jubilee.FieldRange{StartAfter: page.GetStartAfter(), Limit: int(page.GetLimit())}
 		}
 	}
+	if id := message.GetReserveForTransactionId(); id != "" {
+		if request.ReserveFor, err = jubilee.ParseTransactionID(id); err != nil {
+			return request, fmt.Errorf("reserveForTransactionId: %w", err)
+		}
+	}
 	request.Conditions, err = convertList("conditions", message.GetConditions(), convertCondition)
 	return request, err
 }

@@ -19,6 +19,8 @@ type Read struct {
 	// transaction is nil for a one-shot read, which uses ownSnapshot.
 	transaction *Transaction
 	ownSnapshot snapshot
+	// reserver is set if a one-shot read reserves its keys.
+	reserver *record.AttemptRef
 	// keySlots and conditionSlots hold the index of the slot of each key and condition.
 	keySlots, conditionSlots []int
 	conditions               []Condition
@@ -63,6 +65,12 @@ func NewRead(shardCount int, session *Session, keys []*message.KeyRead, conditio
 	}
 	r.addConditionSlots(shardCount)
 	return r, nil
+}
+
+// ReserveKeys makes a one-shot read take a turn on its keys for a later commit under id.
+func (r *Read) ReserveKeys(id record.ID) error {
+	r.reserver = record.Attempt{ID: id, Number: 1}.Encode()
+	return validateID("reserving transaction ID", id)
 }
 
 // countReadKeys returns the number of distinct keys, or an upper bound that is within the limit.
@@ -172,9 +180,24 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		call.request.message.Body, call.request.index = &call.body, start
 		if r.transaction != nil && snapshotTs == 0 {
 			r.transaction.reserveKeys(&call.read, shard)
-			call.request.hasWaited = call.read.Reserver != nil
+		} else if r.reserver != nil && snapshotTs == 0 {
+			for offset, index := range r.roundSlots[start:end] {
+				if index < len(r.keySlots) { // The other slots belong to conditions.
+					reserveKey(&call.read, offset, r.reserver)
+				}
+			}
 		}
+		call.request.hasWaited = call.read.Reserver != nil
 		r.sendRequest(&call.request, shard)
+	}
+}
+
+// reserveKey replaces the key at index of read by a reserved copy.
+func reserveKey(read *message.ReadRequest, index int, reserver *record.AttemptRef) {
+	key := read.Keys[index]
+	read.Reserver = reserver
+	read.Keys[index] = &message.KeyRead{
+		Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, IsReserved: true,
 	}
 }
 
@@ -265,7 +288,7 @@ func (r *Read) cancel(cause error) {
 
 func (r *Read) finish(err error) {
 	if r.Err = err; r.transaction != nil {
-		r.transaction.err = err
+		r.transaction.err, r.transaction.longestWait = err, r.longestWait
 	}
 	r.finishTask()
 }

@@ -145,3 +145,30 @@ func TestClosureWithoutCommitReleasesItsReservations(t *testing.T) {
 		h.requireIdle()
 	}
 }
+
+func TestReservingReadReservesItsKeysButNotThoseOfConditions(t *testing.T) {
+	h := newHarness(t)
+	conditions := []Condition{{Key: findKey(2), Kind: record.Condition_KEY_EXISTS}}
+	read, err := NewRead(testShardCount, h.session, newSelections(1), conditions)
+	require.NoError(t, err)
+	require.ErrorIs(t, read.ReserveKeys(record.ID{High: 1}), ErrInvalidArgument)
+	h.startOperation(read, read.ReserveKeys(newTestID(0)))
+	requests := h.expectMessages("Read 1", "Read 2")
+	require.Equal(t, newTestID(0), requests[0].GetRead().Reserver.Decode().ID)
+	require.True(t, requests[0].GetRead().Keys[0].IsReserved)
+	require.Nil(t, requests[1].GetRead().Reserver)
+}
+
+func TestClosureReservesEveryKeyAfterRepeatedRestarts(t *testing.T) {
+	h := newHarness(t)
+	transaction, err := NewTransaction(testShardCount, h.session, TransactionOptions{})
+	require.NoError(t, err)
+	for restartCount := range reserveAllRestartCount + 1 {
+		h.extendSnapshot(transaction, 1)
+		h.advanceTime(h.writer.config.MinTimeout / 2)
+		request := h.expectMessages("Read 1")[0]
+		require.Equal(t, restartCount == reserveAllRestartCount, request.GetRead().Keys[0].IsReserved)
+		h.replyRead(request, 5, 10)
+		transaction.Restart()
+	}
+}

@@ -113,8 +113,7 @@ func (r *request) retransmit() {
 func (r *request) handleFailure(failure *message.Failure) {
 	isInProgress := failure.Reason == message.Failure_IN_PROGRESS
 	if failure.Reason == message.Failure_BLOCKED || isInProgress && failure.Key != "" {
-		r.task.blockage = &ShardError{Shard: int(failure.BlockingShard), BlockedKey: failure.Key}
-		r.task.blockedShard = r.getShard()
+		r.task.startBlockage(r, failure)
 	}
 	if isInProgress {
 		return
@@ -142,7 +141,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 
 func (r *request) park() {
 	r.setParked(true)
-	r.retransmitAt, r.wasParked, r.task.outage = Never, true, &ShardError{Shard: r.getShard()}
+	r.retransmitAt, r.wasParked = Never, true
 }
 
 // unpark resumes r after a random delay of up to spread, unless its attempt holds versions that block
@@ -178,6 +177,9 @@ func (r *request) setParked(isParked bool) {
 
 func (r *request) retire() {
 	if r.isLive {
+		if r.wasParked {
+			r.task.longestWait.addRequest(r)
+		}
 		r.setParked(false)
 		r.isLive, r.retransmitAt = false, Never
 		r.task.liveCount--

@@ -219,3 +219,23 @@ func TestTimeoutAfterAnOutageNamesTheShardThatWasDown(t *testing.T) {
 	h.writer.Cancel(read, context.DeadlineExceeded)
 	require.ErrorContains(t, read.Err, "shard 1")
 }
+
+func TestDeadlineNamesTheShardThatDelayedTheClosureMost(t *testing.T) {
+	h := newHarness(t)
+	transaction, err := NewTransaction(testShardCount, h.session, TransactionOptions{})
+	require.NoError(t, err)
+	h.extendSnapshot(transaction, 1)
+	request := h.expectMessages("Read 1")[0]
+	h.advanceTime(testTimeout - time.Second)
+	h.replyRead(request, 5, 10)
+	h.sent = nil
+
+	read, err := transaction.NewRead(newSelections(2), true)
+	require.NoError(t, err)
+	h.writer.Start(read, Call{Deadline: h.now + 10*time.Millisecond})
+	h.replyFailure(h.expectMessages("Read 2")[0], &message.Failure{Reason: message.Failure_IN_PROGRESS, Key: findKey(2), BlockingShard: 3})
+	h.advanceTime(10 * time.Millisecond)
+	var shardError *ShardError
+	require.ErrorAs(t, read.Err, &shardError)
+	require.Equal(t, &ShardError{Shard: 1}, shardError)
+}

@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"jubilee.example/jubilee/internal/message"
@@ -42,11 +41,7 @@ type task struct {
 	// timerAt is at or before the deadline, wakeAt and every retransmission.
 	timerAt   time.Duration
 	heapIndex int
-	// blockage is what a Read or Prepare on blockedShard last reported waiting for, or nil.
-	blockage     *ShardError
-	blockedShard int
-	// outage names the shard that last parked a request, or is nil.
-	outage            *ShardError
+	waitTracker
 	isOverParkedLimit bool
 	isDone            bool
 	sample            LatencySample
@@ -92,27 +87,6 @@ func (t *task) runTimers() {
 	}
 	t.timerAt = timerAt
 	heap.Fix(&w.tasks, t.heapIndex)
-}
-
-// explainCancellation adds to cause the shard that the task is most likely waiting for.
-func (t *task) explainCancellation(cause error) error {
-	shardError := t.blockage
-	if shardError == nil && errors.Is(cause, context.DeadlineExceeded) {
-		shardError = t.outage // It used up the time, even if it has returned.
-	}
-	for _, r := range t.requests {
-		if r.isParked {
-			shardError = &ShardError{Shard: r.getShard()}
-			break
-		}
-		if r.isLive && shardError == nil && errors.Is(cause, context.DeadlineExceeded) {
-			shardError = &ShardError{Shard: r.getShard()}
-		}
-	}
-	if shardError == nil {
-		return cause
-	}
-	return fmt.Errorf("%w: %w", shardError, cause)
 }
 
 // retireRequests stops all retransmissions and the sleep. Later replies are ignored.

@@ -10,8 +10,9 @@ import (
 	"jubilee.example/jubilee/internal/record"
 )
 
-// maxContendedKeys bounds Transaction.contendedKeys. At the bound the oldest is dropped.
-const maxContendedKeys = 16
+// reserveAllRestartCount is the number of restarts after which a transaction reserves every key that it
+// reads. A restart reveals only one contended key, and among many keys another one changes in each run.
+const reserveAllRestartCount = 3
 
 // TransactionOptions configures a Transaction. With a zero ID, the Writer generates one.
 type TransactionOptions struct {
@@ -40,6 +41,7 @@ type Transaction struct {
 	// ignores an error cannot commit.
 	err          error
 	restartCount int
+	longestWait  shardWait
 
 	// reserver is the ID under which reservedShards may hold a turn for this transaction.
 	reserver       *record.AttemptRef
@@ -59,6 +61,10 @@ func NewTransaction(shardCount int, session *Session, options TransactionOptions
 		afterIDs:   slices.Clone(options.AfterIDs),
 		isReadOnly: options.IsReadOnly,
 	}, nil
+}
+
+func (t *Transaction) newTask() task {
+	return task{session: t.session, waitTracker: waitTracker{longestWait: t.longestWait}}
 }
 
 // Err returns the first error of a read or write in this run, which may be ErrRestart.
@@ -88,7 +94,7 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 	if t.err != nil {
 		return nil, t.err
 	}
-	r := &Read{task: task{session: t.session}, snapshot: &t.snapshot, transaction: t, keySlots: make([]int, len(keys))}
+	r := &Read{task: t.newTask(), snapshot: &t.snapshot, transaction: t, keySlots: make([]int, len(keys))}
 	for index, key := range keys {
 		r.keySlots[index] = t.snapshot.findOrAddSlot(key, t.shardCount)
 		if needsExistence {
@@ -131,11 +137,8 @@ func (t *Transaction) startRead(w *Writer) time.Duration {
 // reserveKeys makes a Read of a read-write transaction wait for its turn on contended keys.
 func (t *Transaction) reserveKeys(read *message.ReadRequest, shard int) {
 	for index, key := range read.Keys {
-		if !t.isReadOnly && slices.Contains(t.contendedKeys, key.Key) {
-			read.Reserver = t.reserver
-			read.Keys[index] = &message.KeyRead{
-				Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, IsReserved: true,
-			}
+		if !t.isReadOnly && (t.restartCount >= reserveAllRestartCount || slices.Contains(t.contendedKeys, key.Key)) {
+			reserveKey(read, index, t.reserver)
 		}
 	}
 	if read.Reserver != nil && !slices.Contains(t.reservedShards, shard) {
@@ -144,8 +147,8 @@ func (t *Transaction) reserveKeys(read *message.ReadRequest, shard int) {
 }
 
 func (t *Transaction) markContended(key string) {
-	if !slices.Contains(t.contendedKeys, key) {
-		t.contendedKeys = append(t.contendedKeys[max(0, len(t.contendedKeys)+1-maxContendedKeys):], key)
+	if t.restartCount < reserveAllRestartCount {
+		t.contendedKeys = append(t.contendedKeys, key)
 	}
 }
 
@@ -185,7 +188,7 @@ func (t *Transaction) NewCommit() *Commit {
 // first, it settles a caller-supplied ID, and succeeds if that turns out to be committed: the
 // closure may have failed because it saw its own earlier commit.
 func (t *Transaction) NewRollback(cause error) *Commit {
-	c := &Commit{task: task{session: t.session}, identity: t.identity, transaction: t, afterIDs: t.afterIDs, failure: t.err}
+	c := &Commit{task: t.newTask(), identity: t.identity, transaction: t, afterIDs: t.afterIDs, failure: t.err}
 	if t.err == nil && cause != nil {
 		c.failure, c.shouldAbortID = cause, true
 	} else if errors.Is(cause, t.err) {

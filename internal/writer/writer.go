@@ -68,9 +68,9 @@ func (w *Writer) startTask(operation Operation, call Call) {
 	}
 	switch {
 	case call.CancelCause != nil:
-		operation.cancel(call.CancelCause)
+		operation.cancel(t.explainCancellation(call.CancelCause))
 	case call.Deadline <= w.now:
-		operation.cancel(context.DeadlineExceeded)
+		operation.cancel(t.explainCancellation(context.DeadlineExceeded))
 	default:
 		operation.start()
 	}
@@ -109,7 +109,7 @@ func (w *Writer) Receive(reply *message.Message) {
 	}
 	r.recordLatency(reply)
 	if r.task.blockedShard == r.getShard() && getOutcome(reply) == nil {
-		r.task.blockage = nil
+		r.task.endBlockage()
 	}
 	r.retire()
 	w.markShardUp(r.getShard(), r.task)
