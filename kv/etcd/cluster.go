@@ -1,0 +1,146 @@
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/url"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"jubilee.example/jubilee/kv"
+)
+
+const defaultPort = "2379"
+
+// cluster is the adapter.Server of one etcd cluster.
+type cluster struct {
+	name    string
+	keys    keySpace
+	members []*member
+	logger  *slog.Logger
+}
+
+func newCluster(config *Config, index int) (*cluster, error) {
+	c := &cluster{name: fmt.Sprintf("etcd cluster %d", index+1), keys: keySpace(config.Prefix + "/"), logger: config.Logger}
+	clientConfig, err := parseURL(config.Clusters[index])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", c.name, kv.ErrMisconfigured, err)
+	}
+	for _, endpoint := range clientConfig.Endpoints {
+		memberConfig := clientConfig
+		memberConfig.Endpoints = []string{endpoint}
+		c.members = append(c.members, newMember(c, memberConfig))
+	}
+	return c, nil
+}
+
+// parseURL quotes no part of the URL that could be a password.
+func parseURL(address Cluster) (config clientv3.Config, err error) {
+	parsed, err := url.Parse(address.URL)
+	if err != nil || parsed.Scheme != "etcd" && parsed.Scheme != "etcds" || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" {
+		return config, errors.New("the URL is not etcd://[USER@]HOST:PORT[,HOST:PORT...] or etcds://...")
+	}
+	config = clientv3.Config{Username: parsed.User.Username(), Password: address.Password, DialTimeout: probeTimeout, Logger: zap.NewNop(), DialOptions: dialOptions}
+	if (config.Username == "") != (config.Password == "") {
+		return config, errors.New("a user needs a password, and a password needs a user")
+	}
+	scheme, parameters := "http", parsed.Query()
+	if parsed.Scheme == "etcds" {
+		scheme = "https"
+		if config.TLS, err = loadTLSConfig(parameters); err != nil {
+			return config, err
+		}
+	}
+	for name := range parameters {
+		return config, fmt.Errorf("parameter %.20q is unknown; only etcds URLs have parameters: ca_file, cert_file and key_file", name)
+	}
+	for host := range strings.SplitSeq(parsed.Host, ",") {
+		if _, _, err := net.SplitHostPort(host); err != nil {
+			host = net.JoinHostPort(strings.Trim(host, "[]"), defaultPort)
+		}
+		config.Endpoints = append(config.Endpoints, scheme+"://"+host)
+	}
+	return config, nil
+}
+
+// loadTLSConfig removes the parameters that it uses.
+func loadTLSConfig(parameters url.Values) (*tls.Config, error) {
+	takeParameter := func(name string) string {
+		defer parameters.Del(name)
+		return parameters.Get(name)
+	}
+	return transport.TLSInfo{TrustedCAFile: takeParameter("ca_file"), CertFile: takeParameter("cert_file"), KeyFile: takeParameter("key_file")}.ClientConfig()
+}
+
+// selectClient returns the client of the leader, which saves a follower's forwarding, or else of
+// another member that answers. One unsafe member makes the cluster unsafe, since it counts toward a quorum.
+func (c *cluster) selectClient() (etcdserverpb.KVClient, error) {
+	selected := c.members[0].state.Load()
+	for _, m := range c.members {
+		state := m.state.Load()
+		if state.isRefused {
+			return nil, state.err
+		}
+		if state.getPreference() > selected.getPreference() {
+			selected = state
+		}
+	}
+	if selected.client == nil {
+		return nil, selected.err
+	}
+	return selected.client, nil
+}
+
+var receiveLimit = grpc.MaxCallRecvMsgSize(math.MaxInt32)
+
+// sendRequest executes operations in one request. It is a linearizable read if all are ranges.
+func (c *cluster) sendRequest(ctx context.Context, operations ...*etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
+	client, err := c.selectClient()
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Txn(clientv3.WithRequireLeader(ctx), &etcdserverpb.TxnRequest{Success: operations}, receiveLimit)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.name, err)
+	}
+	return response, nil
+}
+
+// readRange returns the response to one range request, and the revision of the cluster at that time.
+func (c *cluster) readRange(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, int64, error) {
+	response, err := c.sendRequest(ctx, newRange(request))
+	if err != nil {
+		return nil, 0, err
+	}
+	return response.Responses[0].GetResponseRange(), response.Header.Revision, nil
+}
+
+func newRange(request *etcdserverpb.RangeRequest) *etcdserverpb.RequestOp {
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: request}}
+}
+
+func newPut(key, value []byte) *etcdserverpb.RequestOp {
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: value}}}
+}
+
+func newDelete(key, end []byte) *etcdserverpb.RequestOp {
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: key, RangeEnd: end}}}
+}
+
+// newConditional executes write if key was last modified at revision, which is 0 for an absent key.
+func newConditional(key []byte, revision int64, write *etcdserverpb.RequestOp, otherwise ...*etcdserverpb.RequestOp) *etcdserverpb.RequestOp {
+	condition := &etcdserverpb.Compare{Key: key, Target: etcdserverpb.Compare_MOD, TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: revision}}
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestTxn{RequestTxn: &etcdserverpb.TxnRequest{
+		Compare: []*etcdserverpb.Compare{condition}, Success: []*etcdserverpb.RequestOp{write}, Failure: otherwise,
+	}}}
+}

@@ -1,0 +1,211 @@
+package etcd
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	probeInterval = 500 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+	// verificationInterval bounds the time for which a member that restarted between two probes goes unchecked.
+	verificationInterval = time.Minute
+	// A member syncs at most startupSyncCount times before it applies --unsafe-no-fsync, and later
+	// counts one sync per log segment of 64 MB.
+	startupSyncCount = 3
+	bytesPerSegment  = 32 << 20
+	windowBytes      = 16 << 20
+)
+
+// dialOptions reconnects within a second, not gRPC's two minutes. Static windows need no bandwidth probes.
+var dialOptions = []grpc.DialOption{
+	grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, MaxDelay: probeInterval}, MinConnectTimeout: 5 * time.Second}),
+	grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+}
+
+// memberState is the result of the last probe.
+type memberState struct {
+	// client is nil until the member has been verified.
+	client              etcdserverpb.KVClient
+	err                 error
+	isLeader, isRefused bool
+}
+
+// getPreference ranks a verified member that missed a probe last but one, since overload can cause that.
+func (s *memberState) getPreference() int {
+	switch {
+	case s.client == nil:
+		return 0
+	case s.err != nil:
+		return 1
+	case !s.isLeader:
+		return 2
+	}
+	return 3
+}
+
+// member monitors one endpoint. Except for state, only the monitor uses its fields.
+type member struct {
+	cluster    *cluster
+	config     clientv3.Config
+	state      atomic.Pointer[memberState]
+	client     *clientv3.Client
+	httpClient *http.Client
+	// verifiedAt is zero if the member must be verified, as after each failed probe.
+	verifiedAt             time.Time
+	hasLimits, hasWarned bool
+}
+
+func newMember(owner *cluster, config clientv3.Config) *member {
+	m := &member{cluster: owner, config: config, httpClient: &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone(), DisableKeepAlives: true}}}
+	m.state.Store(&memberState{err: errors.New("not connected yet")})
+	return m
+}
+
+func (m *member) runMonitor(ctx context.Context) {
+	for sleepContext(ctx, probeInterval) {
+		_ = m.probeMember(ctx) // The state has the error.
+	}
+	if m.client != nil {
+		m.client.Close()
+	}
+}
+
+// sleepContext reports whether duration passed before ctx ended.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (m *member) probeMember(ctx context.Context) error {
+	state := memberState{client: m.state.Load().client}
+	if state.isLeader, state.err = m.checkHealth(ctx); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
+		if state.err = m.verifyMember(ctx); state.err == nil {
+			state.client, m.verifiedAt = etcdserverpb.NewKVClient(m.client.ActiveConnection()), time.Now()
+		}
+	}
+	if state.err != nil {
+		m.verifiedAt, state.isRefused = time.Time{}, errors.Is(state.err, kv.ErrMisconfigured)
+		if isAccessError(state.err) {
+			state.err = fmt.Errorf("%w: %w; the user needs read and write access to the prefix %q", kv.ErrMisconfigured, rpctypes.Error(state.err), m.cluster.keys)
+		}
+		state.err = fmt.Errorf("%s, member %s: %w", m.cluster.name, m.config.Endpoints[0], state.err)
+	}
+	m.state.Store(&state)
+	return state.err
+}
+
+func isAccessError(err error) bool {
+	err = rpctypes.Error(err)
+	return errors.Is(err, rpctypes.ErrAuthFailed) || errors.Is(err, rpctypes.ErrPermissionDenied) || errors.Is(err, rpctypes.ErrUserEmpty)
+}
+
+func (m *member) checkHealth(ctx context.Context) (isLeader bool, err error) {
+	if m.client == nil {
+		if m.client, err = clientv3.New(m.config); err != nil {
+			return false, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	connection := m.client.ActiveConnection()
+	if _, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.keys.getProbeKey()}); err != nil {
+		return false, err
+	}
+	// A user without the root role may get no status. Requests then go to any member.
+	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
+	return err == nil && memberStatus.Leader == memberStatus.Header.MemberId, nil
+}
+
+// verifyMember detects --unsafe-no-fsync, which no API reports: such a member logs a write without
+// counting a sync. The absolute count tells it from a member whose disk is slow.
+func (m *member) verifyMember(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
+	defer cancel()
+	initialCount, _, metricsErr := m.readLogMetrics(ctx)
+	if err := m.sendProbeWrite(ctx); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(probeTimeout); metricsErr == nil; sleepContext(ctx, probeInterval/10) {
+		var syncCount, writtenBytes float64
+		syncCount, writtenBytes, metricsErr = m.readLogMetrics(ctx)
+		switch {
+		case metricsErr != nil:
+		case syncCount > initialCount || syncCount > startupSyncCount+writtenBytes/bytesPerSegment:
+			return nil
+		case time.Now().After(deadline):
+			return fmt.Errorf("%w: the member does not sync its log (--unsafe-no-fsync), so a power failure loses acknowledged writes", kv.ErrMisconfigured)
+		}
+	}
+	if ctx.Err() == nil && !m.hasWarned {
+		m.hasWarned = true
+		m.cluster.logger.Warn("cannot verify that the etcd member syncs its log", "endpoint", m.config.Endpoints[0], "error", metricsErr)
+	}
+	return ctx.Err()
+}
+
+// sendProbeWrite logs a write whose condition is false. The first one is as large as any request.
+func (m *member) sendProbeWrite(ctx context.Context) error {
+	key := m.cluster.keys.getProbeKey()
+	operations := []*etcdserverpb.RequestOp{newConditional(key, -1, newPut(key, nil))}
+	if !m.hasLimits {
+		operations[0] = newConditional(key, -1, newPut(key, make([]byte, maxRequestBytes)))
+		for len(operations) < maxRequestOperations {
+			operations = append(operations, newRange(&etcdserverpb.RangeRequest{Key: key}))
+		}
+	}
+	_, err := etcdserverpb.NewKVClient(m.client.ActiveConnection()).Txn(ctx, &etcdserverpb.TxnRequest{Success: operations})
+	converted := rpctypes.Error(err)
+	switch {
+	case errors.Is(converted, rpctypes.ErrNoSpace): // Reads still work, and the limits are checked later.
+		return nil
+	case errors.Is(converted, rpctypes.ErrTooManyOps), errors.Is(converted, rpctypes.ErrRequestTooLarge),
+		status.Code(err) == codes.ResourceExhausted && !errors.Is(converted, rpctypes.ErrTooManyRequests):
+		return fmt.Errorf("%w: --max-txn-ops is below 128 or --max-request-bytes is below 1.5 MiB, which are the defaults: %w", kv.ErrMisconfigured, converted)
+	}
+	m.hasLimits = m.hasLimits || err == nil
+	return err
+}
+
+func (m *member) readLogMetrics(ctx context.Context) (syncCount, writtenBytes float64, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.config.Endpoints[0]+"/metrics", nil)
+	if err != nil {
+		return 0, 0, err
+	}
+	response, err := m.httpClient.Do(request)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer response.Body.Close()
+	err = fmt.Errorf("/metrics answers with status %d and no count of log syncs", response.StatusCode)
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		switch name, value, _ := strings.Cut(lines.Text(), " "); name {
+		case "etcd_disk_wal_fsync_duration_seconds_count":
+			syncCount, err = strconv.ParseFloat(value, 64)
+		case "etcd_disk_wal_write_bytes_total":
+			writtenBytes, _ = strconv.ParseFloat(value, 64) // 0 makes the check more lenient.
+		}
+	}
+	return syncCount, writtenBytes, err
+}

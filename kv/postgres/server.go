@@ -1,0 +1,151 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	connectTimeout = 5 * time.Second
+	// monitorInterval bounds the time for which a reloaded, unsafe setting goes unnoticed.
+	monitorInterval = time.Second
+)
+
+// sessionSQL fixes the isolation level, and plans each statement once, as an index scan, although
+// the table may be empty at that time.
+const sessionSQL = `SET default_transaction_isolation = 'read committed'; SET plan_cache_mode = force_generic_plan;
+	SET enable_seqscan = off; SET enable_bitmapscan = off; SET jit = off`
+
+// server is the adapter.Server of one primary.
+type server struct {
+	name        string
+	quotedTable string
+	statements  statements
+	pool        *pgxpool.Pool
+}
+
+type connectableKey struct{}
+
+// markConnectable lets ctx open connections. pgx dials with a context of its own only to cancel a
+// statement that timed out, which must not happen: canceling a commit that waits for a synchronous
+// standby makes it visible without being replicated.
+func markConnectable(ctx context.Context) context.Context {
+	return context.WithValue(ctx, connectableKey{}, true)
+}
+
+func newServer(config *Config, index int) (*server, error) {
+	s := &server{name: fmt.Sprintf("PostgreSQL server %d", index+1), quotedTable: pgx.Identifier{config.Table}.Sanitize()}
+	s.statements = newStatements(s.quotedTable)
+	poolConfig, err := pgxpool.ParseConfig(config.Servers[index].URL)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", s.name, kv.ErrMisconfigured, err)
+	}
+	connectionConfig := poolConfig.ConnConfig
+	if password := config.Servers[index].Password; password != "" {
+		connectionConfig.Password = password
+	}
+	dial := connectionConfig.DialFunc
+	connectionConfig.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if ctx.Value(connectableKey{}) == nil {
+			return nil, errors.ErrUnsupported
+		}
+		return dial(ctx, network, address)
+	}
+	connectionConfig.ConnectTimeout, connectionConfig.ValidateConnect = connectTimeout, s.verifySettings
+	poolConfig.MinConns, poolConfig.MinIdleConns, poolConfig.MaxConns, poolConfig.AfterConnect = 0, 0, maxConnectionCount, s.prepareSession
+	s.pool, err = pgxpool.NewWithConfig(context.Background(), poolConfig)
+	return s, err
+}
+
+// prepareServer creates the table if config says so, and makes the checks that run only at the start.
+func (s *server) prepareServer(ctx context.Context, config *Config) error {
+	ctx, cancel := context.WithTimeout(markConnectable(ctx), 2*connectTimeout)
+	defer cancel()
+	connection, err := pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
+	if err != nil {
+		return s.describeError(err)
+	}
+	defer connection.Close(ctx)
+	if !config.AllowAsynchronousStandbys {
+		err = verifyStandbys(ctx, connection.PgConn())
+	}
+	if err == nil && config.CreatesTable {
+		_, err = connection.Exec(ctx, s.statements.createTable)
+	}
+	if err == nil {
+		err = s.prepareSession(ctx, connection)
+	}
+	return s.describeError(err)
+}
+
+// prepareSession ends with a write. A primary that has restarted shows commits that never reached a
+// synchronous standby; this commit waits for them too, since the log is replicated in order.
+func (s *server) prepareSession(ctx context.Context, connection *pgx.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := verifyReplicationProgress(ctx, connection.PgConn()); err != nil {
+		return err
+	}
+	if _, err := connection.Exec(ctx, sessionSQL); err != nil {
+		return err
+	}
+	_, err := connection.Exec(ctx, s.statements.barrier)
+	return err
+}
+
+// monitorSettings closes every connection when a setting becomes unsafe. No new one passes verifySettings.
+func (s *server) monitorSettings(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(monitorInterval):
+		case <-ctx.Done():
+			return
+		}
+		checkContext, cancel := context.WithTimeout(markConnectable(ctx), connectTimeout)
+		err := s.pool.AcquireFunc(checkContext, func(connection *pgxpool.Conn) error {
+			return s.verifySettings(checkContext, connection.Conn().PgConn())
+		})
+		if cancel(); errors.Is(err, kv.ErrMisconfigured) {
+			s.pool.Reset()
+		}
+	}
+}
+
+// describeError names the server, and marks the errors that only an operator can resolve.
+func (s *server) describeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if failure, isFromServer := errors.AsType[*pgconn.PgError](err); isFromServer {
+		// The classes are authorization, unknown database, unknown schema, and access rule violation.
+		switch class := failure.Code[:min(2, len(failure.Code))]; {
+		case failure.Code == "42P01":
+			err = fmt.Errorf("%w: table %s does not exist: the servers or the prefix differ from those at initialization", kv.ErrMisconfigured, s.quotedTable)
+		case class == "28" || class == "3D" || class == "3F" || class == "42":
+			err = fmt.Errorf("%w: %w", kv.ErrMisconfigured, failure)
+		}
+	} else if unsafe, isUnsafe := errors.AsType[unsafeError](err); isUnsafe {
+		err = unsafe // Without the repetition for each address that was tried.
+	}
+	if strings.Contains(err.Error(), "\n") {
+		err = singleLineError{err}
+	}
+	return fmt.Errorf("%s: %w", s.name, err)
+}
+
+// singleLineError keeps pgx's list of failed addresses from breaking a table or a log line.
+type singleLineError struct{ error }
+
+func (e singleLineError) Error() string { return strings.Join(strings.Fields(e.error.Error()), " ") }
+
+func (e singleLineError) Unwrap() error { return e.error }

@@ -1,0 +1,81 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"jubilee.example/jubilee/kv"
+)
+
+// unsafeError is a reason why a server can lose an acknowledged write or return a stale read.
+type unsafeError string
+
+func (e unsafeError) Error() string { return kv.ErrMisconfigured.Error() + ": " + string(e) }
+
+func (e unsafeError) Unwrap() error { return kv.ErrMisconfigured }
+
+// Each query returns the description of a problem, or NULL. None needs a privilege.
+const (
+	settingsSQL = `SELECT CASE
+		WHEN pg_is_in_recovery() THEN 'the server is a standby, whose reads can be stale; use the primary'
+		WHEN current_setting('fsync') <> 'on' THEN 'fsync is off, so a power failure loses acknowledged writes'
+		WHEN current_setting('full_page_writes') <> 'on' THEN 'full_page_writes is off, so a power failure can corrupt pages'
+		WHEN current_setting('synchronous_commit') = 'off'
+			OR current_setting('synchronous_commit') IN ('local', 'remote_write') AND current_setting('synchronous_standby_names') <> ''
+		THEN format('synchronous_commit is %s, so a crash or a failover loses acknowledged writes; run ALTER ROLE %I SET synchronous_commit = on',
+			current_setting('synchronous_commit'), current_user)
+		WHEN EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p'
+			AND oid IN (to_regclass($1), to_regclass(CASE WHEN to_regclass($1) IS NOT NULL THEN pg_get_serial_sequence($1, 'version') END)))
+		THEN format('table %s or its sequence is unlogged, so a crash empties it', $1)
+		END`
+
+	// A logical subscriber is connected to a database, and a physical standby is not.
+	standbysSQL = `SELECT 'a standby is connected but synchronous_standby_names is empty, so a failover loses acknowledged writes; '
+			'make replication synchronous or, if no standby is ever promoted, set store.allow_asynchronous_standbys (--allow-asynchronous-standbys)'
+		FROM pg_stat_replication JOIN pg_stat_activity activity USING (pid)
+		WHERE current_setting('synchronous_standby_names') = '' AND activity.datid IS NULL
+			AND activity.application_name NOT IN ('pg_basebackup', 'pg_receivewal') LIMIT 1`
+
+	// A backend keeps waiting for a standby after its client has gone.
+	replicationProgressSQL = `SELECT 'commits have been waiting for a synchronous standby for more than 3 s' FROM pg_stat_activity
+		WHERE wait_event = 'SyncRep' AND usename = current_user AND query_start < now() - interval '3 s' LIMIT 1`
+)
+
+// findProblem returns "" if the query returns NULL or no row.
+func findProblem(ctx context.Context, connection *pgconn.PgConn, query string, parameters ...[]byte) (string, error) {
+	result := connection.ExecParams(ctx, query, parameters, nil, nil, nil).Read()
+	if result.Err != nil || len(result.Rows) == 0 {
+		return "", result.Err
+	}
+	return string(result.Rows[0][0]), nil
+}
+
+// verifySettings runs on each new connection, and periodically.
+func (s *server) verifySettings(ctx context.Context, connection *pgconn.PgConn) error {
+	problem, err := findProblem(ctx, connection, settingsSQL, []byte(s.quotedTable))
+	if problem != "" {
+		return unsafeError(problem)
+	}
+	return err
+}
+
+// verifyStandbys runs only at the start, so that attaching a backup tool cannot stop the service.
+func verifyStandbys(ctx context.Context, connection *pgconn.PgConn) error {
+	problem, err := findProblem(ctx, connection, standbysSQL)
+	if problem != "" {
+		return unsafeError(problem)
+	}
+	return err
+}
+
+// verifyReplicationProgress keeps new connections from adding to the backends that wait for a lost
+// standby, until they would exhaust max_connections.
+func verifyReplicationProgress(ctx context.Context, connection *pgconn.PgConn) error {
+	problem, err := findProblem(ctx, connection, replicationProgressSQL)
+	if problem != "" {
+		return errors.New(problem)
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/adapter"
+)
+
+const (
+	// A page ends at maxPageEntries, or with the entry that reaches maxPageBytes.
+	maxPageEntries = 4096
+	maxPageBytes   = 4 << 20
+)
+
+// statements holds the SQL for one table.
+type statements struct{ createTable, barrier, read, scan, insert, update, remove string }
+
+// newStatements takes versions from the table's sequence, so they do not repeat after a deletion.
+// The fill factor leaves room for updates that need no index entry, and the TOAST target keeps
+// ordinary records in their row, uncompressed.
+func newStatements(quotedTable string) statements {
+	expand := strings.NewReplacer("{table}", quotedTable).Replace
+	return statements{
+		createTable: expand(`CREATE TABLE IF NOT EXISTS {table} (
+			version bigint GENERATED ALWAYS AS IDENTITY (CACHE 256), shard integer, key bytea, value bytea NOT NULL, PRIMARY KEY (shard, key)
+		) WITH (fillfactor = 70, toast_tuple_target = 8160)`),
+		barrier: expand(`INSERT INTO {table} (shard, key, value) VALUES (-1, '', '') ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT`),
+		// OFFSET 0 keeps the subquery a lookup by primary key, whatever the statistics say.
+		read: expand(`SELECT request.position, found.version, found.value
+			FROM unnest($1::integer[], $2::bytea[]) WITH ORDINALITY request (shard, key, position),
+			LATERAL (SELECT version, value FROM {table} WHERE shard = request.shard AND key = request.key OFFSET 0) found`),
+		scan: expand(`SELECT key, version, value FROM (
+			SELECT key, version, value, sum(length(value)) OVER (ORDER BY key ROWS UNBOUNDED PRECEDING) - length(value) AS preceding_bytes
+			FROM {table} WHERE shard = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT $4) page WHERE preceding_bytes < $5 ORDER BY key`),
+		insert: expand(`INSERT INTO {table} (shard, key, value) VALUES ($1, $2, $3) ON CONFLICT (shard, key) DO NOTHING RETURNING version`),
+		update: expand(`UPDATE {table} SET value = $4, version = DEFAULT WHERE shard = $1 AND key = $2 AND version = $3 RETURNING version`),
+		remove: expand(`DELETE FROM {table} WHERE shard = $1 AND key = $2 AND version = $3 RETURNING 0::bigint`),
+	}
+}
+
+// Execute implements adapter.Server with one round trip. Under READ COMMITTED each statement sees
+// every commit before it, and a write that waited for a row lock evaluates its condition again.
+func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Operation) ([]kv.Result, error) {
+	operations = slices.Concat(operations, finalGets)
+	results := make([]kv.Result, len(operations))
+	var reads, writes []int
+	for index, operation := range operations {
+		if operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete && operation.ExpectedVersion != 0 {
+			writes = append(writes, index)
+		} else {
+			reads = append(reads, index)
+		}
+	}
+	var batch pgx.Batch
+	if len(writes) > 0 {
+		// With one lock order, the batches of different agents cannot deadlock.
+		slices.SortFunc(writes, func(a, b int) int {
+			return cmp.Or(cmp.Compare(operations[a].Shard, operations[b].Shard), strings.Compare(operations[a].Key, operations[b].Key))
+		})
+		batch.Queue("BEGIN")
+		for _, index := range writes {
+			s.queueWrite(&batch, operations[index], &results[index])
+		}
+		batch.Queue("COMMIT")
+	}
+	if len(reads) > 0 {
+		s.queueReads(&batch, operations, reads, results)
+	}
+	if err := s.pool.SendBatch(markConnectable(ctx), &batch).Close(); err != nil {
+		return nil, s.describeError(err)
+	}
+	return results, nil
+}
+
+func (s *server) queueWrite(batch *pgx.Batch, operation adapter.Operation, result *kv.Result) {
+	shard, key, expected, value := int32(operation.Shard), []byte(operation.Key), int64(operation.ExpectedVersion), operation.Value
+	if value == nil {
+		value = []byte{} // nil would be NULL.
+	}
+	var query *pgx.QueuedQuery
+	switch {
+	case operation.Kind == kv.CompareAndDelete:
+		query = batch.Queue(s.statements.remove, shard, key, expected)
+	case expected == 0:
+		query = batch.Queue(s.statements.insert, shard, key, value)
+	default:
+		query = batch.Queue(s.statements.update, shard, key, expected, value)
+	}
+	query.Query(func(rows pgx.Rows) (err error) {
+		var version int64
+		if result.Mismatch = !rows.Next(); !result.Mismatch {
+			err = rows.Scan(&version)
+		}
+		result.Version = kv.Version(version)
+		return err
+	})
+}
+
+// queueReads reads the keys of the operations at indexes. A deletion among them expects an absent key.
+func (s *server) queueReads(batch *pgx.Batch, operations []adapter.Operation, indexes []int, results []kv.Result) {
+	shards, keys := make([]int32, len(indexes)), make([][]byte, len(indexes))
+	for offset, index := range indexes {
+		shards[offset], keys[offset] = int32(operations[index].Shard), []byte(operations[index].Key)
+	}
+	batch.Queue(s.statements.read, shards, keys).Query(func(rows pgx.Rows) error {
+		var position, version int64
+		var value []byte
+		_, err := pgx.ForEachRow(rows, []any{&position, &version, &value}, func() error {
+			index := indexes[position-1]
+			if results[index] = (kv.Result{Value: value, Version: kv.Version(version)}); operations[index].IsWrite() {
+				results[index] = kv.Result{Mismatch: true}
+			}
+			return nil
+		})
+		return err
+	})
+}
+
+// endOfKeys is above every key.
+var endOfKeys = strings.Repeat("\xff", kv.MaxKeyBytes+1)
+
+// Scan implements adapter.Server.
+func (s *server) Scan(ctx context.Context, shard int, request kv.ScanRequest) (page kv.ScanResult, err error) {
+	limit, pageBytes := min(request.Limit, maxPageEntries), 0
+	rows, _ := s.pool.Query(markConnectable(ctx), s.statements.scan, // ForEachRow returns the error.
+		shard, append([]byte{}, request.Start...), []byte(cmp.Or(request.End, endOfKeys)), limit, maxPageBytes)
+	var key, value []byte
+	var version int64
+	_, err = pgx.ForEachRow(rows, []any{&key, &version, &value}, func() error {
+		page.Entries, pageBytes = append(page.Entries, kv.Entry{Key: string(key), Value: value, Version: kv.Version(version)}), pageBytes+len(value)
+		return nil
+	})
+	page.HasMore = len(page.Entries) == limit || pageBytes >= maxPageBytes
+	return page, s.describeError(err)
+}
