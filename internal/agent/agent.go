@@ -24,8 +24,11 @@ type Agent struct {
 	environment Environment
 	now         time.Duration
 	clock       hlc.Clock
-	err         error
-	pathCounts  [pathCount]uint64
+	// flushTs is a reading of the clock after the arrival of every request in progress, and after every
+	// load. The requests of one Flush refresh at it, so a version is refreshed once for all of them (C2, R1).
+	flushTs    hlc.Timestamp
+	err        error
+	pathCounts [pathCount]uint64
 
 	scheduler
 	ownership
@@ -93,6 +96,7 @@ func (a *Agent) Flush() time.Duration {
 	if !a.IsReady() {
 		return a.getTimerDeadline()
 	}
+	a.flushTs = a.clock.Tick()
 	a.runTasks()
 	deadline := min(a.expireRequests(), a.reviewAttempts(), a.evictStatuses(), a.trimHistories(), a.maintainCeiling(), a.queueRewrites())
 	if a.err != nil {

@@ -126,6 +126,7 @@ func (l *keyLoad) install() {
 		a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))
 		a.restoreVersion(k, stored)
 	}
+	a.flushTs = a.clock.Tick() // R1
 	a.markChanged(k)
 }
 

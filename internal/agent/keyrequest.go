@@ -16,7 +16,8 @@ type keyRequest struct {
 	// decided or undecided.
 	refreshTs hlc.Timestamp
 	awaited   []*version
-	// newestAwaitedTs is the largest commit timestamp among the versions that were awaited.
+	// newestAwaitedTs is the largest commit timestamp among the awaited versions that may have
+	// committed before the request arrived.
 	newestAwaitedTs hlc.Timestamp
 }
 
@@ -62,14 +63,16 @@ func (r *keyRequest) waitForKey(k *keyState, blocker *attemptState) {
 // below refreshTs, and is not skipped.
 func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSkipped func(*version) bool) {
 	for _, v := range k.undecided {
-		if !v.Footprint.Overlaps(footprint) || v.getLowerBound() > r.refreshTs {
+		if v.getLowerBound() > r.refreshTs || !v.Footprint.Overlaps(footprint) {
 			continue
 		}
 		if v.state == versionUndecided {
 			if isSkipped != nil && isSkipped(v) {
 				continue
 			}
-			r.agent.requestRefresh(v.attempt, r.refreshTs)
+			if r.agent.requestRefresh(v.attempt, r.refreshTs); v.attempt.undecidedAtTs >= r.refreshTs {
+				continue
+			}
 		}
 		r.awaited = append(r.awaited, v)
 	}
@@ -87,7 +90,9 @@ func (r *keyRequest) waitForRefresh() bool {
 			}
 			return false
 		}
-		r.newestAwaitedTs = max(r.newestAwaitedTs, v.CommitTs)
+		if v.undecidedAtTs < r.refreshTs { // R3
+			r.newestAwaitedTs = max(r.newestAwaitedTs, v.CommitTs)
+		}
 	}
 	return true
 }

@@ -117,7 +117,7 @@ func (r *prepareRequest) start() bool {
 // startRefresh implements C2. A status key on this shard needs no query: every commit timestamp
 // issued for this shard, in any epoch up to this one, is already at or below the clock.
 func (r *prepareRequest) startRefresh() {
-	r.refreshTs = r.agent.clock.Tick()
+	r.refreshTs = r.agent.flushTs
 	for index := range r.keys {
 		write := &r.keys[index].write
 		r.awaitVersions(r.keys[index].key, &write.Footprint, func(v *version) bool {

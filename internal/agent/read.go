@@ -111,7 +111,7 @@ func (r *readRequest) startRefresh() bool {
 		r.agent.countPath(pathReadAt)
 		r.agent.clock.Observe(r.refreshTs) // R4
 	} else {
-		r.refreshTs = r.agent.clock.Tick() // R1
+		r.refreshTs = r.agent.flushTs // R1
 	}
 	if !r.checkHistory() {
 		return false
@@ -154,7 +154,7 @@ func (r *readRequest) checkHistory() bool {
 		for _, pin := range r.pins { // The next read timestamp is then in every history, so this cannot loop.
 			r.agent.clock.Observe(pin.key.base.GetFloorTs())
 		}
-		r.phase = readLoading
+		r.phase, r.agent.flushTs = readLoading, r.agent.clock.Tick()
 		r.agent.wakeTask(&r.task)
 	}
 	return false

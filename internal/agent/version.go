@@ -37,6 +37,8 @@ type version struct {
 	// acknowledgedTs is the minCommitTs of this agent's first reply for the version, or Infinity
 	// before that reply (C4). It is 0 for a loaded version, which another agent may have acknowledged.
 	acknowledgedTs hlc.Timestamp
+	// undecidedAtTs keeps that field of the attempt once the version is resolved.
+	undecidedAtTs hlc.Timestamp
 	// isStored reports that the version was loaded, or that a CAS with it has succeeded.
 	isStored          bool
 	isResolvedByWrite bool
@@ -115,6 +117,7 @@ func (k *keyState) insertCommitted(v *version, commitTs hlc.Timestamp) {
 // resolveVersion applies an outcome to an undecided version. commitTs is 0 if the attempt aborted.
 func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
 	k := v.key
+	v.undecidedAtTs = v.attempt.undecidedAtTs
 	k.removeUndecided(v, versionDropped)
 	a.markChanged(k)
 	switch {
