@@ -132,40 +132,49 @@ func (s *Shard) Load(set *LookupSet) error {
 	if s.FindCached(set) {
 		return nil
 	}
-	// pebble.DB.Get would ignore the bloom filters of the last level.
-	iterator, err := s.engine.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return s.engine.recordFailure(err)
-	}
 	var storedKey []byte
 	for index := range set.Lookups {
 		lookup := &set.Lookups[index]
 		if lookup.Record != nil {
 			continue
 		}
-		var stored kv.Result
-		if storedKey = appendKey(storedKey[:0], s.number, dataTag, lookup.Key); iterator.SeekPrefixGE(storedKey) {
-			stored, err = s.decodeValue(iterator)
+		storedKey = appendKey(storedKey[:0], s.number, dataTag, lookup.Key)
+		record, err := s.readRecord(storedKey, lookup.Key)
+		if err != nil {
+			return s.engine.recordCorruption(err)
 		}
-		if err = errors.Join(err, iterator.Error()); err != nil {
-			break
-		}
-		record := append(NewRecord(lookup.Key, stored.Version, len(stored.Value)), stored.Value...)
 		s.mutex.Lock()
 		lookup.Record, lookup.IsRecentWrite = s.table.putClean(record, lookup.hash), false
 		s.mutex.Unlock()
 	}
-	return s.engine.recordCorruption(errors.Join(err, iterator.Close()))
+	return s.engine.getFailure()
+}
+
+// readRecord reads key from the files. Get stops at the newest level that has the key, whereas an
+// iterator would read a block from each of them.
+func (s *Shard) readRecord(storedKey []byte, key string) (Record, error) {
+	encoded, closer, err := s.engine.database.Get(storedKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return NewRecord(key, 0, 0), nil
+	} else if err != nil {
+		return nil, err
+	}
+	stored, err := s.parseValue(encoded)
+	return append(NewRecord(key, stored.Version, len(stored.Value)), stored.Value...), errors.Join(err, closer.Close())
 }
 
 // decodeValue returns a value that is valid until the iterator moves.
 func (s *Shard) decodeValue(iterator *pebble.Iterator) (kv.Result, error) {
 	encoded, err := iterator.ValueAndErr()
-	if err == nil && len(encoded) < versionBytes {
-		err = fmt.Errorf("value in shard %d has %d bytes, expected at least %d", s.number, len(encoded), versionBytes)
-	}
 	if err != nil {
 		return kv.Result{}, s.engine.recordCorruption(err)
+	}
+	return s.parseValue(encoded)
+}
+
+func (s *Shard) parseValue(encoded []byte) (kv.Result, error) {
+	if len(encoded) < versionBytes {
+		return kv.Result{}, s.engine.recordCorruption(fmt.Errorf("value in shard %d has %d bytes, expected at least %d", s.number, len(encoded), versionBytes))
 	}
 	return kv.Result{Version: kv.Version(binary.LittleEndian.Uint64(encoded)), Value: encoded[versionBytes:]}, nil
 }
