@@ -77,11 +77,11 @@ type keyCache struct {
 	activeKeys linkedList[keyState]
 	// An idle key without entries is cheap to load again, and the store has its own cache. Keeping few
 	// of them keeps the heap that the garbage collector traverses small.
-	idlePlainKeys, idleMapKeys idleList
-	changedKeys                []*keyState
-	keysToWrite                []*keyState
-	rewriteQueue, trimQueue    delayQueue[*keyState]
-	scratchData                record.Data
+	idlePlainKeys, idleMapKeys                idleList
+	changedKeys                               []*keyState
+	keysToWrite                               []*keyState
+	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[*keyState]
+	scratchData                               record.Data
 }
 
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.
@@ -197,6 +197,7 @@ func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 		a.countPath(pathKeyEvicted)
 		k.leaveIdleList()
 		delete(a.keys, k.key)
+		k.base = item.Base{} // trimQueue may still refer to k.
 	}
 }
 

@@ -4,10 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/item"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/kv"
 )
+
+// coldKeyRewriteDelays is the time without a write, in units of RewriteDelay, after which a key is cold.
+const coldKeyRewriteDelays = 2
 
 // requestWrite stores the state of k with the next CAS that may start, and returns the value that
 // completedWrites has once that CAS succeeds.
@@ -20,27 +24,40 @@ func (a *Agent) requestWrite(k *keyState) uint64 {
 	return k.startedWrites + 1
 }
 
-// deferWrite stores the state of k with its next write, or after RewriteDelay (C7).
+// deferWrite stores the state of k with its next write, or after RewriteDelay (C7). A cold key joins
+// the next batch of writes instead.
 func (a *Agent) deferWrite(k *keyState) {
 	k.isDirty = true
 	if !k.isRewriteQueued {
 		k.isRewriteQueued = true
-		a.rewriteQueue.push(k, a.now)
+		a.selectRewriteQueue(k).push(k, a.now)
 	}
+}
+
+// selectRewriteQueue predicts from the age of the previous write whether the next one will come within
+// RewriteDelay. If not, waiting would only let the key leave the caches of the processor and the store.
+func (a *Agent) selectRewriteQueue(k *keyState) *delayQueue[*keyState] {
+	if k.base.GetTs()+hlc.ConvertDuration(coldKeyRewriteDelays*a.config.RewriteDelay) < a.clock.Read() {
+		return &a.coldRewriteQueue
+	}
+	return &a.rewriteQueue
 }
 
 // queueRewrites requests the deferred writes that are due, and returns its next deadline. Until
 // that deadline they wait for a batch that is going anyway.
 func (a *Agent) queueRewrites() time.Duration {
-	deadline := a.rewriteQueue.getDeadline(a.config.RewriteDelay)
+	delay := a.config.RewriteDelay
+	deadline := min(a.rewriteQueue.getDeadline(delay), a.coldRewriteQueue.getDeadline(delay))
 	if deadline > a.now && len(a.keysToWrite)+len(a.queuedWrites) == 0 {
 		return deadline
 	}
-	return a.rewriteQueue.popDue(a.now, a.config.RewriteDelay, func(k *keyState) {
+	rewrite := func(k *keyState) {
 		if k.isRewriteQueued = false; k.isDirty {
 			a.requestWrite(k)
 		}
-	})
+	}
+	a.coldRewriteQueue.popDue(a.now, 0, rewrite)
+	return a.rewriteQueue.popDue(a.now, delay, rewrite)
 }
 
 // writeKeys starts one CAS for each key that needs one and has none in flight (O4).
