@@ -161,7 +161,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, own *proposal, canBlock bool) 
 		if err := a.buildRecords(entry, canBlock); err != nil {
 			return err
 		}
-		a.store.Apply(a.records, state)
+		a.store.ApplyPrivate(a.records, state)
 	}
 	a.appliedIndex.Store(entry.GetIndex())
 	return nil
@@ -175,7 +175,7 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 	if a.writes, err = decodeCommand(a.writes, entry.Data); err != nil {
 		return err
 	}
-	bases := engine.LookupSet{Lookups: a.bases}
+	bases := engine.LookupSet{Lookups: a.bases, IsBorrowed: true}
 	for index := range a.writes {
 		if a.writes[index].kind == writeDelta {
 			bases.AddKey(a.writes[index].key)
@@ -191,7 +191,7 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 		if a.writes[index].kind == writeDelta {
 			base, bases.Lookups = bases.Lookups[0].Record, bases.Lookups[1:]
 		}
-		record, err = a.writes[index].buildRecord(getWriteVersion(entry.GetIndex(), index), base)
+		record, err = a.writes[index].buildRecord(getWriteVersion(entry.GetIndex(), index), base, a.store.AllocateRecord)
 		a.records = append(a.records, record)
 	}
 	return err

@@ -140,15 +140,15 @@ func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
 }
 
 // buildRecord returns the record that w stores. base is the current record of the key if w is a delta.
-func (w *commandWrite) buildRecord(version kv.Version, base engine.Record) (engine.Record, error) {
+func (w *commandWrite) buildRecord(version kv.Version, base engine.Record, newRecord func(string, kv.Version, int) engine.Record) (engine.Record, error) {
 	switch w.kind {
 	case writeDeletion:
-		return engine.NewRecord(w.key, 0, 0), nil
+		return newRecord(w.key, 0, 0), nil
 	case writeValue:
-		return append(engine.NewRecord(w.key, version, len(w.payload)), w.payload...), nil
+		return append(newRecord(w.key, version, len(w.payload)), w.payload...), nil
 	}
 	if uint64(base.GetVersion()) != w.baseVersion {
 		return nil, fmt.Errorf("%w: delta needs version %d of its key, but the replica has version %d", engine.ErrCorrupt, w.baseVersion, base.GetVersion())
 	}
-	return delta.AppendTarget(engine.NewRecord(w.key, version, int(w.valueBytes)), base.GetResult().Value, w.payload, int(w.valueBytes))
+	return delta.AppendTarget(newRecord(w.key, version, int(w.valueBytes)), base.GetResult().Value, w.payload, int(w.valueBytes))
 }

@@ -26,7 +26,7 @@ func TestDeltaAgainstAnotherVersionIsCorruption(t *testing.T) {
 	value := bytes.Repeat([]byte("value"), 100)
 	writes, err := decodeCommand(nil, encodeTestCommand(newTestRecord(2, value), newTestRecord(1, value)))
 	require.NoError(t, err)
-	_, err = writes[0].buildRecord(2, newTestRecord(3, value))
+	_, err = writes[0].buildRecord(2, newTestRecord(3, value), engine.NewRecord)
 	require.ErrorIs(t, err, engine.ErrCorrupt)
 }
 
@@ -39,7 +39,7 @@ func FuzzDecodeCommand(f *testing.F) {
 		base := newTestRecord(1, baseValue)
 		writes, _ := decodeCommand(nil, data)
 		for _, write := range writes {
-			if record, err := write.buildRecord(2, base); err == nil {
+			if record, err := write.buildRecord(2, base, engine.NewRecord); err == nil {
 				require.Equal(t, write.key, record.GetKey())
 			}
 		}
@@ -47,7 +47,7 @@ func FuzzDecodeCommand(f *testing.F) {
 			writes, err := decodeCommand(nil, encodeTestCommand(expected, base))
 			require.NoError(t, err)
 			require.Len(t, writes, 1)
-			actual, err := writes[0].buildRecord(2, base)
+			actual, err := writes[0].buildRecord(2, base, engine.NewRecord)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}

@@ -43,8 +43,15 @@ func (s *Shard) Flush() error {
 		return s.engine.getFailure()
 	}
 
+	unlikelyKeys := listUnlikelyReads(records, previousLastKeys) // Apply may reuse records after finishFlush.
 	s.finishFlush(&lastKeys)
-	s.evictUnlikelyReads(records, previousLastKeys)
+	for chunk := range slices.Chunk(unlikelyKeys, prefetchCount) {
+		s.mutex.Lock()
+		for _, key := range chunk {
+			s.table.evictIfClean(key)
+		}
+		s.mutex.Unlock()
+	}
 	return nil
 }
 
@@ -58,16 +65,15 @@ func (s *Shard) finishFlush(lastKeys *[256]string) {
 	s.generation++
 }
 
-// evictUnlikelyReads evicts the flushed deletions, and the small records that were appended to the
-// key range. A steady stream of those would otherwise fill the table with objects that nobody reads.
-func (s *Shard) evictUnlikelyReads(records []Record, previousLastKeys *[256]string) {
+// listUnlikelyReads returns the keys of the deletions, and of the small records that were appended to the
+// key range. A steady stream of those would fill the table with objects that nobody reads.
+func listUnlikelyReads(records []Record, previousLastKeys *[256]string) (keys []string) {
 	for _, record := range records {
 		if key := record.GetKey(); record.GetVersion() == 0 || (len(record) < recordOverheadBytes && key > previousLastKeys[key[0]]) {
-			s.mutex.Lock()
-			s.table.evictIfClean(key)
-			s.mutex.Unlock()
+			keys = append(keys, strings.Clone(key))
 		}
 	}
+	return keys
 }
 
 // writeSorted writes and syncs records, and raises lastKeys to cover them.

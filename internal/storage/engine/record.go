@@ -14,7 +14,8 @@ const (
 
 // Record is the state of one key in one allocation without pointers: the length of the key, the
 // key, the version and the value. Version 0 means that the key is absent. A record is immutable once
-// its value has been appended, so readers and flushes share it without a copy.
+// its value has been appended, so readers and flushes share it without a copy. Its memory is reused
+// only if no reader has received it; see ApplyPrivate.
 type Record []byte
 
 // absentRecord stands for any key that is known to be absent and is not in the table.
@@ -22,9 +23,12 @@ var absentRecord = NewRecord("", 0, 0)
 
 // NewRecord returns a record to which the caller appends a value of valueBytes.
 func NewRecord(key string, version kv.Version, valueBytes int) Record {
-	data := make([]byte, 0, keyLengthBytes+len(key)+versionBytes+valueBytes)
-	data = append(binary.LittleEndian.AppendUint16(data, uint16(len(key))), key...)
-	return binary.LittleEndian.AppendUint64(data, uint64(version))
+	return startRecord(make([]byte, 0, keyLengthBytes+len(key)+versionBytes+valueBytes), key, version)
+}
+
+func startRecord(buffer []byte, key string, version kv.Version) Record {
+	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(key))), key...)
+	return binary.LittleEndian.AppendUint64(buffer, uint64(version))
 }
 
 func (r Record) getKeyLength() int { return int(binary.LittleEndian.Uint16(r)) }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -22,20 +23,21 @@ const (
 
 // keySet is an ordered set that sorts its keys only when a scan needs them.
 type keySet struct {
-	unsorted  []string
+	// unsorted holds keys like the starts of records, so that the garbage collector sees one object.
+	unsorted  []byte
 	sorted    btree.Set[string]
 	sizeBytes int
 }
 
 func (k *keySet) addKey(key string) {
-	k.unsorted = append(k.unsorted, key)
+	k.unsorted = append(binary.LittleEndian.AppendUint16(k.unsorted, uint16(len(key))), key...)
 	k.sizeBytes += keyOverheadBytes + len(key)
 }
 
 // appendRange appends the first newKeyBatchCount keys in [start, end).
 func (k *keySet) appendRange(keys []string, start, end string) []string {
-	for _, key := range k.unsorted {
-		k.sorted.Insert(key)
+	for rest := Record(k.unsorted); len(rest) > 0; rest = rest.getStoredValue() {
+		k.sorted.Insert(rest.GetKey())
 	}
 	k.unsorted = nil
 	maxLength := len(keys) + newKeyBatchCount
@@ -108,8 +110,8 @@ func (s *Shard) mergePage(iterator *pebble.Iterator, request kv.ScanRequest) (pa
 			}
 		}
 		s.mutex.Lock()
-		if record := s.table.findSlot(key, hashKey(key)).record; record != nil {
-			found = record.GetResult()
+		if cached := s.table.findSlot(key, hashKey(key)); cached.record != nil {
+			found, cached.isPrivate = cached.record.GetResult(), false
 		}
 		s.mutex.Unlock()
 		if found.Version == 0 {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,6 +32,9 @@ type Shard struct {
 	engine *Engine
 	number uint32
 
+	// pool belongs to the caller of Apply.
+	pool recordPool
+
 	// flushMutex serializes the changes to the files.
 	flushMutex sync.Mutex
 	// generationMutex is held shared by a reader of the files, and exclusively to start a generation.
@@ -55,7 +57,7 @@ type Shard struct {
 
 // OpenShard returns the handle of a shard, with a table of about capacityBytes. A shard must have only one handle.
 func (e *Engine) OpenShard(number uint32, capacityBytes int) (*Shard, error) {
-	s := &Shard{engine: e, number: number, table: recordTable{capacityBytes: capacityBytes}}
+	s := &Shard{engine: e, number: number, pool: newRecordPool(capacityBytes), table: recordTable{capacityBytes: capacityBytes}}
 	return s, s.resetMemory()
 }
 
@@ -95,7 +97,9 @@ type Lookup struct {
 // LookupSet is a batch of lookups. It remembers what Load has read, so that a later FindCached
 // succeeds even if the table has evicted those records.
 type LookupSet struct {
-	Lookups    []Lookup
+	Lookups []Lookup
+	// IsBorrowed declares that the set belongs to the caller of Apply, and is not used after its next call.
+	IsBorrowed bool
 	generation uint64
 }
 
@@ -115,6 +119,7 @@ func (s *Shard) FindCached(set *LookupSet) bool {
 		switch found := s.table.findSlot(lookup.Key, lookup.hash); {
 		case found.record != nil:
 			lookup.Record, lookup.IsRecentWrite, found.isReferenced = found.record, s.table.isRecentWrite(found), true
+			found.isPrivate = found.isPrivate && set.IsBorrowed
 		case lookup.Key > s.lastKeys[lookup.Key[0]]:
 			lookup.Record, lookup.IsRecentWrite = absentRecord, false
 		case lookup.Record == nil || set.generation != s.generation:
@@ -180,11 +185,22 @@ func (s *Shard) parseValue(encoded []byte) (kv.Result, error) {
 }
 
 // Apply atomically stores records, in order, together with state, which must not be nil.
-func (s *Shard) Apply(records []Record, state []byte) {
+func (s *Shard) Apply(records []Record, state []byte) { s.applyRecords(records, state, false) }
+
+// AllocateRecord is NewRecord for ApplyPrivate. It must not overlap a call of Apply.
+func (s *Shard) AllocateRecord(key string, version kv.Version, valueBytes int) Record {
+	return startRecord(s.pool.takeBuffer(keyLengthBytes+len(key)+versionBytes+valueBytes), key, version)
+}
+
+// ApplyPrivate is Apply for records to which the caller keeps no reference. AllocateRecord reuses the
+// memory of those that are replaced before anything reads them, as most records of a follower are.
+func (s *Shard) ApplyPrivate(records []Record, state []byte) { s.applyRecords(records, state, true) }
+
+func (s *Shard) applyRecords(records []Record, state []byte, isPrivate bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for chunk := range slices.Chunk(records, prefetchCount) {
-		s.applyChunk(chunk)
+		s.applyChunk(chunk, isPrivate)
 	}
 	s.state = state
 }
@@ -192,15 +208,19 @@ func (s *Shard) Apply(records []Record, state []byte) {
 // prefetchCount is the number of writes whose cache misses overlap.
 const prefetchCount = 32
 
-func (s *Shard) applyChunk(records []Record) {
+func (s *Shard) applyChunk(records []Record, isPrivate bool) {
 	var lookups [prefetchCount]Lookup
 	for index, record := range records {
 		lookups[index].hash = hashKey(record.GetKey())
 	}
 	s.table.prefetchRecords(lookups[:len(records)])
 	for index, record := range records {
-		if previous := s.table.putDirty(record, lookups[index].hash); (previous == nil || previous.GetVersion() == 0) && record.GetVersion() != 0 {
-			s.newKeys.addKey(strings.Clone(record.GetKey()))
+		previous, isUnused := s.table.putDirty(record, lookups[index].hash, isPrivate)
+		if (previous == nil || previous.GetVersion() == 0) && record.GetVersion() != 0 {
+			s.newKeys.addKey(record.GetKey())
+		}
+		if isUnused {
+			s.pool.releaseRecord(previous)
 		}
 	}
 }

@@ -26,6 +26,8 @@ type slot struct {
 	// writeEpoch is the evictionEpoch in which the record was written.
 	writeEpoch   uint16
 	isReferenced bool
+	// isPrivate reports that only the table, a flush and the caller of Apply have had access to record.
+	isPrivate bool
 }
 
 // recordTable is a write-back cache: a hash table with linear probing and CLOCK eviction. A record is
@@ -101,6 +103,7 @@ func (t *recordTable) isRecentWrite(s *slot) bool {
 func (t *recordTable) putClean(record Record, hash uint32) Record {
 	s := t.findSlot(record.GetKey(), hash)
 	if s.record != nil {
+		s.isPrivate = false
 		return s.record
 	}
 	*s = slot{record: record, hash: hash}
@@ -110,10 +113,12 @@ func (t *recordTable) putClean(record Record, hash uint32) Record {
 	return record
 }
 
-// putDirty stores a written record, and returns the record that it replaces, or nil.
-func (t *recordTable) putDirty(record Record, hash uint32) Record {
+// putDirty stores a written record. It returns the record that it replaces, or nil, and whether nothing
+// refers to that any more.
+func (t *recordTable) putDirty(record Record, hash uint32, isPrivate bool) (previous Record, isUnused bool) {
 	s := t.findSlot(record.GetKey(), hash)
-	previous := s.record
+	isFlushing := s.sequence > t.cleanSequence && s.sequence <= t.flushingSequence
+	previous, isUnused = s.record, s.isPrivate && !isFlushing
 	if previous == nil {
 		t.recordCount++
 	} else {
@@ -126,11 +131,11 @@ func (t *recordTable) putDirty(record Record, hash uint32) Record {
 		t.dirty = append(t.dirty, record)
 		s.sequence = t.flushingSequence + uint64(len(t.dirty))
 	}
-	s.record, s.hash, s.writeEpoch = record, hash, t.evictionEpoch
+	s.record, s.hash, s.writeEpoch, s.isPrivate = record, hash, t.evictionEpoch, isPrivate
 	t.totalBytes += getRecordBytes(record)
 	t.dirtyBytes += getRecordBytes(record)
 	t.enforceLimits()
-	return previous
+	return previous, isUnused
 }
 
 // startFlush returns the dirty records, which stay in the table at least until finishFlush.

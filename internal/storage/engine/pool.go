@@ -1,0 +1,47 @@
+package engine
+
+import "slices"
+
+// poolSizes are size classes of the Go allocator, so rounding up to one wastes little.
+var poolSizes = [...]int{
+	64, 96, 128, 192, 256, 320, 384, 448, 512, 576, 640, 704, 768, 896, 1024,
+	1152, 1280, 1408, 1536, 1792, 2048, 2304, 2688, 3072, 3456, 4096,
+}
+
+// maxPoolClassBytes bounds the free records of one size.
+const maxPoolClassBytes = 64 << 10
+
+// recordPool holds the memory of replaced records for reuse. Such memory is still in the processor's
+// cache, and causes no garbage collection.
+type recordPool struct {
+	maxClassBytes int
+	free          [len(poolSizes)][]Record
+}
+
+// newRecordPool returns a pool that holds at most a sixteenth of capacityBytes.
+func newRecordPool(capacityBytes int) recordPool {
+	return recordPool{maxClassBytes: min(capacityBytes/16/len(poolSizes), maxPoolClassBytes)}
+}
+
+// takeBuffer returns an empty buffer with room for sizeBytes.
+func (p *recordPool) takeBuffer(sizeBytes int) []byte {
+	class, _ := slices.BinarySearch(poolSizes[:], sizeBytes)
+	if class == len(poolSizes) {
+		return make([]byte, 0, sizeBytes)
+	}
+	free := p.free[class]
+	if len(free) == 0 {
+		return make([]byte, 0, poolSizes[class])
+	}
+	buffer := free[len(free)-1]
+	free[len(free)-1], p.free[class] = nil, free[:len(free)-1]
+	return buffer[:0]
+}
+
+// releaseRecord takes the memory of record, to which nothing else may refer.
+func (p *recordPool) releaseRecord(record Record) {
+	class, isPooled := slices.BinarySearch(poolSizes[:], cap(record))
+	if isPooled && (len(p.free[class])+1)*cap(record) <= p.maxClassBytes {
+		p.free[class] = append(p.free[class], record)
+	}
+}
