@@ -56,7 +56,7 @@ type Operation struct {
 
 // Result is the result of one Operation.
 type Result struct {
-	// Value is the value that a read found. The caller must not modify it.
+	// Value is the value that a read found. The caller may retain it, and neither side may modify it.
 	Value []byte
 	// Version is the version that a read found, or that a successful CAS assigned.
 	Version Version

@@ -14,7 +14,9 @@ for package in "${packages[@]}"; do
   if [ "$package" = v1 ]; then
     plugin=$(format_plugin protoc-gen-connect-go)
   else
-    plugin=$(format_plugin protoc-gen-go-vtproto ',"features=marshal+unmarshal+size"')
+    features=marshal+unmarshal+size
+    [ "$package" != record ] || features+=+unmarshal_unsafe
+    plugin=$(format_plugin protoc-gen-go-vtproto ",\"features=$features\"")
   fi
   "$(get_tool_path buf)" generate --path "proto/jubilee/$package" \
     --template "{\"version\":\"v2\",\"plugins\":[$(format_plugin protoc-gen-go),$plugin]}"

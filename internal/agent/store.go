@@ -12,6 +12,9 @@ const (
 	// targetBatchBytes and maxBatchOperations end a batch. One operation may exceed the first.
 	targetBatchBytes   = 1 << 20
 	maxBatchOperations = 1024
+	// maxSharedRecordBytes bounds the data records that the agent shares with the store instead of copying
+	// them. One field of such a record keeps all of it in memory.
+	maxSharedRecordBytes = 4 << 10
 )
 
 // storeOperation is an operation that is repeated unchanged until the store gives a result.
@@ -147,7 +150,13 @@ func (a *Agent) acceptCompletion(err error, retry func()) bool {
 
 // decodeRecord parses a stored value. On failure it stops the agent, which must not guess.
 func (a *Agent) decodeRecord(storeKey string, value []byte, target record.Record) bool {
-	if err := record.Decode(value, target); err != nil {
+	var err error
+	if data, isData := target.(*record.Data); isData && len(value) <= maxSharedRecordBytes {
+		err = record.DecodeShared(value, data)
+	} else {
+		err = record.Decode(value, target)
+	}
+	if err != nil {
 		a.stop(fmt.Errorf("read store key %q of shard %d: %w", storeKey, a.config.Shard, err))
 		return false
 	}

@@ -39,14 +39,21 @@ func Encode(r Record) []byte {
 }
 
 // Decode parses a stored value into r, which keeps no reference to value.
-func Decode(value []byte, r Record) error {
+func Decode(value []byte, r Record) error { return decodeValue(value, r, r.UnmarshalVT) }
+
+// DecodeShared is Decode without copies: the strings and byte slices of data refer to value, which must never change.
+func DecodeShared(value []byte, data *Data) error {
+	return decodeValue(value, data, data.UnmarshalVTUnsafe)
+}
+
+func decodeValue(value []byte, r Record, unmarshal func([]byte) error) error {
 	if len(value) == 0 {
 		return fmt.Errorf("decode %T: value is empty", r)
 	}
 	if value[0] != FormatVersion {
 		return fmt.Errorf("decode %T: format version %d is not the supported version %d", r, value[0], FormatVersion)
 	}
-	if err := r.UnmarshalVT(value[1:]); err != nil {
+	if err := unmarshal(value[1:]); err != nil {
 		return fmt.Errorf("decode %T: %w", r, err)
 	}
 	return nil
