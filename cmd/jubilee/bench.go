@@ -47,6 +47,7 @@ type benchCommand struct {
 	Shards       int           `group:"Cluster" placeholder:"N" help:"Shards of the temporary cluster (default: 5 per storage node)."`
 	IDRetention  time.Duration `group:"Cluster" default:"10m" help:"ID retention of the temporary cluster."`
 	StorageFlag  []string      `group:"Cluster" sep:"none" placeholder:"FLAG" help:"Extra argument for each storage node of the temporary cluster; repeatable."`
+	Store        storeFlags    `embed:"" group:"Cluster"`
 	DataDir      string        `group:"Cluster" placeholder:"DIR" help:"Existing directory under which temporary files are created and deleted (default: the system's)."`
 
 	AbandonRate     *float64      `group:"Faults" placeholder:"R" help:"Commits abandoned per second (default: one transaction in 1,000, none in peer workloads)."`
@@ -96,7 +97,7 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 		ConfigPath: c.Config,
 		Cluster: localcluster.Options{
 			Directory: c.DataDir, StorageNodeCount: c.StorageNodes, CoordinatorCount: c.Coordinators,
-			ShardCount: c.Shards, IDRetention: c.IDRetention, StorageArguments: c.StorageFlag,
+			ShardCount: c.Shards, IDRetention: c.IDRetention, StorageArguments: c.StorageFlag, Initialize: c.Store.createCluster,
 		},
 		Via: c.Via, IDs: c.IDs, ClientCount: c.Clients,
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, CommitLimit: c.CommitP99Limit, ReadLimit: c.ReadP99Limit,

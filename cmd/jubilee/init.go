@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -26,21 +25,22 @@ const (
 
 type initCommand struct {
 	OutputDir        string        `required:"" placeholder:"DIR" help:"Directory that receives cluster.yaml and credentials/."`
-	StorageHosts     []string      `required:"" placeholder:"HOST[:PORT][@ZONE]" help:"Storage nodes, at least 3, numbered from 1. The default port is 7500."`
+	StorageHosts     []string      `required:"" placeholder:"HOST[:PORT][@ZONE]" aliases:"agent-hosts" help:"Storage nodes, or with --store agent nodes (--agent-hosts): at least 3, numbered from 1. The default port is 7500."`
 	CoordinatorHosts []string      `placeholder:"HOST[:PORT]" help:"Coordinators, numbered from 1. The default port is 7400."`
 	ListenHost       string        `placeholder:"HOST" help:"Host that every node binds, such as 0.0.0.0. By default a node binds its own host."`
 	Shards           *int          `placeholder:"N" help:"Number of shards, which cannot change later. The default is 5 per storage node."`
 	IDRetention      time.Duration `name:"id-retention" default:"10m" help:"How long the outcome of a transaction ID stays available, at least 5s."`
+	storeFlags
 }
 
-func (c *initCommand) Run(_ context.Context, env *environment) error {
+func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	config := topology.NewConfig(getFlagValue(c.Shards, 5*len(c.StorageHosts)), c.IDRetention, c.StorageHosts, c.CoordinatorHosts)
 	c.expandHosts(config.StorageNodes, defaultStoragePort)
 	c.expandHosts(config.Coordinators, defaultCoordinatorPort)
 	if err := config.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	configPath, err := credentials.InitializeCluster(c.OutputDir, config)
+	configPath, err := filepath.Join(c.OutputDir, topology.FileName), c.createCluster(ctx, c.OutputDir, config)
 	if errors.Is(err, fs.ErrExist) {
 		return withExitCode(exitUsage, fmt.Errorf("init does not overwrite a cluster's files: %w", err))
 	} else if err != nil {
@@ -52,6 +52,10 @@ func (c *initCommand) Run(_ context.Context, env *environment) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Wrote %s and %s. Copy cluster.yaml and the listed credentials to each host, and run:\n", configPath, credentialsDirectory)
 	for _, node := range config.StorageNodes {
+		if config.Store != nil {
+			fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key store-*.password\n  jubilee agent --config cluster.yaml --node-id %[2]d", node.Address, node.ID)
+			continue
+		}
 		fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key\n", node.Address, node.ID)
 		fmt.Fprintf(&text, "  jubilee storage --config cluster.yaml --node-id %d --data-dir DIR", node.ID)
 	}

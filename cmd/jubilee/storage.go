@@ -24,6 +24,7 @@ type storageCommand struct {
 	LostNodes        []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
 	CacheMiB         int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or a third of the memory budget if that is less)."`
 	LeaseReads       bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
+	ExternalAgents   bool              `help:"Run no agents, and serve raw store operations to agent nodes. Set it on all nodes or none."`
 	ShutdownTimeout  time.Duration     `default:"10s" help:"Longest time to hand over leadership and close after SIGINT or SIGTERM."`
 }
 
@@ -40,6 +41,7 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 		Cluster: cluster, NodeID: c.NodeID, DataDirectory: c.DataDirectory,
 		CacheBytes:       cmp.Or(c.CacheMiB<<20, min(heap.GetBudgetBytes()/3, node.MaxDefaultCacheBytes)),
 		LeaseReads:       c.LeaseReads,
+		External:         node.ExternalConfig{ServesRawStore: c.ExternalAgents},
 		EnableFaultHooks: c.EnableFaultHooks, LostNodes: c.LostNodes, Logger: env.Logger,
 	})
 	if errors.Is(err, node.ErrInvalidConfig) {

@@ -29,6 +29,7 @@ type upCommand struct {
 	IDRetention      *time.Duration `name:"id-retention" placeholder:"10m" help:"How long the outcome of a transaction ID stays available, at least 5s."`
 	EnableFaultHooks bool           `help:"Let administrators inject network faults into the storage nodes."`
 	StartTimeout     time.Duration  `default:"2m" help:"How long to wait until every shard serves requests."`
+	storeFlags
 }
 
 type upResult struct {
@@ -60,6 +61,7 @@ func (c *upCommand) Run(ctx context.Context, env *environment) error {
 		ShardCount:       getFlagValue(c.Shards, 15),
 		BasePort:         getFlagValue(c.BasePort, 7400),
 		IDRetention:      getFlagValue(c.IDRetention, 10*time.Minute),
+		Initialize:       c.createCluster,
 		EnableFaultHooks: c.EnableFaultHooks,
 		Logger:           env.Logger,
 	})
@@ -107,6 +109,7 @@ func (c *upCommand) checkFlags() error {
 		return err
 	}
 	err = errors.Join(
+		c.checkStoreUnchanged(config),
 		checkFlagUnchanged("storage-nodes", c.StorageNodes, len(config.StorageNodes)),
 		checkFlagUnchanged("coordinators", c.Coordinators, len(config.Coordinators)),
 		checkFlagUnchanged("shards", c.Shards, config.ShardCount),

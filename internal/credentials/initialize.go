@@ -39,6 +39,11 @@ func InitializeCluster(directory string, config *topology.Config) (configPath st
 	return configPath, fileSet{topology.FileName: configContent}.writeFiles(directory, 0o644)
 }
 
+// AddFiles durably creates further private files in a credentials directory.
+func AddFiles(directory string, files map[string][]byte) error {
+	return fileSet(files).writeFiles(directory, 0o600)
+}
+
 // writeFiles creates the files in directory and syncs them and the directory.
 func (f fileSet) writeFiles(directory string, mode fs.FileMode) error {
 	for name, content := range f {

@@ -1,7 +1,7 @@
 // Package lease selects, through an outside store, which agent node runs the agent of each shard.
 // A lease only prevents wasted work: two agents on one shard are safe (O1 to O5).
 //
-// The lease record also names the cluster and the shard. Only InitializeStore creates it, so a store
+// The lease record also names the cluster and the shard. Only CreateCluster creates it, so a store
 // that is empty, reordered or used by another cluster is refused.
 package lease
 
@@ -23,7 +23,7 @@ const (
 	// storeKey is outside the key ranges of package record.
 	storeKey      = "l"
 	formatVersion = 1
-	// maxConcurrentShards bounds the requests of InitializeStore and VerifyStore.
+	// maxConcurrentShards bounds the requests of CreateCluster and VerifyStore.
 	maxConcurrentShards = 256
 )
 
@@ -103,32 +103,6 @@ func visitShards(shardCount int, visit func(shard int) error) error {
 		group.Go(func() error { return visit(shard) })
 	}
 	return group.Wait()
-}
-
-// InitializeStore assigns the shards of an empty store to a new cluster. It overwrites nothing, and
-// writes nothing unless every shard is reachable and empty.
-func InitializeStore(ctx context.Context, store kv.Store, cluster *topology.Config) error {
-	if err := visitShards(cluster.ShardCount, func(shard int) error {
-		result, err := executeOperation(ctx, store, shard, kv.Operation{Kind: kv.Get, Key: storeKey})
-		if err == nil && result.Version != 0 {
-			if _, err = decodeRecord(cluster, shard, result); err == nil {
-				err = fmt.Errorf("%w: shard %d is already initialized", ErrWrongStore, shard)
-			}
-		}
-		return err
-	}); err != nil {
-		return err
-	}
-	return visitShards(cluster.ShardCount, func(shard int) error {
-		initial := leaseRecord{FormatVersion: formatVersion, ClusterID: uuid.MustParse(cluster.ClusterID), Shard: uint32(shard), ShardCount: uint32(cluster.ShardCount)}
-		for _, creation := range []kv.Operation{{Kind: kv.CompareAndSwap, Key: record.ShardKey, Value: record.Encode(&record.Shard{})}, initial.newSwap(0)} {
-			if _, err := executeOperation(ctx, store, shard, creation); err != nil {
-				return err
-			}
-		}
-		_, _, err := readRecord(ctx, store, cluster, shard) // Detects a concurrent initialization.
-		return err
-	})
 }
 
 // VerifyStore returns an error if a shard that answers before ctx ends is not that of cluster, or if

@@ -39,6 +39,8 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 			} else if reply != nil {
 				connection.Send(transport.ChannelGossip, reply, nil)
 			}
+		case transport.ChannelStore:
+			n.handleStoreRequest(connection, frame.Payload)
 		case transport.ChannelAdmin:
 			n.adminServer.HandleRequest(connection, frame.Payload)
 		}

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/lease"
+	"jubilee.example/jubilee/internal/remotestore"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -51,6 +53,19 @@ func (n *Node) getAgentStore() kv.Store {
 		return lease.GuardedStore{Store: store}
 	}
 	return &n.store
+}
+
+func (n *Node) handleStoreRequest(connection *transport.Connection, payload []byte) {
+	server := remotestore.Server{GetLeader: func(shard int) uint32 {
+		if shard >= len(n.leaders) {
+			return 0
+		}
+		return n.leaders[shard].Load()
+	}}
+	if n.config.External.ServesRawStore {
+		server.Store = &n.store
+	}
+	server.HandleRequest(connection, payload)
 }
 
 // openExternalStore verifies the outside store and creates a candidate for each shard of this node.
