@@ -1,0 +1,54 @@
+import { Coordinator } from "./coordinator.js";
+import { checkInteger, checkProperties, JubileeError } from "./errors.js";
+import { type CallOptions, CoordinatorPool, maxTimeoutMs } from "./pool.js";
+import { fetchTransactionId, Session } from "./session.js";
+
+export interface ClientOptions {
+  /** The coordinators: `https://` URLs, or `http://` on loopback. */
+  readonly urls: readonly string[];
+  /** The content of the cluster's `api-token` file. */
+  readonly apiToken: string;
+  /** The content of the cluster's `ca.crt`, for `https://`. */
+  readonly caCertificate?: string | Buffer | undefined;
+  /** Bounds a call, retries included. The default is 10,000. */
+  readonly timeoutMs?: number | undefined;
+  /** Bounds the calls in progress; further ones fail at once with `resource_exhausted`. The default is 8,192. */
+  readonly maxInFlight?: number | undefined;
+}
+
+/** The connections to one cluster. Create one per process; it connects on its first call. */
+export class Client {
+  readonly #pool: CoordinatorPool;
+
+  constructor(options: ClientOptions) {
+    checkProperties("client options", options, ["urls", "apiToken", "caCertificate", "timeoutMs", "maxInFlight"]);
+    if (!Array.isArray(options.urls) || options.urls.length === 0) {
+      throw new JubileeError("invalid_argument", "urls is not an array of at least one coordinator URL");
+    }
+    if (typeof options.apiToken !== "string" || !/^[!-~]+$/.test(options.apiToken.trim())) {
+      throw new JubileeError("invalid_argument", "apiToken is not a non-empty string of printable ASCII characters");
+    }
+    this.#pool = new CoordinatorPool(
+      options.urls.map((url: string) => new Coordinator(url, options.apiToken.trim(), options.caCertificate)),
+      checkInteger("timeoutMs", options.timeoutMs ?? 10_000, maxTimeoutMs),
+      checkInteger("maxInFlight", options.maxInFlight ?? 8192, Number.MAX_SAFE_INTEGER),
+    );
+  }
+
+  /** Returns a session with the history of `token`, or with none. It needs no closing. */
+  newSession(token = ""): Session {
+    const session = new Session(this.#pool);
+    session.mergeToken(token);
+    return session;
+  }
+
+  /** Returns an ID to store before the commit that uses it. It has the cluster's time, and its status on the shard of `homeKey`. */
+  async newTransactionId(homeKey = "", options: CallOptions = {}): Promise<string> {
+    return fetchTransactionId(this.#pool, homeKey, this.#pool.newContext(options));
+  }
+
+  /** Ends the calls in progress with `canceled`. An idle client does not keep the process alive, so this is optional. */
+  close(): void {
+    this.#pool.close();
+  }
+}

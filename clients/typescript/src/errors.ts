@@ -1,0 +1,76 @@
+/** The cause of an error: a code of the coordinator API, or one of the last three, which the client adds. */
+export type ErrorCode =
+  | "failed_precondition"
+  | "aborted"
+  | "already_exists"
+  | "out_of_range"
+  | "invalid_argument"
+  | "unauthenticated"
+  | "resource_exhausted"
+  | "unavailable"
+  | "deadline_exceeded"
+  | "canceled"
+  | "unsettled_commit";
+
+/** The false condition, or with `afterTransactionId` the element of `afterTransactionIds` that is not committed. */
+export interface FailedCondition {
+  readonly index: number;
+  readonly key: string;
+  readonly field: string;
+  readonly afterTransactionId: string;
+}
+
+interface ErrorDetails {
+  readonly cause?: unknown;
+  readonly failedCondition?: FailedCondition | undefined;
+  readonly unavailableShard?: number | undefined;
+}
+
+/**
+ * Every error of the client. A commit throws this class itself only if it had a caller-supplied ID and was
+ * refused: it had no effect, and earlier calls with that ID keep their outcome.
+ */
+export class JubileeError extends Error {
+  override readonly name: string = "JubileeError";
+  readonly failedCondition: FailedCondition | undefined;
+  readonly unavailableShard: number | undefined;
+
+  constructor(readonly code: ErrorCode, message: string, details: ErrorDetails = {}) {
+    super(message, details.cause === undefined ? {} : { cause: details.cause });
+    this.failedCondition = details.failedCondition;
+    this.unavailableShard = details.unavailableShard;
+  }
+}
+
+/** The writes are not committed, and never will be under this ID. */
+export class NotCommittedError extends JubileeError {
+  override readonly name = "NotCommittedError";
+
+  constructor(readonly transactionId: string, cause: JubileeError) {
+    super(cause.code, cause.message, cause);
+  }
+}
+
+/** The transaction may be committed, now or later. Repeat it with `transactionId`, or settle that ID. */
+export class OutcomeUnknownError extends JubileeError {
+  override readonly name = "OutcomeUnknownError";
+
+  constructor(readonly transactionId: string, cause: JubileeError) {
+    super(cause.code, `outcome of transaction ${transactionId} is unknown: ${cause.message}`, cause);
+  }
+}
+
+/** Refuses a misspelled property, which in JavaScript would drop an access check without an error. */
+export function checkProperties<T extends object>(name: string, object: T, allowed: readonly (keyof T & string)[]): void {
+  const unknown = Object.keys(object).find((property) => !(allowed as readonly string[]).includes(property));
+  if (unknown !== undefined) {
+    throw new JubileeError("invalid_argument", `${name} has the unknown property "${unknown}"; expected ${allowed.join(", ")}`);
+  }
+}
+
+export function checkInteger(name: string, value: number, maximum: number): number {
+  if (!Number.isInteger(value) || value < 1 || value > maximum) {
+    throw new JubileeError("invalid_argument", `${name} ${value} is not an integer from 1 to ${maximum}`);
+  }
+  return value;
+}

@@ -1,0 +1,11 @@
+export { Client, type ClientOptions } from "./client.js";
+export { JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.js";
+export type { ErrorCode, FailedCondition } from "./errors.js";
+export type { Item } from "./item.js";
+export {
+  addCounter, deleteField, deleteKey, putItem, putValue, setField,
+  requireFieldAbsent, requireFieldEquals, requireFieldExists, requireKeyAbsent, requireKeyExists, requireVersion,
+} from "./operations.js";
+export type { Bytes, Condition, ItemContent, KeyRead, Write } from "./operations.js";
+export type { CallOptions } from "./pool.js";
+export type { CommitRequest, CommitResult, OutcomeResult, ReadRequest, Session } from "./session.js";

@@ -1,0 +1,119 @@
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { checkProperties, JubileeError } from "./errors.js";
+import * as api from "./generated/jubilee/v1/transaction_pb.js";
+
+/** A string is stored as UTF-8. */
+export type Bytes = Uint8Array | string;
+export type Condition = api.Condition;
+export type Write = api.Write;
+
+/** A key selects its whole item. `fields` and `fieldRange` select fields and counters, without the value. */
+export type KeyRead =
+  | string
+  | { readonly key: string; readonly fields: readonly string[] }
+  | { readonly key: string; readonly fieldRange: { readonly startAfter?: string; readonly limit?: number } };
+
+type NamedValues<T> = ReadonlyMap<string, T> | Readonly<Record<string, T>>;
+
+export interface ItemContent {
+  readonly value?: Bytes;
+  readonly fields?: NamedValues<Bytes>;
+  readonly counters?: NamedValues<bigint>;
+}
+
+/** Refuses an unpaired surrogate, which UTF-8 encoding would replace, so that two names would become one. */
+export function checkName(name: string): string {
+  if (typeof name !== "string" || !name.isWellFormed()) {
+    throw new JubileeError("invalid_argument", `key or name ${JSON.stringify(name)} is not a well-formed Unicode string`);
+  }
+  return name;
+}
+
+function convertBytes(bytes: Bytes): Uint8Array {
+  if (typeof bytes === "string") return Buffer.from(bytes);
+  if (bytes instanceof Uint8Array) return bytes;
+  throw new JubileeError("invalid_argument", `value has the type ${typeof bytes}; expected a string or Uint8Array`);
+}
+
+function convertNamedValues<T, U>(values: NamedValues<T>, convert: (value: T) => U): Record<string, U> {
+  const entries: [string, T][] = values instanceof Map ? [...values] : Object.entries(values);
+  return Object.fromEntries(entries.map(([name, value]) => [checkName(name), convert(value)]));
+}
+
+export function convertKeyRead(read: KeyRead): MessageInitShape<typeof api.KeySelectorSchema> {
+  if (typeof read === "string") return { key: checkName(read) };
+  if ("fields" in read) {
+    checkProperties("key read", read, ["key", "fields"]);
+    return { key: checkName(read.key), fields: read.fields.map(checkName) };
+  }
+  checkProperties("key read", read, ["key", "fieldRange"]);
+  return { key: checkName(read.key), fieldRange: read.fieldRange };
+}
+
+function newWrite(key: string, kind: NonNullable<MessageInitShape<typeof api.WriteSchema>["kind"]>): Write {
+  return create(api.WriteSchema, { key: checkName(key), kind } as MessageInitShape<typeof api.WriteSchema>);
+}
+
+function newCondition(key: string, kind: NonNullable<MessageInitShape<typeof api.ConditionSchema>["kind"]>): Condition {
+  return create(api.ConditionSchema, { key: checkName(key), kind } as MessageInitShape<typeof api.ConditionSchema>);
+}
+
+/** Replaces the item by one that has `value`, and no fields or counters. */
+export function putValue(key: string, value: Bytes): Write {
+  return newWrite(key, { case: "put", value: { value: convertBytes(value) } });
+}
+
+/** Replaces the item. */
+export function putItem(key: string, content: ItemContent): Write {
+  checkProperties("item content", content, ["value", "fields", "counters"]);
+  const put = create(api.PutSchema, { value: convertBytes(content.value ?? "") });
+  put.fields = convertNamedValues(content.fields ?? {}, convertBytes);
+  put.counters = convertNamedValues(content.counters ?? {}, (counter) => counter);
+  return newWrite(key, { case: "put", value: put });
+}
+
+/** Deletes the item, if it exists. */
+export function deleteKey(key: string): Write {
+  return newWrite(key, { case: "delete", value: {} });
+}
+
+/** Sets one field. It creates an absent item. */
+export function setField(key: string, field: string, value: Bytes): Write {
+  return newWrite(key, { case: "setField", value: { field: checkName(field), value: convertBytes(value) } });
+}
+
+/** Deletes one field, if it exists. */
+export function deleteField(key: string, field: string): Write {
+  return newWrite(key, { case: "deleteField", value: { field: checkName(field) } });
+}
+
+/** Adds `delta` to a counter, which starts at 0. It creates an absent item. */
+export function addCounter(key: string, counter: string, delta: bigint): Write {
+  return newWrite(key, { case: "addCounter", value: { counter: checkName(counter), delta } });
+}
+
+/** Holds if the item has `version`. The version read from an absent key requires it to be absent. */
+export function requireVersion(key: string, version: string): Condition {
+  return newCondition(key, { case: "versionEquals", value: version });
+}
+
+export function requireKeyExists(key: string): Condition {
+  return newCondition(key, { case: "exists", value: true });
+}
+
+export function requireKeyAbsent(key: string): Condition {
+  return newCondition(key, { case: "exists", value: false });
+}
+
+export function requireFieldEquals(key: string, field: string, value: Bytes): Condition {
+  return newCondition(key, { case: "fieldEquals", value: { field: checkName(field), value: convertBytes(value) } });
+}
+
+export function requireFieldExists(key: string, field: string): Condition {
+  return newCondition(key, { case: "fieldExists", value: { field: checkName(field), exists: true } });
+}
+
+/** Holds if the field, or its item, does not exist. */
+export function requireFieldAbsent(key: string, field: string): Condition {
+  return newCondition(key, { case: "fieldExists", value: { field: checkName(field), exists: false } });
+}

@@ -1,0 +1,138 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import type { Coordinator } from "./coordinator.js";
+import { checkInteger, checkProperties, type ErrorCode, JubileeError } from "./errors.js";
+import * as api from "./generated/jubilee/v1/transaction_pb.js";
+
+export const maxTimeoutMs = 2 ** 31 - 1;
+/** Above every valid request, and below the 32 MiB at which a coordinator ends the stream. */
+const maxEncodedBytes = 24 << 20;
+/** It doubles with each attempt that uses it up, so that a slow call completes and a hung coordinator is left early. */
+const firstAttemptTimeoutMs = 2000;
+const maxAttemptTimeoutMs = 60_000;
+const maxBackoffMs = 1000;
+
+const retryableCodes: readonly ErrorCode[] = ["unavailable", "resource_exhausted"];
+/** The codes that a coordinator returns when the attempt had no effect or the ID has a final outcome. */
+const definiteCodes: readonly string[] = [
+  "failed_precondition", "aborted", "already_exists", "out_of_range", "invalid_argument", "unauthenticated", "resource_exhausted",
+] satisfies ErrorCode[];
+
+export interface CallOptions {
+  /** Bounds the call, retries included. The default is the client's `timeoutMs`. */
+  readonly timeoutMs?: number | undefined;
+  readonly signal?: AbortSignal | undefined;
+}
+
+/** The limits of one call of the public API, which can consist of several requests. */
+export interface CallContext {
+  /** A time of `performance.now()`. */
+  readonly deadline: number;
+  readonly signal: AbortSignal | undefined;
+  /** Receives the session token of each reply, failures included. */
+  readonly onToken?: (token: string) => void;
+  /** Called for each attempt that has, or may have, taken effect. */
+  readonly onPossibleEffect?: () => void;
+}
+
+type Response = Exclude<api.CallResult["response"], { case: "error" | undefined }>;
+type Method = Response["case"];
+type MethodResponse<M extends Method> = Extract<Response, { case: M }>["value"];
+
+/** Encodes a request once for all attempts, which also copies the caller's buffers. */
+export function encodeRequest<Schema extends DescMessage>(schema: Schema, request: MessageInitShape<Schema>): Uint8Array {
+  let encoded: Uint8Array;
+  try {
+    encoded = toBinary(schema, create(schema, request));
+  } catch (cause) {
+    throw new JubileeError("invalid_argument", `encode ${schema.name}: ${String(cause)}`, { cause });
+  }
+  if (encoded.length > maxEncodedBytes) {
+    throw new JubileeError("invalid_argument", `${schema.name} of ${encoded.length} bytes exceeds the limit of 16 MiB of keys, names and values`);
+  }
+  return encoded;
+}
+
+function convertCallError(error: api.CallError): JubileeError {
+  const code = definiteCodes.includes(error.code) ? (error.code as ErrorCode) : "unavailable";
+  const failed = error.failedCondition;
+  return new JubileeError(code, error.message, {
+    failedCondition: failed && { index: failed.index, key: failed.key, field: failed.field, afterTransactionId: failed.afterTransactionId },
+    unavailableShard: error.unavailableShard?.shard,
+  });
+}
+
+/** Spreads requests over the coordinators, and repeats them until their deadline. */
+export class CoordinatorPool {
+  #nextIndex: number;
+  #inFlightCount = 0;
+  #isClosed = false;
+
+  constructor(private readonly coordinators: readonly Coordinator[], private readonly timeoutMs: number, private readonly maxInFlight: number) {
+    this.#nextIndex = Math.floor(Math.random() * coordinators.length);
+  }
+
+  newContext(options: CallOptions): CallContext {
+    checkProperties("call options", options, ["timeoutMs", "signal"]);
+    const timeoutMs = checkInteger("timeoutMs", options.timeoutMs ?? this.timeoutMs, maxTimeoutMs);
+    return { deadline: performance.now() + timeoutMs, signal: options.signal };
+  }
+
+  /** Sends the union of the encoded messages in `parts`. */
+  async sendRequest<M extends Method>(method: M, parts: readonly Uint8Array[], context: CallContext): Promise<MethodResponse<M>> {
+    if (this.#inFlightCount >= this.maxInFlight) {
+      throw new JubileeError("resource_exhausted", `${method}: the client has maxInFlight ${this.maxInFlight} calls in progress`);
+    }
+    this.#inFlightCount++;
+    try {
+      return (await this.#repeatRequest(method, parts, context)) as MethodResponse<M>;
+    } finally {
+      this.#inFlightCount--;
+    }
+  }
+
+  async #repeatRequest(method: Method, parts: readonly Uint8Array[], context: CallContext): Promise<Response["value"]> {
+    const byteCount = parts.reduce((sum, part) => sum + part.length, 0);
+    const data = Buffer.concat([new BinaryWriter().uint32(byteCount).finish(), ...parts]);
+    const request = { no: api.CallSchema.field[method].number, wireType: WireType.LengthDelimited, data };
+    let attemptTimeoutMs = firstAttemptTimeoutMs;
+    let lastError: JubileeError | undefined;
+    for (let attemptCount = 1; ; attemptCount++) {
+      const startTime = performance.now();
+      const remainingMs = Math.floor(context.deadline - startTime);
+      if (this.#isClosed) throw new JubileeError("canceled", `${method}: the client is closed`);
+      if (context.signal?.aborted) throw new JubileeError("canceled", `${method}: the signal is aborted`, { cause: context.signal.reason });
+      if (remainingMs < 1) throw lastError ?? new JubileeError("deadline_exceeded", `${method}: the timeout has passed`);
+      try {
+        const { response } = await this.#chooseCoordinator().sendCall(request, Math.min(attemptTimeoutMs, remainingMs), context.signal);
+        if (response.case === undefined) throw new JubileeError("unavailable", `${method}: the result is empty`);
+        if (response.case !== "error") context.onPossibleEffect?.();
+        if ("sessionToken" in response.value) context.onToken?.(response.value.sessionToken);
+        if (response.case === "error") throw convertCallError(response.value);
+        return response.value;
+      } catch (error) {
+        if (!(error instanceof JubileeError)) throw error;
+        if (!definiteCodes.includes(error.code)) context.onPossibleEffect?.();
+        if (!retryableCodes.includes(error.code)) throw error;
+        // The last attempt is often too short to learn which shard is unavailable.
+        if (error.unavailableShard !== undefined || lastError?.unavailableShard === undefined) lastError = error;
+      }
+      if (performance.now() - startTime > attemptTimeoutMs / 2) attemptTimeoutMs = Math.min(2 * attemptTimeoutMs, maxAttemptTimeoutMs);
+      const backoffMs = Math.min(Math.random() * Math.min(5 * 2 ** attemptCount, maxBackoffMs), context.deadline - performance.now());
+      await sleep(Math.max(backoffMs, 0), undefined, { signal: context.signal }).catch(() => undefined); // The loop reports the abort.
+    }
+  }
+
+  /** Returns the next coordinator without a recent failure, or else the one whose failure is oldest. */
+  #chooseCoordinator(): Coordinator {
+    const now = performance.now();
+    const healthy = this.coordinators.filter((coordinator) => coordinator.avoidedUntil <= now);
+    return healthy[this.#nextIndex++ % healthy.length] ?? this.coordinators.reduce((oldest, other) => (other.avoidedUntil < oldest.avoidedUntil ? other : oldest));
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const coordinator of this.coordinators) coordinator.close();
+  }
+}

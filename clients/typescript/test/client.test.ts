@@ -1,0 +1,153 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { v7 as generateUuidV7 } from "uuid";
+import * as jubilee from "../src/index.js";
+import { findFreePort, startCluster, stopProcess } from "./cluster.js";
+
+const cluster = await startCluster("--shards=4");
+const options = { urls: cluster.urls, apiToken: cluster.apiToken, timeoutMs: 60_000 };
+const client = new jubilee.Client(options);
+after(() => cluster.stop());
+
+test("a read authorizes and fetches in one snapshot", async () => {
+  const manager = client.newSession();
+  const contractor = client.newSession();
+  const request = { conditions: [jubilee.requireFieldExists("acl/7", "carl")], keys: ["card/1", "absent"] } as const;
+  const { version } = await manager.commit({ writes: [jubilee.setField("acl/7", "carl", "guest"), jubilee.putValue("card/1", "hi")] });
+  const [card, absent] = await contractor.read(request);
+  assert.deepEqual([card.value.toString(), card.version, absent.exists], ["hi", version, false]);
+  const tokenBefore = contractor.getToken();
+
+  await manager.commit({ writes: [jubilee.deleteField("acl/7", "carl")] });
+  await client.newSession(manager.getToken()).commit({ writes: [jubilee.putValue("card/1", "secret")] });
+  await assert.rejects(contractor.read(request), {
+    code: "failed_precondition", failedCondition: { index: 0, key: "acl/7", field: "carl", afterTransactionId: "" },
+  });
+  assert.notEqual(contractor.getToken(), tokenBefore);
+});
+
+test("each condition holds in one state and fails in the other", async () => {
+  const session = client.newSession();
+  const { version } = await session.commit({ writes: [jubilee.putItem("c", { fields: { a: "1" } }), jubilee.putValue("d", ""), jubilee.deleteKey("d")] });
+  for (const [holding, failing] of [
+    [jubilee.requireVersion("c", version), jubilee.requireVersion("d", version)],
+    [jubilee.requireKeyExists("c"), jubilee.requireKeyExists("d")],
+    [jubilee.requireKeyAbsent("d"), jubilee.requireKeyAbsent("c")],
+    [jubilee.requireFieldEquals("c", "a", "1"), jubilee.requireFieldEquals("c", "a", "2")],
+    [jubilee.requireFieldExists("c", "a"), jubilee.requireFieldExists("c", "b")],
+    [jubilee.requireFieldAbsent("c", "b"), jubilee.requireFieldAbsent("c", "a")],
+  ] as const) {
+    await session.commit({ conditions: [holding] });
+    await assert.rejects(session.commit({ conditions: [failing] }), { name: "NotCommittedError", code: "failed_precondition" });
+  }
+});
+
+test("unusual names and 64-bit counters survive, and pages follow byte order", async () => {
+  const session = client.newSession();
+  const names = ["10", "9", "__proto__", "toString", "\ufeffa", "\uffff", "\u{1f600}", "\u{1f601}", "\u{1f602}"];
+  const fields = new Map(names.map((name) => [name, Buffer.from(name)]));
+  const counters = new Map([["9", 2n ** 62n + 1n]]);
+  await session.commit({ writes: [jubilee.putItem("names", { value: Uint8Array.of(0, 255), fields, counters })] });
+  const [item, part] = await session.read({ keys: ["names", { key: "names", fields: ["10", "constructor"] }] });
+  assert.deepEqual([item.value, item.fields, item.counters], [Buffer.of(0, 255), fields, counters]);
+  assert.deepEqual([...part.fields.keys()], ["10"]);
+  for (const limit of [1, 2, 7]) {
+    const actual: string[] = [];
+    for (let startAfter: string | undefined = ""; startAfter !== undefined && actual.length <= names.length; ) {
+      const [page]: [jubilee.Item] = await session.read({ keys: [{ key: "names", fieldRange: { startAfter, limit } }] });
+      actual.push(...page.fields.keys());
+      startAfter = page.nextStartAfter;
+    }
+    assert.deepEqual(actual.sort(), names.toSorted());
+  }
+});
+
+test("an ID commits once and has one outcome", async () => {
+  const session = client.newSession();
+  const request = { transactionId: await client.newTransactionId("once"), writes: [jubilee.addCounter("once", "count", 1n)] };
+  assert.deepEqual(await session.getOutcome(request.transactionId), { outcome: "undecided" });
+  const [{ version }] = await Promise.all([session.commit(request), session.commit(request)]);
+  assert.deepEqual(await session.settle(request.transactionId), { outcome: "committed", version });
+  assert.equal((await session.read({ keys: ["once"] }))[0].counters.get("count"), 1n);
+  await assert.rejects(session.commit({ ...request, writes: [jubilee.deleteKey("once")] }), { name: "NotCommittedError", code: "already_exists" });
+
+  const transactionId = generateUuidV7();
+  assert.deepEqual(await session.settle(transactionId), { outcome: "aborted" });
+  await assert.rejects(session.commit({ ...request, transactionId }), { name: "NotCommittedError", code: "aborted" });
+  await assert.rejects(session.commit({ afterTransactionIds: [transactionId], writes: request.writes }), { code: "failed_precondition" });
+  await assert.rejects(session.commit({ ...request, transactionId: generateUuidV7({ msecs: 1 }) }), { name: "OutcomeUnknownError", code: "out_of_range" });
+  assert.deepEqual(session.getUnknownCommits(), []);
+});
+
+test("a wrong local clock does not prevent a commit", async (t) => {
+  const wrongTime = Date.now() + 86_400_000;
+  t.mock.method(Date, "now", () => wrongTime);
+  const { transactionId } = await client.newSession().commit({ writes: [jubilee.putValue("clock", "")] });
+  assert.ok(parseInt(transactionId.replace("-", "").slice(0, 12), 16) < wrongTime);
+});
+
+test("merging tokens keeps the newest", async () => {
+  const session = client.newSession();
+  const others = Array.from({ length: 300 }, () => client.newSession());
+  const results = await Promise.all(others.map((other, index) => other.commit({ writes: [jubilee.putValue(`many/${index}`, "")] })));
+  session.mergeToken(others.map((other) => other.getToken()).join(","));
+  const newestIndex = results.findIndex(({ version }) => results.every((other) => other.version <= version));
+  assert.equal(session.getToken(), others[newestIndex]?.getToken());
+});
+
+test("a commit copies its buffers, and carries 15 MiB", async () => {
+  const session = client.newSession();
+  const value = Buffer.alloc(1 << 20, 7);
+  const keys = Array.from({ length: 15 }, (_, index) => `large/${index}`);
+  const commit = session.commit({ writes: keys.map((key) => jubilee.putValue(key, value)) });
+  value.fill(0);
+  await commit;
+  assert.deepEqual((await session.read({ keys })).map((item) => item.value.equals(Buffer.alloc(1 << 20, 7))), keys.map(() => true));
+});
+
+test("bad input is refused, and is not committed", async () => {
+  const session = client.newSession();
+  const writes = [jubilee.putValue("refused", "")];
+  const refusal = { name: "NotCommittedError", code: "invalid_argument" };
+  await assert.rejects(session.commit({ writes, condition: [] } as jubilee.CommitRequest), refusal);
+  await assert.rejects(session.commit({ writes: [...writes, jubilee.addCounter("k", "n", 1n << 63n)] }), refusal);
+  for (const byteCount of [2 << 20, 40 << 20]) {
+    await assert.rejects(session.commit({ writes: [...writes, jubilee.putValue("k", Buffer.alloc(byteCount))] }), refusal);
+  }
+  await assert.rejects(client.newSession("AQ" + "A".repeat(34)).commit({ writes }), refusal);
+  await assert.rejects(session.commit({ transactionId: "1", writes }), { ...refusal, name: "JubileeError" });
+  await assert.rejects(session.commit({ writes }, { signal: AbortSignal.abort() }), { ...refusal, code: "canceled" });
+  await assert.rejects(new jubilee.Client({ ...options, apiToken: "wrong" }).newSession().commit({ writes }), { ...refusal, code: "unauthenticated" });
+  for (const makeMistake of [
+    () => client.newSession("cookie"),
+    () => jubilee.putValue("\ud800", ""),
+    () => jubilee.putValue("k", undefined as unknown as string),
+    () => new jubilee.Client({ ...options, urls: [] }),
+    () => new jubilee.Client({ ...options, urls: ["http://coordinator.invalid"] }),
+    () => new jubilee.Client({ ...options, timeoutMs: 0 }),
+  ]) {
+    assert.throws(makeMistake, { code: "invalid_argument" });
+  }
+  assert.equal((await session.read({ keys: ["refused"] }))[0].exists, false);
+});
+
+test("calls beyond maxInFlight are refused", async () => {
+  const session = new jubilee.Client({ ...options, maxInFlight: 1 }).newSession();
+  const first = session.read({ keys: ["k"] });
+  await assert.rejects(session.read({ keys: ["k"] }), { code: "resource_exhausted" });
+  await first;
+  await session.read({ keys: ["k"] });
+});
+
+test("TLS requires the cluster's certificate authority", async (t) => {
+  const address = `127.0.0.1:${await findFreePort()}`;
+  const flags = ["--config", `${cluster.directory}/data/cluster.yaml`, "--tls", "--listen-address", address];
+  const coordinator = spawn(cluster.binaryPath, ["coordinator", ...flags], { stdio: "ignore" });
+  t.after(() => stopProcess(coordinator));
+  const urls = [`https://${address}`];
+  const trusting = new jubilee.Client({ ...options, urls, caCertificate: readFileSync(`${cluster.directory}/data/credentials/ca.crt`) });
+  await trusting.newSession().commit({ writes: [jubilee.putValue("tls", "")] });
+  await assert.rejects(new jubilee.Client({ ...options, urls, timeoutMs: 1000 }).newSession().read({ keys: ["tls"] }), { code: "unavailable" });
+});
