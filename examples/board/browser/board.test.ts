@@ -1,0 +1,148 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { createServer, type RequestListener, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, test } from "node:test";
+import { chromium, type Page } from "playwright-core";
+import { fetchStatement, startApplication, startCluster, stopServers } from "./servers.js";
+
+const confidentialText = "Confidential: we are changing suppliers";
+
+async function startHttpServer(listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, "127.0.0.1").unref();
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+// A pausing application server waits for a reply of this server, between its access check and its fetch.
+let handlePause: ((response: ServerResponse) => void) | undefined;
+const pauseUrl = await startHttpServer((_, response) => {
+  (handlePause ?? (() => response.end()))(response);
+  handlePause = undefined;
+});
+const pauseStatement = `if _, err := http.Get("${pauseUrl}"); err != nil { return err }\n`;
+const secondReadStatement = `_, err = session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error { ${fetchStatement} })\nreturn err`;
+
+await startCluster();
+const firstUrl = await startApplication();
+const secondUrl = await startApplication();
+const pausingUrl = await startApplication(pauseStatement + fetchStatement);
+const twoReadsUrl = await startApplication(pauseStatement + secondReadStatement);
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic"],
+});
+after(() => Promise.all([browser.close(), stopServers()]));
+
+async function saveScreenshot(page: Page, name: string): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory !== undefined) await page.screenshot({ path: `${directory}/${name}.png` });
+}
+
+async function clickAndLoad(page: Page, buttonName: string): Promise<void> {
+  await Promise.all([page.waitForEvent("load"), page.getByRole("button", { name: buttonName, exact: true }).first().click()]);
+}
+
+async function submitForm(page: Page, label: string, text: string, buttonName: string): Promise<void> {
+  await page.getByLabel(label, { exact: true }).fill(text);
+  await clickAndLoad(page, buttonName);
+}
+
+/** Returns a page with its own cookies, which a browser sends to every port of the host. */
+async function signIn(name: string): Promise<Page> {
+  const page = await (await browser.newContext({ viewport: { width: 1100, height: 560 } })).newPage();
+  await page.goto(firstUrl);
+  await saveScreenshot(page, "sign-in");
+  await submitForm(page, "Name", name, "Sign in");
+  return page;
+}
+
+async function createBoard(title: string): Promise<{ manager: Page; contractor: Page; path: string }> {
+  const [manager, contractor] = [await signIn("ana"), await signIn("carl")];
+  await submitForm(manager, "Title", title, "Create board");
+  await submitForm(manager, "New member", "carl", "Add");
+  await submitForm(manager, "Card text", "Welcome, Carl", "Post card");
+  return { manager, contractor, path: new URL(manager.url()).pathname };
+}
+
+/** Returns a function that removes the contractor on one server, and then posts on the other. */
+async function prepareRemovalAndPost(manager: Page, path: string): Promise<() => Promise<void>> {
+  const secondTab = await manager.context().newPage();
+  await secondTab.goto(secondUrl + path);
+  return async () => {
+    await clickAndLoad(manager, "Remove carl");
+    await submitForm(secondTab, "Card text", confidentialText, "Post card");
+    assert.equal(await secondTab.getByText(confidentialText).count(), 1);
+  };
+}
+
+/** Returns the page that the contractor gets from `url` if the removal and the post commit while it loads. */
+async function loadDuringRemoval(url: string): Promise<string> {
+  const { manager, contractor, path } = await createBoard("Launch plan");
+  const removeAndPost = await prepareRemovalAndPost(manager, path);
+  const pause = new Promise<ServerResponse>((resolve) => (handlePause = resolve));
+  const navigation = contractor.goto(url + path);
+  const pausedResponse = await pause;
+  await removeAndPost();
+  pausedResponse.end();
+  await navigation;
+  return contractor.content();
+}
+
+function assertNoLeak(content: string): void {
+  assert.match(content, /Welcome, Carl|no access/);
+  assert.ok(!content.includes(confidentialText), "the contractor sees the confidential card");
+}
+
+test("a removed contractor sees the later card on neither server", async () => {
+  const { manager, contractor, path } = await createBoard("Launch plan");
+  await contractor.goto(secondUrl + path);
+  await submitForm(contractor, "Card text", "The logo drafts are ready.\nWhich one do you prefer?", "Post card");
+  await manager.reload();
+  await saveScreenshot(manager, "board");
+  await (await prepareRemovalAndPost(manager, path))();
+  await submitForm(contractor, "Card text", "From a stale page", "Post card");
+  assert.match(await contractor.getByRole("alert").innerText(), /no access/);
+  for (const url of [firstUrl, secondUrl]) {
+    assert.equal((await contractor.goto(url + path))?.status(), 403);
+    assertNoLeak(await contractor.content());
+  }
+  await saveScreenshot(contractor, "denied");
+});
+
+test("a removal and a post during the contractor's page load leak nothing", async () => {
+  assertNoLeak(await loadDuringRemoval(pausingUrl));
+});
+
+test("the same check fails if the application authorizes and fetches in two reads", async () => {
+  const content = await loadDuringRemoval(twoReadsUrl);
+  assert.throws(() => assertNoLeak(content), /the contractor sees the confidential card/);
+});
+
+test("users' text stays text", async () => {
+  const markup = `"><script>document.title='x'</script><img src=x> {{.User}} &amp;`;
+  const { manager } = await createBoard(markup);
+  await submitForm(manager, "Card text", markup, "Post card");
+  assert.deepEqual(await manager.locator("h1, article p").allTextContents(), [markup, markup, "Welcome, Carl"]);
+  assert.equal(await manager.locator("script, img").count(), 0);
+  await manager.setViewportSize({ width: 390, height: 700 });
+  await saveScreenshot(manager, "narrow");
+  await clickAndLoad(manager, "Delete");
+  assert.deepEqual(await manager.locator("article p").allTextContents(), ["Welcome, Carl"]);
+  await manager.goto(firstUrl);
+  assert.equal(await manager.getByRole("link", { name: markup }).count(), 1);
+});
+
+test("scripts cannot read the cookies, and another origin cannot post with them", async () => {
+  const { manager, path } = await createBoard("Launch plan");
+  const cookies = await manager.context().cookies();
+  assert.equal(cookies.filter((cookie) => cookie.name.startsWith("board_token_") && cookie.value.length === 36).length, 1);
+  assert.ok(cookies.every((cookie) => cookie.httpOnly && cookie.secure && cookie.sameSite === "Lax"));
+  const form = `<form method="post" action="${firstUrl + path}/cards"><button name="text" value="forged">Send</button></form>`;
+  await manager.goto(await startHttpServer((_, response) => response.setHeader("Content-Type", "text/html").end(form)));
+  await clickAndLoad(manager, "Send");
+  assert.match(await manager.content(), /cross-origin request detected/);
+  await manager.goto(firstUrl + path);
+  assert.deepEqual(await manager.locator("article p").allTextContents(), ["Welcome, Carl"]);
+});

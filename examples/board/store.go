@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee"
+)
+
+const (
+	roleManager = "manager"
+	roleMember  = "member"
+	// pageSize bounds the boards, members and cards that a page shows.
+	pageSize = 200
+)
+
+var errAccessDenied = errors.New("access denied")
+
+// The value of a board is its title.
+func getBoardKey(boardID string) string { return "board/" + boardID }
+
+// The fields of an access list map users to roles.
+func getAccessListKey(boardID string) string { return "acl/" + boardID }
+
+// The field names of a card list are card IDs, which sort newest first.
+func getCardListKey(boardID string) string { return "cards/" + boardID }
+
+// The value of a card is the JSON of type card.
+func getCardKey(boardID, cardID string) string { return "card/" + boardID + "/" + cardID }
+
+// The field names of a board list are the IDs of the user's boards.
+func getBoardListKey(user string) string { return "boards/" + user }
+
+type card struct {
+	ID     string `json:"-"`
+	Author string `json:"author"`
+	Text   string `json:"text"`
+}
+
+type board struct {
+	ID, Title string
+	IsManager bool
+	// Members maps users to roles.
+	Members map[string][]byte
+	Cards   []card
+}
+
+func selectFirstPage(key string) jubilee.KeyRead {
+	return jubilee.KeyRead{Key: key, FieldRange: &jubilee.FieldRange{Limit: pageSize}}
+}
+
+// readBoard authorizes and fetches in one snapshot. With a second snapshot for the content, a removal
+// and a confidential post could both commit in between, and user would see the post.
+func readBoard(ctx context.Context, session *jubilee.Session, user, boardID string) (result board, err error) {
+	_, err = session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+		role, isMember, err := snapshot.GetField(ctx, getAccessListKey(boardID), user)
+		if err != nil {
+			return err
+		}
+		if !isMember {
+			return errAccessDenied
+		}
+		result = board{ID: boardID, IsManager: string(role) == roleManager}
+		return readContent(ctx, snapshot, &result)
+	})
+	return result, err
+}
+
+func readContent(ctx context.Context, snapshot *jubilee.Snapshot, result *board) error {
+	items, err := snapshot.GetItems(ctx, jubilee.KeyRead{Key: getBoardKey(result.ID)},
+		selectFirstPage(getAccessListKey(result.ID)), selectFirstPage(getCardListKey(result.ID)))
+	if err != nil {
+		return err
+	}
+	result.Title, result.Members = string(items[0].Value), items[1].Fields
+	var reads []jubilee.KeyRead
+	for _, cardID := range slices.Sorted(maps.Keys(items[2].Fields)) {
+		result.Cards = append(result.Cards, card{ID: cardID})
+		reads = append(reads, jubilee.KeyRead{Key: getCardKey(result.ID, cardID)})
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	items, err = snapshot.GetItems(ctx, reads...)
+	for index, item := range items {
+		err = errors.Join(err, json.Unmarshal(item.Value, &result.Cards[index]))
+	}
+	return err
+}
+
+// readBoardList returns the IDs and titles of the boards of user. The list changes in the same commit
+// as the access lists, so it authorizes the titles in its snapshot.
+func readBoardList(ctx context.Context, session *jubilee.Session, user string) (boards []board, err error) {
+	_, err = session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+		boards = nil
+		lists, err := snapshot.GetItems(ctx, selectFirstPage(getBoardListKey(user)))
+		if err != nil || len(lists[0].Fields) == 0 {
+			return err
+		}
+		var reads []jubilee.KeyRead
+		boardIDs := slices.Sorted(maps.Keys(lists[0].Fields))
+		for _, boardID := range boardIDs {
+			reads = append(reads, jubilee.KeyRead{Key: getBoardKey(boardID)})
+		}
+		items, err := snapshot.GetItems(ctx, reads...)
+		for index, item := range items {
+			boards = append(boards, board{ID: boardIDs[index], Title: string(item.Value)})
+		}
+		return err
+	})
+	return boards, err
+}
+
+// generateID returns an ID that sorts before older ones. The clock affects only the order on a page.
+func generateID() string {
+	return fmt.Sprintf("%016x%s", math.MaxInt64-time.Now().UnixNano(), rand.Text()[:12])
+}
+
+// The functions below build transactions. Each checks the user's role in the commit itself, so a
+// concurrent removal of that user cannot be overtaken.
+
+func buildBoardCreation(user, boardID, title string) jubilee.CommitRequest {
+	return jubilee.CommitRequest{
+		Conditions: []jubilee.Condition{jubilee.RequireKeyAbsent(getBoardKey(boardID))},
+		Writes: []jubilee.Write{
+			jubilee.PutValue(getBoardKey(boardID), []byte(title)),
+			jubilee.SetField(getAccessListKey(boardID), user, []byte(roleManager)),
+			jubilee.SetField(getBoardListKey(user), boardID, nil),
+		},
+	}
+}
+
+func requireManager(user, boardID string) []jubilee.Condition {
+	return []jubilee.Condition{jubilee.RequireFieldEquals(getAccessListKey(boardID), user, []byte(roleManager))}
+}
+
+func buildMemberAddition(user, boardID, member string) jubilee.CommitRequest {
+	return jubilee.CommitRequest{Conditions: requireManager(user, boardID), Writes: []jubilee.Write{
+		jubilee.SetField(getAccessListKey(boardID), member, []byte(roleMember)),
+		jubilee.SetField(getBoardListKey(member), boardID, nil),
+	}}
+}
+
+func buildMemberRemoval(user, boardID, member string) jubilee.CommitRequest {
+	return jubilee.CommitRequest{Conditions: requireManager(user, boardID), Writes: []jubilee.Write{
+		jubilee.DeleteField(getAccessListKey(boardID), member),
+		jubilee.DeleteField(getBoardListKey(member), boardID),
+	}}
+}
+
+func buildCardCreation(user, boardID, text string) jubilee.CommitRequest {
+	cardID := generateID()
+	value, _ := json.Marshal(card{Author: user, Text: text}) // Strings always encode.
+	return jubilee.CommitRequest{
+		Conditions: []jubilee.Condition{jubilee.RequireFieldExists(getAccessListKey(boardID), user)},
+		Writes:     []jubilee.Write{jubilee.PutValue(getCardKey(boardID, cardID), value), jubilee.SetField(getCardListKey(boardID), cardID, nil)},
+	}
+}
+
+func buildCardDeletion(user, boardID, cardID string) jubilee.CommitRequest {
+	return jubilee.CommitRequest{Conditions: requireManager(user, boardID), Writes: []jubilee.Write{
+		jubilee.DeleteKey(getCardKey(boardID, cardID)),
+		jubilee.DeleteField(getCardListKey(boardID), cardID),
+	}}
+}
