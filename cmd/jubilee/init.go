@@ -35,8 +35,8 @@ type initCommand struct {
 
 func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	config := topology.NewConfig(getFlagValue(c.Shards, 5*len(c.StorageHosts)), c.IDRetention, c.StorageHosts, c.CoordinatorHosts)
-	c.expandHosts(config.StorageNodes, defaultStoragePort)
-	c.expandHosts(config.Coordinators, defaultCoordinatorPort)
+	expandHosts(config.StorageNodes, defaultStoragePort, c.ListenHost)
+	expandHosts(config.Coordinators, defaultCoordinatorPort, c.ListenHost)
 	if err := config.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
 	}
@@ -56,8 +56,7 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 			fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key store-*.password\n  jubilee agent --config cluster.yaml --node-id %[2]d", node.Address, node.ID)
 			continue
 		}
-		fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key\n", node.Address, node.ID)
-		fmt.Fprintf(&text, "  jubilee storage --config cluster.yaml --node-id %d --data-dir DIR", node.ID)
+		text.WriteString(formatStorageInstructions(node))
 	}
 	for _, node := range config.Coordinators {
 		fmt.Fprintf(&text, "\n%s: ca.crt client.crt client.key coordinator.crt coordinator.key api-token session-token.key\n", node.Address)
@@ -66,8 +65,12 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	return env.printResult(result, text.String())
 }
 
+func formatStorageInstructions(node topology.Node) string {
+	return fmt.Sprintf("\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key\n  jubilee storage --config cluster.yaml --node-id %[2]d --data-dir DIR", node.Address, node.ID)
+}
+
 // expandHosts replaces each Address of the form HOST[:PORT][@ZONE] by the fields that it stands for.
-func (c *initCommand) expandHosts(nodes []topology.Node, defaultPort string) {
+func expandHosts(nodes []topology.Node, defaultPort, listenHost string) {
 	for index := range nodes {
 		node := &nodes[index]
 		node.Address, node.Zone, _ = strings.Cut(node.Address, "@")
@@ -77,8 +80,8 @@ func (c *initCommand) expandHosts(nodes []topology.Node, defaultPort string) {
 		}
 		port = cmp.Or(port, defaultPort)
 		node.Address = net.JoinHostPort(host, port)
-		if c.ListenHost != "" {
-			node.ListenAddress = net.JoinHostPort(c.ListenHost, port)
+		if listenHost != "" {
+			node.ListenAddress = net.JoinHostPort(listenHost, port)
 		}
 	}
 }

@@ -14,23 +14,31 @@ import (
 
 func init() { registerCommand[storageCommand]("storage", "Run one storage node.") }
 
-const maxCacheMiB = 1 << 20
+const (
+	maxCacheMiB            = 1 << 20
+	maxRebuildMiBPerSecond = 1 << 20
+)
 
 type storageCommand struct {
 	configFlag
-	NodeID           topology.NodeID   `name:"node-id" required:"" placeholder:"ID" help:"ID of this node in storage_nodes."`
-	DataDirectory    string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
-	EnableFaultHooks bool              `help:"Let administrators inject network faults. For tests only."`
-	LostNodes        []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
-	CacheMiB         int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or a third of the memory budget if that is less)."`
-	LeaseReads       bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
-	ExternalAgents   bool              `help:"Run no agents, and serve raw store operations to agent nodes. Set it on all nodes or none."`
-	ShutdownTimeout  time.Duration     `default:"10s" help:"Longest time to hand over leadership and close after SIGINT or SIGTERM."`
+	NodeID              topology.NodeID   `name:"node-id" required:"" placeholder:"ID" help:"ID of this node, in storage_nodes or from 'node add'."`
+	DataDirectory       string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
+	EnableFaultHooks    bool              `help:"Let administrators inject network faults. For tests only."`
+	LostNodes           []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
+	CacheMiB            int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or a third of the memory budget if that is less)."`
+	LeaseReads          bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
+	RebuildMiBPerSecond int64             `name:"rebuild-mib-per-second" default:"64" help:"Limit on the replica data that the node sends, and on what it receives, to move or rebuild shards."`
+	ListenAddress       string            `placeholder:"HOST:PORT" help:"Address to bind instead of the one in cluster.yaml or in the placement table."`
+	ShutdownTimeout     time.Duration     `default:"10s" help:"Longest time to hand over leadership and close after SIGINT or SIGTERM."`
+	ExternalAgents      bool              `help:"Run no agents, and serve raw store operations to agent nodes. Set it on all nodes or none."`
 }
 
 func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	if c.CacheMiB < 0 || c.CacheMiB > maxCacheMiB {
 		return withExitCode(exitUsage, fmt.Errorf("--cache-mib is %d, expected 1 to %d", c.CacheMiB, maxCacheMiB))
+	}
+	if c.RebuildMiBPerSecond < 1 || c.RebuildMiBPerSecond > maxRebuildMiBPerSecond {
+		return withExitCode(exitUsage, fmt.Errorf("--rebuild-mib-per-second is %d, expected 1 to %d", c.RebuildMiBPerSecond, maxRebuildMiBPerSecond))
 	}
 	cluster, err := c.loadConfig()
 	if err != nil {
@@ -39,7 +47,8 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	heap.Configure()
 	storageNode, err := node.Start(node.Config{
 		Cluster: cluster, NodeID: c.NodeID, DataDirectory: c.DataDirectory,
-		CacheBytes:       cmp.Or(c.CacheMiB<<20, min(heap.GetBudgetBytes()/3, node.MaxDefaultCacheBytes)),
+		CacheBytes:            cmp.Or(c.CacheMiB<<20, min(heap.GetBudgetBytes()/3, node.MaxDefaultCacheBytes)),
+		RebuildBytesPerSecond: c.RebuildMiBPerSecond << 20, ListenAddress: c.ListenAddress,
 		LeaseReads:       c.LeaseReads,
 		External:         node.ExternalConfig{ServesRawStore: c.ExternalAgents},
 		EnableFaultHooks: c.EnableFaultHooks, LostNodes: c.LostNodes, Logger: env.Logger,

@@ -11,6 +11,7 @@ package admin
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	topologypb "jubilee.example/jubilee/internal/topology/topologypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -30,9 +31,12 @@ type Request struct {
 	//	*Request_GetStatus
 	//	*Request_SetFaults
 	//	*Request_GetProfile
-	Body          isRequest_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*Request_ChangeMembership
+	Body isRequest_Body `protobuf_oneof:"body"`
+	// The version of the administrator's placement table.
+	PlacementVersion uint64 `protobuf:"varint,21,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -99,6 +103,22 @@ func (x *Request) GetGetProfile() *ProfileOptions {
 	return nil
 }
 
+func (x *Request) GetChangeMembership() *topologypb.Change {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ChangeMembership); ok {
+			return x.ChangeMembership
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -115,11 +135,18 @@ type Request_GetProfile struct {
 	GetProfile *ProfileOptions `protobuf:"bytes,3,opt,name=get_profile,json=getProfile,proto3,oneof"`
 }
 
+type Request_ChangeMembership struct {
+	// Only the node that runs the placement controller accepts it.
+	ChangeMembership *topologypb.Change `protobuf:"bytes,20,opt,name=change_membership,json=changeMembership,proto3,oneof"`
+}
+
 func (*Request_GetStatus) isRequest_Body() {}
 
 func (*Request_SetFaults) isRequest_Body() {}
 
 func (*Request_GetProfile) isRequest_Body() {}
+
+func (*Request_ChangeMembership) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -127,7 +154,11 @@ type Reply struct {
 	Error  string      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Status *NodeStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// In pprof format.
-	Profile       []byte `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`
+	Profile []byte `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`
+	// The node's encoded placement table, if it is newer than the administrator's.
+	PlacementTable []byte `protobuf:"bytes,20,opt,name=placement_table,json=placementTable,proto3" json:"placement_table,omitempty"`
+	// The request may succeed later, or on another node.
+	IsRetryable   bool `protobuf:"varint,21,opt,name=is_retryable,json=isRetryable,proto3" json:"is_retryable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +212,20 @@ func (x *Reply) GetProfile() []byte {
 		return x.Profile
 	}
 	return nil
+}
+
+func (x *Reply) GetPlacementTable() []byte {
+	if x != nil {
+		return x.PlacementTable
+	}
+	return nil
+}
+
+func (x *Reply) GetIsRetryable() bool {
+	if x != nil {
+		return x.IsRetryable
+	}
+	return false
 }
 
 type StatusOptions struct {
@@ -445,7 +490,10 @@ type NodeStatus struct {
 	DroppedFrameCount      uint64 `protobuf:"varint,15,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
 	WriteCount             uint64 `protobuf:"varint,16,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	// In shard order.
-	Replicas      []*ReplicaStatus `protobuf:"bytes,17,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas         []*ReplicaStatus `protobuf:"bytes,17,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	PlacementVersion uint64           `protobuf:"varint,30,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	// Set if the node runs the placement controller.
+	Controller    *ControllerStatus `protobuf:"bytes,31,opt,name=controller,proto3" json:"controller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,10 +647,69 @@ func (x *NodeStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetController() *ControllerStatus {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+type ControllerStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the placement is final, and otherwise what the controller waits for.
+	PendingWork   string `protobuf:"bytes,1,opt,name=pending_work,json=pendingWork,proto3" json:"pending_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerStatus) Reset() {
+	*x = ControllerStatus{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerStatus) ProtoMessage() {}
+
+func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
+func (*ControllerStatus) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ControllerStatus) GetPendingWork() string {
+	if x != nil {
+		return x.PendingWork
+	}
+	return ""
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// "failed", "recovering", "follower" or "leader". The last two vote.
+	// "failed", "recovering", "learner", "follower" or "leader". The last two vote.
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	// 0 if unknown.
 	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -614,14 +721,18 @@ type ReplicaStatus struct {
 	// The nodes whose answer a recovering replica lacks.
 	WaitingFor []uint32 `protobuf:"varint,8,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Set on the leader.
-	Agent         *AgentStatus `protobuf:"bytes,9,opt,name=agent,proto3" json:"agent,omitempty"`
+	Agent *AgentStatus `protobuf:"bytes,9,opt,name=agent,proto3" json:"agent,omitempty"`
+	// On the leader: the other replicas that do not answer it, or whose logs are far behind.
+	LaggingNodes []uint32 `protobuf:"varint,20,rep,packed,name=lagging_nodes,json=laggingNodes,proto3" json:"lagging_nodes,omitempty"`
+	// On the leader: the acknowledged bytes of the snapshots that it is sending.
+	SnapshotBytes uint64 `protobuf:"varint,21,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +744,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +757,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -712,6 +823,20 @@ func (x *ReplicaStatus) GetAgent() *AgentStatus {
 	return nil
 }
 
+func (x *ReplicaStatus) GetLaggingNodes() []uint32 {
+	if x != nil {
+		return x.LaggingNodes
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
 type AgentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -741,7 +866,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +878,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +891,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -891,7 +1016,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1028,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1041,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HotKey) GetKey() string {
@@ -937,19 +1062,23 @@ var File_jubilee_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\"\xd3\x01\n" +
+	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xcc\x02\n" +
 	"\aRequest\x12@\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1f.jubilee.admin.v1.StatusOptionsH\x00R\tgetStatus\x129\n" +
 	"\n" +
 	"set_faults\x18\x02 \x01(\v2\x18.jubilee.admin.v1.FaultsH\x00R\tsetFaults\x12C\n" +
 	"\vget_profile\x18\x03 \x01(\v2 .jubilee.admin.v1.ProfileOptionsH\x00R\n" +
-	"getProfileB\x06\n" +
-	"\x04body\"m\n" +
+	"getProfile\x12J\n" +
+	"\x11change_membership\x18\x14 \x01(\v2\x1b.jubilee.topology.v1.ChangeH\x00R\x10changeMembership\x12+\n" +
+	"\x11placement_version\x18\x15 \x01(\x04R\x10placementVersionB\x06\n" +
+	"\x04body\"\xb9\x01\n" +
 	"\x05Reply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x124\n" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
-	"\aprofile\x18\x03 \x01(\fR\aprofile\"q\n" +
+	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
+	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"q\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
 	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\"\xfc\x03\n" +
@@ -970,7 +1099,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xce\x05\n" +
+	"durationMs\"\xbf\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -994,7 +1123,13 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x13dropped_frame_count\x18\x0f \x01(\x04R\x11droppedFrameCount\x12\x1f\n" +
 	"\vwrite_count\x18\x10 \x01(\x04R\n" +
 	"writeCount\x12;\n" +
-	"\breplicas\x18\x11 \x03(\v2\x1f.jubilee.admin.v1.ReplicaStatusR\breplicas\"\xa2\x02\n" +
+	"\breplicas\x18\x11 \x03(\v2\x1f.jubilee.admin.v1.ReplicaStatusR\breplicas\x12+\n" +
+	"\x11placement_version\x18\x1e \x01(\x04R\x10placementVersion\x12B\n" +
+	"\n" +
+	"controller\x18\x1f \x01(\v2\".jubilee.admin.v1.ControllerStatusR\n" +
+	"controller\"5\n" +
+	"\x10ControllerStatus\x12!\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xee\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1006,7 +1141,9 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\vwaiting_for\x18\b \x03(\rR\n" +
 	"waitingFor\x123\n" +
-	"\x05agent\x18\t \x01(\v2\x1d.jubilee.admin.v1.AgentStatusR\x05agent\"\x91\x06\n" +
+	"\x05agent\x18\t \x01(\v2\x1d.jubilee.admin.v1.AgentStatusR\x05agent\x12#\n" +
+	"\rlagging_nodes\x18\x14 \x03(\rR\flaggingNodes\x12%\n" +
+	"\x0esnapshot_bytes\x18\x15 \x01(\x04R\rsnapshotBytes\"\x91\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1051,33 +1188,37 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
-	(*Request)(nil),        // 0: jubilee.admin.v1.Request
-	(*Reply)(nil),          // 1: jubilee.admin.v1.Reply
-	(*StatusOptions)(nil),  // 2: jubilee.admin.v1.StatusOptions
-	(*Faults)(nil),         // 3: jubilee.admin.v1.Faults
-	(*ProfileOptions)(nil), // 4: jubilee.admin.v1.ProfileOptions
-	(*NodeStatus)(nil),     // 5: jubilee.admin.v1.NodeStatus
-	(*ReplicaStatus)(nil),  // 6: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),    // 7: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),         // 8: jubilee.admin.v1.HotKey
-	nil,                    // 9: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*Request)(nil),           // 0: jubilee.admin.v1.Request
+	(*Reply)(nil),             // 1: jubilee.admin.v1.Reply
+	(*StatusOptions)(nil),     // 2: jubilee.admin.v1.StatusOptions
+	(*Faults)(nil),            // 3: jubilee.admin.v1.Faults
+	(*ProfileOptions)(nil),    // 4: jubilee.admin.v1.ProfileOptions
+	(*NodeStatus)(nil),        // 5: jubilee.admin.v1.NodeStatus
+	(*ControllerStatus)(nil),  // 6: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),     // 7: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),       // 8: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),            // 9: jubilee.admin.v1.HotKey
+	nil,                       // 10: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil), // 11: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
-	2, // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
-	3, // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
-	4, // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
-	5, // 3: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	6, // 4: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	7, // 5: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	8, // 6: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	9, // 7: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
+	3,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
+	4,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
+	11, // 3: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	5,  // 4: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
+	7,  // 5: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	6,  // 6: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	8,  // 7: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	9,  // 8: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	10, // 9: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -1089,15 +1230,16 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_GetStatus)(nil),
 		(*Request_SetFaults)(nil),
 		(*Request_GetProfile)(nil),
+		(*Request_ChangeMembership)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,5 +1,5 @@
-// Package admin implements the requests of administrators to storage nodes: status, profiles and
-// fault injection. They need the admin certificate.
+// Package admin implements the requests of administrators to storage nodes: status, membership,
+// profiles and fault injection. They need the admin certificate.
 package admin
 
 import (
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/placement"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
 )
@@ -17,7 +18,7 @@ import (
 // Client sends requests to the storage nodes of one cluster. It is safe for concurrent use.
 type Client struct {
 	cluster   *topology.Config
-	placement *topology.Placement
+	follower  *placement.Follower // Learns of newer tables from replies.
 	transport *transport.Transport
 }
 
@@ -27,11 +28,10 @@ func NewClient(cluster *topology.Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{
-		cluster:   cluster,
-		placement: topology.NewPlacement(cluster),
-		transport: transport.New(transport.Config{Cluster: cluster, Credentials: adminCredentials}),
-	}, nil
+	initial := topology.NewPlacement(cluster)
+	network := transport.New(transport.Config{Cluster: cluster, Credentials: adminCredentials, Placement: initial})
+	follower := placement.NewFollower(placement.FollowerConfig{Cluster: cluster, Initial: initial, Transport: network})
+	return &Client{cluster: cluster, follower: follower, transport: network}, nil
 }
 
 // Close fails the requests in progress.
@@ -72,8 +72,32 @@ func (c *Client) GetProfile(ctx context.Context, node topology.NodeID, kind stri
 	return reply.Profile, nil
 }
 
-// sendRequest uses a new connection, so that a reply is lost only together with its connection.
+// GetPlacement returns the newest placement table that the Client has seen.
+func (c *Client) GetPlacement() *topology.Placement { return c.follower.GetPlacement() }
+
+// FetchPlacement asks a seed, or a node of the configuration file, for its placement table.
+func (c *Client) FetchPlacement(ctx context.Context) error { return c.follower.Fetch(ctx) }
+
+// sendRequest also returns a reply that has an error.
 func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request *Request) (*Reply, error) {
+	if topology.FindNode(c.GetPlacement().GetTable(), node) == nil {
+		if err := c.FetchPlacement(ctx); err != nil {
+			return nil, err
+		}
+	}
+	request.PlacementVersion = c.GetPlacement().GetVersion()
+	reply, err := c.exchangeMessages(ctx, node, request)
+	if len(reply.GetPlacementTable()) > 0 {
+		err = c.follower.InstallEncoded(reply.PlacementTable)
+	}
+	if reply.GetError() != "" {
+		err = errors.New(reply.Error)
+	}
+	return reply, err
+}
+
+// exchangeMessages uses a new connection, so that a reply is lost only together with its connection.
+func (c *Client) exchangeMessages(ctx context.Context, node topology.NodeID, request *Request) (*Reply, error) {
 	replies := make(chan *Reply, 1)
 	connection, err := c.transport.Dial(ctx, node, func(connection *transport.Connection, frames []transport.Frame) {
 		reply := &Reply{}
@@ -93,9 +117,6 @@ func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request 
 	connection.Send(transport.ChannelAdmin, request, nil)
 	select {
 	case reply := <-replies:
-		if reply.Error != "" {
-			return nil, errors.New(reply.Error)
-		}
 		return reply, nil
 	case <-connection.GetContext().Done():
 		return nil, fmt.Errorf("connection failed: %w", context.Cause(connection.GetContext()))

@@ -40,7 +40,9 @@ type ClusterStatus struct {
 	OldestUndecided *UndecidedTransaction `json:"oldest_undecided"`
 	// HotKeys lists the most often written keys, in descending order of rate.
 	HotKeys []*HotKey `json:"hot_keys"`
-	// Nodes is in the order of the configuration, and Shards is indexed by shard.
+	// Membership describes the placement table.
+	Membership Membership `json:"membership"`
+	// Nodes is in ascending order of ID, and Shards is indexed by shard.
 	Nodes  []NodeReport  `json:"nodes"`
 	Shards []ShardReport `json:"shards"`
 }
@@ -56,8 +58,12 @@ type UndecidedTransaction struct {
 type NodeReport struct {
 	ID      topology.NodeID `json:"id"`
 	Address string          `json:"address"`
-	Error   string          `json:"error,omitempty"`
-	Status  *NodeStatus     `json:"status"`
+	Zone    string          `json:"zone"`
+	// Membership is "active", "draining" or "leaving". IsDead is set while its replicas are rebuilt elsewhere.
+	Membership string      `json:"membership"`
+	IsDead     bool        `json:"is_dead"`
+	Error      string      `json:"error,omitempty"`
+	Status     *NodeStatus `json:"status"`
 }
 
 // ShardReport summarizes the replicas of one shard.
@@ -85,19 +91,48 @@ func (r *ReplicaStatus) IsVoting() bool { return r.GetRole() == "follower" || r.
 // GetClusterStatus asks every node. Those that fail, or do not answer before ctx ends, have an
 // Error in the result. options may be nil.
 func (c *Client) GetClusterStatus(ctx context.Context, options *StatusOptions) *ClusterStatus {
-	return summarizeNodes(c.cluster.ClusterID, c.placement, c.queryNodes(ctx, options, func(*NodeStatus) {}), options)
+	current, reports := c.queryNodes(ctx, options, func(*NodeStatus) {})
+	return summarizeNodes(c.cluster.ClusterID, current, reports, options)
 }
 
-// queryNodes calls onStatus, sequentially, as each node answers.
-func (c *Client) queryNodes(ctx context.Context, options *StatusOptions, onStatus func(*NodeStatus)) []NodeReport {
-	reports := make([]NodeReport, len(c.cluster.StorageNodes))
+// queryNodes returns the newest table that any node has, and a report for each of its nodes. It calls
+// onStatus, sequentially, as each node answers. Without a table, one report holds the error.
+func (c *Client) queryNodes(ctx context.Context, options *StatusOptions, onStatus func(*NodeStatus)) (*topology.Placement, []NodeReport) {
+	if len(c.cluster.Seeds) > 0 && c.GetPlacement().GetVersion() <= topology.InitialVersion {
+		if err := c.FetchPlacement(ctx); c.GetPlacement().GetVersion() == 0 {
+			return c.GetPlacement(), []NodeReport{{Error: err.Error()}}
+		}
+	}
+	reportsByID := map[topology.NodeID]NodeReport{}
+	for {
+		current := c.GetPlacement()
+		var reports []NodeReport
+		var missingNodes []topology.Node
+		for _, node := range current.GetNodes() {
+			if report, isQueried := reportsByID[node.ID]; isQueried {
+				reports = append(reports, report)
+			} else {
+				missingNodes = append(missingNodes, node)
+			}
+		}
+		if len(missingNodes) == 0 {
+			return current, reports
+		}
+		for _, report := range c.querySomeNodes(ctx, missingNodes, options, onStatus) {
+			reportsByID[report.ID] = report
+		}
+	}
+}
+
+func (c *Client) querySomeNodes(ctx context.Context, nodes []topology.Node, options *StatusOptions, onStatus func(*NodeStatus)) []NodeReport {
+	reports := make([]NodeReport, len(nodes))
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentNodes)
-	for index, node := range c.cluster.StorageNodes {
+	for index, node := range nodes {
 		group.Go(func() error {
 			status, err := c.GetNodeStatus(ctx, node.ID, options)
-			reports[index] = NodeReport{ID: node.ID, Address: node.Address, Status: status}
+			reports[index] = NodeReport{ID: node.ID, Status: status}
 			if err != nil {
 				reports[index].Error = err.Error()
 				return nil
@@ -118,7 +153,7 @@ func (c *Client) CheckReady(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	servingShards := map[uint32]bool{}
-	reports := c.queryNodes(ctx, nil, func(status *NodeStatus) {
+	_, reports := c.queryNodes(ctx, nil, func(status *NodeStatus) {
 		for _, replica := range status.GetReplicas() {
 			if replica.IsServing {
 				servingShards[replica.Shard] = true
@@ -187,6 +222,7 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 		}
 		status.addAgent(shard, leader.GetAgent())
 	}
+	status.addMembership(placement.GetTable(), leaders)
 	slices.SortStableFunc(status.HotKeys, func(a, b *HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
 	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxHotKeys)]
 	return status

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -24,10 +25,11 @@ func (s *ClusterStatus) Format(includesAllShards bool) string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	s.writeSummary(table)
 
-	fmt.Fprint(table, "\nNODE\tADDRESS\tSERVING\tVOTING\tUPTIME\tCPU\tMEMORY\tDISK\tSTATE\n")
+	fmt.Fprint(table, "\nNODE\tADDRESS\tZONE\tMEMBERSHIP\tSERVING\tVOTING\tUPTIME\tCPU\tMEMORY\tDISK\tSTATE\n")
 	for _, node := range s.Nodes {
-		fmt.Fprintf(table, "%d\t%s\t%s\n", node.ID, node.Address, formatNode(node))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Zone, "-"), formatMembership(node), formatNode(node))
 	}
+	s.Membership.writeMoves(table)
 	header := "\nSHARD\tLEADER\tREPLICAS\tVOTING\tSERVING\n"
 	for _, shard := range s.Shards {
 		if includesAllShards || !shard.IsServing || shard.VotingReplicaCount < topology.ReplicaCount {
@@ -60,6 +62,7 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "cluster\t%s\n", s.ClusterID)
 	fmt.Fprintf(table, "nodes\t%d of %d reachable\n", s.ReachableNodeCount, len(s.Nodes))
 	fmt.Fprintf(table, "shards\t%d of %d serving\n", s.ServingShardCount, len(s.Shards))
+	s.Membership.writeSummary(table)
 	fmt.Fprintf(table, "tentative versions\t%s%d\n", qualifier, s.TentativeVersions)
 	fmt.Fprintf(table, "status records\t%s\n", statusRecords)
 	fmt.Fprintf(table, "tombstones\t%s%d\n", qualifier, s.Tombstones)

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/placement"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/topology/topologypb"
 	"jubilee.example/jubilee/internal/transport"
 )
 
@@ -23,6 +26,12 @@ const (
 type Node interface {
 	GetStatus(ctx context.Context, options *StatusOptions) (*NodeStatus, error)
 	SetFaults(faults *Faults) error
+}
+
+// Member is a Node that follows the placement table.
+type Member interface {
+	GetPlacement() *topology.Placement
+	ChangeMembership(ctx context.Context, change *topologypb.Change) error
 }
 
 // Server answers the requests on transport.ChannelAdmin, which the transport accepts only from
@@ -55,7 +64,10 @@ func (s *Server) HandleRequest(connection *transport.Connection, payload []byte)
 		reply, err := s.executeRequest(connection.GetContext(), request)
 		<-s.permits
 		if err != nil {
-			reply = &Reply{Error: err.Error()}
+			reply = &Reply{Error: err.Error(), IsRetryable: errors.Is(err, placement.ErrUnavailable)}
+		}
+		if member, isMember := s.node.(Member); isMember && member.GetPlacement().GetVersion() > request.PlacementVersion {
+			reply.PlacementTable = member.GetPlacement().Encode()
 		}
 		connection.Send(transport.ChannelAdmin, reply, nil)
 	})
@@ -73,6 +85,11 @@ func (s *Server) executeRequest(ctx context.Context, request *Request) (reply *R
 		err = s.node.SetFaults(body.SetFaults)
 	case *Request_GetProfile:
 		reply.Profile, err = collectProfile(ctx, body.GetProfile)
+	case *Request_ChangeMembership:
+		err = errors.New("the node does not support membership changes")
+		if member, isMember := s.node.(Member); isMember {
+			err = member.ChangeMembership(ctx, body.ChangeMembership)
+		}
 	default:
 		err = errors.New("admin request has no known body")
 	}

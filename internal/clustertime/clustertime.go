@@ -50,10 +50,10 @@ type sample struct{ offsetMs, receivedAtMs int64 }
 // Estimator holds one node's view of the cluster time. It is safe for concurrent use.
 type Estimator struct {
 	clock         Clock
-	quorum        int // Of estimates, the own one included.
 	clusterOffset atomic.Int64
 
 	mutex       sync.Mutex
+	quorum      int // Of estimates, the own one included.
 	ownOffsetMs int64
 	slewedAtMs  int64
 	samples     map[topology.NodeID]sample
@@ -63,11 +63,18 @@ type Estimator struct {
 func New(nodeCount int, clock Clock) *Estimator {
 	elapsedMs := clock.GetElapsedMs()
 	estimator := &Estimator{
-		clock: clock, quorum: min(nodeCount, maxQuorumBase)/2 + 1,
-		ownOffsetMs: clock.GetSystemMs() - elapsedMs, slewedAtMs: elapsedMs, samples: map[topology.NodeID]sample{},
+		clock: clock, ownOffsetMs: clock.GetSystemMs() - elapsedMs, slewedAtMs: elapsedMs, samples: map[topology.NodeID]sample{},
 	}
-	estimator.Update()
+	estimator.SetNodeCount(nodeCount)
 	return estimator
+}
+
+// SetNodeCount follows a change of the cluster's size.
+func (e *Estimator) SetNodeCount(nodeCount int) {
+	e.mutex.Lock()
+	e.quorum = min(nodeCount, maxQuorumBase)/2 + 1
+	e.mutex.Unlock()
+	e.Update()
 }
 
 // GetClusterTimeMs returns the cluster time in Unix milliseconds. It returns 0 if too few peers have

@@ -63,7 +63,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Cluster is a set of node processes. Its fields do not change after Start.
+// Cluster is a set of node processes. After Start, only AddStorageNode changes its fields.
 type Cluster struct {
 	Directory    string
 	ConfigPath   string
@@ -75,6 +75,8 @@ type Cluster struct {
 	options Options
 	lock    *flock.Flock
 	admin   *admin.Client
+	// initialNodeCount is the number of storage nodes that divide the cores and the memory.
+	initialNodeCount int
 }
 
 // Start creates or reopens a cluster, starts its nodes and returns once every shard and coordinator
@@ -190,24 +192,30 @@ func newConfig(options Options) (*topology.Config, error) {
 }
 
 func (c *Cluster) createNodes() {
-	for _, entry := range c.Config.StorageNodes {
-		node := c.newNode("agent", entry)
-		if c.Config.Store == nil {
-			node = c.newNode("storage", entry)
-			node.DataDirectory = filepath.Join(c.Directory, node.Name)
-			node.Command = append(node.Command, "--data-dir", node.DataDirectory)
-		}
-		if c.options.EnableFaultHooks {
-			node.Command = append(node.Command, "--enable-fault-hooks")
-		}
-		node.Command = append(node.Command, c.options.StorageArguments...)
-		c.StorageNodes = append(c.StorageNodes, node)
+	entries := c.listStorageNodes()
+	c.initialNodeCount = max(len(entries), 1)
+	for _, entry := range entries {
+		c.StorageNodes = append(c.StorageNodes, c.newStorageNode(entry))
 	}
 	for _, entry := range c.Config.Coordinators {
 		node := c.newNode("coordinator", entry)
 		node.URL = "http://" + entry.Address
 		c.Coordinators = append(c.Coordinators, node)
 	}
+}
+
+func (c *Cluster) newStorageNode(entry topology.Node) *Node {
+	node := c.newNode("agent", entry)
+	if c.Config.Store == nil {
+		node = c.newNode("storage", entry)
+		node.DataDirectory = filepath.Join(c.Directory, node.Name)
+		node.Command = append(node.Command, "--data-dir", node.DataDirectory)
+	}
+	if c.options.EnableFaultHooks {
+		node.Command = append(node.Command, "--enable-fault-hooks")
+	}
+	node.Command = append(node.Command, c.options.StorageArguments...)
+	return node
 }
 
 // minBudgetBytes is the least memory budget of a node, however many share the machine.
@@ -218,9 +226,9 @@ func (c *Cluster) newNode(commandName string, entry topology.Node) *Node {
 	// With one scheduler thread per core in every process, idle threads spin on cores that other
 	// nodes need. Each storage node gets twice its share; GOMAXPROCS in the environment overrides it.
 	coreCount := runtime.GOMAXPROCS(0)
-	threadCount := min(coreCount, max(2, 2*coreCount/len(c.Config.StorageNodes)))
+	threadCount := min(coreCount, max(2, 2*coreCount/c.initialNodeCount))
 	// The storage nodes share the memory too, and one share is left for all other processes.
-	budgetBytes := max(heap.GetBudgetBytes()/int64(len(c.Config.StorageNodes)+1), minBudgetBytes)
+	budgetBytes := max(heap.GetBudgetBytes()/int64(c.initialNodeCount+1), minBudgetBytes)
 	return &Node{
 		ID:             entry.ID,
 		Name:           name,

@@ -22,8 +22,13 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 		}
 		n.routes.Observe(peerNode, messages)
 		var batch transport.Batch
-		for _, refusal := range n.agents.Deliver(agent.Address(connection.GetID()), messages) {
+		refusals := n.agents.Deliver(agent.Address(connection.GetID()), messages)
+		for _, refusal := range refusals {
 			connection.Send(transport.ChannelProtocol, refusal, &batch)
+		}
+		// The sender may have an older table, in which this node still holds the shard.
+		if len(refusals) > 0 && n.GetPlacement().GetVersion() > topology.InitialVersion {
+			connection.Send(transport.ChannelPlacement, n.membership.follower.NewAnnouncement(), &batch)
 		}
 		batch.Flush()
 	})
@@ -41,6 +46,8 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 			}
 		case transport.ChannelStore:
 			n.handleStoreRequest(connection, frame.Payload)
+		case transport.ChannelPlacement:
+			n.handlePlacementMessage(connection, frame.Payload)
 		case transport.ChannelAdmin:
 			n.adminServer.HandleRequest(connection, frame.Payload)
 		}

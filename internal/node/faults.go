@@ -15,7 +15,7 @@ func (n *Node) SetFaults(faults *admin.Faults) error {
 	if !n.config.EnableFaultHooks {
 		return errors.New("fault hooks are disabled: the node was started without --enable-fault-hooks")
 	}
-	if err := checkNodeIDs(n.config.Cluster, slices.Concat(faults.GetBlockedDestinations(), faults.GetBlockedSources())); err != nil {
+	if err := checkNodeIDs(n.GetPlacement(), slices.Concat(faults.GetBlockedDestinations(), faults.GetBlockedSources())); err != nil {
 		return fmt.Errorf("blocked nodes: %w", err)
 	}
 	isCutOff := make([]bool, len(n.cutOffShards))

@@ -52,6 +52,10 @@ type Config struct {
 	LeaseReads bool
 	// External separates the agents from the store. An agent node needs no DataDirectory.
 	External ExternalConfig
+	// RebuildBytesPerSecond is storage.Config.RebuildBytesPerSecond.
+	RebuildBytesPerSecond int64
+	// ListenAddress, if set, overrides the address that the node binds.
+	ListenAddress string
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
 	Listener net.Listener
 	// Logger defaults to discarding all records.
@@ -71,6 +75,7 @@ type Node struct {
 	gossiper    *gossip.Gossiper
 	adminServer *admin.Server
 	encoder     replyEncoder
+	membership  membership
 	candidates  []shardCandidate // Of an agent node.
 
 	leaders      []atomic.Uint32 // By shard; 0 if unknown.
@@ -81,15 +86,19 @@ type Node struct {
 	workers     sync.WaitGroup
 }
 
-// Start opens the data directory and serves until Close. It does not wait for other nodes.
+// Start opens the data directory and serves until Close. It waits for other nodes only if neither the
+// configuration nor the data directory lists this one.
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.CacheBytes = cmp.Or(config.CacheBytes, MaxDefaultCacheBytes)
-	self, nodeCredentials, err := loadIdentity(config)
+	nodeCredentials, err := loadCredentials(config)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
-	placement := topology.NewPlacement(config.Cluster)
+	placement, self, err := loadPlacement(config, nodeCredentials)
+	if err != nil {
+		return nil, err
+	}
 	n := newNode(config, placement, nodeCredentials)
 	var store *storage.Node // nil in an agent node.
 	if config.External.Store != nil {
@@ -103,7 +112,7 @@ func Start(config Config) (*Node, error) {
 	n.store.Store(store)
 	listener := config.Listener
 	if listener == nil {
-		if listener, err = transport.Listen(self.GetListenAddress()); err != nil {
+		if listener, err = transport.Listen(cmp.Or(config.ListenAddress, self.GetListenAddress())); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
 	}
@@ -111,6 +120,7 @@ func Start(config Config) (*Node, error) {
 	var ctx context.Context
 	ctx, n.stopWorkers = context.WithCancel(context.Background())
 	n.workers.Go(func() { n.gossiper.Run(ctx) })
+	n.startMembership(ctx)
 	for _, candidate := range n.candidates {
 		n.workers.Go(func() { candidate.Run(ctx) })
 	}
@@ -124,28 +134,24 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-func loadIdentity(config Config) (topology.Node, *credentials.Credentials, error) {
-	self, err := config.Cluster.GetStorageNode(config.NodeID)
-	if err != nil {
-		return self, nil, err
-	}
+func loadCredentials(config Config) (*credentials.Credentials, error) {
 	if err := checkStoreKind(config); err != nil {
-		return self, nil, err
+		return nil, err
 	}
 	if slices.Contains(config.LostNodes, config.NodeID) {
-		return self, nil, fmt.Errorf("lost nodes %v include this node's id %d", config.LostNodes, config.NodeID)
-	}
-	if err := checkNodeIDs(config.Cluster, config.LostNodes); err != nil {
-		return self, nil, fmt.Errorf("lost nodes: %w", err)
+		return nil, fmt.Errorf("lost nodes %v include this node's id %d", config.LostNodes, config.NodeID)
 	}
 	nodeCredentials, err := credentials.Load(config.Cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: config.NodeID})
-	return self, nodeCredentials, err
+	if _, lookupErr := config.Cluster.GetStorageNode(config.NodeID); err != nil && lookupErr != nil {
+		return nil, fmt.Errorf("%w, and `jubilee node add` has issued no certificate for it here: %w", lookupErr, err)
+	}
+	return nodeCredentials, err
 }
 
-func checkNodeIDs(cluster *topology.Config, nodes []topology.NodeID) error {
+func checkNodeIDs(placement *topology.Placement, nodes []topology.NodeID) error {
 	for _, node := range nodes {
-		if _, err := cluster.GetStorageNode(node); err != nil {
-			return err
+		if topology.FindNode(placement.GetTable(), node) == nil {
+			return fmt.Errorf("the cluster has no node with id %d", node)
 		}
 	}
 	return nil
@@ -158,13 +164,14 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		config:       config,
 		encoder:      make(replyEncoder, maxQueuedReplies),
 		startTime:    time.Now(),
-		clusterTime:  clustertime.New(len(cluster.StorageNodes), clustertime.NewSystemClock()),
+		clusterTime:  clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
 		leaders:      make([]atomic.Uint32, cluster.ShardCount),
 		cutOffShards: make([]atomic.Bool, cluster.ShardCount),
 		stopWorkers:  func() {},
 	}
 	n.transport = transport.New(transport.Config{
-		Cluster: cluster, Credentials: nodeCredentials, Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, Logger: config.Logger,
+		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
+		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, Logger: config.Logger,
 	})
 	n.routes = router.NewTable(placement, n.transport)
 	n.agents = agenthost.New(agenthost.Config{
@@ -172,18 +179,15 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		ShardCount:         cluster.ShardCount,
 		IDRetention:        cluster.IDRetention,
 		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n} },
-		ExpectedAgentCount: len(placement.GetShards(config.NodeID))/topology.ReplicaCount + 1,
+		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
 		CacheBytes:         int(config.CacheBytes / 12 * agentCacheTwelfths),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
 		GetLeaderHint:      func(shard int) uint32 { return n.leaders[shard].Load() },
 		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
 		Logger:             config.Logger,
 	})
-	var nodeIDs []topology.NodeID
-	for _, node := range cluster.StorageNodes {
-		nodeIDs = append(nodeIDs, node.ID)
-	}
-	n.gossiper = gossip.New(config.NodeID, nodeIDs, n.transport, n.agents.GetSettledTable(), n.clusterTime)
+	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetSettledTable(), n.clusterTime)
+	n.initializeMembership(placement)
 	n.adminServer = admin.NewServer(n)
 	return n
 }
@@ -191,22 +195,24 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 	replicas := make([][]storage.NodeID, placement.GetShardCount())
 	for shard := range replicas {
-		nodes := placement.GetReplicas(shard)
-		replicas[shard] = convertNodeIDs[storage.NodeID](nodes[:])
+		replicas[shard] = convertNodeIDs[storage.NodeID](placement.GetInitialReplicas(shard))
 	}
 	return storage.Config{
 		// With the fingerprint, the store refuses a directory that was written under another placement.
-		ClusterID:       fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
-		NodeID:          storage.NodeID(n.config.NodeID),
-		DataDirectory:   n.config.DataDirectory,
-		Replicas:        replicas,
-		Network:         raftNetwork{n.transport},
-		KeyCacheBytes:   n.config.CacheBytes / 12 * keyCacheTwelfths,
-		BlockCacheBytes: n.config.CacheBytes / 12 * blockCacheTwelfths,
-		LeaseReads:      n.config.LeaseReads,
-		OnLeaderChange:  n.handleLeaderChange,
-		Logger:          n.config.Logger,
-		LostNodes:       convertNodeIDs[storage.NodeID](n.config.LostNodes),
+		ClusterID:             fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
+		NodeID:                storage.NodeID(n.config.NodeID),
+		DataDirectory:         n.config.DataDirectory,
+		Replicas:              replicas,
+		Placement:             new(convertPlacement(placement)),
+		IsPlacementCurrent:    func(int) bool { return n.membership.isCurrent.Load() },
+		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
+		Network:               raftNetwork{n.transport},
+		KeyCacheBytes:         n.config.CacheBytes / 12 * keyCacheTwelfths,
+		BlockCacheBytes:       n.config.CacheBytes / 12 * blockCacheTwelfths,
+		LeaseReads:            n.config.LeaseReads,
+		OnLeaderChange:        n.handleLeaderChange,
+		Logger:                n.config.Logger,
+		LostNodes:             convertNodeIDs[storage.NodeID](n.config.LostNodes),
 	}
 }
 
@@ -219,6 +225,7 @@ func convertNodeIDs[To, From topology.NodeID | storage.NodeID](nodes []From) (co
 
 func (n *Node) handleLeaderChange(shard int, leader storage.NodeID, isReadyLeader bool) {
 	n.leaders[shard].Store(uint32(leader))
+	n.membership.handleLeaderChange(shard, isReadyLeader)
 	if isReadyLeader && !n.config.External.ServesRawStore {
 		n.agents.StartAgent(shard)
 	} else {
@@ -233,6 +240,7 @@ func (n *Node) Close() (err error) {
 	}
 	n.stopWorkers()
 	n.workers.Wait()
+	n.membership.follower.Close()
 	n.transport.Close()
 	n.adminServer.Wait()
 	n.agents.Close()

@@ -44,6 +44,7 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 		DroppedFrameCount:      statistics.DroppedFrameCount,
 		WriteCount:             statistics.WriteCount,
 	}
+	n.addMembershipStatus(status)
 	if status.ClusterTimeMs != 0 {
 		status.ClockOffsetSeconds = float64(time.Now().UnixMilli()-status.ClusterTimeMs) / 1000
 	}
@@ -52,6 +53,11 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 			Shard: uint32(shard.Shard), Role: string(shard.Role), Leader: uint32(shard.Leader),
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor),
+		}
+		for _, progress := range shard.Progress {
+			if replica.SnapshotBytes += uint64(progress.SnapshotBytes); !progress.IsCurrent {
+				replica.LaggingNodes = append(replica.LaggingNodes, topology.NodeID(progress.Node))
+			}
 		}
 		replica.IsServing = shard.IsReadyLeader && n.config.External.ServesRawStore
 		if agentStatus, hasAgent := agents[shard.Shard]; hasAgent {

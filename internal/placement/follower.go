@@ -33,14 +33,16 @@ const (
 	fetchTimeout = 2 * time.Second
 )
 
-// FollowerConfig configures a Follower. Logger and OnChange may be nil.
+// FollowerConfig configures a Follower. Cluster, Initial and Transport are required.
 type FollowerConfig struct {
 	Cluster   *topology.Config
 	Initial   *topology.Placement
 	Transport *transport.Transport
 	// OnChange receives each newer table, after the Transport and before GetPlacement. Calls are sequential.
 	OnChange func(*topology.Placement)
-	Logger   *slog.Logger
+	// GetNeighbors returns the nodes to which a storage node announces each new version, and which it polls.
+	GetNeighbors func() []topology.NodeID
+	Logger       *slog.Logger
 }
 
 // Follower holds the newest placement table that its process has seen. A process that hears of a
@@ -66,6 +68,9 @@ type Follower struct {
 // NewFollower returns a Follower whose table changes only through Install and Fetch, until Start.
 func NewFollower(config FollowerConfig) *Follower {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetNeighbors == nil {
+		config.GetNeighbors = func() []topology.NodeID { return nil }
+	}
 	f := &Follower{
 		config: config, cancel: func() {},
 		received: make(chan []byte, 1), refreshRequests: make(chan struct{}, 1), announcements: make(chan struct{}, 1),
@@ -113,6 +118,9 @@ func (f *Follower) Install(next *topology.Placement) error {
 		f.config.OnChange(next)
 	}
 	f.current.Store(next)
+	for _, neighbor := range f.config.GetNeighbors() {
+		f.config.Transport.Send(neighbor, transport.ChannelPlacement, f.NewAnnouncement(), nil)
+	}
 	return nil
 }
 
@@ -142,7 +150,8 @@ func (f *Follower) NewAnnouncement() *topologypb.Message {
 	return &topologypb.Message{Version: f.GetPlacement().GetVersion()}
 }
 
-func (f *Follower) newRequest() *topologypb.Message {
+// NewRequest returns a message that asks for a newer table.
+func (f *Follower) NewRequest() *topologypb.Message {
 	return &topologypb.Message{Version: f.GetPlacement().GetVersion(), RequestsTable: true}
 }
 
@@ -197,7 +206,7 @@ func (f *Follower) runInstaller(ctx context.Context) {
 				f.recordError(err)
 			}
 		case <-announcements:
-			f.announcer.Load().Send(transport.ChannelPlacement, f.newRequest(), nil)
+			f.announcer.Load().Send(transport.ChannelPlacement, f.NewRequest(), nil)
 			announcements, intervalEnd = nil, time.After(requestInterval)
 		case <-intervalEnd:
 			announcements = f.announcements
@@ -224,8 +233,10 @@ func (f *Follower) runPoller(ctx context.Context) {
 			}
 		}
 		nodes := f.GetPlacement().GetNodes()
-		if len(nodes) > 0 {
-			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.newRequest(), nil)
+		if neighbors := f.config.GetNeighbors(); len(neighbors) > 0 {
+			f.config.Transport.Send(neighbors[rand.N(len(neighbors))], transport.ChannelPlacement, f.NewRequest(), nil)
+		} else if len(nodes) > 0 {
+			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.NewRequest(), nil)
 		}
 		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
 			f.unansweredPollCount.Store(0)
@@ -291,7 +302,7 @@ func (f *Follower) fetchFromAddress(ctx context.Context, address string) error {
 		return err
 	}
 	defer connection.Close()
-	connection.Send(transport.ChannelPlacement, f.newRequest(), nil)
+	connection.Send(transport.ChannelPlacement, f.NewRequest(), nil)
 	select {
 	case reply := <-replies:
 		if len(reply.Table) > 0 {

@@ -144,6 +144,14 @@ func (p *Placement) GetReplicas(shard int) (replicas [ReplicaCount]NodeID) {
 	return replicas
 }
 
+// GetInitialReplicas returns the replicas of shard in the initial version. The caller must not modify the result.
+func (p *Placement) GetInitialReplicas(shard int) []NodeID {
+	if initial := p.table.Shards[shard].InitialReplicas; len(initial) > 0 {
+		return initial
+	}
+	return p.table.Shards[shard].Replicas
+}
+
 // GetHolders is ListHolders for the shard with the given index.
 func (p *Placement) GetHolders(shard int) []NodeID { return p.holders[shard] }
 

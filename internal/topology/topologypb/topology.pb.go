@@ -258,8 +258,10 @@ type Shard struct {
 	Replicas []uint32 `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Not set unless a move is in progress.
 	Move *Move `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
-	// The replicas are, or have been, other than in version 1. Such a shard never starts as empty.
-	HasMoved      bool `protobuf:"varint,3,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
+	// The replicas in version 1. Empty until they first change.
+	InitialReplicas []uint32 `protobuf:"varint,3,rep,packed,name=initial_replicas,json=initialReplicas,proto3" json:"initial_replicas,omitempty"`
+	// The store's encoding of the Raft configuration at the end of the last move.
+	Configuration []byte `protobuf:"bytes,4,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,11 +310,18 @@ func (x *Shard) GetMove() *Move {
 	return nil
 }
 
-func (x *Shard) GetHasMoved() bool {
+func (x *Shard) GetInitialReplicas() []uint32 {
 	if x != nil {
-		return x.HasMoved
+		return x.InitialReplicas
 	}
-	return false
+	return nil
+}
+
+func (x *Shard) GetConfiguration() []byte {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
 }
 
 // Move is the replacement of one replica.
@@ -451,7 +460,7 @@ type Message struct {
 	RequestsTable bool `protobuf:"varint,2,opt,name=requests_table,json=requestsTable,proto3" json:"requests_table,omitempty"`
 	// An encoded Table.
 	Table []byte `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
-	// Between storage nodes only.
+	// Sent by the controller.
 	RequestsReport bool    `protobuf:"varint,4,opt,name=requests_report,json=requestsReport,proto3" json:"requests_report,omitempty"`
 	Report         *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -523,15 +532,13 @@ func (x *Message) GetReport() *Report {
 	return nil
 }
 
-// Report is the state of a storage node, for the controller and for a starting node.
+// Report is the state of a storage node, for the controller.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node's table comes from its disk, or has been compared with those of other nodes.
-	IsConfirmed bool `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	// The store is open and has no disk failure.
-	IsHealthy bool `protobuf:"varint,2,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
-	// The shards with a move in progress that this node leads, and whose voters are the desired replicas.
-	ConvergedShards []uint32 `protobuf:"varint,3,rep,packed,name=converged_shards,json=convergedShards,proto3" json:"converged_shards,omitempty"`
+	// The store has no disk failure.
+	IsHealthy bool `protobuf:"varint,1,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
+	// The Raft configuration of each moving shard that this node leads, and whose voters are the desired replicas.
+	ConvergedShards map[uint32][]byte `protobuf:"bytes,2,rep,name=converged_shards,json=convergedShards,proto3" json:"converged_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -566,13 +573,6 @@ func (*Report) Descriptor() ([]byte, []int) {
 	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Report) GetIsConfirmed() bool {
-	if x != nil {
-		return x.IsConfirmed
-	}
-	return false
-}
-
 func (x *Report) GetIsHealthy() bool {
 	if x != nil {
 		return x.IsHealthy
@@ -580,11 +580,345 @@ func (x *Report) GetIsHealthy() bool {
 	return false
 }
 
-func (x *Report) GetConvergedShards() []uint32 {
+func (x *Report) GetConvergedShards() map[uint32][]byte {
 	if x != nil {
 		return x.ConvergedShards
 	}
 	return nil
+}
+
+// Change is an operator's change of the table. Repeating it has no further effect.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*Change_AddNode_
+	//	*Change_SetState_
+	//	*Change_SetAddress_
+	//	*Change_SetSettings_
+	Body          isChange_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Change) GetBody() isChange_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Change) GetAddNode() *Change_AddNode {
+	if x != nil {
+		if x, ok := x.Body.(*Change_AddNode_); ok {
+			return x.AddNode
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetSetState() *Change_SetState {
+	if x != nil {
+		if x, ok := x.Body.(*Change_SetState_); ok {
+			return x.SetState
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetSetAddress() *Change_SetAddress {
+	if x != nil {
+		if x, ok := x.Body.(*Change_SetAddress_); ok {
+			return x.SetAddress
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetSetSettings() *Change_SetSettings {
+	if x != nil {
+		if x, ok := x.Body.(*Change_SetSettings_); ok {
+			return x.SetSettings
+		}
+	}
+	return nil
+}
+
+type isChange_Body interface {
+	isChange_Body()
+}
+
+type Change_AddNode_ struct {
+	AddNode *Change_AddNode `protobuf:"bytes,1,opt,name=add_node,json=addNode,proto3,oneof"`
+}
+
+type Change_SetState_ struct {
+	SetState *Change_SetState `protobuf:"bytes,2,opt,name=set_state,json=setState,proto3,oneof"`
+}
+
+type Change_SetAddress_ struct {
+	SetAddress *Change_SetAddress `protobuf:"bytes,3,opt,name=set_address,json=setAddress,proto3,oneof"`
+}
+
+type Change_SetSettings_ struct {
+	SetSettings *Change_SetSettings `protobuf:"bytes,4,opt,name=set_settings,json=setSettings,proto3,oneof"`
+}
+
+func (*Change_AddNode_) isChange_Body() {}
+
+func (*Change_SetState_) isChange_Body() {}
+
+func (*Change_SetAddress_) isChange_Body() {}
+
+func (*Change_SetSettings_) isChange_Body() {}
+
+type Change_AddNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only id, address, listen_address and zone are used.
+	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// 0, or the node whose replicas the new one receives, and which then leaves.
+	ReplacedId    uint32 `protobuf:"varint,2,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_AddNode) Reset() {
+	*x = Change_AddNode{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_AddNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_AddNode) ProtoMessage() {}
+
+func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_AddNode.ProtoReflect.Descriptor instead.
+func (*Change_AddNode) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *Change_AddNode) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *Change_AddNode) GetReplacedId() uint32 {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return 0
+}
+
+type Change_SetState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Not REMOVED.
+	State         Node_State `protobuf:"varint,2,opt,name=state,proto3,enum=jubilee.topology.v1.Node_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_SetState) Reset() {
+	*x = Change_SetState{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_SetState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_SetState) ProtoMessage() {}
+
+func (x *Change_SetState) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_SetState.ProtoReflect.Descriptor instead.
+func (*Change_SetState) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 1}
+}
+
+func (x *Change_SetState) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Change_SetState) GetState() Node_State {
+	if x != nil {
+		return x.State
+	}
+	return Node_ACTIVE
+}
+
+type Change_SetAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	ListenAddress string                 `protobuf:"bytes,3,opt,name=listen_address,json=listenAddress,proto3" json:"listen_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_SetAddress) Reset() {
+	*x = Change_SetAddress{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_SetAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_SetAddress) ProtoMessage() {}
+
+func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_SetAddress.ProtoReflect.Descriptor instead.
+func (*Change_SetAddress) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 2}
+}
+
+func (x *Change_SetAddress) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Change_SetAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Change_SetAddress) GetListenAddress() string {
+	if x != nil {
+		return x.ListenAddress
+	}
+	return ""
+}
+
+type Change_SetSettings struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	DeadNodeTimeoutMs *uint64                `protobuf:"varint,1,opt,name=dead_node_timeout_ms,json=deadNodeTimeoutMs,proto3,oneof" json:"dead_node_timeout_ms,omitempty"`
+	MaxMoves          *uint32                `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3,oneof" json:"max_moves,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Change_SetSettings) Reset() {
+	*x = Change_SetSettings{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_SetSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_SetSettings) ProtoMessage() {}
+
+func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_SetSettings.ProtoReflect.Descriptor instead.
+func (*Change_SetSettings) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 3}
+}
+
+func (x *Change_SetSettings) GetDeadNodeTimeoutMs() uint64 {
+	if x != nil && x.DeadNodeTimeoutMs != nil {
+		return *x.DeadNodeTimeoutMs
+	}
+	return 0
+}
+
+func (x *Change_SetSettings) GetMaxMoves() uint32 {
+	if x != nil && x.MaxMoves != nil {
+		return *x.MaxMoves
+	}
+	return 0
 }
 
 var File_jubilee_topology_v1_topology_proto protoreflect.FileDescriptor
@@ -611,11 +945,12 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
 	"\aLEAVING\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"o\n" +
+	"\aREMOVED\x10\x03\"\xa3\x01\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12-\n" +
-	"\x04move\x18\x02 \x01(\v2\x19.jubilee.topology.v1.MoveR\x04move\x12\x1b\n" +
-	"\thas_moved\x18\x03 \x01(\bR\bhasMoved\"}\n" +
+	"\x04move\x18\x02 \x01(\v2\x19.jubilee.topology.v1.MoveR\x04move\x12)\n" +
+	"\x10initial_replicas\x18\x03 \x03(\rR\x0finitialReplicas\x12$\n" +
+	"\rconfiguration\x18\x04 \x01(\fR\rconfiguration\"}\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12+\n" +
@@ -629,12 +964,39 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\fR\x05table\x12'\n" +
 	"\x0frequests_report\x18\x04 \x01(\bR\x0erequestsReport\x123\n" +
-	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\"u\n" +
-	"\x06Report\x12!\n" +
-	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x1d\n" +
+	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\"\xc8\x01\n" +
+	"\x06Report\x12\x1d\n" +
 	"\n" +
-	"is_healthy\x18\x02 \x01(\bR\tisHealthy\x12)\n" +
-	"\x10converged_shards\x18\x03 \x03(\rR\x0fconvergedShardsB6Z4jubilee.example/jubilee/internal/topology/topologypbb\x06proto3"
+	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x12[\n" +
+	"\x10converged_shards\x18\x02 \x03(\v20.jubilee.topology.v1.Report.ConvergedShardsEntryR\x0fconvergedShards\x1aB\n" +
+	"\x14ConvergedShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcc\x05\n" +
+	"\x06Change\x12@\n" +
+	"\badd_node\x18\x01 \x01(\v2#.jubilee.topology.v1.Change.AddNodeH\x00R\aaddNode\x12C\n" +
+	"\tset_state\x18\x02 \x01(\v2$.jubilee.topology.v1.Change.SetStateH\x00R\bsetState\x12I\n" +
+	"\vset_address\x18\x03 \x01(\v2&.jubilee.topology.v1.Change.SetAddressH\x00R\n" +
+	"setAddress\x12L\n" +
+	"\fset_settings\x18\x04 \x01(\v2'.jubilee.topology.v1.Change.SetSettingsH\x00R\vsetSettings\x1aY\n" +
+	"\aAddNode\x12-\n" +
+	"\x04node\x18\x01 \x01(\v2\x19.jubilee.topology.v1.NodeR\x04node\x12\x1f\n" +
+	"\vreplaced_id\x18\x02 \x01(\rR\n" +
+	"replacedId\x1aQ\n" +
+	"\bSetState\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1f.jubilee.topology.v1.Node.StateR\x05state\x1a]\n" +
+	"\n" +
+	"SetAddress\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\x0elisten_address\x18\x03 \x01(\tR\rlistenAddress\x1a\x8c\x01\n" +
+	"\vSetSettings\x124\n" +
+	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04H\x00R\x11deadNodeTimeoutMs\x88\x01\x01\x12 \n" +
+	"\tmax_moves\x18\x02 \x01(\rH\x01R\bmaxMoves\x88\x01\x01B\x17\n" +
+	"\x15_dead_node_timeout_msB\f\n" +
+	"\n" +
+	"_max_movesB\x06\n" +
+	"\x04bodyB6Z4jubilee.example/jubilee/internal/topology/topologypbb\x06proto3"
 
 var (
 	file_jubilee_topology_v1_topology_proto_rawDescOnce sync.Once
@@ -649,29 +1011,42 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
-	(Node_State)(0),  // 0: jubilee.topology.v1.Node.State
-	(*Table)(nil),    // 1: jubilee.topology.v1.Table
-	(*Node)(nil),     // 2: jubilee.topology.v1.Node
-	(*Shard)(nil),    // 3: jubilee.topology.v1.Shard
-	(*Move)(nil),     // 4: jubilee.topology.v1.Move
-	(*Settings)(nil), // 5: jubilee.topology.v1.Settings
-	(*Message)(nil),  // 6: jubilee.topology.v1.Message
-	(*Report)(nil),   // 7: jubilee.topology.v1.Report
+	(Node_State)(0),            // 0: jubilee.topology.v1.Node.State
+	(*Table)(nil),              // 1: jubilee.topology.v1.Table
+	(*Node)(nil),               // 2: jubilee.topology.v1.Node
+	(*Shard)(nil),              // 3: jubilee.topology.v1.Shard
+	(*Move)(nil),               // 4: jubilee.topology.v1.Move
+	(*Settings)(nil),           // 5: jubilee.topology.v1.Settings
+	(*Message)(nil),            // 6: jubilee.topology.v1.Message
+	(*Report)(nil),             // 7: jubilee.topology.v1.Report
+	(*Change)(nil),             // 8: jubilee.topology.v1.Change
+	nil,                        // 9: jubilee.topology.v1.Report.ConvergedShardsEntry
+	(*Change_AddNode)(nil),     // 10: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),    // 11: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),  // 12: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil), // 13: jubilee.topology.v1.Change.SetSettings
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
-	2, // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
-	3, // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
-	5, // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
-	0, // 3: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
-	4, // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
-	7, // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
+	3,  // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
+	5,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
+	0,  // 3: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
+	4,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
+	7,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
+	9,  // 6: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	10, // 7: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	11, // 8: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	12, // 9: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	13, // 10: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	2,  // 11: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 12: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
@@ -679,13 +1054,20 @@ func file_jubilee_topology_v1_topology_proto_init() {
 	if File_jubilee_topology_v1_topology_proto != nil {
 		return
 	}
+	file_jubilee_topology_v1_topology_proto_msgTypes[7].OneofWrappers = []any{
+		(*Change_AddNode_)(nil),
+		(*Change_SetState_)(nil),
+		(*Change_SetAddress_)(nil),
+		(*Change_SetSettings_)(nil),
+	}
+	file_jubilee_topology_v1_topology_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,292 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/topology/topologypb"
+)
+
+// seedCount is the number of addresses that `node print-config` chooses.
+const seedCount = 5
+
+func init() {
+	commandFactories = append(commandFactories, func() kong.Option {
+		return kong.DynamicCommand("node", "Add, drain, replace, remove and restart storage nodes.", "", &nodeCommands{})
+	})
+}
+
+// nodeCommands take node IDs as arguments, so that JUBILEE_NODE_ID never selects a node to remove.
+type nodeCommands struct {
+	Add           nodeAddCommand           `cmd:"" help:"Add storage nodes and issue their certificates."`
+	Replace       nodeReplaceCommand       `cmd:"" help:"Add a node that takes all replicas of another one, which is then removed."`
+	Drain         nodeDrainCommand         `cmd:"" help:"Move all replicas off nodes, which stay members."`
+	Remove        nodeRemoveCommand        `cmd:"" help:"Move all replicas off nodes, and then remove them for good."`
+	Activate      nodeActivateCommand      `cmd:"" help:"Undo drain, or a remove or replace that has not finished."`
+	SetAddress    nodeSetAddressCommand    `cmd:"" help:"Change the address of a node."`
+	Configure     nodeConfigureCommand     `cmd:"" help:"Change when dead nodes are rebuilt, and how many replicas move at a time."`
+	WaitBalanced  nodeWaitBalancedCommand  `cmd:"" help:"Wait until no replica has to move and every active node is in service."`
+	WaitStoppable nodeWaitStoppableCommand `cmd:"" help:"Wait until the nodes can stop together with no loss of service."`
+	PrintConfig   nodePrintConfigCommand   `cmd:"" help:"Print a cluster.yaml with a few current seeds instead of storage_nodes."`
+}
+
+// changeFlags and waitFlags differ in their default timeout.
+type changeFlags struct {
+	configFlag
+	Timeout time.Duration `default:"30s" help:"Longest time to wait for the placement controller."`
+}
+
+type waitFlags struct {
+	configFlag
+	Timeout time.Duration `default:"1h" help:"Longest time to wait."`
+}
+
+// runAdministration calls action with an admin client. A refusal has the exit code exitUsage.
+func (f changeFlags) runAdministration(ctx context.Context, action func(context.Context, *admin.Client) error) error {
+	if err := checkFlagMinimum("timeout", &f.Timeout, time.Millisecond); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	client, err := f.newAdminClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	if err = action(ctx, client); errors.Is(err, admin.ErrRefused) {
+		return withExitCode(exitUsage, err)
+	}
+	return err
+}
+
+type listenHostFlag struct {
+	ListenHost string `placeholder:"HOST" help:"Host that the node binds, such as 0.0.0.0. By default it binds its own host."`
+}
+
+func (f listenHostFlag) parseHost(host string) topology.Node {
+	nodes := []topology.Node{{Address: host}}
+	expandHosts(nodes, defaultStoragePort, f.ListenHost)
+	return nodes[0]
+}
+
+type nodeAddCommand struct {
+	changeFlags
+	listenHostFlag
+	Hosts []string `arg:"" name:"host" help:"HOST[:PORT][@ZONE] of each new node. The default port is 7500."`
+}
+
+type addedNode struct {
+	ID      topology.NodeID `json:"id"`
+	Address string          `json:"address"`
+	Zone    string          `json:"zone"`
+}
+
+func (c *nodeAddCommand) Run(ctx context.Context, env *environment) error {
+	return c.addNodes(ctx, env, 0)
+}
+
+// addNodes prints the nodes that it has added, even if a later one fails.
+func (c *nodeAddCommand) addNodes(ctx context.Context, env *environment, replacedID topology.NodeID) error {
+	var added []addedNode
+	text := "Copy cluster.yaml and the listed credentials to each host, and run:\n"
+	err := c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		for _, host := range c.Hosts {
+			node, err := client.AddNode(ctx, c.parseHost(host), replacedID)
+			if err != nil {
+				return fmt.Errorf("add node %q: %w", host, err)
+			}
+			added, text = append(added, addedNode{node.ID, node.Address, node.Zone}), text+formatStorageInstructions(node)
+		}
+		return nil
+	})
+	if len(added) == 0 {
+		return err
+	}
+	return errors.Join(err, env.printResult(map[string]any{"nodes": added}, text))
+}
+
+type nodeReplaceCommand struct {
+	changeFlags
+	listenHostFlag
+	ID   topology.NodeID `arg:"" help:"ID of the node to replace. It may be running or dead."`
+	Host string          `arg:"" help:"HOST[:PORT][@ZONE] of the new node. The default zone is that of the replaced node."`
+}
+
+func (c *nodeReplaceCommand) Run(ctx context.Context, env *environment) error {
+	if c.ID == 0 {
+		return withExitCode(exitUsage, errors.New("the cluster has no node with id 0"))
+	}
+	return (&nodeAddCommand{c.changeFlags, c.listenHostFlag, []string{c.Host}}).addNodes(ctx, env, c.ID)
+}
+
+type nodeIDArguments struct {
+	IDs []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes."`
+}
+
+func (a nodeIDArguments) setStates(ctx context.Context, env *environment, flags changeFlags, state topologypb.Node_State, wait time.Duration) error {
+	err := flags.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		for _, id := range a.IDs {
+			if err := client.SetNodeState(ctx, id, state); err != nil {
+				return fmt.Errorf("change state of node %d: %w", id, err)
+			}
+		}
+		return nil
+	})
+	stateName := strings.ToLower(state.String())
+	if err == nil && wait > 0 {
+		flags.Timeout = wait
+		if err = flags.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error { return client.WaitUntilEmpty(ctx, a.IDs) }); err != nil {
+			return fmt.Errorf("nodes %v are still %s: %w", a.IDs, stateName, err)
+		}
+		stateName = map[topologypb.Node_State]string{topologypb.Node_DRAINING: "drained", topologypb.Node_LEAVING: "removed"}[state]
+	}
+	if err != nil {
+		return err
+	}
+	return env.printResult(map[string]any{"node_ids": a.IDs, "state": stateName}, fmt.Sprintf("nodes %v are %s", a.IDs, stateName))
+}
+
+type nodeDrainCommand struct {
+	changeFlags
+	nodeIDArguments
+	Wait time.Duration `placeholder:"DURATION" help:"Wait this long until the nodes have no replicas (default: return at once)."`
+}
+
+func (c *nodeDrainCommand) Run(ctx context.Context, env *environment) error {
+	return c.setStates(ctx, env, c.changeFlags, topologypb.Node_DRAINING, c.Wait)
+}
+
+type nodeRemoveCommand nodeDrainCommand
+
+func (c *nodeRemoveCommand) Run(ctx context.Context, env *environment) error {
+	return c.setStates(ctx, env, c.changeFlags, topologypb.Node_LEAVING, c.Wait)
+}
+
+type nodeActivateCommand struct {
+	changeFlags
+	nodeIDArguments
+}
+
+func (c *nodeActivateCommand) Run(ctx context.Context, env *environment) error {
+	return c.setStates(ctx, env, c.changeFlags, topologypb.Node_ACTIVE, 0)
+}
+
+type nodeSetAddressCommand struct {
+	changeFlags
+	listenHostFlag
+	ID   topology.NodeID `arg:"" help:"ID of the storage node."`
+	Host string          `arg:"" help:"Its new HOST[:PORT]."`
+}
+
+func (c *nodeSetAddressCommand) Run(ctx context.Context, env *environment) error {
+	node := c.parseHost(c.Host)
+	if node.Zone != "" {
+		return withExitCode(exitUsage, fmt.Errorf("host %q has a zone, but only `node replace` changes the zone", c.Host))
+	}
+	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		request := &topologypb.Change_SetAddress{Id: c.ID, Address: node.Address, ListenAddress: node.ListenAddress}
+		if err := client.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_SetAddress_{SetAddress: request}}); err != nil {
+			return err
+		}
+		return env.printResult(map[string]any{"id": c.ID, "address": node.Address}, fmt.Sprintf("node %d has address %s", c.ID, node.Address))
+	})
+}
+
+type nodeConfigureCommand struct {
+	changeFlags
+	DeadNodeTimeout *time.Duration `placeholder:"5m" help:"How long a node is out of service before its replicas are rebuilt elsewhere. 0s disables that."`
+	MaxMoves        *uint32        `placeholder:"16" help:"Replicas that move at a time in the cluster. 0 pauses all moves, rebuilds included."`
+}
+
+func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error {
+	request := &topologypb.Change_SetSettings{MaxMoves: c.MaxMoves}
+	if timeout := c.DeadNodeTimeout; timeout != nil {
+		if err := checkFlagMinimum("dead-node-timeout", timeout, topology.MinDeadNodeTimeout); err != nil && *timeout != 0 {
+			return withExitCode(exitUsage, err)
+		}
+		request.DeadNodeTimeoutMs = new(uint64(timeout.Milliseconds()))
+	}
+	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		if err := client.Configure(ctx, request); err != nil {
+			return err
+		}
+		settings := client.GetPlacement().GetTable().Settings
+		timeout := time.Duration(settings.GetDeadNodeTimeoutMs()) * time.Millisecond
+		return env.printResult(map[string]any{"dead_node_timeout_seconds": timeout.Seconds(), "max_moves": settings.GetMaxMoves()},
+			fmt.Sprintf("dead node timeout %s, max moves %d", timeout, settings.GetMaxMoves()))
+	})
+}
+
+type nodeWaitBalancedCommand struct{ waitFlags }
+
+func (c *nodeWaitBalancedCommand) Run(ctx context.Context, env *environment) error {
+	return changeFlags(c.waitFlags).runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		if err := client.WaitUntilBalanced(ctx); err != nil {
+			return fmt.Errorf("wait until the placement is balanced: %w", err)
+		}
+		version := client.GetPlacement().GetVersion()
+		return env.printResult(map[string]any{"version": version}, fmt.Sprintf("placement version %d is balanced", version))
+	})
+}
+
+type nodeWaitStoppableCommand struct {
+	waitFlags
+	nodeIDArguments
+}
+
+func (c *nodeWaitStoppableCommand) Run(ctx context.Context, env *environment) error {
+	return changeFlags(c.waitFlags).runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		if err := client.WaitUntilStoppable(ctx, c.IDs); err != nil {
+			return fmt.Errorf("wait until nodes %v can stop: %w", c.IDs, err)
+		}
+		return env.printResult(map[string]any{"node_ids": c.IDs}, fmt.Sprintf("nodes %v can stop", c.IDs))
+	})
+}
+
+type nodePrintConfigCommand struct{ changeFlags }
+
+func (c *nodePrintConfigCommand) Run(ctx context.Context, env *environment) error {
+	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		config, err := c.loadConfig()
+		if err != nil {
+			return err
+		}
+		if err := client.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
+			return err
+		}
+		config.StorageNodes, config.Seeds = nil, chooseSeeds(client.GetPlacement().GetTable())
+		// The result is meant for the directory of the original file.
+		if relative, err := filepath.Rel(filepath.Dir(c.Config), config.CredentialsDirectory); err == nil && filepath.IsLocal(relative) {
+			config.CredentialsDirectory = relative
+		}
+		content, err := config.Encode()
+		if err != nil {
+			return err
+		}
+		return env.printResult(map[string]any{"config": string(content), "seeds": config.Seeds}, strings.TrimSuffix(string(content), "\n"))
+	})
+}
+
+// chooseSeeds takes live active nodes from each zone in turn.
+func chooseSeeds(table *topologypb.Table) (seeds []string) {
+	nodes := slices.DeleteFunc(slices.Clone(table.Nodes), func(node *topologypb.Node) bool { return node.State != topologypb.Node_ACTIVE || node.IsDead })
+	ranks, zoneSizes := map[topology.NodeID]int{}, map[string]int{}
+	for _, node := range nodes {
+		ranks[node.Id] = zoneSizes[node.Zone]
+		zoneSizes[node.Zone]++
+	}
+	slices.SortStableFunc(nodes, func(a, b *topologypb.Node) int { return ranks[a.Id] - ranks[b.Id] })
+	for _, node := range nodes[:min(len(nodes), seedCount)] {
+		seeds = append(seeds, node.Address)
+	}
+	return seeds
+}

@@ -1,0 +1,33 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"jubilee.example/jubilee/internal/topology"
+)
+
+// IssueStorageCertificate writes the certificate and key of a storage node to the credentials
+// directory, which must have the CA's key. It keeps valid files of that node, and overwrites nothing.
+func IssueStorageCertificate(config *topology.Config, node topology.NodeID) error {
+	identity := Identity{Role: RoleStorage, NodeID: node}
+	if _, err := os.Lstat(filepath.Join(config.CredentialsDirectory, identity.String()+keySuffix)); err == nil {
+		_, err = Load(config, identity)
+		return err
+	}
+	if _, err := LoadAuthority(config); err != nil {
+		return err
+	}
+	prefix := filepath.Join(config.CredentialsDirectory, authorityName)
+	authority, err := tls.LoadX509KeyPair(prefix+certificateSuffix, prefix+keySuffix)
+	if err != nil {
+		return fmt.Errorf("issue certificate %s: load CA key: %w", identity, err)
+	}
+	files := fileSet{}
+	if _, err := files.issueCertificate(identity.String(), &authority, newTemplate(config, identity)); err != nil {
+		return err
+	}
+	return files.writeFiles(config.CredentialsDirectory, 0o600)
+}
