@@ -29,7 +29,7 @@ func loadPlacement(config Config, nodeCredentials *credentials.Credentials) (cur
 		case err != nil:
 			config.Logger.Warn("ignoring the cached placement table", "error", err)
 		case placement.CheckCompatible(current, cached) != nil:
-			return nil, self, fmt.Errorf("data directory %q: %w", config.DataDirectory, placement.CheckCompatible(current, cached))
+			return nil, self, fmt.Errorf("open data directory %q: %w", config.DataDirectory, placement.CheckCompatible(current, cached))
 		case cached.GetVersion() > current.GetVersion():
 			current = cached
 		}
@@ -42,7 +42,10 @@ func loadPlacement(config Config, nodeCredentials *credentials.Credentials) (cur
 	if self, err = config.Cluster.GetStorageNode(config.NodeID); err != nil {
 		self, err = current.GetNode(config.NodeID)
 	}
-	if err = errors.Join(err, checkNodeIDs(current, config.LostNodes)); err != nil {
+	if lostErr := checkNodeIDs(current, config.LostNodes); lostErr != nil {
+		err = fmt.Errorf("lost nodes: %w", lostErr)
+	}
+	if err != nil {
 		return nil, self, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	return current, self, nil

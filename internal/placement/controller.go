@@ -17,13 +17,13 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
+// TableShard and TableKey locate the table in the store. The key is absent at the initial version.
 const (
-	// TableShard and TableKey locate the table in the store. The key is absent at the initial version.
 	TableShard = 0
 	TableKey   = "p"
-
-	tickInterval = 200 * time.Millisecond
 )
+
+const tickInterval = 200 * time.Millisecond
 
 // ErrUnavailable marks the errors of Controller.Change after which the caller should repeat the change,
 // possibly on another node.
