@@ -93,10 +93,11 @@ func (r *runner) retryCall(ctx context.Context, call func(context.Context) error
 	}
 }
 
-// waitUntilSettled waits until every unknown outcome is settled.
+// waitUntilSettled waits until every failed deletion is repeated and every unknown outcome is settled.
 func (r *runner) waitUntilSettled(ctx context.Context) error {
 	settled := make(chan struct{})
 	go func() {
+		r.repeater.group.Wait()
 		r.settler.group.Wait()
 		close(settled)
 	}()

@@ -45,7 +45,11 @@ func (r *runner) newCaller(driverIndex int, token jubilee.Token) (*caller, error
 func (c *caller) handOff() *caller {
 	recorder := c.runner.recorder
 	mark := recorder.MarkSession(c.sessionID)
-	next, err := c.runner.newCaller(c.driverIndex+1, c.session.getToken())
+	token := c.session.getToken()
+	if token != "" {
+		c.runner.tokenSizes.LoadOrStore(len(token), nil)
+	}
+	next, err := c.runner.newCaller(c.driverIndex+1, token)
 	if err != nil {
 		c.runner.abort(err)
 		return c.runner.newLibraryCaller()

@@ -160,6 +160,9 @@ func (l *load) executeChain(current *caller, scheduled job) *caller {
 		result := l.executeJob(current, scheduled)
 		endTime := time.Now()
 		l.meter.addReply(transaction, &result, scheduled.scheduledTime, endTime)
+		if transaction.ShouldRepeat && result.outcome != history.OutcomeOK {
+			l.runner.repeater.enqueueWrites(transaction.Writes)
+		}
 		// Moving after a failure avoids a dead coordinator, and leaves an unknown commit to the settler.
 		if transaction.Next != nil || scheduled.shouldHandOff || (result.err != nil && !transaction.IsAbandoned) {
 			current = current.handOff()

@@ -96,6 +96,9 @@ type Result struct {
 	ViolationCount          int             `json:"violations"`
 	Report                  *history.Report `json:"check"`
 
+	// SessionTokenSizes lists the distinct lengths of the session tokens that moved between clients.
+	SessionTokenSizes []int `json:"session_token_bytes,omitempty"`
+
 	Scenario *ScenarioResult `json:"scenario,omitempty"`
 	Faults   []faults.Event  `json:"faults,omitempty"`
 	Timeline []Second        `json:"timeline,omitempty"`

@@ -43,7 +43,10 @@ type runner struct {
 	drivers    []driver
 	recorder   *history.Recorder
 	settler    *settler
+	repeater   *repeater
 	violations violationList
+	// tokenSizes has a key for each length of the non-empty session tokens that were handed off.
+	tokenSizes sync.Map
 
 	// generator and random belong to the goroutine that schedules transactions.
 	generator     *workload.Generator
@@ -133,6 +136,7 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 	if system := r.options.System; system != nil {
 		r.drivers = []driver{systemDriver{system}}
 		r.settler = newSettler(ctx, system.Settle, r.recorder, math.MaxInt64)
+		r.repeater = newRepeater(ctx, r, 1)
 		return r.runSteps(ctx)
 	}
 	if r.cluster, err = openCluster(ctx, &r.options, r.abort); err != nil {
@@ -146,12 +150,14 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 	}
 	context.AfterFunc(ctx, closeClients)
 	r.settler = newSettler(ctx, r.libraries[0].settleID, r.recorder, r.cluster.config.IDRetention)
+	r.repeater = newRepeater(ctx, r, r.cluster.config.ShardCount)
 	return r.runSteps(ctx)
 }
 
 func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
 	defer heap.ReserveHeadroom(headroomBytes)()
 	defer r.settler.group.Wait()
+	defer r.repeater.group.Wait()
 	defer r.abort(nil)
 
 	if err := r.preload(ctx); err != nil {
@@ -177,6 +183,9 @@ func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
 	}
 	if err := r.waitUntilSettled(ctx); err != nil {
 		return nil, err
+	}
+	for size := range r.tokenSizes.Range {
+		result.SessionTokenSizes = append(result.SessionTokenSizes, size.(int))
 	}
 	return result, r.readBack(ctx)
 }

@@ -128,7 +128,7 @@ func (c *churnTraffic) generateCreation() *Transaction {
 
 // generateDeletion removes each card from both lists, because the outcome of its last move is not known here.
 func (c *churnTraffic) generateDeletion() *Transaction {
-	deletion := &Transaction{Kind: Commit}
+	deletion := &Transaction{Kind: Commit, ShouldRepeat: true}
 	for range c.drawCardCount(2) {
 		deletion.Writes = append(deletion.Writes, Write{Operation: Delete, Key: c.formatCardKey(c.getCard(c.oldest))},
 			c.generateEntryWrite(DeleteField, c.oldest, 0), c.generateEntryWrite(DeleteField, c.oldest, 1))

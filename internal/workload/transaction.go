@@ -25,6 +25,9 @@ type Transaction struct {
 	Writes     []Write
 	// IsAbandoned asks the driver to stop this Commit at a random step, as a crash would.
 	IsAbandoned bool
+	// ShouldRepeat asks the driver to apply the Writes of this Commit again if it fails. They are
+	// idempotent, and may be split over several commits.
+	ShouldRepeat bool
 	// IsContractorRead marks a Read whose result must pass CheckContractorRead.
 	IsContractorRead bool
 	// Next, if set, is executed once this transaction has committed: in the same session, but by
