@@ -57,6 +57,11 @@ type benchCommand struct {
 	FaultInterval   time.Duration `group:"Faults" default:"2s" help:"Mean duration of a fault."`
 	RecoveryTimeout time.Duration `group:"Faults" default:"2m" help:"Longest wait for the cluster before and after the load, and after a fault."`
 
+	peerFlags
+	HistoryDir string   `group:"Processes" placeholder:"DIR" help:"Directory for this process's histories, and for the results of process 0. A later run with the same directories continues on the same data."`
+	Phase      []string `group:"Processes" sep:"none" placeholder:"SETTINGS" help:"One timed run; repeatable. Comma-separated, all optional: name=TEXT, workload=NAME, rate=R, duration=D, search, write-ahead, nodes=ID+ID, shards=N+N."`
+	Finish     string   `group:"Processes" default:"check" enum:"settle,read-back,check" help:"Last step: settle, read-back or check."`
+
 	Progress   bool   `group:"Output" help:"Report throughput and latency for each second (implied by --faults)."`
 	History    string `group:"Output" placeholder:"FILE" help:"Keep the history in this new file."`
 	CPUProfile string `group:"Output" placeholder:"FILE" help:"Write a CPU profile of this process during the timed run."`
@@ -72,7 +77,7 @@ func (c *benchCommand) Validate() error {
 		requirePositive("id-retention", c.IDRetention), requirePositive("members", c.Members),
 		requirePositive("max-outstanding", *cmp.Or(c.MaxOutstanding, new(1))), requirePositive("clients", c.Clients),
 		requirePositive("storage-nodes", c.StorageNodes), requirePositive("load-factor", c.LoadFactor),
-		requirePositive("search-duration", c.SearchDuration),
+		requirePositive("search-duration", c.SearchDuration), c.validatePeers(),
 	)
 }
 
@@ -83,9 +88,29 @@ func requirePositive[T int | float64 | time.Duration](flagName string, value T) 
 	return nil
 }
 
+// buildDistribution returns nil for a run of one process.
+func (c *benchCommand) buildDistribution() (*bench.Distribution, error) {
+	if len(c.Peers) == 0 {
+		if len(c.Phase) > 0 || c.HistoryDir != "" || c.Finish != bench.FinishCheck {
+			return nil, errors.New("--phase, --history-dir and --finish need --peers")
+		}
+		return nil, nil
+	}
+	distribution := &bench.Distribution{Addresses: c.Peers, ListenAddress: c.PeerListen, Directory: c.HistoryDir, Finish: c.Finish}
+	for _, text := range c.Phase {
+		phase, err := bench.ParsePhase(text)
+		if err != nil {
+			return nil, err
+		}
+		distribution.Phases = append(distribution.Phases, phase)
+	}
+	return distribution, nil
+}
+
 func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 	faultKinds, err := faults.ParseKinds(c.Faults)
-	if err != nil {
+	distribution, distributionErr := c.buildDistribution()
+	if err = errors.Join(err, distributionErr); err != nil {
 		return withExitCode(exitUsage, err)
 	}
 	heap.Configure()
@@ -93,8 +118,9 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 		Workload: workload.Config{
 			Name: c.Workload, Seed: c.Seed, KeyCount: c.Keys, MemberCount: c.Members,
 			KeysPerTransaction: c.KeysPerTransaction, ValueBytes: c.ValueBytes,
+			ProcessIndex: c.ProcessIndex, ProcessCount: c.ProcessCount,
 		},
-		ConfigPath: c.Config,
+		ConfigPath: c.Config, Distribution: distribution,
 		Cluster: localcluster.Options{
 			Directory: c.DataDir, StorageNodeCount: c.StorageNodes, CoordinatorCount: c.Coordinators,
 			ShardCount: c.Shards, IDRetention: c.IDRetention, StorageArguments: c.StorageFlag, Initialize: c.Store.createCluster,
@@ -113,7 +139,7 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitViolation, err)
 	case errors.Is(err, bench.ErrInvalidOptions), errors.Is(err, localcluster.ErrInvalidOptions):
 		return withExitCode(exitUsage, err)
-	case err != nil:
+	case err != nil, result == nil:
 		return err
 	}
 	return env.printResult(result, result.String())

@@ -22,12 +22,12 @@ const (
 )
 
 // preload commits the initial data. Each commit keeps its ID across retries, so it applies once.
-func (r *runner) preload(ctx context.Context) error {
-	return r.runBatches(ctx, "preload", r.generator.GeneratePreload(), func(commit *workload.Transaction) func(context.Context) error {
+func (r *runner) preload(ctx context.Context, commits iter.Seq[*workload.Transaction]) error {
+	return r.runBatches(ctx, "preload", commits, func(commit *workload.Transaction) func(context.Context) error {
 		var id uuid.UUID
 		return func(ctx context.Context) (err error) {
 			if id == uuid.Nil {
-				if id, err = r.drivers[0].newTransactionID(ctx, ""); err != nil {
+				if id, err = r.newLocalID(ctx, commit.Writes[0].Key); err != nil {
 					return err
 				}
 			}
@@ -46,8 +46,8 @@ func (r *runner) preload(ctx context.Context) error {
 
 // readBack reads every key with no session token, which shows that no acknowledged write was lost
 // and that every shard serves.
-func (r *runner) readBack(ctx context.Context) error {
-	return r.runBatches(ctx, "read-back", r.generator.GenerateReadBack(), func(read *workload.Transaction) func(context.Context) error {
+func (r *runner) readBack(ctx context.Context, reads iter.Seq[*workload.Transaction]) error {
+	return r.runBatches(ctx, "read-back", reads, func(read *workload.Transaction) func(context.Context) error {
 		return func(ctx context.Context) error { return r.newLibraryCaller().read(ctx, read).err }
 	})
 }

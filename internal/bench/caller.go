@@ -11,6 +11,9 @@ import (
 	"jubilee.example/jubilee/internal/workload"
 )
 
+// maxMoveCount bounds the rounds that a distributed check needs to follow a session.
+const maxMoveCount = 3
+
 // caller is a session whose calls are recorded in the history. It is not safe for concurrent use.
 type caller struct {
 	runner      *runner
@@ -18,6 +21,10 @@ type caller struct {
 	sessionID   uint64
 	driverIndex int
 	event       history.Event
+	// moveCount is the number of times that the session has moved between processes.
+	moveCount int
+	// isWriteAhead records intents whatever the recorder's mode, for calls that outlast a phase.
+	isWriteAhead bool
 }
 
 // newLibraryCaller returns a caller with no history that uses the library, whatever Options.Via is.
@@ -42,20 +49,42 @@ func (r *runner) newCaller(driverIndex int, token jubilee.Token) (*caller, error
 
 // handOff returns a caller on the next client that knows only the token of c. It therefore does
 // not settle the unknown commits of c. A refused token ends the run.
-func (c *caller) handOff() *caller {
-	recorder := c.runner.recorder
-	mark := recorder.MarkSession(c.sessionID)
+func (c *caller) handOff() *caller { return c.resumeToken(c.exportToken()) }
+
+func (c *caller) exportToken() MovedToken {
+	mark := c.runner.recorder.MarkSession(c.sessionID)
 	token := c.session.getToken()
 	if token != "" {
 		c.runner.tokenSizes.LoadOrStore(len(token), nil)
 	}
-	next, err := c.runner.newCaller(c.driverIndex+1, token)
+	return MovedToken{token, mark, c.moveCount}
+}
+
+func (c *caller) resumeToken(moved MovedToken) *caller {
+	next, err := c.runner.newCaller(c.driverIndex+1, moved.Token)
 	if err != nil {
 		c.runner.abort(err)
 		return c.runner.newLibraryCaller()
 	}
-	recorder.RecordHandOff(mark, next.sessionID)
+	next.moveCount = moved.MoveCount
+	c.runner.recorder.RecordHandOff(moved.Mark, next.sessionID)
 	return next
+}
+
+// exchangeSession offers the session of c to another process, and continues one from another process
+// if there is one. A session that has moved maxMoveCount times ends here.
+func (c *caller) exchangeSession() *caller {
+	if c.moveCount == maxMoveCount {
+		return c.resumeToken(MovedToken{})
+	}
+	own := c.exportToken()
+	offerToken(c.runner.outgoingTokens, MovedToken{own.Token, own.Mark, own.MoveCount + 1})
+	select {
+	case moved := <-c.runner.incomingTokens:
+		return c.resumeToken(moved)
+	default:
+		return c.resumeToken(own)
+	}
 }
 
 func (c *caller) read(ctx context.Context, transaction *workload.Transaction) reply {
@@ -75,6 +104,12 @@ func (c *caller) read(ctx context.Context, transaction *workload.Transaction) re
 
 // commit submits transaction once, and has an unknown outcome settled later.
 func (c *caller) commit(ctx context.Context, id uuid.UUID, transaction *workload.Transaction) reply {
+	if c.isWriteAhead || c.runner.recorder.IsWriteAhead() {
+		var err error
+		if id, err = c.runner.recordIntent(ctx, id, transaction); err != nil {
+			return newRefusal(failureUnavailable, err)
+		}
+	}
 	c.startEvent(history.KindCommit)
 	result := c.session.commit(ctx, id, transaction)
 	c.recordEvent(transaction, &result)
@@ -87,17 +122,44 @@ func (c *caller) commit(ctx context.Context, id uuid.UUID, transaction *workload
 	return result
 }
 
-func (c *caller) startEvent(kind history.Kind) {
-	c.event.Reset()
-	c.event.Kind, c.event.Session, c.event.Invoke = kind, c.sessionID, c.runner.recorder.GetTime()
+// newLocalID returns an ID on the shard of homeKey, without a call to a coordinator.
+func (r *runner) newLocalID(ctx context.Context, homeKey string) (uuid.UUID, error) {
+	if r.options.System != nil {
+		return uuid.Nil, nil
+	}
+	return r.libraries[0].newTransactionID(ctx, homeKey)
 }
 
-// recordEvent completes the event and records it. It reports whether the reply has one item per selector.
-func (c *caller) recordEvent(transaction *workload.Transaction, result *reply) bool {
-	event := &c.event
-	event.Return = c.runner.recorder.GetTime()
-	event.Outcome, event.ID, event.Version = result.outcome, result.id, uint64(result.version)
-	event.IsClosure, event.FailedConditionIndex = transaction.Kind == workload.Update, result.failedConditionIndex
+// recordIntent makes it durable that transaction is about to be submitted under id, or under a new ID
+// if that is zero. It returns the ID.
+func (r *runner) recordIntent(ctx context.Context, id uuid.UUID, transaction *workload.Transaction) (_ uuid.UUID, err error) {
+	if id == uuid.Nil {
+		if id, err = r.newLocalID(ctx, getHomeKey(r.options.IDs, transaction)); err != nil {
+			return id, err
+		}
+	}
+	now := r.recorder.GetTime()
+	event := history.Event{Kind: history.KindCommit, ID: id, Invoke: now, Return: now}
+	describeRequest(&event, transaction)
+	if err = r.recorder.RecordIntent(&event); err != nil {
+		r.abort(err)
+	}
+	return id, err
+}
+
+// recordRetry states, in write-ahead mode, that an update whose ID is aborted continues under the next.
+func (r *runner) recordRetry(ctx context.Context, aborted, next uuid.UUID, transaction *workload.Transaction) error {
+	if !r.recorder.IsWriteAhead() {
+		return nil
+	}
+	now := r.recorder.GetTime()
+	r.recorder.Record(&history.Event{Kind: history.KindCommit, Outcome: history.OutcomeAborted, ID: aborted, Invoke: now, Return: now})
+	_, err := r.recordIntent(ctx, next, transaction)
+	return err
+}
+
+func describeRequest(event *history.Event, transaction *workload.Transaction) {
+	event.IsClosure = transaction.Kind == workload.Update
 	for _, condition := range transaction.Conditions {
 		kind := history.FieldExists
 		if condition.Field == "" {
@@ -108,6 +170,20 @@ func (c *caller) recordEvent(transaction *workload.Transaction, result *reply) b
 	for index := range transaction.Writes {
 		event.Writes = appendHistoryWrites(event.Writes, &transaction.Writes[index])
 	}
+}
+
+func (c *caller) startEvent(kind history.Kind) {
+	c.event.Reset()
+	c.event.Kind, c.event.Session, c.event.Invoke = kind, c.sessionID, c.runner.recorder.GetTime()
+}
+
+// recordEvent completes the event and records it. It reports whether the reply has one item per selector.
+func (c *caller) recordEvent(transaction *workload.Transaction, result *reply) bool {
+	event := &c.event
+	event.Return = c.runner.recorder.GetTime()
+	event.Outcome, event.ID, event.Version = result.outcome, result.id, uint64(result.version)
+	event.FailedConditionIndex = result.failedConditionIndex
+	describeRequest(event, transaction)
 	isComplete := len(result.items) == len(transaction.Reads)
 	if isComplete && (result.outcome == history.OutcomeOK || result.outcome == history.OutcomeUnknown) {
 		for index := range result.items {

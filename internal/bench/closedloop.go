@@ -24,10 +24,7 @@ func (r *runner) runClosedLoop(ctx context.Context, concurrency int) (ClosedLoop
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.offerClosedLoop(ctx, concurrency, meter) })
 	if sleepContext(ctx, time.Until(meter.start)) == nil {
-		before := r.sampleCPU(ctx)
-		if sleepContext(ctx, time.Until(meter.end)) == nil {
-			result.CPU = subtractSamples(r.sampleCPU(ctx), before)
-		}
+		result.CPU = r.measureCPU(ctx, meter.end)
 	}
 	if err := group.Wait(); err != nil {
 		return result, err

@@ -22,6 +22,8 @@ type coordinatorDriver struct {
 	ids    string
 	// library generates random IDs locally. Unlike a UUID library, it tolerates a wrong wall clock.
 	library *libraryDriver
+	// recordRetry is runner.recordRetry.
+	recordRetry func(ctx context.Context, aborted, next uuid.UUID, transaction *workload.Transaction) error
 }
 
 func (d *coordinatorDriver) openSession(token jubilee.Token) (session, error) {
@@ -72,17 +74,18 @@ func (s *coordinatorSession) readReserved(ctx context.Context, selectors []workl
 
 func (s *coordinatorSession) commit(ctx context.Context, id uuid.UUID, transaction *workload.Transaction) reply {
 	if transaction.Kind == workload.Update {
-		return s.update(ctx, transaction)
+		return s.update(ctx, id, transaction)
 	}
 	return s.submit(ctx, id, transaction, convertSlice(transaction.Conditions, encodeCondition))
 }
 
 // update reads, and commits if the versions are unchanged. A false condition aborts its ID, so each
 // retry has a new one, for which it reserves the keys.
-func (s *coordinatorSession) update(ctx context.Context, transaction *workload.Transaction) reply {
-	for id := uuid.Nil; ; {
-		read := s.readReserved(ctx, transaction.Reads, id)
+func (s *coordinatorSession) update(ctx context.Context, id uuid.UUID, transaction *workload.Transaction) reply {
+	for reservationID := uuid.Nil; ; reservationID = id {
+		read := s.readReserved(ctx, transaction.Reads, reservationID)
 		if read.err != nil {
+			read.id = id
 			return read
 		}
 		result := s.submit(ctx, id, transaction, convertSlice(read.items, func(item jubilee.Item) *jubileev1.Condition {
@@ -93,7 +96,10 @@ func (s *coordinatorSession) update(ctx context.Context, transaction *workload.T
 			return result
 		}
 		var err error
-		if id, err = s.driver.newTransactionID(ctx, getHomeKey(s.driver.ids, transaction)); err != nil {
+		if id, err = s.driver.newTransactionID(ctx, getHomeKey(s.driver.ids, transaction)); err == nil {
+			err = s.driver.recordRetry(ctx, result.id, id, transaction)
+		}
+		if err != nil {
 			return newRefusal(failureConflict, fmt.Errorf("retry update after a conflict: %w", err))
 		}
 	}

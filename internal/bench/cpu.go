@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -26,16 +28,23 @@ type processCPU struct {
 
 // cpuSample holds the CPU time of all processes at one instant, in the order of the configuration.
 type cpuSample struct {
+	time                       time.Time
 	benchSeconds               float64
 	storageNodes, coordinators []processCPU
+	// shards is set for a cluster that is not temporary.
+	shards []admin.ShardReport
+}
+
+func readOwnCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
 // sampleCPU reads the nodes of a temporary cluster from the operating system, and the storage nodes
 // of any other from their status. Coordinators have no status.
 func (r *runner) sampleCPU(ctx context.Context) cpuSample {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	sample := cpuSample{benchSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}
+	sample := cpuSample{time: time.Now(), benchSeconds: readOwnCPUSeconds()}
 	if r.options.GetServerCPUTime != nil {
 		cpuTime, err := r.options.GetServerCPUTime()
 		sample.storageNodes = []processCPU{{name: "servers", seconds: cpuTime.Seconds(), isKnown: err == nil}}
@@ -49,7 +58,9 @@ func (r *runner) sampleCPU(ctx context.Context) cpuSample {
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	sample.storageNodes = convertSlice(c.administrator.GetClusterStatus(ctx, nil).Nodes, func(node admin.NodeReport) processCPU {
+	status := c.administrator.GetClusterStatus(ctx, nil)
+	sample.shards = status.Shards
+	sample.storageNodes = convertSlice(status.Nodes, func(node admin.NodeReport) processCPU {
 		return processCPU{
 			name: fmt.Sprintf("storage-%d", node.ID), seconds: node.Status.GetCpuSeconds(),
 			isKnown: node.Status != nil, runID: node.Status.GetProcessId(),
@@ -73,10 +84,11 @@ func readLocalCPU(node *localcluster.Node) processCPU {
 }
 
 func subtractSamples(after, before cpuSample) CPUUsage {
-	usage := CPUUsage{Bench: after.benchSeconds - before.benchSeconds}
+	usage := CPUUsage{Bench: after.benchSeconds - before.benchSeconds, Nodes: compareNodes(after, before)}
 	subtractNodes := func(after, before []processCPU) (seconds float64) {
-		for index, last := range after {
-			first := before[index]
+		firsts := indexByName(before)
+		for _, last := range after {
+			first := firsts[last.name]
 			switch {
 			case first.isKnown && last.isKnown && first.runID == last.runID:
 				seconds += last.seconds - first.seconds
@@ -91,4 +103,30 @@ func subtractSamples(after, before cpuSample) CPUUsage {
 	usage.StorageNodes = subtractNodes(after.storageNodes, before.storageNodes)
 	usage.Coordinators = subtractNodes(after.coordinators, before.coordinators)
 	return usage
+}
+
+// indexByName matches the nodes of two samples, between which nodes may join or leave.
+func indexByName(nodes []processCPU) map[string]processCPU {
+	byName := make(map[string]processCPU, len(nodes))
+	for _, node := range nodes {
+		byName[node.name] = node
+	}
+	return byName
+}
+
+// compareNodes ranks the storage nodes that ran from one sample to the other. It returns nil if none did.
+func compareNodes(after, before cpuSample) *NodeLoad {
+	var used []processCPU
+	firsts := indexByName(before.storageNodes)
+	for _, last := range after.storageNodes {
+		if first := firsts[last.name]; first.isKnown && last.isKnown && first.runID == last.runID {
+			used = append(used, processCPU{name: last.name, seconds: last.seconds - first.seconds})
+		}
+	}
+	if len(used) == 0 {
+		return nil
+	}
+	slices.SortFunc(used, func(a, b processCPU) int { return cmp.Compare(a.seconds, b.seconds) })
+	busiest, elapsedSeconds := used[len(used)-1], after.time.Sub(before.time).Seconds()
+	return &NodeLoad{len(used), used[len(used)/2].seconds / elapsedSeconds, busiest.seconds / elapsedSeconds, busiest.name}
 }

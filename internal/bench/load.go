@@ -49,10 +49,10 @@ type load struct {
 }
 
 // offerLoad offers rate transactions per second from now until the end of the window of meter, and
-// returns when all have ended.
-func (r *runner) offerLoad(ctx context.Context, rate float64, meter *meter) error {
+// returns when all have ended. share is this process's fraction of the run's load.
+func (r *runner) offerLoad(ctx context.Context, rate, share float64, meter *meter) error {
 	if r.options.AbandonRate != nil {
-		r.generator.SetAbandonedFraction(*r.options.AbandonRate / rate)
+		r.generator.SetAbandonedFraction(*r.options.AbandonRate * share / rate)
 	}
 	l := &load{runner: r, meter: meter}
 	var workers []chan job
@@ -164,7 +164,9 @@ func (l *load) executeChain(current *caller, scheduled job) *caller {
 			l.runner.repeater.enqueueWrites(transaction.Writes)
 		}
 		// Moving after a failure avoids a dead coordinator, and leaves an unknown commit to the settler.
-		if transaction.Next != nil || scheduled.shouldHandOff || (result.err != nil && !transaction.IsAbandoned) {
+		if scheduled.shouldHandOff && transaction.Next == nil && l.runner.outgoingTokens != nil {
+			current = current.exchangeSession()
+		} else if transaction.Next != nil || scheduled.shouldHandOff || (result.err != nil && !transaction.IsAbandoned) {
 			current = current.handOff()
 		}
 		if transaction.Next == nil {

@@ -78,7 +78,7 @@ func offerFakeLoad(t *testing.T, name string, options Options, fake *fakeDriver)
 		r = &runner{options: options, drivers: []driver{fake}, recorder: history.NewRecorder(io.Discard, history.RecorderOptions{})}
 		require.NoError(t, r.sizeWorkload())
 		meter := newMeter(time.Now().Add(time.Second), 10*time.Second)
-		require.NoError(t, r.offerLoad(t.Context(), 1000, meter))
+		require.NoError(t, r.offerLoad(t.Context(), 1000, 1, meter))
 		summary = meter.summarize()
 	})
 	return r, summary

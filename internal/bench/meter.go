@@ -3,6 +3,7 @@ package bench
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -87,6 +88,9 @@ type meter struct {
 	start, end time.Time
 	// scenario, if set, shapes the load and also receives every result.
 	scenario *scenario
+	// affected, if set, receives instead the transactions that touch affectedShards.
+	affected       *meter
+	affectedShards atomic.Pointer[shardSet]
 
 	mutex                    sync.Mutex
 	scheduled                *tally
@@ -106,6 +110,10 @@ func (m *meter) isInWindow(instant time.Time) bool {
 func (m *meter) addReply(transaction *workload.Transaction, result *reply, scheduledTime, endTime time.Time) {
 	if m.scenario != nil {
 		m.scenario.addReply(transaction, result, scheduledTime, endTime)
+	}
+	if shards := m.affectedShards.Load(); m.affected != nil && shards != nil && len(shards.listTouchedShards(transaction, result.id)) > 0 {
+		m.affected.addReply(transaction, result, scheduledTime, endTime)
+		return
 	}
 	latency := endTime.Sub(scheduledTime)
 	m.mutex.Lock()
@@ -139,6 +147,12 @@ func (m *meter) addUnstarted(failureClass string, count int64, scheduledTime tim
 	}
 	if m.isInWindow(scheduledTime) {
 		m.scheduled.failureCounts[failureClass] += count
+	}
+}
+
+func (m *meter) startIntervals() {
+	if m.takeInterval(); m.affected != nil {
+		m.affected.takeInterval()
 	}
 }
 

@@ -44,6 +44,9 @@ type Options struct {
 	// NodeLogDirectory, if set, names a new directory for the logs of the temporary cluster.
 	NodeLogDirectory string
 
+	// Distribution, if set, makes this run one of several processes. It needs ConfigPath.
+	Distribution *Distribution
+
 	// System, if set, is measured instead of a Jubilee cluster. It needs Workload.KeyCount and GetServerCPUTime.
 	System System
 	// GetServerCPUTime, if set, returns the total of all servers, and replaces the figures of the nodes.
@@ -132,6 +135,9 @@ func (o *Options) applyDefaults() {
 	o.RecoveryTimeout = cmp.Or(o.RecoveryTimeout, 2*time.Minute)
 	o.FaultInterval = cmp.Or(o.FaultInterval, 2*time.Second)
 	o.ShowProgress = o.ShowProgress || len(o.Faults) > 0
+	if o.Distribution != nil {
+		o.Distribution.Finish = cmp.Or(o.Distribution.Finish, FinishCheck)
+	}
 	if o.Log == nil {
 		o.Log = io.Discard
 	}
@@ -175,6 +181,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("faults are injected only into a temporary cluster, not into that of config %q", o.ConfigPath)
 	case slices.Contains(o.Faults, faults.KillCoordinator) && len(o.Faults) == 1 && o.Cluster.CoordinatorCount == 0:
 		return fmt.Errorf("fault %s needs a coordinator, but the coordinator count is 0", faults.KillCoordinator)
+	case o.Distribution != nil:
+		return o.Distribution.validate(o)
 	}
 	return nil
 }

@@ -77,5 +77,7 @@ func (p *repeater) commitWrites(writes []workload.Write) bool {
 	ctx, cancel := context.WithTimeout(p.ctx, p.runner.options.Timeout)
 	defer cancel()
 	transaction := &workload.Transaction{Kind: workload.Commit, Writes: writes}
-	return p.runner.newLibraryCaller().commit(ctx, uuid.Nil, transaction).outcome == history.OutcomeOK
+	current := p.runner.newLibraryCaller()
+	current.isWriteAhead = p.runner.options.Distribution != nil
+	return current.commit(ctx, uuid.Nil, transaction).outcome == history.OutcomeOK
 }

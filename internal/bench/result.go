@@ -50,6 +50,38 @@ func (s *Summary) formatLine() string {
 type Second struct {
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	Summary
+	// Affected is as in Result.
+	Affected *Summary  `json:"affected,omitempty"`
+	Nodes    *NodeLoad `json:"nodes,omitempty"`
+	// ProcessCount and BusiestProcessCores describe the load processes of a distributed run.
+	ProcessCount        int     `json:"processes,omitempty"`
+	BusiestProcessCores float64 `json:"busiest_process_cores,omitempty"`
+}
+
+func (s *Second) formatLines() string {
+	text := fmt.Sprintf("%6.1f s  %s", s.ElapsedSeconds, s.formatLine())
+	if s.Nodes != nil {
+		text += "  " + s.Nodes.formatLine()
+	}
+	if s.ProcessCount > 0 {
+		text += fmt.Sprintf("  %d processes, busiest %.2f cores", s.ProcessCount, s.BusiestProcessCores)
+	}
+	if s.Affected != nil {
+		text += "\naffected  " + s.Affected.formatLine()
+	}
+	return text
+}
+
+// NodeLoad compares the CPU use of the storage nodes that answered.
+type NodeLoad struct {
+	NodeCount    int     `json:"count"`
+	MedianCores  float64 `json:"median_cores"`
+	BusiestCores float64 `json:"busiest_cores"`
+	BusiestName  string  `json:"busiest"`
+}
+
+func (l *NodeLoad) formatLine() string {
+	return fmt.Sprintf("%d nodes, median %.2f cores, busiest %.2f (%s)", l.NodeCount, l.MedianCores, l.BusiestCores, l.BusiestName)
 }
 
 // CPUUsage is the user and system time of the timed run, in seconds.
@@ -59,7 +91,8 @@ type CPUUsage struct {
 	StorageNodes float64 `json:"storage_nodes"`
 	Coordinators float64 `json:"coordinators"`
 	// NotCounted names the processes whose time is missing in whole or in part.
-	NotCounted []string `json:"not_counted,omitempty"`
+	NotCounted []string  `json:"not_counted,omitempty"`
+	Nodes      *NodeLoad `json:"nodes,omitempty"`
 }
 
 func (u CPUUsage) getTotal() float64 { return u.Bench + u.StorageNodes + u.Coordinators }
@@ -104,13 +137,43 @@ type Result struct {
 	Timeline []Second        `json:"timeline,omitempty"`
 
 	ClosedLoops []ClosedLoopResult `json:"closed_loops,omitempty"`
+
+	// The rest describes a distributed run. Its Result repeats the last of Phases, and has a nil Report
+	// if the check is left for later.
+	Phases        []*Result `json:"phases,omitempty"`
+	Phase         string    `json:"phase,omitempty"`
+	ProcessCount  int       `json:"processes,omitempty"`
+	LostProcesses []int     `json:"lost_processes,omitempty"`
+	// Affected covers the transactions that touch AffectedShards. Summary then covers the others.
+	Affected       *Summary `json:"affected,omitempty"`
+	AffectedShards []int    `json:"affected_shards,omitempty"`
 }
 
 // String returns the result as a table.
 func (r *Result) String() string {
+	switch {
+	case len(r.Phases) == 0:
+		return fmt.Sprintf("%s\n%-12s%d transactions, %d violations, %d outcomes still unknown",
+			r.formatPhase(), "checked", r.CheckedTransactionCount, r.ViolationCount, r.Report.UnknownCount)
+	case r.Report == nil:
+		return r.formatPhases() + "not checked yet: run jubilee check on the histories"
+	default:
+		return r.formatPhases() + r.Report.String()
+	}
+}
+
+func (r *Result) formatPhases() string {
+	return strings.Join(convertSlice(r.Phases, (*Result).formatPhase), "\n\n") + "\n\n"
+}
+
+// formatPhase returns the rows of one timed run.
+func (r *Result) formatPhase() string {
 	var text strings.Builder
 	addRow := func(name, format string, arguments ...any) {
 		fmt.Fprintf(&text, "%-12s"+format+"\n", append([]any{name}, arguments...)...)
+	}
+	if r.Phase != "" {
+		addRow("phase", "%s, by %d processes; lost: %v", r.Phase, r.ProcessCount, r.LostProcesses)
 	}
 	addRow("workload", "%s via %s, %s IDs, %d keys, seed %d", r.Workload, r.Via, r.IDs, r.KeyCount, r.Seed)
 	addRow("cluster", "%d storage nodes, %d shards", r.StorageNodeCount, r.ShardCount)
@@ -125,14 +188,19 @@ func (r *Result) String() string {
 	for _, class := range slices.Sorted(maps.Keys(r.Failures)) {
 		addRow("", "%s", strings.TrimSpace(fmt.Sprintf("%d %s  %s", r.Failures[class], class, r.FailureExamples[class])))
 	}
+	if r.Affected != nil {
+		addRow("affected", "%s; these touch %d shards, and are not in the rows above", strings.TrimSpace(r.Affected.formatLine()), len(r.AffectedShards))
+	}
 	addRow("cores", "%.2f: bench %.2f, storage nodes %.2f, coordinators %.2f", r.CPU.getTotal()/r.DurationSeconds,
 		r.CPU.Bench/r.DurationSeconds, r.CPU.StorageNodes/r.DurationSeconds, r.CPU.Coordinators/r.DurationSeconds)
+	if r.CPU.Nodes != nil {
+		addRow("", "%s", r.CPU.Nodes.formatLine())
+	}
 	if len(r.CPU.NotCounted) > 0 {
 		addRow("", "not fully counted: %s", strings.Join(r.CPU.NotCounted, ", "))
 	}
 	if r.Scenario != nil {
 		r.Scenario.addRows(addRow)
 	}
-	addRow("checked", "%d transactions, %d violations, %d outcomes still unknown", r.CheckedTransactionCount, r.ViolationCount, r.Report.UnknownCount)
 	return strings.TrimSuffix(text.String(), "\n")
 }

@@ -47,6 +47,8 @@ type runner struct {
 	violations violationList
 	// tokenSizes has a key for each length of the non-empty session tokens that were handed off.
 	tokenSizes sync.Map
+	// outgoingTokens and incomingTokens move sessions between the processes of a distributed run.
+	outgoingTokens, incomingTokens chan MovedToken
 
 	// generator and random belong to the goroutine that schedules transactions.
 	generator     *workload.Generator
@@ -56,7 +58,8 @@ type runner struct {
 
 // Run preloads the data, offers the load, reads every key back and checks the history. It returns a
 // result only if the cluster served every key at the end and no answer broke a promise. After a
-// violation it keeps the history, whose path the error names.
+// violation it keeps the history, whose path the error names. In a distributed run, only process 0 has
+// a result.
 func Run(ctx context.Context, options Options) (*Result, error) {
 	options.applyDefaults()
 	if err := options.validate(); err != nil {
@@ -68,6 +71,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	if err := prepareOutputs(&options); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	if options.Distribution != nil {
+		return r.runDistributed(ctx)
 	}
 	historyPath := options.HistoryPath
 	if historyPath == "" {
@@ -143,24 +149,37 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.close()) }()
-	closeClients := sync.OnceFunc(r.closeClients)
+	closeClients, err := r.connect(ctx)
 	defer closeClients()
-	if err := r.openClients(); err != nil {
+	if err != nil {
 		return nil, err
+	}
+	return r.runSteps(ctx)
+}
+
+// connect opens the clients of r.cluster, which close when ctx ends. Call closeClients after an error too.
+func (r *runner) connect(ctx context.Context) (closeClients func(), err error) {
+	closeClients = sync.OnceFunc(r.closeClients)
+	if err := r.openClients(); err != nil {
+		return closeClients, err
 	}
 	context.AfterFunc(ctx, closeClients)
 	r.settler = newSettler(ctx, r.libraries[0].settleID, r.recorder, r.cluster.config.IDRetention)
 	r.repeater = newRepeater(ctx, r, r.cluster.config.ShardCount)
-	return r.runSteps(ctx)
+	return closeClients, nil
+}
+
+func (r *runner) stopBackgroundCalls() {
+	r.abort(nil)
+	r.repeater.group.Wait()
+	r.settler.group.Wait()
 }
 
 func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
 	defer heap.ReserveHeadroom(headroomBytes)()
-	defer r.settler.group.Wait()
-	defer r.repeater.group.Wait()
-	defer r.abort(nil)
+	defer r.stopBackgroundCalls()
 
-	if err := r.preload(ctx); err != nil {
+	if err := r.preload(ctx, r.generator.GeneratePreload()); err != nil {
 		return nil, err
 	}
 	rate := r.options.Rate
@@ -187,7 +206,7 @@ func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
 	for size := range r.tokenSizes.Range {
 		result.SessionTokenSizes = append(result.SessionTokenSizes, size.(int))
 	}
-	return result, r.readBack(ctx)
+	return result, r.readBack(ctx, r.generator.GenerateReadBack())
 }
 
 func (r *runner) openClients() error {
@@ -212,7 +231,7 @@ func (r *runner) openClients() error {
 			return err
 		}
 		for _, service := range services {
-			r.drivers = append(r.drivers, &coordinatorDriver{client: service, ids: r.options.IDs, library: library})
+			r.drivers = append(r.drivers, &coordinatorDriver{client: service, ids: r.options.IDs, library: library, recordRetry: r.recordRetry})
 		}
 	}
 	return nil
@@ -233,13 +252,8 @@ func (r *runner) checkHistory(ctx context.Context, path string) (*history.Report
 	if r.options.System == nil || r.options.System.HasVersions() {
 		report, err = history.CheckFiles(ctx, path)
 	}
-	findings := r.violations.explanations
-	if err == nil && report.ViolationCount > 0 {
-		findings = append(findings, report.String())
-	}
-	if len(findings) > 0 {
-		return nil, errors.Join(err, fmt.Errorf("%w with seed %d; the history is in %s\n%s",
-			ErrViolation, r.options.Workload.Seed, path, strings.Join(findings, "\n")))
+	if violation := r.explainViolations(report, path); violation != nil {
+		return nil, errors.Join(err, violation)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("check history: %w", err)
@@ -248,6 +262,18 @@ func (r *runner) checkHistory(ctx context.Context, path string) (*history.Report
 		r.logf("checked %d transactions in %.1f s", report.TransactionCount, time.Since(startTime).Seconds())
 	}
 	return report, nil
+}
+
+// explainViolations returns an error if report, which may be nil, or a direct assertion has a violation.
+func (r *runner) explainViolations(report *history.Report, historyPath string) error {
+	findings := r.violations.takeExplanations()
+	if report != nil && report.ViolationCount > 0 {
+		findings = append(findings, report.String())
+	}
+	if len(findings) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w with seed %d; the history is in %s\n%s", ErrViolation, r.options.Workload.Seed, historyPath, strings.Join(findings, "\n"))
 }
 
 // violationList keeps the first violations that the load asserts directly. It is safe for concurrent use.
@@ -262,4 +288,11 @@ func (l *violationList) add(violation error) {
 	if len(l.explanations) < history.MaxExplainedViolations {
 		l.explanations = append(l.explanations, violation.Error())
 	}
+}
+
+func (l *violationList) takeExplanations() (explanations []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	explanations, l.explanations = l.explanations, nil
+	return explanations
 }

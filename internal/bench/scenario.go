@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +15,6 @@ import (
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/localcluster"
-	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -51,10 +49,10 @@ const (
 type scenario struct {
 	runner *runner
 	phases [3]scenarioPhase
-	// node is the target of ScenarioKill and ScenarioPause. isAffected is indexed by shard.
+	// node is the target of ScenarioKill and ScenarioPause.
 	node           *localcluster.Node
 	affectedShards []int
-	isAffected     []bool
+	isAffected     shardSet
 
 	// These belong to the goroutine that schedules transactions.
 	nextCrashTime       time.Time
@@ -72,7 +70,7 @@ type scenarioPhase struct{ unaffected, affected *meter }
 // newScenario selects the target of the fault, from the seed.
 func (r *runner) newScenario(ctx context.Context) *scenario {
 	shardCount, seed := r.cluster.config.ShardCount, r.options.Workload.Seed
-	s := &scenario{runner: r, isAffected: make([]bool, shardCount), servedTimes: map[int]time.Time{}}
+	s := &scenario{runner: r, servedTimes: map[int]time.Time{}}
 	switch r.options.Scenario {
 	case ScenarioCutShard:
 		s.affectedShards = []int{int(seed % uint64(shardCount))}
@@ -85,9 +83,7 @@ func (r *runner) newScenario(ctx context.Context) *scenario {
 			}
 		}
 	}
-	for _, shard := range s.affectedShards {
-		s.isAffected[shard] = true
-	}
+	s.isAffected = newShardSet(shardCount, s.affectedShards)
 	return s
 }
 
@@ -135,33 +131,11 @@ func (s *scenario) countJob(transaction *workload.Transaction) {
 	}
 }
 
-// listAffectedShards returns the shards of the fault that hold a key or the status key of transaction.
-func (s *scenario) listAffectedShards(transaction *workload.Transaction, id uuid.UUID) (shards []int) {
-	if len(s.affectedShards) == 0 {
-		return nil
-	}
-	addShard := func(shard int) {
-		if s.isAffected[shard] {
-			shards = append(shards, shard)
-		}
-	}
-	for index := range transaction.Reads {
-		addShard(record.GetKeyShard(transaction.Reads[index].Key, len(s.isAffected)))
-	}
-	for index := range transaction.Conditions {
-		addShard(record.GetKeyShard(transaction.Conditions[index].Key, len(s.isAffected)))
-	}
-	for index := range transaction.Writes {
-		addShard(record.GetKeyShard(transaction.Writes[index].Key, len(s.isAffected)))
-	}
-	if id != uuid.Nil {
-		addShard(record.ConvertUUID(id).GetShard(len(s.isAffected)))
-	}
-	return shards
-}
-
 func (s *scenario) addReply(transaction *workload.Transaction, result *reply, scheduledTime, endTime time.Time) {
-	shards := s.listAffectedShards(transaction, result.id)
+	var shards []int
+	if len(s.affectedShards) > 0 {
+		shards = s.isAffected.listTouchedShards(transaction, result.id)
+	}
 	for _, phase := range s.phases {
 		target := phase.unaffected
 		if len(shards) > 0 {

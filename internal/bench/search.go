@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -33,6 +34,8 @@ var errNoRate = errors.New("no rate meets the latency and failure limits")
 
 // rateSearch finds the highest rate that meets the limits: it doubles, bisects and then confirms.
 type rateSearch struct {
+	// firstRate defaults to firstProbeRate.
+	firstRate float64
 	// runProbe offers rate for probeWarmup plus duration, and reports whether the limits were met.
 	runProbe func(rate float64, duration time.Duration) (bool, error)
 	// hasTimeFor reports whether a probe of duration is certain to end within maxSearchDuration.
@@ -64,7 +67,7 @@ func (s rateSearch) findRate() (float64, error) {
 
 // bracketRate returns a rate that passed and one that failed. Either is 0 if none was found.
 func (s rateSearch) bracketRate() (passing, failing float64, err error) {
-	for rate := float64(firstProbeRate); (passing == 0 || failing == 0) && rate >= minProbeRate && rate <= maxRate; {
+	for rate := cmp.Or(s.firstRate, firstProbeRate); (passing == 0 || failing == 0) && rate >= minProbeRate && rate <= maxRate; {
 		// Bisection never looks above a failing rate, so one stall must not decide it. The second try is
 		// longer, so that a stall counts for less.
 		isMet := false
@@ -88,23 +91,31 @@ func (s rateSearch) bracketRate() (passing, failing float64, err error) {
 }
 
 func (r *runner) searchRate(ctx context.Context) (float64, error) {
+	return r.searchRateWith(firstProbeRate, func(rate float64, warmup, duration time.Duration) (bool, error) {
+		meter := newMeter(time.Now().Add(warmup), duration)
+		return r.runProbe(ctx, rate, meter, func(ctx context.Context) error { return r.offerLoad(ctx, rate, 1, meter) })
+	})
+}
+
+func (r *runner) searchRateWith(firstRate float64, runProbe func(rate float64, warmup, duration time.Duration) (bool, error)) (float64, error) {
 	startTime := time.Now()
 	scaleDuration := func(duration time.Duration) time.Duration {
 		return time.Duration(float64(duration) * r.options.SearchDuration.Seconds() / maxSearchDuration.Seconds())
 	}
 	return rateSearch{
+		firstRate: firstRate,
 		hasTimeFor: func(duration time.Duration) bool {
 			longestDrain := maxResubmissionDelay + r.options.SlowWriterDelay + r.options.Timeout
 			return time.Since(startTime)+scaleDuration(probeWarmup+duration+longestDrain) <= r.options.SearchDuration
 		},
 		runProbe: func(rate float64, duration time.Duration) (bool, error) {
-			return r.runProbe(ctx, rate, newMeter(time.Now().Add(scaleDuration(probeWarmup)), scaleDuration(duration)))
+			return runProbe(rate, scaleDuration(probeWarmup), scaleDuration(duration))
 		},
 	}.findRate()
 }
 
 // runProbe stops early once it cannot pass, which saves time and spares the next probe a backlog.
-func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter) (isMet bool, err error) {
+func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter, offerLoad func(context.Context) error) (isMet bool, err error) {
 	const checkInterval = 250 * time.Millisecond
 	probeContext, stopProbe := context.WithCancel(ctx)
 	defer stopProbe()
@@ -118,7 +129,7 @@ func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter) (isMe
 			}
 		}
 	}()
-	isStopped := r.offerLoad(probeContext, rate, meter) != nil
+	isStopped := offerLoad(probeContext) != nil
 	if ctx.Err() != nil {
 		return false, context.Cause(ctx)
 	}

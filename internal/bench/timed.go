@@ -13,8 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/faults"
 )
 
-// runTimed offers rate for the warm-up and the timed run, with no gap between them.
-func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
+func (r *runner) newResult(rate float64) *Result {
 	options := &r.options
 	result := &Result{
 		Workload: options.Workload.Name, Via: options.Via, IDs: options.IDs, Seed: options.Workload.Seed,
@@ -24,6 +23,24 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 	if r.cluster != nil {
 		result.StorageNodeCount, result.ShardCount = len(r.cluster.config.StorageNodes), r.cluster.config.ShardCount
 	}
+	return result
+}
+
+// completeResult adds the figures of meter to a result that has its CPU time.
+func (r *runner) completeResult(result *Result, meter *meter) {
+	result.Summary = meter.summarize()
+	result.MeetsLimits = r.options.meetsLimits(result.Summary)
+	totalRate := result.TransactionsPerSecond
+	if meter.affected != nil {
+		result.Affected = new(meter.affected.summarize())
+		totalRate += result.Affected.TransactionsPerSecond
+	}
+	result.TransactionsPerCoreSecond = result.CPU.getPerCoreRate(totalRate, meter.end.Sub(meter.start))
+}
+
+// runTimed offers rate for the warm-up and the timed run, with no gap between them.
+func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
+	options, result := &r.options, r.newResult(rate)
 	r.logf("offering %.0f transactions/s: %s of warm-up, then %s timed", rate, options.Warmup, options.Duration)
 	var phases *scenario
 	if options.Scenario != "" {
@@ -34,18 +51,18 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 		phases.attachTo(meter)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.offerLoad(ctx, rate, meter) })
+	group.Go(func() error { return r.offerLoad(ctx, rate, 1, meter) })
 	if sleepContext(ctx, time.Until(meter.start)) == nil {
 		if options.OnTimedRunStart != nil {
 			options.OnTimedRunStart()
 		}
 		group.Go(func() (err error) {
-			result.CPU, err = r.measureCPU(ctx, meter.end)
+			result.CPU, err = r.profileCPU(ctx, meter.end)
 			return err
 		})
 		if options.ShowProgress {
 			group.Go(func() error {
-				result.Timeline = r.reportProgress(ctx, meter)
+				result.Timeline = r.reportProgress(ctx, meter, progressHooks{})
 				return nil
 			})
 		}
@@ -65,16 +82,14 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if result.Summary = meter.summarize(); phases != nil {
+	if r.completeResult(result, meter); phases != nil {
 		result.Scenario = phases.summarize()
 	}
-	result.MeetsLimits = options.meetsLimits(result.Summary)
-	result.TransactionsPerCoreSecond = result.CPU.getPerCoreRate(result.TransactionsPerSecond, options.Duration)
 	return result, nil
 }
 
-// measureCPU returns the CPU time from now until endTime, and profiles this process if asked to.
-func (r *runner) measureCPU(ctx context.Context, endTime time.Time) (usage CPUUsage, err error) {
+// profileCPU is measureCPU that profiles this process if asked to.
+func (r *runner) profileCPU(ctx context.Context, endTime time.Time) (usage CPUUsage, err error) {
 	if path := r.options.CPUProfilePath; path != "" {
 		file, createErr := os.Create(path)
 		if createErr != nil {
@@ -86,25 +101,12 @@ func (r *runner) measureCPU(ctx context.Context, endTime time.Time) (usage CPUUs
 		}
 		defer pprof.StopCPUProfile()
 	}
-	before := r.sampleCPU(ctx)
-	if err := sleepContext(ctx, time.Until(endTime)); err != nil {
-		return usage, err
-	}
-	return subtractSamples(r.sampleCPU(ctx), before), nil
+	return r.measureCPU(ctx, endTime), context.Cause(ctx)
 }
 
-// reportProgress logs and returns the transactions that end in each second of the window of meter.
-func (r *runner) reportProgress(ctx context.Context, meter *meter) (timeline []Second) {
-	meter.takeInterval()
-	for previous := time.Now(); previous.Before(meter.end); {
-		nextSecond := previous.Sub(meter.start).Truncate(time.Second) + time.Second
-		if sleepContext(ctx, min(time.Until(meter.start.Add(nextSecond)), time.Until(meter.end))) != nil {
-			break
-		}
-		now := time.Now()
-		second := Second{ElapsedSeconds: now.Sub(meter.start).Seconds(), Summary: meter.takeInterval().summarize(now.Sub(previous))}
-		r.logf("%6.1f s  %s", second.ElapsedSeconds, second.formatLine())
-		timeline, previous = append(timeline, second), now
-	}
-	return timeline
+// measureCPU returns the CPU time from now until endTime, or until ctx ends.
+func (r *runner) measureCPU(ctx context.Context, endTime time.Time) CPUUsage {
+	before := r.sampleCPU(ctx)
+	_ = sleepContext(ctx, time.Until(endTime))
+	return subtractSamples(r.sampleCPU(ctx), before)
 }

@@ -3,9 +3,6 @@ package history
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"os"
 	"slices"
 	"sync"
 )
@@ -20,12 +17,22 @@ import (
 type checker struct {
 	workerCount, partitionCount int
 
+	// hasRemoteKeys leaves the accesses to distributedChecker.shuffleKeys.
+	hasRemoteKeys bool
+
+	files    []*parsedFile
 	frames   []loadedFrame
 	rows     []eventRow
 	ids      *partitioned[idRecord]
 	accesses *partitioned[access]
 	sessions *partitioned[sessionRecord]
+	versions *partitioned[versionRecord]
 	counts   []workerCounts
+
+	progress        map[sessionKey]*sessionProgress
+	orderedProgress []*sessionProgress
+	// importedFloors has the floors of the tokens that come from the files of other peers.
+	importedFloors map[Mark]uint64
 
 	// mutex guards the rest, which few events touch.
 	mutex sync.Mutex
@@ -39,7 +46,8 @@ type checker struct {
 
 type workerCounts struct {
 	Report
-	_ [64]byte // Keeps the workers on separate cache lines.
+	accessCount int
+	_           [64]byte // Keeps the workers on separate cache lines.
 }
 
 // finding is a violation whose text is built only if it is among the earliest.
@@ -51,34 +59,32 @@ type finding struct {
 // CheckFiles checks the history that the files at paths form together. An error means that there
 // is no verdict; violations are in the Report.
 func CheckFiles(ctx context.Context, paths ...string) (*Report, error) {
-	files := make([]File, len(paths))
-	for index, path := range paths {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return nil, fmt.Errorf("read history: %w", err)
-		}
-		files[index] = File{Name: path, Data: data}
+	files, err := ReadFiles(paths...)
+	if err != nil {
+		return nil, err
 	}
 	return Check(ctx, files...)
 }
 
 // Check is CheckFiles for files in memory.
 func Check(ctx context.Context, files ...File) (*Report, error) {
-	if len(files) == 0 {
-		return nil, errors.New("check history: no file was given")
-	}
 	c, err := newChecker(files)
 	if err != nil {
 		return nil, err
 	}
-	for _, runStage := range []func(context.Context) error{
-		c.loadEvents, c.resolveOutcomes, c.checkKeys, c.propagateFloors, c.judgeEvents,
-	} {
+	if err := runStages(ctx, c.loadEvents, c.resolveOutcomes, c.checkKeys, c.groupSessions, c.propagateFloors, c.judgeEvents); err != nil {
+		return nil, err
+	}
+	return mergeReports([]partialReport{c.buildPartialReport()}), nil
+}
+
+func runStages(ctx context.Context, stages ...func(context.Context) error) error {
+	for _, runStage := range stages {
 		if err := runStage(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return c.buildReport(), nil
+	return nil
 }
 
 func (c *checker) judgeEvents(ctx context.Context) error {
@@ -150,21 +156,20 @@ func (c *checker) keepEarliestFindings() {
 	c.findings = c.findings[:min(len(c.findings), MaxExplainedViolations)]
 }
 
-func (c *checker) buildReport() *Report {
-	report := &Report{ViolationCount: c.violationCount, Violations: []Violation{}}
-	for _, counts := range c.counts {
-		report.ReadCount += counts.ReadCount
-		report.CommitCount += counts.CommitCount
-		report.FailedConditionCount += counts.FailedConditionCount
-		report.UnknownCount += counts.UnknownCount
-		report.SkippedCount += counts.SkippedCount
-		report.WrittenKeyCount += counts.WrittenKeyCount
-		report.ReadBackKeyCount += counts.ReadBackKeyCount
+func (c *checker) buildPartialReport() partialReport {
+	report := partialReport{Counts: Report{ViolationCount: c.violationCount}}
+	for index := range c.counts {
+		report.Counts.addCounts(&c.counts[index].Report)
 	}
-	report.TransactionCount = report.ReadCount + report.CommitCount + report.FailedConditionCount
+	for _, file := range c.files {
+		report.ClockErrorsMs = append(report.ClockErrorsMs, file.clock.listErrors()...)
+		if report.Counts.RecoveredCount += file.recoveredCount; file.isRecovered {
+			report.Counts.CrashedProcessCount++
+		}
+	}
 	c.keepEarliestFindings()
 	for _, finding := range c.findings {
-		report.Violations = append(report.Violations, finding.explain())
+		report.Violations = append(report.Violations, timedViolation{c.rows[finding.event].start, finding.explain()})
 	}
 	return report
 }

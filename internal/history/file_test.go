@@ -53,7 +53,7 @@ func TestMalformedHistoriesAreErrors(t *testing.T) {
 	encodeEvent := func(event Event) []File { return []File{EncodeEvents(RecorderOptions{}, []Event{event})} }
 	for expected, files := range map[string][]File{
 		"frames hold 0 events":                            {{Data: slices.Concat(file.Data[:frames[1].offset], frames[2].data)}},
-		"format version 9 is not the supported version 1": {{Data: []byte(fileMagic + "\x09")}},
+		"format version 9 is outside the supported versions 1 to 2": {{Data: []byte(fileMagic + "\x09")}},
 		"no file was given":                               nil,
 		"not a history file":                              {{Data: []byte("{}")}},
 		"process 0 is also that of":                       {file, file},

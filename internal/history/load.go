@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"time"
@@ -52,57 +53,64 @@ type eventRow struct {
 	hasGaps, hasAfter bool
 }
 
-// loadedFrame is an event frame, with the conversion of its process's times.
+// loadedFrame is an event frame, with the index of its first event.
 type loadedFrame struct {
 	frame
 	file       *parsedFile
 	firstEvent eventIndex
-	// startOffset and endOffset convert a time to a lower and an upper bound of true time.
-	startOffset, endOffset time.Duration
+}
+
+func newEmptyChecker() *checker {
+	return &checker{resubmissions: map[eventIndex][]eventIndex{}, gaps: map[eventIndex][]interval{}}
 }
 
 func newChecker(files []File) (*checker, error) {
-	c := &checker{resubmissions: map[eventIndex][]eventIndex{}, gaps: map[eventIndex][]interval{}}
-	var origin time.Time
-	fileNames := map[uint32]string{}
+	parsed, err := parseFiles(files)
+	if err != nil {
+		return nil, err
+	}
+	return newFileChecker(parsed, parsed[0].options.StartTime, len(parsed))
+}
+
+// newFileChecker returns the checker of files, which belong to a history of totalFileCount files.
+func newFileChecker(files []*parsedFile, origin time.Time, totalFileCount int) (*checker, error) {
+	c := newEmptyChecker()
+	c.files = files
 	eventCount := 0
-	for index, file := range files {
-		parsed, err := parseFile(file)
-		if err != nil {
-			return nil, fmt.Errorf("read history %q: %w", file.Name, err)
+	for _, file := range files {
+		if totalFileCount == 1 {
+			file.options.ClockError, file.clockSamples = 0, nil
+		} else if file.options.ClockError == 0 && len(file.clockSamples) == 0 {
+			return nil, fmt.Errorf("read history %q: ClockError is 0, but must be positive in a history of %d files", file.name, totalFileCount)
 		}
-		options := parsed.options
-		if other, isUsed := fileNames[options.Process]; isUsed {
-			return nil, fmt.Errorf("read history %q: process %d is also that of %q", file.Name, options.Process, other)
+		isDistant := func(sample ClockSample) bool { return sample.Reference.Sub(origin).Abs() > maxTime }
+		if isDistant(ClockSample{Reference: file.options.StartTime}) || slices.ContainsFunc(file.clockSamples, isDistant) {
+			return nil, fmt.Errorf("read history %q: start time or a clock sample differs by more than %v from that of the first file", file.name, time.Duration(maxTime))
 		}
-		fileNames[options.Process] = file.Name
-		if len(files) == 1 {
-			options.ClockError = 0
-		} else if options.ClockError == 0 {
-			return nil, fmt.Errorf("read history %q: ClockError is 0, but must be positive in a history of %d files", file.Name, len(files))
-		}
-		if index == 0 {
-			origin = options.StartTime
-		}
-		offset := options.StartTime.Sub(origin)
-		if offset.Abs() > maxTime {
-			return nil, fmt.Errorf("read history %q: start time differs by %v from that of %q", file.Name, offset, files[0].Name)
-		}
-		for _, frame := range parsed.frames {
-			c.frames = append(c.frames, loadedFrame{
-				frame, parsed, eventIndex(eventCount), offset - options.ClockError, offset + options.ClockError,
-			})
+		file.clock = newClock(file, origin)
+		for _, frame := range file.frames {
+			c.frames = append(c.frames, loadedFrame{frame, file, eventIndex(eventCount)})
 			eventCount += frame.getEventCount()
 		}
 	}
 	if eventCount > math.MaxUint32 {
 		return nil, fmt.Errorf("read history: %d events exceed the limit %d", eventCount, math.MaxUint32)
 	}
-	c.partitionCount = min(1+eventCount/eventsPerPartition, maxPartitionCount)
-	c.workerCount = min(runtime.GOMAXPROCS(0), c.partitionCount)
 	c.rows = make([]eventRow, eventCount)
-	c.counts = make([]workerCounts, c.workerCount)
+	c.sizePartitions(eventCount)
 	return c, nil
+}
+
+// sizePartitions keeps the counts so far. eventCount never falls from one call to the next.
+func (c *checker) sizePartitions(eventCount int) {
+	c.partitionCount = min(1+eventCount/eventsPerPartition, maxPartitionCount)
+	c.workerCount = max(len(c.counts), min(runtime.GOMAXPROCS(0), c.partitionCount))
+	c.counts = append(c.counts, make([]workerCounts, c.workerCount-len(c.counts))...)
+}
+
+func (r *eventRow) initialize(event *Event, offset int) {
+	r.offset, r.kind, r.outcome, r.hasAfter = uint32(offset), event.Kind, event.Outcome, len(event.After) > 0
+	r.high.Store(infinity)
 }
 
 // decodeEvents verifies f and visits its events, with their offsets and those of their elements.
@@ -133,9 +141,9 @@ func (c *checker) loadEvents(ctx context.Context) error {
 		frame := &c.frames[frameIndex]
 		return frame.decodeEvents(func(index eventIndex, offset int, event *Event, elementOffsets []int) {
 			row := &c.rows[index]
-			row.start, row.end = event.Invoke+frame.startOffset, event.Return+frame.endOffset
-			row.offset, row.kind, row.outcome, row.hasAfter = uint32(offset), event.Kind, event.Outcome, len(event.After) > 0
-			row.high.Store(infinity)
+			row.initialize(event, offset)
+			row.start, _ = frame.file.clock.getBounds(event.Invoke)
+			_, row.end = frame.file.clock.getBounds(event.Return)
 			if event.Outcome == OutcomeOK {
 				row.version = event.Version
 			}
@@ -150,14 +158,22 @@ func (c *checker) loadEvents(ctx context.Context) error {
 				c.sessions.addRecord(worker, mixBits(session.session^uint64(session.process)<<32),
 					sessionRecord{session, event.Invoke, event.Return, index})
 			}
-			visitElements(event, func(key string, kind accessKind, element int) {
-				hash := xxhash.Sum64String(key)
-				c.accesses.addRecord(worker, hash, access{uint32(hash), index, uint32(frameIndex), uint32(elementOffsets[element]), kind})
-			})
+			if c.hasRemoteKeys {
+				c.counts[worker].accessCount += len(elementOffsets)
+			} else {
+				c.addAccesses(worker, frameIndex, index, event, elementOffsets)
+			}
 			if event.Outcome == OutcomeFailedCondition && getFailedIndex(event) < 0 {
 				c.counts[worker].SkippedCount++
 			}
 		})
+	})
+}
+
+func (c *checker) addAccesses(worker, frameIndex int, index eventIndex, event *Event, elementOffsets []int) {
+	visitElements(event, func(key string, kind accessKind, element int) {
+		hash := xxhash.Sum64String(key)
+		c.accesses.addRecord(worker, hash, access{uint32(hash), index, uint32(frameIndex), uint32(elementOffsets[element]), kind})
 	})
 }
 

@@ -23,6 +23,8 @@ func isSameTransaction(a, b *idRecord) bool {
 	return a.id == b.id && (a.id != uuid.Nil || a.event == b.event)
 }
 
+const sharedVersionSummary = "two transactions have one version, so their order is undefined"
+
 type versionRecord struct {
 	version uint64
 	event   eventIndex
@@ -30,7 +32,7 @@ type versionRecord struct {
 
 // resolveOutcomes gives each submission its role, and requires distinct versions of distinct IDs.
 func (c *checker) resolveOutcomes(ctx context.Context) error {
-	versions := newPartitioned(c.workerCount, c.partitionCount, func(a, b versionRecord) int {
+	c.versions = newPartitioned(c.workerCount, c.partitionCount, func(a, b versionRecord) int {
 		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.event, b.event))
 	})
 	// Findings are ordered by the times of rows, which other workers change during this stage.
@@ -40,7 +42,7 @@ func (c *checker) resolveOutcomes(ctx context.Context) error {
 		visitGroups(records, isSameTransaction, func(group []idRecord) {
 			resolver.resolveTransaction(group)
 			if version := c.rows[group[0].event].version; version != 0 {
-				versions.addRecord(worker, mixBits(version), versionRecord{version, group[0].event})
+				c.versions.addRecord(worker, mixBits(version), versionRecord{version, group[0].event})
 			}
 		})
 		findings[worker] = append(findings[worker], resolver.findings...)
@@ -51,11 +53,10 @@ func (c *checker) resolveOutcomes(ctx context.Context) error {
 	for _, finding := range slices.Concat(findings...) {
 		c.addFinding(finding.event, finding.explain)
 	}
-	return versions.processPartitions(ctx, func(_ int, records []versionRecord) {
+	return c.versions.processPartitions(ctx, func(_ int, records []versionRecord) {
 		for index := 1; index < len(records); index++ {
 			if previous, current := records[index-1], records[index]; previous.version == current.version {
-				c.addFinding(current.event, c.deferViolation(Serializability,
-					"two transactions have one version, so their order is undefined", previous.event, current.event))
+				c.addFinding(current.event, c.deferViolation(Serializability, sharedVersionSummary, previous.event, current.event))
 			}
 		}
 	})

@@ -21,7 +21,8 @@ type RecorderOptions struct {
 	// Process differs among the files of one history.
 	Process uint32
 	// ClockError bounds the difference between true time and StartTime plus GetTime, for the whole
-	// run. It must be positive in a history of several files, and is not used in one of one file.
+	// run. It must be positive in a history of several files, unless the file has clock samples. It
+	// is not used in one of one file.
 	ClockError time.Duration
 	// StartTime is the origin of GetTime. The default is the current time.
 	StartTime time.Time
@@ -35,6 +36,8 @@ type Recorder struct {
 	// recentBuffers points into buffers. It keeps each processor on the buffer that is in its cache.
 	recentBuffers sync.Pool
 	file          *os.File // Set if the Recorder owns its output.
+
+	writeAhead writeAheadLog
 
 	outputMutex sync.Mutex // Taken once per block.
 	output      io.Writer
@@ -107,12 +110,10 @@ func (r *Recorder) Record(event *Event) {
 // Close writes the buffered events and the trailer that marks the file as complete. Every call of
 // Record must have returned.
 func (r *Recorder) Close() error {
-	for index := range r.buffers {
-		r.flushBuffer(&r.buffers[index])
-	}
+	r.flushBuffers()
 	r.writeBytes(sealFrame(binary.AppendUvarint(startFrame(nil, frameTrailer), r.eventCount)), 0)
 	if r.file != nil {
-		r.err = errors.Join(r.err, r.file.Close())
+		r.err = errors.Join(r.err, r.file.Sync(), r.file.Close())
 	}
 	if r.err != nil {
 		return fmt.Errorf("write history: %w", r.err)
@@ -120,10 +121,18 @@ func (r *Recorder) Close() error {
 	return nil
 }
 
+func (r *Recorder) flushBuffers() {
+	for index := range r.buffers {
+		buffer := &r.buffers[index]
+		buffer.Lock()
+		r.flushBuffer(buffer)
+		buffer.Unlock()
+	}
+}
+
 func (r *Recorder) flushBuffer(buffer *eventBuffer) {
 	if buffer.eventCount > 0 {
-		buffer.frame = binary.LittleEndian.AppendUint32(buffer.frame, uint32(buffer.eventCount))
-		r.writeBytes(sealFrame(buffer.frame), buffer.eventCount)
+		r.writeBytes(buffer.sealEvents(), buffer.eventCount)
 		buffer.eventCount = 0
 	}
 }

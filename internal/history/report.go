@@ -1,8 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 )
 
 // MaxExplainedViolations bounds Report.Violations.
@@ -52,10 +55,61 @@ type Report struct {
 	WrittenKeyCount int `json:"written_keys"`
 	// ReadBackKeyCount counts those that were read whole after all their writes were acknowledged.
 	ReadBackKeyCount int `json:"read_back_keys"`
+	// CrashedProcessCount counts the files that end early, in write-ahead mode. They lack the last reads
+	// of their process. RecoveredCount counts the transactions of which they hold only the request, so
+	// that the reads of a closure and the order within the session are not checked.
+	CrashedProcessCount int `json:"crashed_processes"`
+	RecoveredCount      int `json:"recovered_transactions"`
+	// The clock errors bound how far a recorded time may be from true time. They are 0 for one file.
+	MedianClockErrorMs float64 `json:"clock_error_median_ms"`
+	MaxClockErrorMs    float64 `json:"clock_error_max_ms"`
 	// ViolationCount counts the events that break a promise.
 	ViolationCount int `json:"violations"`
 	// Violations explains the earliest of them.
 	Violations []Violation `json:"counterexamples"`
+}
+
+func (r *Report) addCounts(other *Report) {
+	r.ReadCount += other.ReadCount
+	r.CommitCount += other.CommitCount
+	r.FailedConditionCount += other.FailedConditionCount
+	r.UnknownCount += other.UnknownCount
+	r.SkippedCount += other.SkippedCount
+	r.WrittenKeyCount += other.WrittenKeyCount
+	r.ReadBackKeyCount += other.ReadBackKeyCount
+	r.CrashedProcessCount += other.CrashedProcessCount
+	r.RecoveredCount += other.RecoveredCount
+	r.ViolationCount += other.ViolationCount
+}
+
+// partialReport is what one checker found. Its fields are exported for encoding/gob.
+type partialReport struct {
+	Counts        Report
+	ClockErrorsMs []float64
+	Violations    []timedViolation
+}
+
+type timedViolation struct {
+	Start     time.Duration
+	Violation Violation
+}
+
+func mergeReports(parts []partialReport) *Report {
+	report := &Report{Violations: []Violation{}}
+	var clockErrors []float64
+	var violations []timedViolation
+	for _, part := range parts {
+		report.addCounts(&part.Counts)
+		clockErrors, violations = append(clockErrors, part.ClockErrorsMs...), append(violations, part.Violations...)
+	}
+	report.TransactionCount = report.ReadCount + report.CommitCount + report.FailedConditionCount
+	slices.Sort(clockErrors)
+	report.MedianClockErrorMs, report.MaxClockErrorMs = clockErrors[len(clockErrors)/2], clockErrors[len(clockErrors)-1]
+	slices.SortStableFunc(violations, func(a, b timedViolation) int { return cmp.Compare(a.Start, b.Start) })
+	for _, timed := range violations[:min(len(violations), MaxExplainedViolations)] {
+		report.Violations = append(report.Violations, timed.Violation)
+	}
+	return report
 }
 
 func (r *Report) String() string {
@@ -67,5 +121,11 @@ func (r *Report) String() string {
 		r.TransactionCount, r.ReadCount, r.CommitCount, r.FailedConditionCount, r.ViolationCount)
 	fmt.Fprintf(&text, "%d of %d written keys read back; %d unknown transactions; %d observations checked in part",
 		r.ReadBackKeyCount, r.WrittenKeyCount, r.UnknownCount, r.SkippedCount)
+	if r.MaxClockErrorMs > 0 {
+		fmt.Fprintf(&text, "\nclock error bound: median %.2f ms, max %.2f ms", r.MedianClockErrorMs, r.MaxClockErrorMs)
+	}
+	if r.CrashedProcessCount > 0 {
+		fmt.Fprintf(&text, "\n%d processes crashed; %d transactions recovered from their requests", r.CrashedProcessCount, r.RecoveredCount)
+	}
 	return text.String()
 }

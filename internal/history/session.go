@@ -78,27 +78,37 @@ func (s *sessionProgress) getFloor(limit time.Duration) sessionFloor {
 	return s.completions[count-1].floor
 }
 
-// propagateFloors sets the floor of each row. Each read takes the lowest position that it can: all
-// constraints on later events are lower bounds, so no other choice admits more histories.
-func (c *checker) propagateFloors(ctx context.Context) error {
+// groupSessions finds the calls of each session.
+func (c *checker) groupSessions(ctx context.Context) error {
 	found := make([][]*sessionProgress, c.workerCount)
 	err := c.sessions.processPartitions(ctx, func(worker int, records []sessionRecord) {
 		visitGroups(records, func(a, b *sessionRecord) bool { return a.sessionKey == b.sessionKey }, func(group []sessionRecord) {
-			session := &sessionProgress{records: group, completions: make([]completion, 0, len(group))}
-			c.advanceToHandOff(session, never)
-			found[worker] = append(found[worker], session)
+			found[worker] = append(found[worker], &sessionProgress{records: group, completions: make([]completion, 0, len(group))})
 		})
+	})
+	c.orderedProgress = slices.Concat(found...)
+	c.progress = make(map[sessionKey]*sessionProgress, len(c.orderedProgress))
+	for _, session := range c.orderedProgress {
+		c.progress[session.records[0].sessionKey] = session
+	}
+	return err
+}
+
+// propagateFloors sets the floor of each row. Each read takes the lowest position that it can: all
+// constraints on later events are lower bounds, so no other choice admits more histories.
+func (c *checker) propagateFloors(ctx context.Context) error {
+	ordered := c.orderedProgress
+	err := runParallel(ctx, c.workerCount, len(ordered), func(_, index int) error {
+		session := ordered[index]
+		*session = sessionProgress{records: session.records, completions: session.completions[:0]}
+		c.advanceToHandOff(session, never)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	ordered := slices.Concat(found...)
-	sessions := make(map[sessionKey]*sessionProgress, len(ordered))
 	for _, session := range ordered {
-		sessions[session.records[0].sessionKey] = session
-	}
-	for _, session := range ordered {
-		if err := cmp.Or(ctx.Err(), c.finishSession(session, sessions)); err != nil {
+		if err := cmp.Or(ctx.Err(), c.finishSession(session)); err != nil {
 			return err
 		}
 	}
@@ -131,7 +141,7 @@ func (c *checker) processCall(session *sessionProgress, merged sessionFloor) {
 
 // finishSession processes the rest of first, and the parts of other sessions that its hand-offs
 // need. A chain of hand-offs can be as long as the history, hence the explicit stack.
-func (c *checker) finishSession(first *sessionProgress, sessions map[sessionKey]*sessionProgress) error {
+func (c *checker) finishSession(first *sessionProgress) error {
 	type goal struct {
 		session *sessionProgress
 		limit   time.Duration
@@ -145,9 +155,9 @@ func (c *checker) finishSession(first *sessionProgress, sessions map[sessionKey]
 		}
 		index := session.records[session.processedCount].event
 		event, _ := c.decodeEvent(index)
-		switch source := sessions[sessionKey{event.Source.Process, event.Source.Session}]; {
+		switch source := c.progress[sessionKey{event.Source.Process, event.Source.Session}]; {
 		case source == nil:
-			c.processCall(session, sessionFloor{})
+			c.processCall(session, sessionFloor{c.importedFloors[event.Source], index})
 		case source.hasProcessed(event.Source.Time):
 			c.processCall(session, source.getFloor(event.Source.Time))
 		case source.isOnStack:

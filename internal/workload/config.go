@@ -18,6 +18,7 @@ const (
 	maxTransactionBytes   = 15 << 20 // Leaves room for keys in a request of 16 MiB.
 	maxMemberCount        = 100_000
 	maxProcessCount       = 1 << 12
+	maxStream             = 1<<12 - 1
 	minKeysPerProcess     = 100
 
 	defaultAbandonedFraction = 1.0 / 1000
@@ -44,6 +45,8 @@ type Config struct {
 	// ProcessCount generators that differ only in ProcessIndex share one key space. They preload
 	// disjoint parts of it, and never write equal values. A ProcessCount of zero means one.
 	ProcessIndex, ProcessCount int
+	// Stream distinguishes the generators that one process uses in turn. They never write equal values either.
+	Stream int
 }
 
 // definition holds the parameters that distinguish the workloads.
@@ -114,6 +117,7 @@ func (c *Config) validate() error {
 	}{
 		{"process count", c.ProcessCount, 1, maxProcessCount},
 		{"process index", c.ProcessIndex, 0, c.ProcessCount - 1},
+		{"stream", c.Stream, 0, maxStream},
 		{"keys per transaction", largestKeyCount, 1, maxKeysPerTransaction},
 		{"member count", c.MemberCount, c.ProcessCount, maxMemberCount},
 		// Drawing distinct keys by rejection needs many more keys than one transaction has.

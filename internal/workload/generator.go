@@ -66,8 +66,8 @@ func NewGenerator(config Config) (*Generator, error) {
 	g := &Generator{
 		config:      config,
 		definition:  definitions[config.Name],
-		source:      rand.NewPCG(config.Seed, uint64(config.ProcessIndex)+1),
-		lastValueID: uint64(config.ProcessIndex) << 48,
+		source:      rand.NewPCG(config.Seed, uint64(config.Stream)<<32+uint64(config.ProcessIndex)+1),
+		lastValueID: uint64(config.ProcessIndex)<<52 | uint64(config.Stream)<<40,
 	}
 	g.random = rand.New(g.source)
 	if !g.definition.isPeer {
@@ -98,7 +98,7 @@ func (g *Generator) GeneratePreload() iter.Seq[*Transaction] {
 		byteCount := 0
 		for write := range g.traffic.generatePreload {
 			writes = append(writes, write)
-			byteCount += len(write.Value) + 32*len(write.Fields)
+			byteCount += write.EstimateBytes()
 			if len(writes) < batchKeyCount && byteCount < batchBytes {
 				continue
 			}

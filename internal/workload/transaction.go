@@ -82,6 +82,9 @@ type Write struct {
 	Fields    map[string][]byte
 }
 
+// EstimateBytes returns the approximate size of the value and the fields of w.
+func (w *Write) EstimateBytes() int { return len(w.Value) + 32*len(w.Fields) }
+
 // Item is the result of one Selector.
 type Item struct {
 	Exists bool
