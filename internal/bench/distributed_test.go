@@ -116,7 +116,9 @@ func TestProcessesSurviveACrashAndCheckTogether(t *testing.T) {
 	require.NoError(t, json.Unmarshal(group.runAll(0, nil, "bench", "--finish=read-back", "--phase=workload=commits,rate=100,duration=1s"), &second))
 	assert.Equal(t, first.KeyPrefix, second.KeyPrefix)
 	assert.Nil(t, second.Report)
-	require.NoError(t, cluster.Close())
+	for _, node := range cluster.GetNodes() {
+		require.NoError(t, node.Kill())
+	}
 	var report history.Report
 	require.NoError(t, json.NewDecoder(bytes.NewReader(group.runAll(4, nil, "check"))).Decode(&report))
 	assert.Greater(t, report.TransactionCount, first.CheckedTransactionCount)
