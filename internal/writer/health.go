@@ -97,9 +97,10 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	if health.parkedCount == 0 {
 		return
 	}
-	// Resuming a large backlog at once would delay all other calls. It is replayed more slowly than it arrived.
+	// Resuming a large backlog at once would delay all other calls. It is replayed more slowly than it arrived,
+	// unless it is small. A process has many Writers, so this one's share stands for a much larger backlog.
 	const replaySlowdown = 3
-	spread := min(replaySlowdown*outage, time.Duration(w.parkedCount-1)*w.latency.mean)
+	spread := min(replaySlowdown*outage, time.Duration(w.parkedCount-1)*w.config.MinTimeout)
 	for _, t := range slices.Clone(w.tasks) {
 		for _, r := range t.requests {
 			if r.isParked && r.getShard() == shard {
