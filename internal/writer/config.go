@@ -36,6 +36,8 @@ type Config struct {
 	// MaxParkedRequests bounds the requests that wait for down shards. At the bound, a further
 	// operation that needs a down shard fails at once.
 	MaxParkedRequests int
+	// ReplyBudget refuses a read whose reply arrives at the bound.
+	ReplyBudget *ReplyBudget
 }
 
 // NewConfig returns the default configuration.
@@ -49,6 +51,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		MaxTimeout:        time.Second,
 		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,
+		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},
 	}
 }
 

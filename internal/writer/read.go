@@ -203,12 +203,13 @@ func reserveKey(read *message.ReadRequest, index int, reserver *record.AttemptRe
 
 func (r *Read) handleReply(request *request, reply *message.Message) {
 	s, result, snapshotTs := r.snapshot, reply.GetReadReply(), request.message.GetRead().SnapshotTs
+	replyBytes := r.replyBytes
 	for offset, state := range result.States {
 		target := &s.slots[r.roundSlots[request.index+offset]]
 		switch {
 		case snapshotTs == 0:
 			s.timestamp = max(s.timestamp, result.MinSnapshotTs, state.Version)
-			r.replyBytes += state.SizeVT()
+			replyBytes += state.SizeVT()
 			target.state, target.validUntilTs = state, result.ValidUntilTs
 		case !target.isExposed:
 			target.state, target.validUntilTs = state, snapshotTs
@@ -221,7 +222,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 			return
 		}
 	}
-	if err := checkLimit("reply size in bytes", r.replyBytes, record.MaxReplyBytes); err != nil {
+	if err := cmp.Or(checkLimit("reply size in bytes", replyBytes, record.MaxReplyBytes), r.setReplyBytes(replyBytes)); err != nil {
 		r.finish(err)
 	} else if r.liveCount == 0 {
 		r.writer.clock = max(r.writer.clock, s.timestamp)
@@ -246,7 +247,7 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	for index := range r.snapshot.slots {
 		r.snapshot.slots[index].state = nil
 	}
-	r.replyBytes = 0
+	_ = r.setReplyBytes(0) // A decrease cannot fail.
 	r.restartCount++
 	r.sleepUntil(r.writer.now + r.writer.drawBackoff(r.restartCount))
 }
@@ -287,6 +288,7 @@ func (r *Read) cancel(cause error) {
 }
 
 func (r *Read) finish(err error) {
+	_ = r.setReplyBytes(0) // A decrease cannot fail.
 	if r.Err = err; r.transaction != nil {
 		r.transaction.err, r.transaction.longestWait = err, r.longestWait
 	}

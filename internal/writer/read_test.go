@@ -172,3 +172,24 @@ func TestClosureReservesEveryKeyAfterRepeatedRestarts(t *testing.T) {
 		transaction.Restart()
 	}
 }
+
+func TestPartialRepliesShareOneBudget(t *testing.T) {
+	h := newHarness(t)
+	budget := h.writer.config.ReplyBudget
+	budget.LimitBytes = 3 << 19
+	startLargeRead := func() (*Read, *message.Message) {
+		read := h.startRead(0, 1)
+		requests := h.expectMessages("Read 0", "Read 1")
+		h.sendReply(requests[0], &message.Message{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{
+			States: []*message.KeyState{{Exists: true, Version: 5, Value: make([]byte, 1<<20)}}, ValidUntilTs: 10,
+		}}})
+		return read, requests[1]
+	}
+	first, remaining := startLargeRead()
+	second, _ := startLargeRead()
+	require.ErrorIs(t, second.Err, ErrOverloaded)
+	h.replyRead(remaining, 5, 10)
+	require.NoError(t, first.Err)
+	require.Len(t, first.Result.States, 2)
+	require.Zero(t, budget.heldBytes.Load())
+}

@@ -78,12 +78,12 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	h.admission = newAdmission(options.MaxInFlight, h.getElapsed)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
-	idClock := writer.NewIDClock(h.origin.UnixMilli(), 0)
+	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
+	config.RequestIDStride = uint64(stripeCount)
+	// Calls that wait for down shards leave at least half of the capacity to the others.
+	config.MaxParkedRequests = max(1, options.MaxInFlight/2/stripeCount)
 	for index := range stripeCount {
-		config := writer.NewConfig(cluster.ShardCount, rand.Uint64()*uint64(stripeCount)+uint64(index), idClock)
-		config.RequestIDStride = uint64(stripeCount)
-		// Calls that wait for down shards leave at least half of the capacity to the others.
-		config.MaxParkedRequests = max(1, options.MaxInFlight/2/stripeCount)
+		config.FirstRequestID = rand.Uint64()*uint64(stripeCount) + uint64(index)
 		h.stripes = append(h.stripes, newStripe(h, config))
 	}
 	var err error
