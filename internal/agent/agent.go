@@ -39,6 +39,7 @@ type Agent struct {
 	queryTable
 	statusCache
 	collector
+	preImageCollector
 	reservations map[record.ID][]*reservation
 	// chunkRunCount is the serial number of the newest chunk run of this epoch.
 	chunkRunCount uint64
@@ -72,7 +73,7 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 	a.updateTime()
 	a.clock.Observe(m.Clock) // T1
 	switch body := m.Body.(type) {
-	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin, *message.Message_Commit, *message.Message_Status:
+	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin, *message.Message_Commit, *message.Message_Status, *message.Message_Snapshot:
 		a.acceptRequest(from, m)
 	case *message.Message_Resolve:
 		if a.IsReady() && body.Resolve.GetCommitTs() <= hlc.MaxValid {

@@ -35,6 +35,7 @@ func (a *Agent) collectGarbage() {
 		a.proposeSettled()
 	}
 	a.proposeHorizon()
+	a.expirePins()
 	for k := range a.activeKeys.iterateValues() {
 		if k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
 			a.requestWrite(k)

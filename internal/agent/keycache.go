@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/item"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/kv"
@@ -41,6 +42,9 @@ type keyState struct {
 	isDirty, isWriteRequested      bool
 	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
 	isCollected bool
+	// isPreserving reports that a pre-image is being stored, and preservedTs is that of the last one (S3).
+	isPreserving bool
+	preservedTs  hlc.Timestamp
 
 	guards       []*guard      // C3
 	waiters      []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
@@ -142,7 +146,7 @@ func (k *keyState) hasWork() bool {
 
 // updateResidency moves k between activeKeys and the idle lists.
 func (a *Agent) updateResidency(k *keyState) {
-	switch isIdle := !k.hasWork() && !k.hasTombstone(); {
+	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.isTombstonePinned(k)); {
 	case isIdle && k.idleList == nil:
 		a.activeKeys.remove(&k.node)
 		a.addIdleKey(k)

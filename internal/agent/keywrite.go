@@ -147,6 +147,9 @@ func (a *Agent) completeWrite(k *keyState, versionCount int) {
 
 // canDeleteTombstone implements G6 for an absent key without versions.
 func (a *Agent) canDeleteTombstone(k *keyState) bool {
+	if a.isTombstonePinned(k) {
+		return false
+	}
 	settled := a.GetSettled()
 	isListed := slices.ContainsFunc(settled.GetExceptions(), func(exception *record.Exception) bool { return exception.Key == k.key })
 	return k.base.GetTs() <= settled.GetSettledTs() && !isListed

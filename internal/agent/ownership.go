@@ -54,9 +54,9 @@ func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 	a.startCollector()
 }
 
-// copyShard returns a copy that shares the immutable Settled.
+// copyShard returns a copy that shares the immutable Settled and SnapshotPins.
 func copyShard(shard *record.Shard) *record.Shard {
-	return &record.Shard{Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, Settled: shard.Settled}
+	return &record.Shard{Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, Settled: shard.Settled, SnapshotPins: shard.SnapshotPins}
 }
 
 func (a *Agent) getEpoch() uint64 { return a.storedShard.GetEpoch() }
@@ -143,7 +143,9 @@ func (a *Agent) writeShard() {
 	a.isShardDirty, a.isShardWriting = false, true
 	shard := copyShard(a.proposedShard)
 	finish := func(version kv.Version) {
+		previousPins := a.storedShard.SnapshotPins
 		a.storedShard, a.shardVersion, a.isShardWriting = shard, version, false
+		a.collectReleasedPins(previousPins)
 		a.wakeTasks(&a.shardWatchers)
 	}
 	a.writeRecord(record.ShardKey, a.shardVersion, record.Encode(shard), func(result kv.Result) {

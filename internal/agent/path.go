@@ -60,6 +60,13 @@ const (
 	pathChunkMissing
 	pathChunkOwnerFenced
 	pathChunkDeleted
+	pathPinRefused
+	pathPreImageStored
+	pathPreImageWait
+	pathPreImageRead
+	pathPinYielded
+	pathPinExpired
+	pathPreImageDeleted
 	pathReservationWait
 	pathReservationTimeout
 	pathWriteWaitedForTurn
@@ -126,6 +133,13 @@ var pathNames = [pathCount]string{
 	pathChunkMissing:              "L2 chunk missing at load",
 	pathChunkOwnerFenced:          "L3 data record rewritten before chunk deletion",
 	pathChunkDeleted:              "L3 chunk deleted",
+	pathPinRefused:                "S1 pin refused",
+	pathPreImageStored:            "S3 pre-image stored",
+	pathPreImageWait:              "S3 pre-image waited for an outcome",
+	pathPreImageRead:              "S5 pre-image read",
+	pathPinYielded:                "S6 pin released for a blocked key",
+	pathPinExpired:                "S6 pin expired",
+	pathPreImageDeleted:           "S6 pre-image deleted",
 	pathReservationWait:           "progress: read waited for its turn",
 	pathReservationTimeout:        "progress: turn timed out",
 	pathWriteWaitedForTurn:        "progress: write waited for a turn",

@@ -100,6 +100,8 @@ func (a *Agent) createRequest(m *message.Message) *request {
 		return newBeginRequest(body.Begin)
 	case *message.Message_Commit:
 		return newCommitRequest(body.Commit)
+	case *message.Message_Snapshot:
+		return newSnapshotRequest(body.Snapshot)
 	default:
 		return newStatusRequest(m.GetStatus())
 	}

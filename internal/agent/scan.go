@@ -101,6 +101,7 @@ func (a *Agent) scanDataRecords() {
 	a.startScan(record.DataKeyPrefix, record.DataKeyEnd, a.config.ScanPageInterval, a.visitDataRecord, func() {
 		a.countPath(pathScanCompleted)
 		a.isScanned = true
+		a.collectPreImages()
 		a.startScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, a.config.ScanPageInterval, a.visitChunk, func() {
 			a.scheduleAfter(a.config.ScanInterval, a.scanDataRecords)
 		})

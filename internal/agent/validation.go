@@ -18,6 +18,8 @@ func (a *Agent) validateRequest(m *message.Message) error {
 		return a.validatePrepare(body.Prepare)
 	case *message.Message_Begin:
 		return a.validateBegin(body.Begin)
+	case *message.Message_Snapshot:
+		return validateSnapshot(body.Snapshot)
 	case *message.Message_Commit:
 		return errors.Join(a.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
 	default:

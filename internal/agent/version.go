@@ -136,6 +136,9 @@ func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
 
 // foldVersions implements G4 and G9.
 func (a *Agent) foldVersions(k *keyState) {
+	if a.waitForPreImage(k) {
+		return
+	}
 	for a.foldUnblockedVersions(k); len(k.committed) > 0 && a.dropOverwrittenVersions(k); {
 		a.foldUnblockedVersions(k)
 		k.base.TrimHistory(a.now) // The older states may lack a committed write.

@@ -134,6 +134,61 @@ func (Outcome_State) EnumDescriptor() ([]byte, []int) {
 	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13, 0}
 }
 
+type SnapshotRequest_Action int32
+
+const (
+	// Reads the clock, and raises idHorizon to id_horizon_ms.
+	SnapshotRequest_PROBE SnapshotRequest_Action = 0
+	// Pins snapshot_ts for lease_ms, or renews the lease.
+	SnapshotRequest_PIN SnapshotRequest_Action = 1
+	// Reads the items above start_after at snapshot_ts, from at most `limit` data records.
+	SnapshotRequest_SCAN    SnapshotRequest_Action = 2
+	SnapshotRequest_RELEASE SnapshotRequest_Action = 3
+)
+
+// Enum value maps for SnapshotRequest_Action.
+var (
+	SnapshotRequest_Action_name = map[int32]string{
+		0: "PROBE",
+		1: "PIN",
+		2: "SCAN",
+		3: "RELEASE",
+	}
+	SnapshotRequest_Action_value = map[string]int32{
+		"PROBE":   0,
+		"PIN":     1,
+		"SCAN":    2,
+		"RELEASE": 3,
+	}
+)
+
+func (x SnapshotRequest_Action) Enum() *SnapshotRequest_Action {
+	p := new(SnapshotRequest_Action)
+	*p = x
+	return p
+}
+
+func (x SnapshotRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
+}
+
+func (SnapshotRequest_Action) Type() protoreflect.EnumType {
+	return &file_jubilee_message_v1_message_proto_enumTypes[2]
+}
+
+func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotRequest_Action.Descriptor instead.
+func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16, 0}
+}
+
 type Failure_Reason int32
 
 const (
@@ -147,7 +202,7 @@ const (
 	// The request timed out in the agent, waiting for `key`, or for an attempt whose status key is
 	// on blocking_shard. A retransmission starts again.
 	Failure_BLOCKED Failure_Reason = 4
-	// ReadAt: the agent no longer has the state at snapshot_ts (R4).
+	// ReadAt: the agent no longer has the state at snapshot_ts (R4). SnapshotRequest: it is not pinned.
 	Failure_SNAPSHOT_TOO_OLD Failure_Reason = 5
 	// The request is malformed or exceeds a limit, or its writes could overflow an item or counter.
 	Failure_INVALID Failure_Reason = 6
@@ -194,11 +249,11 @@ func (x Failure_Reason) String() string {
 }
 
 func (Failure_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[3].Descriptor()
 }
 
 func (Failure_Reason) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[2]
+	return &file_jubilee_message_v1_message_proto_enumTypes[3]
 }
 
 func (x Failure_Reason) Number() protoreflect.EnumNumber {
@@ -207,7 +262,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -236,6 +291,8 @@ type Message struct {
 	//	*Message_Outcome
 	//	*Message_StatusReply
 	//	*Message_Failure
+	//	*Message_Snapshot
+	//	*Message_SnapshotReply
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -405,6 +462,24 @@ func (x *Message) GetFailure() *Failure {
 	return nil
 }
 
+func (x *Message) GetSnapshot() *SnapshotRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSnapshotReply() *SnapshotReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SnapshotReply); ok {
+			return x.SnapshotReply
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -455,6 +530,14 @@ type Message_Failure struct {
 	Failure *Failure `protobuf:"bytes,14,opt,name=failure,proto3,oneof"`
 }
 
+type Message_Snapshot struct {
+	Snapshot *SnapshotRequest `protobuf:"bytes,30,opt,name=snapshot,proto3,oneof"`
+}
+
+type Message_SnapshotReply struct {
+	SnapshotReply *SnapshotReply `protobuf:"bytes,31,opt,name=snapshot_reply,json=snapshotReply,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -476,6 +559,10 @@ func (*Message_Outcome) isMessage_Body() {}
 func (*Message_StatusReply) isMessage_Body() {}
 
 func (*Message_Failure) isMessage_Body() {}
+
+func (*Message_Snapshot) isMessage_Body() {}
+
+func (*Message_SnapshotReply) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -1438,6 +1525,162 @@ func (x *Resolve) GetCommitTs() uint64 {
 	return 0
 }
 
+// SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it.
+type SnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Action        SnapshotRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=jubilee.message.v1.SnapshotRequest_Action" json:"action,omitempty"`
+	SnapshotTs    uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	LeaseMs       uint32                 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	StartAfter    string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	IdHorizonMs   int64                  `protobuf:"varint,6,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return SnapshotRequest_PROBE
+}
+
+func (x *SnapshotRequest) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetLeaseMs() uint32 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+func (x *SnapshotRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetIdHorizonMs() int64 {
+	if x != nil {
+		return x.IdHorizonMs
+	}
+	return 0
+}
+
+type SnapshotReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ClockTs uint64                 `protobuf:"fixed64,1,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
+	// In Unix milliseconds; 0 if the agent has no cluster time yet.
+	ClusterTimeMs int64 `protobuf:"varint,2,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	// For SCAN: the items that exist at snapshot_ts, in key order. A page may have none.
+	Items []*record.Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// For SCAN: the start_after of the next page; empty on the last page.
+	NextStartAfter string `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SnapshotReply) Reset() {
+	*x = SnapshotReply{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotReply) ProtoMessage() {}
+
+func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
+func (*SnapshotReply) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SnapshotReply) GetClockTs() uint64 {
+	if x != nil {
+		return x.ClockTs
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetItems() []*record.Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *SnapshotReply) GetNextStartAfter() string {
+	if x != nil {
+		return x.NextStartAfter
+	}
+	return ""
+}
+
 // Failure says that this copy of a request has no result. An earlier copy may have taken effect.
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1453,7 +1696,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1708,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1721,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -1527,7 +1770,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa0\x06\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xaf\a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1547,7 +1790,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rprepare_reply\x18\v \x01(\v2 .jubilee.message.v1.PrepareReplyH\x00R\fprepareReply\x127\n" +
 	"\aoutcome\x18\f \x01(\v2\x1b.jubilee.message.v1.OutcomeH\x00R\aoutcome\x12D\n" +
 	"\fstatus_reply\x18\r \x01(\v2\x1f.jubilee.message.v1.StatusReplyH\x00R\vstatusReply\x127\n" +
-	"\afailure\x18\x0e \x01(\v2\x1b.jubilee.message.v1.FailureH\x00R\afailureB\x06\n" +
+	"\afailure\x18\x0e \x01(\v2\x1b.jubilee.message.v1.FailureH\x00R\afailure\x12A\n" +
+	"\bsnapshot\x18\x1e \x01(\v2#.jubilee.message.v1.SnapshotRequestH\x00R\bsnapshot\x12J\n" +
+	"\x0esnapshot_reply\x18\x1f \x01(\v2!.jubilee.message.v1.SnapshotReplyH\x00R\rsnapshotReplyB\x06\n" +
 	"\x04body\"\x88\x02\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -1629,7 +1874,26 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"_\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\x89\x03\n" +
+	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xa1\x02\n" +
+	"\x0fSnapshotRequest\x12B\n" +
+	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
+	"snapshotTs\x12\x19\n" +
+	"\blease_ms\x18\x03 \x01(\rR\aleaseMs\x12\x1f\n" +
+	"\vstart_after\x18\x04 \x01(\tR\n" +
+	"startAfter\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\"\n" +
+	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\"3\n" +
+	"\x06Action\x12\t\n" +
+	"\x05PROBE\x10\x00\x12\a\n" +
+	"\x03PIN\x10\x01\x12\b\n" +
+	"\x04SCAN\x10\x02\x12\v\n" +
+	"\aRELEASE\x10\x03\"\xab\x01\n" +
+	"\rSnapshotReply\x12\x19\n" +
+	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
+	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
+	"\x05items\x18\x03 \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12(\n" +
+	"\x10next_start_after\x18\x04 \x01(\tR\x0enextStartAfter\"\x89\x03\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -1662,69 +1926,77 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 	return file_jubilee_message_v1_message_proto_rawDescData
 }
 
-var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
-	(KeyRead_Selection)(0),    // 0: jubilee.message.v1.KeyRead.Selection
-	(Outcome_State)(0),        // 1: jubilee.message.v1.Outcome.State
-	(Failure_Reason)(0),       // 2: jubilee.message.v1.Failure.Reason
-	(*Message)(nil),           // 3: jubilee.message.v1.Message
-	(*KeyRead)(nil),           // 4: jubilee.message.v1.KeyRead
-	(*ReadRequest)(nil),       // 5: jubilee.message.v1.ReadRequest
-	(*KeyState)(nil),          // 6: jubilee.message.v1.KeyState
-	(*ReadReply)(nil),         // 7: jubilee.message.v1.ReadReply
-	(*KeyPrepare)(nil),        // 8: jubilee.message.v1.KeyPrepare
-	(*PrepareRequest)(nil),    // 9: jubilee.message.v1.PrepareRequest
-	(*FailedCondition)(nil),   // 10: jubilee.message.v1.FailedCondition
-	(*PrepareReply)(nil),      // 11: jubilee.message.v1.PrepareReply
-	(*BeginRequest)(nil),      // 12: jubilee.message.v1.BeginRequest
-	(*CommitRequest)(nil),     // 13: jubilee.message.v1.CommitRequest
-	(*StatusQuery)(nil),       // 14: jubilee.message.v1.StatusQuery
-	(*StatusRequest)(nil),     // 15: jubilee.message.v1.StatusRequest
-	(*Outcome)(nil),           // 16: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),       // 17: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),           // 18: jubilee.message.v1.Resolve
-	(*Failure)(nil),           // 19: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil), // 20: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),      // 21: jubilee.record.v1.Entry
-	(*record.Condition)(nil),  // 22: jubilee.record.v1.Condition
-	(*record.Operation)(nil),  // 23: jubilee.record.v1.Operation
+	(KeyRead_Selection)(0),      // 0: jubilee.message.v1.KeyRead.Selection
+	(Outcome_State)(0),          // 1: jubilee.message.v1.Outcome.State
+	(SnapshotRequest_Action)(0), // 2: jubilee.message.v1.SnapshotRequest.Action
+	(Failure_Reason)(0),         // 3: jubilee.message.v1.Failure.Reason
+	(*Message)(nil),             // 4: jubilee.message.v1.Message
+	(*KeyRead)(nil),             // 5: jubilee.message.v1.KeyRead
+	(*ReadRequest)(nil),         // 6: jubilee.message.v1.ReadRequest
+	(*KeyState)(nil),            // 7: jubilee.message.v1.KeyState
+	(*ReadReply)(nil),           // 8: jubilee.message.v1.ReadReply
+	(*KeyPrepare)(nil),          // 9: jubilee.message.v1.KeyPrepare
+	(*PrepareRequest)(nil),      // 10: jubilee.message.v1.PrepareRequest
+	(*FailedCondition)(nil),     // 11: jubilee.message.v1.FailedCondition
+	(*PrepareReply)(nil),        // 12: jubilee.message.v1.PrepareReply
+	(*BeginRequest)(nil),        // 13: jubilee.message.v1.BeginRequest
+	(*CommitRequest)(nil),       // 14: jubilee.message.v1.CommitRequest
+	(*StatusQuery)(nil),         // 15: jubilee.message.v1.StatusQuery
+	(*StatusRequest)(nil),       // 16: jubilee.message.v1.StatusRequest
+	(*Outcome)(nil),             // 17: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),         // 18: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),             // 19: jubilee.message.v1.Resolve
+	(*SnapshotRequest)(nil),     // 20: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 21: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 22: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 23: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 24: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 25: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 26: jubilee.record.v1.Operation
+	(*record.Item)(nil),         // 27: jubilee.record.v1.Item
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
-	5,  // 0: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
-	9,  // 1: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
-	12, // 2: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
-	13, // 3: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
-	15, // 4: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
-	18, // 5: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
-	7,  // 6: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
-	11, // 7: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
-	16, // 8: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
-	17, // 9: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	19, // 10: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	0,  // 11: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	4,  // 12: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	20, // 13: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.record.v1.AttemptRef
-	21, // 14: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	6,  // 15: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	22, // 16: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	23, // 17: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	20, // 18: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	8,  // 19: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	10, // 20: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	20, // 21: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	20, // 22: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	20, // 23: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	14, // 24: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	1,  // 25: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	16, // 26: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	20, // 27: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	2,  // 28: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 0: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
+	10, // 1: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
+	13, // 2: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
+	14, // 3: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
+	16, // 4: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
+	19, // 5: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
+	8,  // 6: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
+	12, // 7: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
+	17, // 8: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
+	18, // 9: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
+	22, // 10: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	20, // 11: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	21, // 12: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	0,  // 13: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	5,  // 14: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	23, // 15: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.record.v1.AttemptRef
+	24, // 16: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	7,  // 17: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	25, // 18: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	26, // 19: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	23, // 20: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	9,  // 21: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	11, // 22: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	23, // 23: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	23, // 24: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	23, // 25: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	15, // 26: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	1,  // 27: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	17, // 28: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	23, // 29: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	2,  // 30: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	27, // 31: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	3,  // 32: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -1744,14 +2016,16 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_Outcome)(nil),
 		(*Message_StatusReply)(nil),
 		(*Message_Failure)(nil),
+		(*Message_Snapshot)(nil),
+		(*Message_SnapshotReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   17,
+			NumEnums:      4,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,7 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 		}
 		n.routes.Observe(peerNode, messages)
 		var batch transport.Batch
+		messages = authorizeSnapshotRequests(connection, messages, &batch)
 		refusals := n.agents.Deliver(agent.Address(connection.GetID()), messages)
 		for _, refusal := range refusals {
 			connection.Send(transport.ChannelProtocol, refusal, &batch)

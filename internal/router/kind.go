@@ -6,7 +6,7 @@ import "jubilee.example/jubilee/internal/message"
 func IsReply(m *message.Message) bool {
 	switch m.Body.(type) {
 	case *message.Message_ReadReply, *message.Message_PrepareReply, *message.Message_Outcome,
-		*message.Message_StatusReply, *message.Message_Failure:
+		*message.Message_StatusReply, *message.Message_SnapshotReply, *message.Message_Failure:
 		return true
 	}
 	return false

@@ -71,6 +71,9 @@ func formatStoreKey(key string) string {
 		return fmt.Sprintf("chunk(%s %d.%d.%d)", id.Key, id.Epoch, id.SerialNumber, id.Index)
 	case record.DataKeyPrefix:
 		return "data(" + key[1:] + ")"
+	case record.PreImageKeyPrefix:
+		snapshotTs, itemKey, _ := record.ParsePreImageKey(key)
+		return fmt.Sprintf("preImage(%s %s)", itemKey, formatTimestamp(snapshotTs))
 	default:
 		return "shard"
 	}
@@ -91,6 +94,8 @@ func formatStoredValue(key string, value []byte) string {
 		decoded = &record.Chunk{}
 	case record.DataKeyPrefix:
 		decoded = &record.Data{}
+	case record.PreImageKeyPrefix:
+		decoded = &record.Item{}
 	default:
 		decoded = &record.Shard{}
 	}

@@ -80,6 +80,7 @@ func (s *simulation) checkLiveness() {
 		}
 		s.healPartition()
 	}
+	s.checkSnapshotProgress()
 	s.checkCollection()
 	if s.drawChance(0.3) && s.store.releaseAllLateCreates() > 0 {
 		s.checkCollection()
@@ -222,7 +223,8 @@ func (s *simulation) isMetadata(key *storedKey) bool {
 		id, err := record.ParseChunkKey(key.key)
 		return err != nil || !slices.Contains(listChunks(id.Key, s.loadDataRecord(id.Key)), id)
 	case record.ShardKey:
-		return len(s.loadShardRecord(key.shard).GetSettled().GetExceptions()) > 0
+		shard := s.loadShardRecord(key.shard)
+		return len(shard.GetSettled().GetExceptions())+len(shard.SnapshotPins) > 0
 	default:
 		return true
 	}

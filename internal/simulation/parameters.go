@@ -61,6 +61,8 @@ type parameters struct {
 	maxClockJump, maxClusterTimeError          time.Duration
 	takeoverInterval                           time.Duration
 	hasTemporaryPartition, hasLastingPartition bool
+	// snapshotReaderCount is the number of processes that read pinned snapshots.
+	snapshotReaderCount int
 }
 
 // drawParameters returns the parameters of the profile "general". Most faults are off in some

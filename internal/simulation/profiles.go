@@ -27,6 +27,7 @@ var profiles = []profile{
 	{"sessions", favorSessions},
 	{"chunks", favorChunks},
 	{"partition", favorPartition},
+	{"snapshots", favorSnapshots},
 }
 
 // GetProfileNames returns the valid values of Options.Profile.

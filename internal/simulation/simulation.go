@@ -89,6 +89,8 @@ func (s *simulation) observeWrite(key *storedKey, value []byte) {
 		s.oracle.recordStatusWrite(parseStatusKey(key.key), decodeValue[record.Status](s, value))
 	case prefix == record.DataKeyPrefix:
 		s.checkChunks(key.key[1:], key.shard)
+	case prefix == record.PreImageKeyPrefix && value != nil:
+		s.checkPreImage(key.key, value)
 	case prefix == record.ChunkKeyPrefix && value == nil:
 		id, _ := record.ParseChunkKey(key.key)
 		s.checkChunks(id.Key, key.shard)
@@ -154,6 +156,7 @@ func (w *worker) runSeed(seed uint64, selected *profile, trace io.Writer) *Viola
 
 func (s *simulation) runPhases() {
 	s.startWorkload()
+	s.startSnapshotReaders()
 	s.scheduleTakeovers()
 	s.scheduleClockSkew()
 	s.schedulePartitions()

@@ -23,7 +23,7 @@ type mutation struct {
 type edit struct{ file, original, replacement string }
 
 func listMutations() []mutation {
-	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, collectionMutations, chunkMutations)
+	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, collectionMutations, chunkMutations, snapshotMutations)
 }
 
 // newMutation returns a mutation with one edit.
