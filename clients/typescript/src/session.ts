@@ -10,6 +10,8 @@ export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[
   /** Evaluated in the same snapshot. If one is false, the read throws `failed_precondition`. */
   readonly conditions?: readonly Condition[];
   readonly keys: Keys;
+  /** The ID of a commit that follows at once with conditions on `keys`. The read waits for its turn, then briefly holds off other writes. */
+  readonly reserveForTransactionId?: string | undefined;
 }
 
 export interface CommitRequest {
@@ -71,9 +73,10 @@ export class Session {
 
   /** Returns one item per key, from one snapshot. Put the access check in `conditions`: another read has another snapshot. */
   async read<const Keys extends readonly KeyRead[]>(request: ReadRequest<Keys>, options: CallOptions = {}): Promise<{ -readonly [Index in keyof Keys]: Item }> {
-    checkProperties("read request", request, ["conditions", "keys"]);
+    checkProperties("read request", request, ["conditions", "keys", "reserveForTransactionId"]);
     const encoded = encodeRequest(api.ReadRequestSchema, {
       sessionToken: this.#token, conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead),
+      reserveForTransactionId: request.reserveForTransactionId ?? "",
     });
     const { items } = await this.#pool.sendRequest("read", [encoded], this.#newContext(options));
     return items.map(convertItem) as { -readonly [Index in keyof Keys]: Item };

@@ -81,6 +81,24 @@ test("an ID commits once and has one outcome", async () => {
   assert.deepEqual(session.getUnknownCommits(), []);
 });
 
+test("concurrent updates with reservations lose none", async () => {
+  const session = client.newSession();
+  await assert.rejects(session.read({ keys: ["number"], reserveForTransactionId: "1" }), { code: "invalid_argument" });
+  await Promise.all(Array.from({ length: 16 }, async () => {
+    for (;;) {
+      const transactionId = await client.newTransactionId("number");
+      const [item] = await session.read({ keys: ["number"], reserveForTransactionId: transactionId });
+      const writes = [jubilee.putValue("number", String(Number(item.value.toString()) + 1))];
+      try {
+        return await session.commit({ transactionId, conditions: [jubilee.requireVersion("number", item.version)], writes });
+      } catch (error) {
+        assert.ok(error instanceof jubilee.NotCommittedError && error.code === "failed_precondition", String(error));
+      }
+    }
+  }));
+  assert.equal((await session.read({ keys: ["number"] }))[0].value.toString(), "16");
+});
+
 test("a wrong local clock does not prevent a commit", async (t) => {
   const wrongTime = Date.now() + 86_400_000;
   t.mock.method(Date, "now", () => wrongTime);
