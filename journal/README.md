@@ -26,6 +26,8 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [overload.md](overload.md) | Admission by latency, and load shedding in the client |
 | [coordinator-admission.md](coordinator-admission.md) | Strict decoding, and the limits on calls and bytes |
 | [coordinator-throughput.md](coordinator-throughput.md) | The cost of gRPC and JSON, and the `Execute` stream |
+| [typescript-client.md](typescript-client.md) | Unary calls against the stream, and tokens, in the TypeScript client |
+| [example-application.md](example-application.md) | Token cookies, the browser test, injected unknown outcomes, and installation |
 
 ## Bundled store
 
