@@ -32,7 +32,7 @@ func TestComparisonPrintsATableAndJSON(t *testing.T) {
 	directory := t.TempDir()
 	var c command
 	_, err := newParser(&c).Parse([]string{
-		"--workloads=boards", "--server-cores=0", "--storage-nodes=3", "--keys=1000", "--rate=100", "--duration=1s", "--concurrencies=4", "--data-dir", directory,
+		"--workloads=boards", "--systems=jubilee,classic", "--server-cores=0", "--storage-nodes=3", "--keys=1000", "--rate=100", "--duration=1s", "--concurrencies=4", "--data-dir", directory,
 	})
 	require.NoError(t, err)
 	var output bytes.Buffer
@@ -56,7 +56,7 @@ func TestComparisonPrintsATableAndJSON(t *testing.T) {
 func TestInvalidArgumentsFailBeforeAnyRun(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"must be one of":     {"--workloads=churn"},
-		"is compared on":     {"--workloads=boards", "--systems=etcd"},
+		"is compared on":     {"--workloads=boards-orphans", "--systems=etcd"},
 		"must be positive":   {"--repeats=0"},
 		"is outside 0 to":    {"--server-cores=100000"},
 		"find PostgreSQL in": {"--server-cores=0", "--systems=postgres", "--postgres-dir", t.TempDir()},

@@ -18,7 +18,7 @@ import (
 
 type command struct {
 	Workloads   []string `default:"${workloads}" enum:"${workloads}" help:"Workloads to run."`
-	Systems     []string `default:"jubilee,classic,postgres,etcd" enum:"jubilee,classic,postgres,etcd" help:"Systems to run, on those workloads that compare them."`
+	Systems     []string `default:"jubilee,classic,postgres,etcd" enum:"jubilee,classic,postgres,etcd,jubilee-postgres,jubilee-etcd,jubilee-agents" help:"Systems to run, on those workloads that compare them."`
 	Repeats     int      `default:"1" help:"Rounds of all systems in turn, each with a new seed."`
 	ServerCores int      `default:"12" help:"Cores of the servers. The load generator gets the others. 0 lets both use all."`
 	JSONOutput  string   `name:"json-output" type:"path" placeholder:"FILE" help:"Write the JSON to this file instead of the standard output."`
@@ -29,6 +29,7 @@ type command struct {
 	Keys          int           `group:"Load" placeholder:"N" help:"Number of keys (default: that of jubilee bench)."`
 
 	StorageNodes  int    `group:"Servers" default:"6" help:"Storage nodes of Jubilee and of the classic design."`
+	AgentNodes    int    `group:"Servers" default:"3" help:"Agent nodes in front of PostgreSQL or etcd. The bundled store gets one per storage node."`
 	DataDir       string `group:"Servers" type:"existingdir" placeholder:"DIR" help:"Directory under which temporary files are created and deleted (default: the system's)."`
 	JubileeBinary string `group:"Servers" type:"existingfile" placeholder:"FILE" help:"jubilee executable (default: build it)."`
 	EtcdBinary    string `group:"Servers" type:"existingfile" placeholder:"FILE" help:"etcd executable (default: build the release in tools/etcd)."`

@@ -37,8 +37,10 @@ var (
 		{name: "peer-mix", workload: "peer-mix", postgresWriterCount: 12, systems: peerSystems},
 		{name: "peer-write", workload: "peer-write", postgresWriterCount: 12, systems: peerSystems},
 		{name: "peer-uniform", workload: "peer-uniform", systems: peerSystems},
-		{name: "hot-list", workload: "hot-list", systems: []string{systemJubilee, systemClassic, systemPostgres, systemEtcd}},
-		{name: "boards", workload: "boards", systems: classicSystems},
+		{name: "hot-list", workload: "hot-list", systems: []string{systemJubilee, systemClassic, systemPostgres, systemOnPostgres, systemEtcd, systemOnEtcd}},
+		{name: "boards", workload: "boards", postgresWriterCount: 12, systems: []string{
+			systemJubilee, systemAgents, systemClassic, systemPostgres, systemOnPostgres, systemEtcd, systemOnEtcd,
+		}},
 		{name: "boards-orphans", workload: "boards", abandonRate: 300, systems: classicSystems},
 	}
 )
@@ -109,15 +111,17 @@ func (c *command) runComparison(ctx context.Context, output, log io.Writer) (err
 	defer os.RemoveAll(buildDirectory)
 	runs, binaryPaths := c.listRuns(), map[string]string{}
 	for _, current := range runs {
-		if _, isLocated := binaryPaths[current.System]; !isLocated {
-			if binaryPaths[current.System], err = c.locateBinary(ctx, current.System, buildDirectory); err != nil {
-				return err
+		for _, program := range listPrograms(current.System) {
+			if _, isLocated := binaryPaths[program]; !isLocated {
+				if binaryPaths[program], err = c.locateBinary(ctx, program, buildDirectory); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	for _, current := range runs {
 		fmt.Fprintf(log, "== %s on %s\n", current.Workload, current.System)
-		if runErr := c.executeRun(ctx, current, binaryPaths[current.System], cores, log); ctx.Err() != nil {
+		if runErr := c.executeRun(ctx, current, binaryPaths, cores, log); ctx.Err() != nil {
 			return ctx.Err()
 		} else if runErr != nil {
 			current.Result, current.Error = nil, runErr.Error()
@@ -128,7 +132,7 @@ func (c *command) runComparison(ctx context.Context, output, log io.Writer) (err
 	return errors.Join(err, writeTable(output, summary.Rows), json.NewEncoder(jsonOutput).Encode(summary))
 }
 
-func (c *command) executeRun(ctx context.Context, current *run, binaryPath string, cores *coreSplit, log io.Writer) (err error) {
+func (c *command) executeRun(ctx context.Context, current *run, binaryPaths map[string]string, cores *coreSplit, log io.Writer) (err error) {
 	// No run may inherit the dirty pages or the heap size of its predecessor.
 	syscall.Sync()
 	debug.FreeOSMemory()
@@ -140,7 +144,7 @@ func (c *command) executeRun(ctx context.Context, current *run, binaryPath strin
 	if err := pinProcess(&cores.servers); err != nil {
 		return err
 	}
-	system, err := c.startSystem(ctx, current, binaryPath, directory)
+	system, err := c.startStack(ctx, current, binaryPaths, directory)
 	if err != nil {
 		return err
 	}

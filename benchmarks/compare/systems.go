@@ -26,6 +26,8 @@ const (
 type runningSystem struct {
 	// version is set for a peer.
 	version string
+	// storeAddress is what `jubilee init --store` accepts for this system.
+	storeAddress string
 	// Either client or configPath is set.
 	client     bench.System
 	configPath string
@@ -66,8 +68,8 @@ func (c *command) locateBinary(ctx context.Context, system, buildDirectory strin
 	return path, nil
 }
 
-func (c *command) startSystem(ctx context.Context, current *run, binaryPath, directory string) (*runningSystem, error) {
-	switch current.System {
+func (c *command) startSystem(ctx context.Context, system string, current *run, binaryPath, directory string) (*runningSystem, error) {
+	switch system {
 	case systemPostgres:
 		return adaptPeer(peers.StartPostgres(ctx, peers.PostgresOptions{
 			BinaryDirectory: filepath.Dir(binaryPath), Directory: directory, Settings: c.PostgresSetting,
@@ -80,14 +82,16 @@ func (c *command) startSystem(ctx context.Context, current *run, binaryPath, dir
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		BinaryPath: binaryPath, Directory: directory, KillWithParent: true, StorageNodeCount: c.StorageNodes,
-	})
+	options := localcluster.Options{BinaryPath: binaryPath, Directory: directory, KillWithParent: true, StorageNodeCount: c.StorageNodes}
+	if current.System == systemAgents {
+		options.StorageArguments = []string{"--external-agents"}
+	}
+	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	if current.System == systemJubilee {
-		return &runningSystem{configPath: cluster.ConfigPath, close: cluster.Close}, nil
+	if system == systemJubilee {
+		return &runningSystem{storeAddress: cluster.ConfigPath, configPath: cluster.ConfigPath, close: cluster.Close}, nil
 	}
 	client, err := classic.NewClient(cluster.Config, classic.Options{Expiry: c.ClassicExpiry, MaxBackoff: c.ClassicBackoff, DisableQueues: c.ClassicNoQueues})
 	if err != nil {
@@ -103,5 +107,5 @@ func adaptPeer(peer *peers.Peer, err error) (*runningSystem, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &runningSystem{version: peer.Version, client: peer, close: peer.Close}, nil
+	return &runningSystem{version: peer.Version, storeAddress: peer.URL, client: peer, close: peer.Close}, nil
 }

@@ -79,6 +79,7 @@ func (p *Peer) startEtcd(ctx context.Context, options *EtcdOptions) error {
 	}); err != nil {
 		return err
 	}
+	p.URL = fmt.Sprintf("etcd://127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", clientPorts[0], clientPorts[1], clientPorts[2])
 	var store etcdStore
 	var connections []*grpc.ClientConn
 	p.closeClient = func() {
@@ -126,16 +127,16 @@ func (p *Peer) findEtcdLeader(ctx context.Context, clientPorts []int) (leaderPor
 	return leaderPort, nil
 }
 
-func (s etcdStore) executeTransaction(ctx context.Context, operations []*etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
-	return s.clients[rand.N(len(s.clients))].Txn(ctx, &etcdserverpb.TxnRequest{Success: operations})
+func (s etcdStore) executeTransaction(ctx context.Context, operations []*etcdserverpb.RequestOp, conditions ...*etcdserverpb.Compare) (*etcdserverpb.TxnResponse, error) {
+	return s.clients[rand.N(len(s.clients))].Txn(ctx, &etcdserverpb.TxnRequest{Compare: conditions, Success: operations})
 }
 
 // readRows sends a read-only Txn, which is linearizable and writes no Raft entry.
-func (s etcdStore) readRows(ctx context.Context, keys []string, listKey string) ([]row, error) {
+func (s etcdStore) readRows(ctx context.Context, keys, listKeys []string) ([]row, error) {
 	operations := make([]*etcdserverpb.RequestOp, len(keys))
 	for index, key := range keys {
 		request := &etcdserverpb.RangeRequest{Key: []byte(key)}
-		if key == listKey {
+		if slices.Contains(listKeys, key) {
 			request.Key, request.RangeEnd = []byte(key+memberSeparator), []byte(key+memberLimit)
 		}
 		operations[index] = &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: request}}
@@ -151,6 +152,35 @@ func (s etcdStore) readRows(ctx context.Context, keys []string, listKey string) 
 }
 
 func (s etcdStore) writeRows(ctx context.Context, rows []row, deletedKeys []string) (jubilee.Version, error) {
+	return s.writeConditionally(ctx, rows, deletedKeys)
+}
+
+func compareRevision(key string, relation etcdserverpb.Compare_CompareResult, version jubilee.Version) *etcdserverpb.Compare {
+	return &etcdserverpb.Compare{Key: []byte(key), Result: relation, Target: etcdserverpb.Compare_MOD, TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: int64(version)}}
+}
+
+func (s etcdStore) writeRowsIfExists(ctx context.Context, rows []row, requiredKey string) (jubilee.Version, error) {
+	return s.writeConditionally(ctx, rows, nil, compareRevision(requiredKey, etcdserverpb.Compare_GREATER, 0))
+}
+
+// updateRows is optimistic: it repeats until no row has changed since its read.
+func (s etcdStore) updateRows(ctx context.Context, rows []row) ([]row, jubilee.Version, error) {
+	for {
+		previous, err := s.readRows(ctx, listRowKeys(rows), nil)
+		if err != nil {
+			return nil, 0, fmt.Errorf("%w: %w", jubilee.ErrNotCommitted, err)
+		}
+		conditions := make([]*etcdserverpb.Compare, len(previous))
+		for index, found := range previous {
+			conditions[index] = compareRevision(found.key, etcdserverpb.Compare_EQUAL, found.version)
+		}
+		if version, err := s.writeConditionally(ctx, rows, nil, conditions...); !errors.Is(err, errFalseCondition) {
+			return previous, version, err
+		}
+	}
+}
+
+func (s etcdStore) writeConditionally(ctx context.Context, rows []row, deletedKeys []string, conditions ...*etcdserverpb.Compare) (jubilee.Version, error) {
 	operations := make([]*etcdserverpb.RequestOp, 0, len(rows)+len(deletedKeys))
 	for _, written := range rows {
 		request := &etcdserverpb.PutRequest{Key: []byte(written.key), Value: written.value}
@@ -160,6 +190,9 @@ func (s etcdStore) writeRows(ctx context.Context, rows []row, deletedKeys []stri
 		request := &etcdserverpb.DeleteRangeRequest{Key: []byte(key)}
 		operations = append(operations, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
 	}
-	response, err := s.executeTransaction(ctx, operations)
+	response, err := s.executeTransaction(ctx, operations, conditions...)
+	if err == nil && !response.Succeeded {
+		return 0, errFalseCondition
+	}
 	return jubilee.Version(response.GetHeader().GetRevision()), err
 }

@@ -1,5 +1,5 @@
 // Package peers runs PostgreSQL and etcd with three synchronous replicas on loopback, and adapts
-// them to package bench. It supports reads and unconditional commits.
+// them to package bench.
 package peers
 
 import (
@@ -25,6 +25,8 @@ const (
 	memberLimit     = "$"
 )
 
+var errFalseCondition = fmt.Errorf("%w: %w", jubilee.ErrNotCommitted, &jubilee.ConditionError{})
+
 // row is one key of a peer. Its version is 0 if the peer has none.
 type row struct {
 	key     string
@@ -34,17 +36,22 @@ type row struct {
 
 // rowStore executes one transaction per call.
 type rowStore interface {
-	// readRows returns, from one snapshot, the existing rows among keys and, unless listKey is empty,
-	// the members of that list.
-	readRows(ctx context.Context, keys []string, listKey string) ([]row, error)
+	// readRows returns, from one snapshot, the existing rows among keys and the members of listKeys.
+	readRows(ctx context.Context, keys, listKeys []string) ([]row, error)
 	// writeRows stores rows, which are sorted by key, and deletes deletedKeys. It returns the version of the commit.
 	writeRows(ctx context.Context, rows []row, deletedKeys []string) (jubilee.Version, error)
+	// writeRowsIfExists is writeRows if the row requiredKey exists. Otherwise it returns errFalseCondition.
+	writeRowsIfExists(ctx context.Context, rows []row, requiredKey string) (jubilee.Version, error)
+	// updateRows reads and then overwrites existing rows in one serializable transaction.
+	updateRows(ctx context.Context, rows []row) (previous []row, version jubilee.Version, err error)
 }
 
 // Peer is a running cluster and its client. It implements bench.System.
 type Peer struct {
 	// Version is the release that the server reports.
 	Version string
+	// URL addresses the cluster for `jubilee agent`, with its password.
+	URL string
 
 	store       rowStore
 	hasVersions bool
@@ -75,13 +82,16 @@ func (p *Peer) Execute(ctx context.Context, transaction *workload.Transaction) (
 	switch {
 	case transaction.Kind == workload.Read:
 		return p.readItems(ctx, transaction.Reads)
-	case transaction.Kind == workload.Update || len(transaction.Conditions) > 0:
-		return bench.SystemResult{}, fmt.Errorf("%w: conditional commit: %w", jubilee.ErrNotCommitted, errors.ErrUnsupported)
+	case len(transaction.Conditions) > 1:
+		return bench.SystemResult{}, fmt.Errorf("%w: several conditions: %w", jubilee.ErrNotCommitted, errors.ErrUnsupported)
 	}
 	rows := make([]row, 0, len(transaction.Writes))
 	var deletedKeys []string
 	for _, write := range transaction.Writes {
 		key := formatRowKey(write.Key, write.Field)
+		if write.Operation == workload.SetField {
+			p.listKeys.LoadOrStore(write.Key, nil)
+		}
 		if write.Operation == workload.Delete || write.Operation == workload.DeleteField {
 			deletedKeys = append(deletedKeys, key)
 			continue
@@ -93,8 +103,29 @@ func (p *Peer) Execute(ctx context.Context, transaction *workload.Transaction) (
 		}
 	}
 	slices.SortFunc(rows, func(a, b row) int { return strings.Compare(a.key, b.key) })
-	version, err := p.store.writeRows(ctx, rows, deletedKeys)
-	return bench.SystemResult{Version: version}, err
+	var result bench.SystemResult
+	var err error
+	switch {
+	case transaction.Kind == workload.Commit && len(transaction.Conditions) == 0:
+		result.Version, err = p.store.writeRows(ctx, rows, deletedKeys)
+	case len(deletedKeys) > 0:
+		err = fmt.Errorf("%w: conditional deletion: %w", jubilee.ErrNotCommitted, errors.ErrUnsupported)
+	case transaction.Kind == workload.Commit:
+		result.Version, err = p.store.writeRowsIfExists(ctx, rows, formatRowKey(transaction.Conditions[0].Key, transaction.Conditions[0].Field))
+	default:
+		rows, result.Version, err = p.store.updateRows(ctx, rows)
+		result.Items = make([]jubilee.Item, len(transaction.Reads))
+		fillItems(result.Items, transaction.Reads, rows, nil)
+	}
+	return result, err
+}
+
+func listRowKeys(rows []row) []string {
+	keys := make([]string, len(rows))
+	for index := range rows {
+		keys[index] = rows[index].key
+	}
+	return keys
 }
 
 func formatRowKey(key, field string) string {
@@ -106,30 +137,37 @@ func formatRowKey(key, field string) string {
 
 func (p *Peer) readItems(ctx context.Context, selectors []workload.Selector) (bench.SystemResult, error) {
 	keys, items := make([]string, len(selectors)), make([]jubilee.Item, len(selectors))
-	listKey := ""
+	var listKeys []string
 	for index, selector := range selectors {
 		keys[index] = formatRowKey(selector.Key, selector.Field)
 		_, isList := p.listKeys.Load(selector.Key)
 		isWholeList := isList && selector.Field == ""
-		if selector.RangeLimit > 0 || isWholeList && listKey != "" {
-			return bench.SystemResult{}, fmt.Errorf("read a range or a second list at key %q: %w", selector.Key, errors.ErrUnsupported)
+		if selector.RangeLimit > 0 {
+			return bench.SystemResult{}, fmt.Errorf("read a range at key %q: %w", selector.Key, errors.ErrUnsupported)
 		}
 		if isList {
 			items[index] = jubilee.Item{Exists: true, Fields: map[string][]byte{}}
 		}
 		if isWholeList {
-			listKey = selector.Key
+			listKeys = append(listKeys, selector.Key)
 		}
 	}
-	rows, err := p.store.readRows(ctx, keys, listKey)
+	rows, err := p.store.readRows(ctx, keys, listKeys)
+	fillItems(items, selectors, rows, listKeys)
+	return bench.SystemResult{Items: items, RoundCount: 1}, err
+}
+
+func fillItems(items []jubilee.Item, selectors []workload.Selector, rows []row, listKeys []string) {
 	for _, found := range rows {
 		key, field, isMember := strings.Cut(found.key, memberSeparator)
 		item := &items[slices.IndexFunc(selectors, func(selector workload.Selector) bool { return selector.Key == key })]
 		if isMember {
+			if item.Fields == nil { // The list was created during the read.
+				*item = jubilee.Item{Exists: true, Fields: map[string][]byte{}}
+			}
 			item.Fields[field] = found.value
-		} else if key != listKey {
+		} else if !slices.Contains(listKeys, key) {
 			item.Exists, item.Value, item.Version = true, found.value, found.version
 		}
 	}
-	return bench.SystemResult{Items: items, RoundCount: 1}, err
 }

@@ -37,6 +37,7 @@ func TestPostgres(t *testing.T) {
 	defer func() { assert.NoError(t, peer.Close()) }()
 	checkItems(t, peer)
 	assert.Zero(t, runLoad(t, peer, "peer-write").CheckedTransactionCount)
+	runLoad(t, peer, "boards")
 }
 
 func TestEtcd(t *testing.T) {
@@ -44,7 +45,7 @@ func TestEtcd(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, peer.Close()) }()
 	checkItems(t, peer)
-	for _, name := range []string{"peer-mix", "hot-list"} {
+	for _, name := range []string{"peer-mix", "hot-list", "boards"} {
 		result := runLoad(t, peer, name)
 		assert.Greater(t, result.CheckedTransactionCount, int(result.SucceededCount))
 		assert.Zero(t, result.Report.SkippedCount)
@@ -86,6 +87,10 @@ func checkItems(t *testing.T, peer *Peer) {
 		_, err := peer.Execute(t.Context(), &workload.Transaction{Kind: workload.Commit, Writes: writes})
 		require.NoError(t, err)
 	}
+	_, err := peer.Execute(t.Context(), &workload.Transaction{
+		Kind: workload.Commit, Conditions: []workload.Condition{{Key: "list", Field: "ann"}}, Writes: []workload.Write{{Operation: workload.Put, Key: "card", Value: []byte("denied")}},
+	})
+	require.ErrorIs(t, err, errFalseCondition)
 	result, err := peer.Execute(t.Context(), &workload.Transaction{
 		Kind: workload.Read, Reads: []workload.Selector{{Key: "list"}, {Key: "absent"}, {Key: "list2", Field: "eve"}, {Key: "card"}},
 	})

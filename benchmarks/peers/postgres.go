@@ -30,14 +30,18 @@ var postgresSettings = []string{
 	"max_parallel_workers_per_gather=0", "track_activities=off", "update_process_title=off",
 }
 
-// Each transaction is one statement, so READ COMMITTED gives a read one snapshot, and lets a write
+// Each transaction but an update is one statement, so READ COMMITTED gives a read one snapshot, and lets a write
 // wait for row locks instead of failing. Sorted keys prevent deadlocks. The fill factor leaves room
 // for updates that need no index entry.
 const (
 	createTableSQL = `CREATE TABLE items (key text COLLATE "C" PRIMARY KEY, value bytea) WITH (fillfactor = 70)`
 	readSQL        = `SELECT key, value FROM items WHERE key = ANY($1)`
-	readListSQL    = readSQL + ` UNION ALL SELECT key, value FROM items WHERE key > $2 AND key < $3`
-	writeSQL       = `INSERT INTO items SELECT * FROM unnest($1::text[], $2::bytea[]) ON CONFLICT (key) DO UPDATE SET value = excluded.value`
+	readListSQL    = readSQL + ` UNION ALL SELECT member.* FROM unnest($2::text[]) list,
+		LATERAL (SELECT key, value FROM items WHERE key > list || $3 AND key < list || $4 OFFSET 0) member`
+	writeSQL   = `INSERT INTO items SELECT * FROM unnest($1::text[], $2::bytea[]) ON CONFLICT (key) DO UPDATE SET value = excluded.value`
+	writeIfSQL = `INSERT INTO items SELECT * FROM unnest($1::text[], $2::bytea[]) WHERE EXISTS (SELECT FROM items WHERE key = $3)
+		ON CONFLICT (key) DO UPDATE SET value = excluded.value`
+	lockSQL        = readSQL + ` ORDER BY key FOR UPDATE`
 	writeDeleteSQL = `WITH deleted AS (DELETE FROM items WHERE key = ANY($3)) ` + writeSQL
 )
 
@@ -109,6 +113,7 @@ func (p *Peer) startPostgres(ctx context.Context, options *PostgresOptions, pass
 	if _, err := connection.Exec(ctx, createTableSQL); err != nil {
 		return err
 	}
+	p.URL = fmt.Sprintf("postgres://postgres:%s@127.0.0.1:%d/postgres?sslmode=disable", password, ports[0])
 	return p.openPools(ctx, options, primary+" password="+password)
 }
 
@@ -160,33 +165,78 @@ func (p *Peer) openPools(ctx context.Context, options *PostgresOptions, connecti
 }
 
 // readRows, like writeRows, relies on pgx to prepare each statement once per connection.
-func (s postgresStore) readRows(ctx context.Context, keys []string, listKey string) ([]row, error) {
+func (s postgresStore) readRows(ctx context.Context, keys, listKeys []string) ([]row, error) {
 	statement, arguments := readSQL, []any{keys}
-	if listKey != "" {
-		statement, arguments = readListSQL, []any{keys, listKey + memberSeparator, listKey + memberLimit}
+	if len(listKeys) > 0 {
+		statement, arguments = readListSQL, []any{keys, listKeys, memberSeparator, memberLimit}
 	}
-	rows, _ := s.readPool.Query(ctx, statement, arguments...) // AppendRows returns the error.
-	return pgx.AppendRows(make([]row, 0, len(keys)), rows, func(source pgx.CollectableRow) (found row, err error) {
+	rows, _ := s.readPool.Query(ctx, statement, arguments...) // collectRows returns the error.
+	return collectRows(rows, len(keys))
+}
+
+func collectRows(rows pgx.Rows, expectedCount int) ([]row, error) {
+	return pgx.AppendRows(make([]row, 0, expectedCount), rows, func(source pgx.CollectableRow) (found row, err error) {
 		err = source.Scan(&found.key, &found.value)
 		return found, err
 	})
 }
 
-func (s postgresStore) writeRows(ctx context.Context, rows []row, deletedKeys []string) (jubilee.Version, error) {
-	keys, values := make([]string, len(rows)), make([][]byte, len(rows))
+// listColumns returns the first two arguments of each statement that writes.
+func listColumns(rows []row) []any {
+	values := make([][]byte, len(rows))
 	for index := range rows {
-		keys[index], values[index] = rows[index].key, rows[index].value
+		values[index] = rows[index].value
 	}
-	statement, arguments := writeSQL, []any{keys, values}
-	if len(deletedKeys) > 0 {
-		statement, arguments = writeDeleteSQL, []any{keys, values, deletedKeys}
-	}
+	return []any{listRowKeys(rows), values}
+}
+
+// useWriter runs write with no deadline, which would close the connection; reconnecting would add to an overload.
+func (s postgresStore) useWriter(ctx context.Context, write func(context.Context, *pgxpool.Conn) error) error {
 	connection, err := s.writePool.Acquire(ctx)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", jubilee.ErrNotCommitted, err)
+		return fmt.Errorf("%w: %w", jubilee.ErrNotCommitted, err)
 	}
 	defer connection.Release()
-	// A deadline would close the connection, and reconnecting would add to an overload.
-	_, err = connection.Exec(context.WithoutCancel(ctx), statement, arguments...)
-	return 0, err
+	return write(context.WithoutCancel(ctx), connection)
+}
+
+func (s postgresStore) writeRows(ctx context.Context, rows []row, deletedKeys []string) (jubilee.Version, error) {
+	statement, arguments := writeSQL, listColumns(rows)
+	if len(deletedKeys) > 0 {
+		statement, arguments = writeDeleteSQL, append(arguments, deletedKeys)
+	}
+	return 0, s.useWriter(ctx, func(ctx context.Context, connection *pgxpool.Conn) error {
+		_, err := connection.Exec(ctx, statement, arguments...)
+		return err
+	})
+}
+
+// writeRowsIfExists evaluates the condition on the statement's snapshot. A lock on its row could deadlock.
+func (s postgresStore) writeRowsIfExists(ctx context.Context, rows []row, requiredKey string) (jubilee.Version, error) {
+	return 0, s.useWriter(ctx, func(ctx context.Context, connection *pgxpool.Conn) error {
+		tag, err := connection.Exec(ctx, writeIfSQL, append(listColumns(rows), requiredKey)...)
+		if err == nil && tag.RowsAffected() == 0 {
+			return errFalseCondition
+		}
+		return err
+	})
+}
+
+// updateRows takes two round trips, as an application that computes the new values does.
+func (s postgresStore) updateRows(ctx context.Context, rows []row) (previous []row, _ jubilee.Version, err error) {
+	err = s.useWriter(ctx, func(ctx context.Context, connection *pgxpool.Conn) error {
+		var read, write pgx.Batch
+		read.Queue("BEGIN")
+		read.Queue(lockSQL, listRowKeys(rows)).Query(func(found pgx.Rows) (err error) {
+			previous, err = collectRows(found, len(rows))
+			return err
+		})
+		if err := connection.SendBatch(ctx, &read).Close(); err != nil {
+			return fmt.Errorf("%w: %w", jubilee.ErrNotCommitted, err)
+		}
+		write.Queue(writeSQL, listColumns(rows)...)
+		write.Queue("COMMIT")
+		return connection.SendBatch(ctx, &write).Close()
+	})
+	return previous, 0, err
 }
