@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -30,8 +31,13 @@ type applier struct {
 	// replica gives access to its constant fields only.
 	replica *replica
 	store   *engine.Shard
-	voters  []NodeID
-	tasks   *mailbox[func() error]
+	// lifetime ends with the incarnation, or once the replica has been deleted.
+	lifetime      context.Context
+	stop          context.CancelFunc
+	initialVoters []NodeID
+	// configuration is the one as of appliedIndex. It is nil in generation 0.
+	configuration *configuration
+	tasks         *mailbox[func() error]
 	// appliedIndex is the last entry whose effect every read observes. A snapshot can put it ahead of Raft.
 	appliedIndex atomic.Uint64
 	incoming     incomingSnapshot
@@ -52,7 +58,7 @@ func decodeShardState(encoded []byte) (*storagepb.ShardState, error) {
 
 func (a *applier) runTasks() error {
 	defer a.incoming.discardFiles()
-	return a.tasks.consumeBatches(a.replica.incarnation.lifetime.Done(), runTasks)
+	return a.tasks.consumeBatches(a.lifetime.Done(), runTasks)
 }
 
 func runTasks(tasks []func() error) error {
@@ -103,6 +109,9 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 }
 
 func (r *replica) finishApply(message *raftpb.Message) {
+	if r.isDeleted {
+		return
+	}
 	last := getEntryPosition(message.Entries[len(message.Entries)-1])
 	if last.Index > r.log.applied.Index {
 		r.log.applied = last
@@ -153,7 +162,14 @@ func (a *applier) applyEntry(entry *raftpb.Entry, own *proposal, canBlock bool) 
 			return err
 		}
 	}
-	state := encodeMessage(&storagepb.ShardState{Applied: encodePosition(getEntryPosition(entry)), Voters: a.voters})
+	if isConfigurationEntry(entry) {
+		next, err := decodeConfiguration(entry.Data)
+		if err != nil {
+			return err
+		}
+		a.configuration, own = next, &proposal{} // It writes no key.
+	}
+	state := a.encodeState(getEntryPosition(entry))
 	if own != nil {
 		a.store.Apply(own.records, state)
 	} else {
@@ -165,6 +181,14 @@ func (a *applier) applyEntry(entry *raftpb.Entry, own *proposal, canBlock bool) 
 	}
 	a.appliedIndex.Store(entry.GetIndex())
 	return nil
+}
+
+func (a *applier) encodeState(applied position) []byte {
+	state := &storagepb.ShardState{Applied: encodePosition(applied), Configuration: a.configuration}
+	if a.configuration == nil {
+		state.InitialVoters = a.initialVoters
+	}
+	return encodeMessage(state)
 }
 
 // buildRecords sets records to what entry writes.

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the data directory, of commands and of frames.
-	FormatVersion = 2
+	// FormatVersion is the version of the data directory and of frames.
+	FormatVersion = 3
+	// commandVersion is the version of the commands in the log.
+	commandVersion = 2
 	// A frame starts with FormatVersion and the CRC-32C of the rest.
 	frameHeaderBytes = 5
 	// readContextBytes is the size of the context that Raft puts in a heartbeat to confirm reads.
@@ -84,6 +86,11 @@ func decodeFrame(data []byte) (*storagepb.Frame, error) {
 	}
 	if frame.Sender.GetIncarnation() == 0 {
 		return nil, errors.New("frame has no sender incarnation")
+	}
+	for _, notice := range frame.Notices {
+		if err := validateConfiguration(notice.Configuration); err != nil {
+			return nil, fmt.Errorf("frame has an invalid notice for shard %d: %w", notice.Shard, err)
+		}
 	}
 	for _, message := range frame.RaftMessages {
 		if !isValidRaftMessage(message) {

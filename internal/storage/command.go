@@ -11,7 +11,7 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// A command is the data of a Raft entry: FormatVersion, then the writes of the CAS operations that
+// A command is the data of a Raft entry: commandVersion, then the writes of the CAS operations that
 // succeeded on the leader. A write is its kind, its key and the fields below. An integer is an
 // unsigned varint, and a byte string has its length in front.
 const (
@@ -45,7 +45,7 @@ type commandEncoder struct {
 	deltas               delta.Encoder
 }
 
-func (e *commandEncoder) startCommand() { e.command = append(e.command[:0], FormatVersion) }
+func (e *commandEncoder) startCommand() { e.command = append(e.command[:0], commandVersion) }
 
 // appendWrite encodes record, as a delta if base is not nil and that is shorter.
 func (e *commandEncoder) appendWrite(record, base engine.Record) {
@@ -113,8 +113,8 @@ func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
 	if len(data) == 0 {
 		return writes, nil
 	}
-	if data[0] != FormatVersion {
-		return nil, fmt.Errorf("command has format version %d, expected %d", data[0], FormatVersion)
+	if data[0] != commandVersion {
+		return nil, fmt.Errorf("command has format version %d, expected %d", data[0], commandVersion)
 	}
 	for decoder := (commandDecoder{data: data[1:]}); len(decoder.data) > 0; {
 		write := commandWrite{kind: decoder.data[0]}

@@ -32,7 +32,7 @@ func TestDeltaAgainstAnotherVersionIsCorruption(t *testing.T) {
 
 func FuzzDecodeCommand(f *testing.F) {
 	value := bytes.Repeat([]byte("value"), 20)
-	f.Add([]byte{FormatVersion + 1}, []byte{})
+	f.Add([]byte{commandVersion + 1}, []byte{})
 	f.Add(encodeTestCommand(newTestRecord(0, nil), nil), value)
 	f.Add(encodeTestCommand(newTestRecord(2, value), newTestRecord(1, value)), value)
 	f.Fuzz(func(t *testing.T, data, baseValue []byte) {

@@ -100,6 +100,9 @@ func (c *Config) applyDefaults() {
 	if c.OnLeaderChange == nil {
 		c.OnLeaderChange = func(int, NodeID, bool) {}
 	}
+	if c.IsPlacementCurrent == nil {
+		c.IsPlacementCurrent = func(int) bool { return true }
+	}
 	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)
 	c.LogSegmentBytes = cmp.Or(c.LogSegmentBytes, 16<<20)

@@ -20,6 +20,8 @@ const (
 	retainedPrefix = "retained-"
 	// maxDamagedCount bounds the copies that a disk which keeps corrupting data accumulates.
 	maxDamagedCount = 8
+	// oldestFormatVersion lacks only what FormatVersion stores after a change of configuration.
+	oldestFormatVersion = 2
 )
 
 // The owner of a directory is stated by the name of an empty file, which is created atomically and
@@ -49,6 +51,8 @@ func openDataDirectory(config *Config) (*dataDirectory, error) {
 	isInitialized, err := d.checkIdentity(config)
 	if err == nil && !isInitialized {
 		err = d.createIdentity(config)
+	} else if err == nil {
+		err = d.upgradeIdentity(config)
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.lock.Close())
@@ -71,8 +75,8 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 		switch {
 		case match == nil:
 			continue
-		case match[1] != strconv.Itoa(FormatVersion):
-			return false, fmt.Errorf("directory has format version %s, but this build supports version %d", match[1], FormatVersion)
+		case match[1] != strconv.Itoa(FormatVersion) && match[1] != strconv.Itoa(oldestFormatVersion):
+			return false, fmt.Errorf("directory has format version %s, but this build supports versions %d to %d", match[1], oldestFormatVersion, FormatVersion)
 		case match[3] != url.PathEscape(config.ClusterID):
 			return false, fmt.Errorf("directory belongs to cluster %q, expected cluster %q", match[3], config.ClusterID)
 		case match[2] != strconv.FormatUint(config.NodeID, 10):
@@ -87,9 +91,21 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 	return isInitialized, nil
 }
 
+func formatIdentity(version int, config *Config) string {
+	return fmt.Sprintf("jubilee-storage-v%d-node-%d-cluster-%s", version, config.NodeID, url.PathEscape(config.ClusterID))
+}
+
+// upgradeIdentity makes a build that would ignore configurations and tombstones refuse the directory.
+func (d *dataDirectory) upgradeIdentity(config *Config) error {
+	names, err := d.fs.List(d.path)
+	if oldName := formatIdentity(oldestFormatVersion, config); err == nil && slices.Contains(names, oldName) {
+		err = d.fs.Rename(d.getPath(oldName), d.getPath(formatIdentity(FormatVersion, config)))
+	}
+	return errors.Join(err, d.syncDirectory(d.path))
+}
+
 func (d *dataDirectory) createIdentity(config *Config) error {
-	name := fmt.Sprintf("jubilee-storage-v%d-node-%d-cluster-%s", FormatVersion, config.NodeID, url.PathEscape(config.ClusterID))
-	if err := d.createEmptyFile(name); err != nil {
+	if err := d.createEmptyFile(formatIdentity(FormatVersion, config)); err != nil {
 		return err
 	}
 	// MkdirAll may have created any ancestor. One that cannot be opened was not created by it.

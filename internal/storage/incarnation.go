@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +32,6 @@ type incarnation struct {
 	id         uint64
 	log        *raftlog.Log
 	engine     *engine.Engine
-	replicas   map[uint32]*replica
 	events     *mailbox[func()]
 	logWrites  *mailbox[[]logWrite]
 	flushes    *mailbox[func() error]
@@ -44,6 +42,11 @@ type incarnation struct {
 	stop     context.CancelCauseFunc
 	workers  sync.WaitGroup
 
+	replicas map[uint32]*replica
+	// busyShards holds the shards whose replica is being created or deleted.
+	busyShards map[uint32]bool
+	// placement is nil until the node has been given a table.
+	placement *placementTable
 	sessions  map[NodeID]*session
 	tickCount uint64
 	ticks     tickSchedule
@@ -58,9 +61,10 @@ type incarnation struct {
 	commands      commandEncoder
 	frameBuffer   []byte
 	// checkpointCreditBytes is the log growth that no flush has answered yet, and checkpointCount
-	// selects the replica that is next in turn.
+	// selects the replica of checkpointOrder that is next in turn.
 	checkpointCreditBytes int64
 	checkpointCount       int
+	checkpointOrder       []*replica
 	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
 	hasDamagedState bool
 	// transferCount numbers the outgoing snapshots, of which activeTransferCount are in progress.
@@ -75,7 +79,7 @@ type logReadError struct{ error }
 func openIncarnation(node *Node) (*incarnation, error) {
 	inc := &incarnation{
 		node: node, config: &node.config, id: rand.Uint64() | 1,
-		replicas: map[uint32]*replica{}, sessions: map[NodeID]*session{},
+		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*session{},
 		events: newMailbox[func()](), logWrites: newMailbox[[]logWrite](),
 		flushes: newMailbox[func() error](), diskReads: make(chan diskRead, maxQueuedReads),
 	}
@@ -101,11 +105,6 @@ func (inc *incarnation) openDisk() error {
 	if err != nil {
 		return err
 	}
-	for _, shard := range inc.log.ListGroups() {
-		if shard >= uint64(len(inc.node.shards)) || inc.node.shards[shard] == nil {
-			return fmt.Errorf("%w: it holds shard %d, which Replicas does not assign to node %d", errIncompatible, shard, config.NodeID)
-		}
-	}
 	inc.engine, err = engine.Open(engine.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "engine"), StagingDirectory: directory.getPath(stateName, "staging"),
 		BlockCacheBytes: config.BlockCacheBytes, KeyCacheBytes: config.KeyCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
@@ -120,10 +119,8 @@ func (inc *incarnation) openDisk() error {
 	if skippedCount > 0 {
 		config.Logger.Info("table files are left to the background scrub", "file_count", skippedCount, "verification_timeout", verificationTimeout)
 	}
-	for _, hosted := range inc.node.hosted {
-		if err := inc.openReplica(hosted); err != nil {
-			return err
-		}
+	if err := inc.openReplicas(); err != nil {
+		return err
 	}
 	return inc.loadLostMarkers()
 }
@@ -192,6 +189,9 @@ func (inc *incarnation) runLoop() {
 	inc.pacer.timer = time.NewTimer(0)
 	defer inc.pacer.timer.Stop()
 	closing := inc.node.closing
+	for _, r := range inc.replicas {
+		inc.reconcileReplica(r.hosted)
+	}
 	for inc.handleTick(); !inc.isReadyToClose(); {
 		inc.processReplicas()
 		inc.startPause()
@@ -242,6 +242,7 @@ func (inc *incarnation) flushOutput() {
 func (inc *incarnation) handleTick() {
 	inc.tickCount++
 	inc.pacer.updatePause(time.Now())
+	inc.followPlacement()
 	for _, r := range inc.replicas {
 		r.handleTick()
 	}
@@ -250,9 +251,10 @@ func (inc *incarnation) handleTick() {
 	inc.releaseDamagedState()
 }
 
-// releaseDamagedState ends the quarantine once every replica has been rebuilt.
+// releaseDamagedState ends the quarantine once every replica has been rebuilt. The node has lost the
+// list of its shards, so it first gives their other replicas time to reach it.
 func (inc *incarnation) releaseDamagedState() {
-	if !inc.hasDamagedState {
+	if !inc.hasDamagedState || inc.tickCount < silentTicks || len(inc.replicas) == 0 || len(inc.busyShards) > 0 {
 		return
 	}
 	replicas := slices.Collect(maps.Values(inc.replicas))

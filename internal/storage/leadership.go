@@ -23,8 +23,11 @@ const (
 
 // leadership is the state of a replica during one term as leader.
 type leadership struct {
-	term uint64
+	term, startTick uint64
 	pipeline
+	// configurationIndex is the index of the last configuration that it has proposed.
+	configurationIndex uint64
+	progress           []ReplicaProgress
 
 	// successor is the target of the handover in progress, or zero. No new requests are admitted during one.
 	successor         NodeID
@@ -55,8 +58,10 @@ func (r *replica) updateLeadership() {
 		}
 	}
 	switch l := r.leadership; {
+	case l == nil && isLeader && !r.isVoter: // It was demoted during its campaign.
+		r.stepDown()
 	case l == nil && isLeader:
-		r.leadership = &leadership{term: status.GetTerm()}
+		r.leadership = &leadership{term: status.GetTerm(), startTick: tick}
 	case l == nil || l.successor == 0:
 	case l.isTransferStarted && status.LeadTransferee == 0:
 		l.successor = 0 // Raft has abandoned the transfer.
@@ -88,12 +93,17 @@ func (r *replica) getSuccessorMatch(peer *replicaPeer) uint64 {
 	return progress.Match
 }
 
-// findSuccessor returns the follower that is best placed to take over, or zero.
+// findSuccessor returns the follower that is best placed to take over, or zero. That is the preferred
+// leader, if it is fit.
 func (r *replica) findSuccessor() (successor NodeID) {
 	var bestMatch uint64
 	for _, peer := range r.peers {
-		if match := r.getSuccessorMatch(peer); match > bestMatch {
-			successor, bestMatch = peer.session.peer, match
+		switch id, match := peer.session.peer, r.getSuccessorMatch(peer); {
+		case match == 0 || !slices.Contains(r.configuration.Voters, id):
+		case id == r.getAssignedNodes()[0]:
+			return id
+		case match > bestMatch:
+			successor, bestMatch = id, match
 		}
 	}
 	return successor
@@ -113,8 +123,10 @@ func (r *replica) isHandoverAllowed() bool {
 	return l != nil && (l.handoverTick == 0 || r.incarnation.tickCount >= l.handoverTick+handoverRetryTicks)
 }
 
+// handleLeadershipRequest refuses if both replicas consider themselves preferred. One has an old table, and
+// they would pass the leadership back and forth.
 func (r *replica) handleLeadershipRequest(peer *replicaPeer, term uint64) {
-	if r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 {
+	if !r.isPreferred && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 {
 		r.startHandover(peer.session.peer)
 	}
 }
@@ -137,7 +149,7 @@ func (r *replica) isDiskStalled() bool {
 // any replica of the node catches up, a leader's messages would queue behind that traffic.
 func (r *replica) balanceLeadership() {
 	tick := r.incarnation.tickCount
-	if r.leader != 0 && !r.recovery.isCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag {
+	if r.isVoter && (r.leader != 0 && !r.recovery.isCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag) {
 		r.incarnation.catchUpTick = tick
 	}
 	switch {
@@ -168,14 +180,17 @@ func (r *replica) campaignIfPreferred() {
 }
 
 // handlePeerLoss lets this replica grant pre-votes if peer is its leader. The two followers campaign on
-// different ticks, to avoid a split vote: first the one after the leader in Replicas. With leases
+// different ticks, to avoid a split vote: first the one after the leader in the table. With leases
 // they must wait for the election timeout, since the leader may be alive.
 func (r *replica) handlePeerLoss(peer NodeID) {
 	if r.raft == nil || r.leader != peer || r.incarnation.config.LeaseReads {
 		return
 	}
 	inc := r.incarnation
-	nodes := inc.config.Replicas[r.shard]
+	nodes := r.getAssignedNodes()
+	if len(subtractNodes(r.description.Voters, nodes)) > 0 {
+		nodes = r.description.Voters
+	}
 	distance := (slices.Index(nodes, inc.config.NodeID) - slices.Index(nodes, peer) + len(nodes)) % len(nodes)
 	r.campaignTick, r.lostTerm = inc.tickCount+uint64(distance), r.log.term
 	_ = r.raft.ForgetLeader()

@@ -60,6 +60,7 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 func (r *replica) writeUpdate(update raftlog.Update) {
 	inc := r.incarnation
 	update.Group = uint64(r.shard)
+	r.recordProposedConfiguration(&update)
 	r.log.applyUpdate(&update)
 	write := unsyncedWrite{firstIndex: math.MaxUint64, last: r.log.last, sizeBytes: getEntriesBytes(update.Entries), startTick: inc.tickCount}
 	if len(update.Entries) > 0 {
@@ -105,6 +106,12 @@ func (r *replica) handleSyncedWrite() {
 	r.unsynced[0], r.unsynced = unsyncedWrite{}, r.unsynced[1:]
 	r.incarnation.unsyncedBytes -= write.sizeBytes
 	r.synced = write.last
+	if r.isDeleted {
+		if len(r.unsynced) == 0 {
+			r.finishDeletion()
+		}
+		return
+	}
 	for _, response := range write.responses {
 		r.routeMessage(response)
 	}

@@ -58,11 +58,30 @@ func (r *replica) readmitLostPeer(peer *replicaPeer, lastIndex uint64) {
 		}
 		return
 	}
-	if peer.isLost = false; !inc.hasLostReplica(id) {
-		d := inc.node.directory
-		if err := errors.Join(d.fs.RemoveAll(d.getPath(formatLostMarker(id))), d.syncDirectory(d.path)); err != nil {
-			peer.isLost = true
+	peer.isLost = false
+	if err := inc.removeUnusedLostMarker(id); err != nil {
+		peer.isLost = true
+		inc.stop(err)
+	}
+}
+
+// releaseLostMarkers runs after some of peers may have left a shard. If such a node joins again, it
+// deletes its old replica first.
+func (inc *incarnation) releaseLostMarkers(peers []*replicaPeer) {
+	for _, peer := range peers {
+		if !peer.isLost {
+			continue
+		}
+		if err := inc.removeUnusedLostMarker(peer.session.peer); err != nil {
 			inc.stop(err)
 		}
 	}
+}
+
+func (inc *incarnation) removeUnusedLostMarker(id NodeID) error {
+	if inc.hasLostReplica(id) {
+		return nil
+	}
+	d := inc.node.directory
+	return errors.Join(d.fs.RemoveAll(d.getPath(formatLostMarker(id))), d.syncDirectory(d.path))
 }

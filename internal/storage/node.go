@@ -33,11 +33,12 @@ var errIncompatible = errors.New("data directory does not match the configuratio
 type Node struct {
 	config    Config
 	directory *dataDirectory
-	// shards is indexed by shard, with nil for those that the node does not host.
+	// shards is indexed by shard. It includes those that the node does not host.
 	shards []*hostedShard
-	hosted []*hostedShard
-
-	placement atomic.Pointer[Placement]
+	// placement is nil until the node has been given a table.
+	placement atomic.Pointer[placementTable]
+	// These limit the snapshots that the node sends and receives.
+	sendLimiter, receiveLimiter byteLimiter
 
 	// current is nil while the disk is closed. diskMutex is held shared by readers of its disk that
 	// are not among its goroutines.
@@ -56,12 +57,17 @@ type Node struct {
 
 var _ kv.Store = (*Node)(nil)
 
-// hostedShard is the part of a replica that outlives an incarnation.
+// hostedShard is the node's record of one shard, which outlives replicas and incarnations.
 type hostedShard struct {
 	requests requestTable
+	// replica is nil unless the current incarnation has one.
+	replica atomic.Pointer[replica]
+	// configuration is the latest committed one that the node knows. It belongs to the Raft loop.
+	configuration *configuration
 
 	statusMutex sync.Mutex
-	status      ShardStatus
+	// status has no Role unless the node hosts the shard.
+	status ShardStatus
 }
 
 // Open locks the data directory and starts the node. It does not wait for peers. If the directory
@@ -71,20 +77,26 @@ func Open(config Config) (*Node, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("open storage node: %w", err)
 	}
+	n := &Node{config: config, shards: make([]*hostedShard, len(config.Replicas)), closing: make(chan struct{}), closed: make(chan struct{})}
+	for shard, nodes := range config.Replicas {
+		n.shards[shard] = &hostedShard{requests: requestTable{shard: shard}, configuration: newInitialConfiguration(nodes), status: ShardStatus{Shard: shard}}
+		if config.Placement != nil && shard < len(config.Placement.Shards) {
+			nodes = config.Placement.Shards[shard].Replicas
+		}
+		if slices.Contains(nodes, config.NodeID) {
+			n.shards[shard].status.Role = RoleRecovering // Until the disk has been read.
+		}
+	}
+	if config.Placement != nil {
+		if err := n.SetPlacement(*config.Placement); err != nil {
+			return nil, fmt.Errorf("open storage node: %w", err)
+		}
+	}
 	directory, err := openDataDirectory(&config)
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
 	}
-	n := &Node{
-		config: config, directory: directory, shards: make([]*hostedShard, len(config.Replicas)),
-		closing: make(chan struct{}), closed: make(chan struct{}),
-	}
-	for shard, nodes := range config.Replicas {
-		if slices.Contains(nodes, config.NodeID) {
-			n.shards[shard] = &hostedShard{requests: requestTable{shard: shard}, status: ShardStatus{Shard: shard, Role: RoleRecovering}}
-			n.hosted = append(n.hosted, n.shards[shard])
-		}
-	}
+	n.directory = directory
 	if len(config.LostNodes) > 0 {
 		config.Logger.Warn("recovery will not wait for lost nodes; remove the setting once they are replaced", "lost_nodes", config.LostNodes)
 	}
@@ -104,7 +116,7 @@ func isCorruption(err error) bool {
 
 // canRebuild reports whether every hosted shard has other replicas.
 func (n *Node) canRebuild() bool {
-	return !slices.ContainsFunc(n.hosted, func(s *hostedShard) bool { return len(n.config.Replicas[s.requests.shard]) == 1 })
+	return !slices.ContainsFunc(n.config.Replicas, func(nodes []NodeID) bool { return len(nodes) == 1 && nodes[0] == n.config.NodeID })
 }
 
 // superviseIncarnations runs one incarnation after another until the node is closed. Its arguments
@@ -149,10 +161,18 @@ func (n *Node) handleDiskFailure(err error) {
 }
 
 func (n *Node) stopServing() {
-	for _, shard := range n.hosted {
-		shard.publishStatus(ShardStatus{Shard: shard.requests.shard, Role: RoleFailed}, &n.config)
-		shard.requests.failAll("the node is closed or its disk failed")
+	for _, hosted := range n.shards {
+		if previous := hosted.getStatus(); previous.Role != "" || hosted.replica.Load() != nil {
+			status := ShardStatus{Shard: previous.Shard, Role: RoleFailed, Configuration: previous.Configuration}
+			hosted.stopServing(status, "the node is closed or its disk failed", &n.config)
+		}
 	}
+}
+
+func (s *hostedShard) stopServing(status ShardStatus, reason string, config *Config) {
+	s.publishStatus(status, config)
+	s.requests.failAll(reason)
+	s.replica.Store(nil)
 }
 
 // expireRequests has its own goroutine, so that requests time out even if the disk stalls all others.
@@ -167,8 +187,10 @@ func (n *Node) expireRequests() {
 			return
 		case <-ticker.C:
 			nextCheck := time.Now().Add(interval)
-			for _, shard := range n.hosted {
-				shard.requests.failOldest(reason, func(r *request) bool { return r.deadline.Before(nextCheck) })
+			for _, shard := range n.shards {
+				if shard.replica.Load() != nil {
+					shard.requests.failOldest(reason, func(r *request) bool { return r.deadline.Before(nextCheck) })
+				}
 			}
 		}
 	}
@@ -213,20 +235,14 @@ func (n *Node) admitRequest(shard int, r *request, validationErr error) *replica
 	case shard < 0 || shard >= len(n.shards):
 		r.reportError(fmt.Errorf("%w: shard %d is outside 0 to %d", kv.ErrInvalidRequest, shard, len(n.shards)-1))
 		return nil
-	case n.shards[shard] == nil:
-		r.reportError(newUnavailableError(shard, reasonNotLeader))
-		return nil
 	}
 	table := &n.shards[shard].requests
 	r.deadline = time.Now().Add(n.config.RequestTimeout)
 	if !table.addRequest(r) {
 		return nil
 	}
-	// If the incarnation that admitted r has ended since, it has failed r.
-	if current := n.current.Load(); current != nil {
-		return current.replicas[uint32(shard)]
-	}
-	return nil
+	// If the replica that admitted r has stopped since, it has failed r.
+	return n.shards[shard].replica.Load()
 }
 
 // Receive accepts a message that the authenticated node from passed to Network.Send. It does not
@@ -239,7 +255,7 @@ func (n *Node) Receive(from NodeID, message []byte) {
 		}
 		return
 	}
-	if current := n.current.Load(); current != nil {
+	if current := n.current.Load(); current != nil && from != 0 && from != n.config.NodeID && n.config.Network != nil {
 		current.enqueueFrame(from, frame, len(message))
 	}
 }

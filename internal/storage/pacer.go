@@ -57,8 +57,8 @@ func (p *pacer) updatePause(now time.Time) {
 func (inc *incarnation) startPause() {
 	p, pendingCount := &inc.pacer, 0
 	if p.hasStartedRound && p.pause > 0 {
-		for _, shard := range inc.node.hosted {
-			pendingCount += shard.requests.getPendingCount()
+		for _, r := range inc.checkpointOrder {
+			pendingCount += r.hosted.requests.getPendingCount()
 		}
 	}
 	if p.hasStartedRound = false; pendingCount >= minPendingRequests {

@@ -31,7 +31,7 @@ func TestPauseFollowsTheOperationRate(t *testing.T) {
 
 func TestPauseNeedsConcurrentRequests(t *testing.T) {
 	shard := &hostedShard{requests: requestTable{isAccepting: true}}
-	inc := &incarnation{node: &Node{hosted: []*hostedShard{shard}}, pacer: pacer{pause: maxPause, timer: time.NewTimer(time.Hour)}}
+	inc := &incarnation{checkpointOrder: []*replica{{hosted: shard}}, pacer: pacer{pause: maxPause, timer: time.NewTimer(time.Hour)}}
 	for count := 1; count <= minPendingRequests; count++ {
 		require.True(t, shard.requests.addRequest(&request{}))
 		inc.pacer.hasStartedRound = true

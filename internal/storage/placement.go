@@ -47,34 +47,71 @@ type ReplicaProgress struct {
 	SnapshotBytes int64
 }
 
+// placementTable is a validated Placement.
+type placementTable struct {
+	Placement
+	// configurations holds each decoded Assignment.Configuration, or nil.
+	configurations []*configuration
+}
+
 // SetPlacement replaces the node's table, unless that has a higher Version. It does not block. The
 // caller must not modify placement afterwards.
 func (n *Node) SetPlacement(placement Placement) error {
-	if err := n.config.validatePlacement(&placement); err != nil {
+	table, err := n.config.newPlacementTable(placement)
+	if err != nil {
 		return fmt.Errorf("set placement version %d: %w", placement.Version, err)
 	}
 	for {
 		previous := n.placement.Load()
-		if (previous != nil && previous.Version > placement.Version) || n.placement.CompareAndSwap(previous, &placement) {
+		if (previous != nil && previous.Version > table.Version) || n.placement.CompareAndSwap(previous, table) {
 			return nil
 		}
 	}
 }
 
-func (c *Config) validatePlacement(placement *Placement) error {
+// followPlacement runs on each tick.
+func (inc *incarnation) followPlacement() {
+	table := inc.node.placement.Load()
+	if table == inc.placement {
+		return
+	}
+	inc.placement = table
+	for shard, committed := range table.configurations {
+		inc.learnConfiguration(inc.node.shards[shard], committed)
+	}
+	for _, r := range inc.replicas {
+		r.updatePreference()
+	}
+}
+
+func (r *replica) updatePreference() {
+	r.isPreferred = r.getAssignedNodes()[0] == r.incarnation.config.NodeID
+}
+
+func (c *Config) newPlacementTable(placement Placement) (*placementTable, error) {
+	table := &placementTable{Placement: placement, configurations: make([]*configuration, len(placement.Shards))}
 	if len(placement.Shards) != len(c.Replicas) {
-		return fmt.Errorf("parameter Shards has %d elements, expected %d", len(placement.Shards), len(c.Replicas))
+		return nil, fmt.Errorf("parameter Shards has %d elements, expected %d", len(placement.Shards), len(c.Replicas))
 	}
 	for shard, assignment := range placement.Shards {
 		nodes, initial := assignment.Replicas, c.Replicas[shard]
 		if len(nodes) != len(initial) || !hasDistinctIDs(nodes) {
-			return fmt.Errorf("parameter Shards[%d].Replicas is %v, expected %d distinct positive node IDs", shard, nodes, len(initial))
+			return nil, fmt.Errorf("parameter Shards[%d].Replicas is %v, expected %d distinct positive node IDs", shard, nodes, len(initial))
 		}
 		if len(initial) == 1 && nodes[0] != initial[0] {
-			return fmt.Errorf("parameter Shards[%d].Replicas is %v, but a shard with the single replica %d cannot move", shard, nodes, initial[0])
+			return nil, fmt.Errorf("parameter Shards[%d].Replicas is %v, but a shard with the single replica %d cannot move", shard, nodes, initial[0])
+		}
+		if c.Network == nil && len(initial) > 1 && slices.Contains(nodes, c.NodeID) {
+			return nil, fmt.Errorf("parameter Shards[%d].Replicas is %v, but Network is nil", shard, nodes)
+		}
+		if len(assignment.Configuration) > 0 {
+			var err error
+			if table.configurations[shard], err = decodeConfiguration(assignment.Configuration); err != nil {
+				return nil, fmt.Errorf("parameter Shards[%d].Configuration: %w", shard, err)
+			}
 		}
 	}
-	return nil
+	return table, nil
 }
 
 func hasDistinctIDs(nodes []NodeID) bool {

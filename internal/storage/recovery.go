@@ -15,7 +15,7 @@ const lostNodeGraceTicks = 4 * electionTicks
 
 // recovery is the state of the procedure that makes a replica safe whatever its disk holds. The
 // disk may lack votes and acknowledgments of earlier incarnations, but each of them involved another
-// replica. So the replica stays out of Raft until every other replica has reported its term and the
+// replica. So the replica stays out of Raft until every other voter has reported its term and the
 // end of its log. From then on:
 //
 //   - It takes the highest reported term, and considers its vote in that term spent.
@@ -24,7 +24,8 @@ const lostNodeGraceTicks = 4 * electionTicks
 //   - No leader relies on an earlier acknowledgment, because a replica resets its record of a peer
 //     when it accepts a new incarnation, which precedes its report.
 //
-// journal/storage-recovery.md has the argument.
+// A new replica follows the same procedure, since the node may have had one before.
+// journal/storage-recovery.md and journal/storage-membership.md have the argument.
 type recovery struct {
 	floor position
 	// joinTick is the tick at which the replica entered Raft.
@@ -34,6 +35,8 @@ type recovery struct {
 	// hasIncompletePeer means that the floor was set without the data of some peer.
 	hasIncompletePeer bool
 	isBlockLogged     bool
+	// consultedNodes lists the non-members that have reported to know no later configuration.
+	consultedNodes []NodeID
 }
 
 func (r *replica) canVoteFor(candidateLast position) bool {
@@ -41,58 +44,91 @@ func (r *replica) canVoteFor(candidateLast position) bool {
 }
 
 func (r *replica) canCampaign() bool {
-	return r.recovery.isCaughtUp && r.incarnation.closeDeadlineTick == 0
+	return r.recovery.isCaughtUp && r.isVoter && r.incarnation.closeDeadlineTick == 0
 }
 
 func (r *replica) isDamaged() bool { return r.incarnation.hasDamagedState && !r.recovery.isCaughtUp }
 
-// listIncarnations returns the incarnation of each voter that this node has accepted.
+// listIncarnations returns the incarnation of each member that this node has accepted.
 func (r *replica) listIncarnations() []uint64 {
-	incarnations := make([]uint64, len(r.log.voters))
-	for index, id := range r.log.voters {
+	incarnations := make([]uint64, len(r.configuration.Members))
+	for index, member := range r.configuration.Members {
 		incarnations[index] = r.incarnation.id
-		if peer := r.findPeer(id); peer != nil {
+		if peer := r.findPeer(member.Node); peer != nil {
 			incarnations[index] = peer.session.peerIncarnation
 		}
 	}
 	return incarnations
 }
 
-func (r *replica) requestReport(peer *replicaPeer) {
-	frame := peer.session.getFrame(messageOverheadBytes)
-	frame.ReportRequests = append(frame.ReportRequests, r.shard)
-}
-
-func (r *replica) sendReport(peer *replicaPeer) {
-	if r.isDirty {
-		r.processReady() // Brings r.log up to date with the messages that Raft has accepted.
-	}
-	frame := peer.session.getFrame(messageOverheadBytes)
-	frame.Reports = append(frame.Reports, &storagepb.StateReport{
-		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: r.listIncarnations(), IsDamaged: r.isDamaged(),
+func (r *replica) requestReport(s *session) {
+	frame := s.getFrame(messageOverheadBytes)
+	frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{
+		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: r.listIncarnations(),
 	})
 }
 
-// handleReport keeps the first usable report of a peer, so that the floor does not follow a growing log.
-func (r *replica) handleReport(peer *replicaPeer, report *storagepb.StateReport) {
-	if peer.isLost {
-		r.readmitLostPeer(peer, report.GetLast().GetIndex())
+// sendReport also contacts each member of which the requester has accepted another incarnation.
+// Followers have no other reason to renew their sessions with each other.
+func (r *replica) sendReport(peer *replicaPeer, requesterIncarnations []uint64) {
+	if r.isDirty {
+		r.processReady() // Brings r.log up to date with the messages that Raft has accepted.
 	}
-	if peer.isLost || r.recovery.isCaughtUp || r.hasUsableReport(peer) {
+	if r.isDeleted {
 		return
 	}
-	peer.report = report
+	incarnations := r.listIncarnations()
+	for index, member := range r.configuration.Members {
+		if other := r.findPeer(member.Node); other != nil && index < len(requesterIncarnations) && requesterIncarnations[index] != incarnations[index] {
+			other.session.getFrame(0)
+		}
+	}
+	frame := peer.session.getFrame(messageOverheadBytes)
+	frame.Reports = append(frame.Reports, &storagepb.StateReport{
+		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
+		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
+	})
+}
+
+// handleReport keeps the first usable report of a peer once the floor is set, so that the floor does not follow a growing log.
+func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
+	peer := r.findPeer(from)
+	if peer != nil && peer.isLost {
+		r.readmitLostPeer(peer, report.GetLast().GetIndex())
+	}
+	switch {
+	case r.recovery.isCaughtUp || report.Generation != r.configuration.Generation:
+		return
+	case peer == nil:
+		if !slices.Contains(r.recovery.consultedNodes, from) {
+			r.recovery.consultedNodes = append(r.recovery.consultedNodes, from)
+		}
+	case peer.isLost || (r.raft != nil && r.hasUsableReport(peer)):
+		return
+	default:
+		peer.report = report
+	}
 	r.evaluateReports()
 }
 
-// hasUsableReport requires that the peer had accepted the same incarnations as this replica when it
-// reported. It can then receive nothing from an earlier incarnation of the third replica.
+// isWitness reports whether recovery needs the report of peer. A learner whose promotion is in some log
+// may already be a candidate or a leader.
+func (r *replica) isWitness(peer *replicaPeer) bool {
+	id := peer.session.peer
+	return peer.isVoter || slices.Contains(r.getProposedConfiguration().GetVoters(), id) || slices.ContainsFunc(r.peers, func(other *replicaPeer) bool {
+		return other.report.GetGeneration() == r.configuration.Generation && slices.Contains(other.report.GetProposedVoters(), id)
+	})
+}
+
+// hasUsableReport requires that the peer had the same configuration, and had accepted the same incarnations,
+// as this replica when it reported. It can then receive nothing from an earlier incarnation of another witness.
 func (r *replica) hasUsableReport(peer *replicaPeer) bool {
-	if len(peer.report.GetIncarnations()) != len(r.log.voters) {
+	if peer.report.GetGeneration() != r.configuration.Generation || len(peer.report.GetIncarnations()) != len(r.configuration.Members) {
 		return false
 	}
 	for index, incarnation := range r.listIncarnations() {
-		if peer.report.Incarnations[index] != incarnation && !r.isExcused(r.findPeer(r.log.voters[index])) {
+		other := r.findPeer(r.configuration.Members[index].Node)
+		if peer.report.Incarnations[index] != incarnation && (other == nil || (r.isWitness(other) && !r.isExcused(other))) {
 			return false
 		}
 	}
@@ -102,41 +138,64 @@ func (r *replica) hasUsableReport(peer *replicaPeer) bool {
 // isExcused reports whether the operator has declared peer lost and it has not answered.
 func (r *replica) isExcused(peer *replicaPeer) bool {
 	inc := r.incarnation
-	return peer != nil && peer.report == nil && inc.tickCount > lostNodeGraceTicks && slices.Contains(inc.config.LostNodes, peer.session.peer)
+	return peer.report == nil && inc.tickCount > peer.startTick+lostNodeGraceTicks && slices.Contains(inc.config.LostNodes, peer.session.peer) && r.isWitness(peer)
 }
 
 func (r *replica) listMissingReports() []NodeID {
 	var missing []NodeID
 	for _, peer := range r.peers {
-		if !r.hasUsableReport(peer) && !r.isExcused(peer) {
+		if r.isWitness(peer) && !r.hasUsableReport(peer) && !r.isExcused(peer) {
 			missing = append(missing, peer.session.peer)
 		}
 	}
 	return missing
 }
 
-// advanceRecovery requests the missing reports. It runs on every tick until the replica has caught up.
+// advanceRecovery requests reports. It runs on every tick until the replica has caught up.
 func (r *replica) advanceRecovery() {
 	for _, peer := range r.peers {
-		if !r.hasUsableReport(peer) {
-			r.requestReport(peer)
+		if r.isWitness(peer) && (r.raft == nil || !r.hasUsableReport(peer)) {
+			r.requestReport(peer.session)
+		}
+	}
+	if r.raft == nil && r.isVoter && r.log.last.Index == 0 {
+		for _, id := range subtractNodes(r.listAssignedNonMembers(), r.recovery.consultedNodes) {
+			r.requestReport(r.incarnation.getSession(id))
 		}
 	}
 	r.evaluateReports()
+}
+
+// mayHaveMovedAway guards an empty voter of which another voter is empty too. They look the same at the first
+// start as when they were wiped after the shard had moved, so only the table and its nodes can tell.
+func (r *replica) mayHaveMovedAway() bool {
+	if r.raft != nil || !r.isVoter || r.log.last.Index > 0 {
+		return false
+	}
+	if !slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter && peer.report.GetLast().GetIndex() == 0 }) {
+		return false
+	}
+	// The caller confirms a table after it has set it, so the order of these conditions matters.
+	inc := r.incarnation
+	return !inc.config.IsPlacementCurrent(int(r.shard)) || inc.placement != inc.node.placement.Load() ||
+		len(subtractNodes(r.listAssignedNonMembers(), r.recovery.consultedNodes)) > 0
 }
 
 // evaluateReports sets the floor if the reports are complete. Any complete set yields a safe floor.
 // A later set replaces an earlier one, whose floor may be an entry that a peer had not yet synced and
 // lost in a crash.
 func (r *replica) evaluateReports() {
-	if len(r.listMissingReports()) > 0 {
+	if len(r.listMissingReports()) > 0 || r.mayHaveMovedAway() {
 		return
 	}
-	term, floor := r.log.term, position{}
+	term, floor := r.log.term, decodePosition(r.configuration.Position)
 	isAnyDamaged, hasIncompletePeer := r.isDamaged(), false
 	for _, peer := range r.peers {
+		// A learner's log sets no floor: no commit rests on it alone, and it cannot campaign to pass it on.
+		if term = max(term, peer.report.GetTerm()); !peer.isVoter {
+			continue
+		}
 		last := decodePosition(peer.report.GetLast())
-		term = max(term, peer.report.GetTerm())
 		if comparePositions(last, floor) > 0 {
 			floor = last
 		}
@@ -188,15 +247,12 @@ func (r *replica) handlePeerRestart(id NodeID) {
 		return
 	}
 	peer.cancelTransfer()
-	*peer = replicaPeer{session: peer.session, isLost: peer.isLost}
+	*peer = replicaPeer{
+		session: peer.session, joinGeneration: peer.joinGeneration, isVoter: peer.isVoter, startTick: r.incarnation.tickCount, isLost: peer.isLost,
+	}
 	r.revokeLease() // The peer has forgotten its promise not to vote.
 	if r.leadership != nil {
-		// Raft never lowers the index that a follower has acknowledged. Removing the follower and adding
-		// it again, on this leader only, resets it. In between the quorum is all other voters, so nothing
-		// commits that a majority does not hold.
-		for _, change := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode} {
-			r.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
-		}
+		r.resetProgress(peer)
 	} else if r.leader == id {
 		_ = r.raft.ForgetLeader()
 	}

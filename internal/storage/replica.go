@@ -1,10 +1,8 @@
 package storage
 
 import (
-	"fmt"
 	"io"
 	"log"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,10 +35,20 @@ type replica struct {
 	shard       uint32
 	hosted      *hostedShard
 	applier     *applier
-	isPreferred bool
 	// leaseEnd is nil unless the replica has had a read lease in its current term.
 	leaseEnd atomic.Pointer[time.Time]
 
+	// configuration is committed, and description is its form in the status. proposed is the last one
+	// that was appended to the log.
+	configuration, proposed *configuration
+	description             Configuration
+	joinGeneration          uint64
+	isVoter, isPreferred    bool
+	// isDeleted means that the replica only waits for its disk operations to end.
+	isDeleted  bool
+	cacheBytes int
+
+	// peers holds the other members. It is replaced, never modified.
 	peers    []*replicaPeer
 	recovery recovery
 	// raft is nil until recovery has heard from the peers.
@@ -74,7 +82,11 @@ type replica struct {
 
 // replicaPeer is what a replica knows of another replica of its shard.
 type replicaPeer struct {
-	session *session
+	session        *session
+	joinGeneration uint64
+	isVoter        bool
+	// startTick is the tick at which it became a member or last restarted.
+	startTick uint64
 	// report is its answer to this replica's recovery, if that is still valid.
 	report *storagepb.StateReport
 	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
@@ -89,47 +101,6 @@ type replicaPeer struct {
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
 	deferredHeartbeatResponse *raftpb.Message
 	transfer                  *snapshotTransfer
-}
-
-func (inc *incarnation) openReplica(hosted *hostedShard) error {
-	config := inc.config
-	nodes := config.Replicas[hosted.requests.shard]
-	voters := slices.Sorted(slices.Values(nodes))
-	r := &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, isPreferred: nodes[0] == config.NodeID}
-	store, err := inc.engine.OpenShard(r.shard, int(config.KeyCacheBytes)/len(inc.node.hosted))
-	if err != nil {
-		return err
-	}
-	r.applier = &applier{replica: r, store: store, voters: voters, tasks: newMailbox[func() error]()}
-	inc.replicas[r.shard] = r
-
-	encodedState, err := store.GetState()
-	if err != nil {
-		return err
-	}
-	state, err := decodeShardState(encodedState)
-	if err != nil {
-		return err
-	}
-	if encodedState != nil && !slices.Equal(state.Voters, voters) {
-		return fmt.Errorf("%w: shard %d has replicas %v, but Replicas lists %v", errIncompatible, r.shard, state.Voters, voters)
-	}
-	applied := decodePosition(state.Applied)
-	if r.log, err = openReplicaLog(inc.log, uint64(r.shard), voters, applied); err != nil {
-		return err
-	}
-	r.applier.appliedIndex.Store(applied.Index)
-	r.synced, r.dispatchedIndex, r.flushedIndex = r.log.last, applied.Index, applied.Index
-	for _, id := range voters {
-		if id == config.NodeID {
-			continue
-		}
-		if inc.sessions[id] == nil {
-			inc.sessions[id] = &session{incarnation: inc, peer: id}
-		}
-		r.peers = append(r.peers, &replicaPeer{session: inc.sessions[id]})
-	}
-	return nil
 }
 
 func (r *replica) startRaft() {
@@ -148,10 +119,11 @@ func (r *replica) startRaft() {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		Logger:                    raftLogger,
 	})
 	if err != nil {
-		panic(err) // The configuration is constant.
+		panic(err) // The parameters are constant.
 	}
 }
 
@@ -173,12 +145,16 @@ func (r *replica) markDirty() {
 
 // stepRaft ignores the errors of Step, which all mean that it dropped the message.
 func (r *replica) stepRaft(message *raftpb.Message) {
-	_ = r.raft.Step(message)
-	r.markDirty()
+	if !r.isDeleted {
+		_ = r.raft.Step(message)
+		r.markDirty()
+	}
 }
 
 func (r *replica) handleTick() {
 	r.markDirty()
+	r.resizeCache()
+	r.searchForGroup()
 	if !r.recovery.isCaughtUp {
 		r.advanceRecovery()
 	}
@@ -203,10 +179,16 @@ func (r *replica) handleTick() {
 			r.sendDeferred(peer, &peer.deferredHeartbeatResponse)
 		}
 		if isHeartbeatTick && peer.isLost {
-			r.requestReport(peer)
+			r.requestReport(peer.session)
 		}
 		if peer.transfer != nil && r.incarnation.tickCount > peer.heardTick+transferTimeoutTicks {
 			peer.transfer.cancel()
+		}
+	}
+	if r.leadership != nil {
+		r.advanceMove()
+		if isHeartbeatTick {
+			r.updateProgress()
 		}
 	}
 	r.balanceLeadership()
@@ -267,6 +249,10 @@ func (r *replica) processReady() {
 			r.routeMessage(message)
 		}
 		r.recordConfirmedReads(ready.ReadStates)
+		r.adoptProposedConfiguration()
+	}
+	if r.isDeleted {
+		return
 	}
 	r.log.hasReadForFollower = false
 	r.publishStatus()
@@ -287,6 +273,9 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 		return
 	}
 	peer := r.findPeer(message.GetTo())
+	if peer == nil {
+		return // It has been removed since.
+	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
 		r.startSnapshotTransfer(peer, message.GetTerm())
@@ -321,21 +310,30 @@ func (r *replica) sendDeferred(peer *replicaPeer, slot **raftpb.Message) {
 
 func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
 	frame := peer.session.getFrame(messageOverheadBytes + getEntriesBytes(message.Entries))
-	frame.RaftMessages = append(frame.RaftMessages, encodeRaftMessage(r.shard, message))
+	encoded := encodeRaftMessage(r.shard, message)
+	encoded.Generation = r.configuration.Generation
+	frame.RaftMessages = append(frame.RaftMessages, encoded)
 }
 
 func (r *replica) publishStatus() {
 	status := ShardStatus{
 		Shard: int(r.shard), Role: RoleFollower, Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
 		CommitIndex: r.dispatchedIndex, AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
+		Configuration: r.description,
 	}
 	if r.raft != nil {
 		status.CommitIndex = r.raft.BasicStatus().GetCommit()
 	}
-	if r.leadership != nil {
-		status.Role = RoleLeader
-	} else if !r.recovery.isCaughtUp {
+	switch {
+	case r.leadership != nil:
+		status.Role, status.Progress = RoleLeader, r.leadership.progress
+	case !r.recovery.isCaughtUp:
 		status.Role, status.WaitingFor = RoleRecovering, r.listMissingReports()
+		if !r.isVoter {
+			status.Role = RoleLearner
+		}
+	case !r.isVoter:
+		status.Role = RoleLearner
 	}
 	r.hosted.publishStatus(status, r.incarnation.config)
 }

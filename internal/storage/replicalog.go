@@ -31,9 +31,10 @@ const (
 // Raft treats an entry as stable as soon as it is in the tail, so a committed entry applies without
 // waiting for the local disk. Only the acknowledgments of the entry wait for its sync.
 type replicaLog struct {
-	disk   *raftlog.Log
-	group  uint64
-	voters []NodeID
+	disk  *raftlog.Log
+	group uint64
+	// configuration may be later than the log.
+	configuration *configuration
 
 	term, vote uint64
 	// The log holds the entries in (truncated, last]. applied is in the engine's memory or files.
@@ -48,13 +49,13 @@ type replicaLog struct {
 var _ raft.Storage = (*replicaLog)(nil)
 
 // openReplicaLog reconciles the log on disk with the engine, which has applied the entry at applied.
-func openReplicaLog(disk *raftlog.Log, group uint64, voters []NodeID, applied position) (*replicaLog, error) {
+func openReplicaLog(disk *raftlog.Log, group uint64, applied position) (*replicaLog, error) {
 	state, _ := disk.GetState(group)
 	if applied.Index < state.Truncated.Index {
 		return nil, fmt.Errorf("%w: the log of shard %d starts after index %d, but the engine has applied only index %d",
 			raftlog.ErrCorrupt, group, state.Truncated.Index, applied.Index)
 	}
-	l := &replicaLog{disk: disk, group: group, voters: voters, truncated: state.Truncated, applied: applied}
+	l := &replicaLog{disk: disk, group: group, truncated: state.Truncated, applied: applied}
 	var err error
 	if term, termErr := disk.GetTerm(group, applied.Index); termErr != nil || term != applied.Term {
 		// The engine is ahead of the log: the log lost its end, or a snapshot was installed.
@@ -112,7 +113,7 @@ func (l *replicaLog) trimTail(firstUnsyncedIndex uint64) {
 
 func (l *replicaLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.applied.Index)}
-	return state, &raftpb.ConfState{Voters: l.voters}, nil
+	return state, newConfState(l.configuration), nil
 }
 
 func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
@@ -148,6 +149,8 @@ func (l *replicaLog) Term(index uint64) (uint64, error) {
 	switch firstTailIndex := l.getFirstTailIndex(); {
 	case index < l.truncated.Index:
 		return 0, raft.ErrCompacted
+	case index == 0 && l.applied.Index > 0 && l.configuration.GetGeneration() > 0:
+		return 0, raft.ErrCompacted // A new replica gets a snapshot, whose rate is limited, instead of the whole log.
 	case index == l.truncated.Index:
 		return l.truncated.Term, nil
 	case index > l.last.Index:
@@ -166,5 +169,5 @@ func (l *replicaLog) FirstIndex() (uint64, error) { return l.truncated.Index + 1
 func (l *replicaLog) Snapshot() (*raftpb.Snapshot, error) { return l.newSnapshot(l.applied), nil }
 
 func (l *replicaLog) newSnapshot(at position) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: &raftpb.ConfState{Voters: l.voters}}}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: newConfState(l.configuration)}}
 }

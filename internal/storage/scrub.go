@@ -20,8 +20,9 @@ const (
 // A follower otherwise reads little, and would find corruption only when its copy is needed.
 func (inc *incarnation) scrubEngine() error {
 	for {
-		for _, r := range inc.replicas {
-			for scan := (kv.ScanRequest{Limit: scrubPageEntries}); ; {
+		for _, hosted := range inc.node.shards {
+			r := hosted.replica.Load()
+			for scan := (kv.ScanRequest{Limit: scrubPageEntries}); r != nil && r == hosted.replica.Load(); {
 				page, err := r.applier.store.Scan(scan)
 				if err != nil {
 					return err

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -32,6 +34,14 @@ type session struct {
 	// frame collects the output of the current loop iteration. It is nil if there is none.
 	frame      *storagepb.Frame
 	frameBytes int
+}
+
+// getSession creates the session if necessary. Sessions are never removed, because their epochs must not repeat.
+func (inc *incarnation) getSession(peer NodeID) *session {
+	if inc.sessions[peer] == nil {
+		inc.sessions[peer] = &session{incarnation: inc, peer: peer}
+	}
+	return inc.sessions[peer]
 }
 
 // getFrame returns the frame to which the caller adds a payload of about payloadBytes.
@@ -94,40 +104,57 @@ func (inc *incarnation) enqueueFrame(from NodeID, frame *storagepb.Frame, encode
 	}
 	inc.events.pushItem(func() {
 		inc.inboxBytes.Add(-sizeBytes)
-		if s := inc.sessions[from]; s != nil && s.acceptFrame(frame) {
-			inc.dispatchFrame(from, frame)
+		if s := inc.getSession(from); s.acceptFrame(frame) {
+			inc.dispatchFrame(s, frame)
 		}
 	})
 }
 
-func (inc *incarnation) dispatchFrame(from NodeID, frame *storagepb.Frame) {
-	dispatchFromAnyPeer := func(shard uint32, handle func(*replica, *replicaPeer)) {
-		if r := inc.replicas[shard]; r != nil {
-			if peer := r.findPeer(from); peer != nil {
-				handle(r, peer)
-			}
+// findReplicaPeer returns a nil peer unless both nodes have a replica of shard.
+func (inc *incarnation) findReplicaPeer(s *session, shard uint32) (*replica, *replicaPeer) {
+	if r := inc.replicas[shard]; r != nil {
+		return r, r.findPeer(s.peer)
+	}
+	return nil, nil
+}
+
+// admitMessage returns the recipient and the sender of a message, or a nil peer if it must be dropped. If
+// the cause is a difference in configuration, it starts an exchange of them.
+func (inc *incarnation) admitMessage(s *session, shard uint32, generation uint64, requiresVoter bool) (*replica, *replicaPeer) {
+	switch r, peer := inc.findReplicaPeer(s, shard); {
+	case peer != nil && peer.isLost:
+	case peer != nil && r.acceptsGeneration(peer, generation) && (peer.isVoter || !requiresVoter):
+		return r, peer
+	case int(shard) < len(inc.node.shards):
+		s.sendNotice(inc.node.shards[shard])
+	}
+	return nil, nil
+}
+
+func (inc *incarnation) dispatchFrame(s *session, frame *storagepb.Frame) {
+	for _, notice := range frame.Notices {
+		if int(notice.Shard) < len(inc.node.shards) {
+			inc.handleNotice(s, inc.node.shards[notice.Shard], notice)
 		}
 	}
-	dispatch := func(shard uint32, handle func(*replica, *replicaPeer)) {
-		dispatchFromAnyPeer(shard, func(r *replica, peer *replicaPeer) {
-			if !peer.isLost {
-				handle(r, peer)
-			}
-		})
-	}
-	for _, shard := range frame.ReportRequests {
-		dispatch(shard, (*replica).sendReport)
-	}
 	for _, report := range frame.Reports {
-		dispatchFromAnyPeer(report.Shard, func(r *replica, peer *replicaPeer) { r.handleReport(peer, report) })
+		if r := inc.replicas[report.Shard]; r != nil {
+			r.handleReport(s.peer, report)
+		}
 	}
 	for _, message := range frame.RaftMessages {
-		dispatch(message.Shard, func(r *replica, peer *replicaPeer) { r.handleRaftMessage(peer, message) })
+		if r, peer := inc.admitMessage(s, message.Shard, message.Generation, isVoterOnly(raftpb.MessageType(message.Type))); peer != nil {
+			r.handleRaftMessage(peer, message)
+		}
 	}
 	for _, chunk := range frame.SnapshotChunks {
-		dispatch(chunk.Shard, func(r *replica, peer *replicaPeer) { r.handleSnapshotChunk(peer, chunk) })
+		if r, peer := inc.admitMessage(s, chunk.Shard, chunk.Generation, true); peer != nil {
+			r.handleSnapshotChunk(peer, chunk)
+		}
 	}
 	for _, ack := range frame.SnapshotAcks {
-		dispatch(ack.Shard, func(_ *replica, peer *replicaPeer) { peer.handleSnapshotAck(ack) })
+		if _, peer := inc.findReplicaPeer(s, ack.Shard); peer != nil && !peer.isLost {
+			peer.handleSnapshotAck(ack)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,9 +27,12 @@ const (
 
 // snapshotTransfer is a snapshot being sent. It has one unacknowledged chunk at a time.
 type snapshotTransfer struct {
-	number uint64
-	cancel context.CancelFunc
-	acks   chan *storagepb.SnapshotAck
+	number            uint64
+	cancel            context.CancelFunc
+	acks              chan *storagepb.SnapshotAck
+	acknowledgedBytes atomic.Int64
+	// receiverDelay is the pause that the last acknowledgment asked for. It belongs to the sending goroutine.
+	receiverDelay time.Duration
 }
 
 func (p *replicaPeer) cancelTransfer() {
@@ -115,19 +119,23 @@ func (r *replica) readSnapshot(consume func(*storagepb.SnapshotChunk) bool) (err
 func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer *snapshotTransfer, chunk *storagepb.SnapshotChunk) *storagepb.SnapshotAck {
 	inc := r.incarnation
 	sizeBytes := chunk.SizeVT()
-	resend := time.After(0)
+	senderDelay, _ := inc.node.sendLimiter.reserveBytes(sizeBytes, inc.config.RebuildBytesPerSecond)
+	resend := time.After(max(senderDelay, transfer.receiverDelay))
 	for delayTicks := minResendTicks; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case ack := <-transfer.acks:
 			if ack.IsComplete || ack.ChunkCount == 0 || ack.ChunkCount > chunk.SequenceNumber {
+				transfer.acknowledgedBytes.Add(int64(sizeBytes))
+				transfer.receiverDelay = time.Duration(ack.DelayNanoseconds)
 				return ack
 			}
 		case <-resend:
 			inc.events.pushItem(func() {
 				if peer.transfer == transfer {
 					frame := peer.session.getFrame(sizeBytes)
+					chunk.Generation = r.configuration.Generation
 					frame.SnapshotChunks = append(frame.SnapshotChunks, chunk)
 				}
 			})
@@ -143,7 +151,9 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 	if r.raft == nil || r.hasQueuedChunk || chunk.Term < r.log.term {
 		return
 	}
-	r.hasQueuedChunk, r.incarnation.catchUpTick = true, r.incarnation.tickCount
+	if r.hasQueuedChunk = true; r.isVoter {
+		r.incarnation.catchUpTick = r.incarnation.tickCount
+	}
 	inc, senderIncarnation := r.incarnation, peer.session.peerIncarnation
 	r.applier.tasks.pushItem(func() error {
 		ack, err := r.applier.stageChunk(chunk)
@@ -152,7 +162,7 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 		}
 		inc.events.pushItem(func() {
 			r.hasQueuedChunk = false
-			if peer.session.peerIncarnation != senderIncarnation {
+			if r.isDeleted || peer.session.peerIncarnation != senderIncarnation {
 				return
 			}
 			if ack.IsComplete {
@@ -209,6 +219,9 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 		}
 	}
 	incoming.chunkCount++
+	node := a.replica.incarnation.node
+	_, delay := node.receiveLimiter.reserveBytes(chunk.SizeVT(), node.config.RebuildBytesPerSecond)
+	ack.DelayNanoseconds = int64(delay)
 	ack.ChunkCount, ack.IsComplete = incoming.chunkCount, chunk.IsLast
 	if !chunk.IsLast {
 		return ack, nil
@@ -217,8 +230,8 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	if err := a.store.InstallSnapshot(incoming.writer); err != nil {
 		return nil, err
 	}
+	a.configuration = chunk.State.Configuration
 	a.appliedIndex.Store(index)
-	node := a.replica.incarnation.node
 	node.installedSnapshotCount.Add(1)
 	node.config.Logger.Info("installed a snapshot", "shard_id", chunk.Shard, "applied_index", index)
 	return ack, nil

@@ -59,7 +59,7 @@ type Status struct {
 
 // GetLeader returns the leader of a hosted shard, or zero if it is unknown.
 func (n *Node) GetLeader(shard int) NodeID {
-	if shard < 0 || shard >= len(n.shards) || n.shards[shard] == nil {
+	if shard < 0 || shard >= len(n.shards) {
 		return 0
 	}
 	return n.shards[shard].getStatus().Leader
@@ -68,8 +68,10 @@ func (n *Node) GetLeader(shard int) NodeID {
 // GetStatus returns the state of the node and its replicas.
 func (n *Node) GetStatus() Status {
 	status := Status{DiskFailureCount: n.diskFailureCount.Load(), InstalledSnapshotCount: n.installedSnapshotCount.Load()}
-	for _, shard := range n.hosted {
-		status.Shards = append(status.Shards, shard.getStatus())
+	for _, hosted := range n.shards {
+		if shardStatus := hosted.getStatus(); shardStatus.Role != "" {
+			status.Shards = append(status.Shards, shardStatus)
+		}
 	}
 	if err := n.diskError.Load(); err != nil {
 		status.DiskError = (*err).Error()
@@ -88,12 +90,15 @@ func (n *Node) GetStatus() Status {
 func (n *Node) HashReplica(shard int) (appliedIndex, hash uint64, err error) {
 	n.diskMutex.RLock()
 	defer n.diskMutex.RUnlock()
-	current := n.current.Load()
-	if current == nil || current.replicas[uint32(shard)] == nil {
+	var r *replica
+	if shard >= 0 && shard < len(n.shards) {
+		r = n.shards[shard].replica.Load()
+	}
+	if r == nil || r.incarnation != n.current.Load() {
 		return 0, 0, newUnavailableError(shard, "this node has no open replica")
 	}
 	digest := xxhash.New()
-	err = current.replicas[uint32(shard)].readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
+	err = r.readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
 		appliedIndex = chunk.State.GetApplied().GetIndex()
 		for _, record := range chunk.Records {
 			_, _ = digest.Write(binary.AppendUvarint(encodeMessage(record), uint64(record.SizeVT())))

@@ -20,7 +20,8 @@ func (inc *incarnation) truncateLog() {
 	}
 	for _, pin := range usage.Pins {
 		r := inc.replicas[uint32(pin.Group)]
-		if logBytes <= catchUpRetentionFactor*inc.config.LogRetentionBytes && r.hasFollowerBefore(pin.Index) {
+		// The entries of a deleted replica are about to be discarded.
+		if r == nil || (logBytes <= catchUpRetentionFactor*inc.config.LogRetentionBytes && r.hasFollowerBefore(pin.Index)) {
 			continue
 		}
 		switch index := min(pin.Index, r.log.applied.Index); {
@@ -38,12 +39,12 @@ func (inc *incarnation) truncateLog() {
 // advanceCheckpoint flushes the replicas in turn as the log grows, so that each is flushed shortly
 // before truncateLog needs it. Flushing all at that moment would delay the log's syncs behind a burst.
 func (inc *incarnation) advanceCheckpoint() {
-	hosted := inc.node.hosted
-	intervalBytes := inc.config.LogRetentionBytes * 7 / 8 / int64(max(len(hosted), 1))
-	if inc.checkpointCreditBytes > intervalBytes {
+	order := inc.checkpointOrder
+	intervalBytes := inc.config.LogRetentionBytes * 7 / 8 / int64(max(len(order), 1))
+	if len(order) > 0 && inc.checkpointCreditBytes > intervalBytes {
 		inc.checkpointCreditBytes = min(inc.checkpointCreditBytes-intervalBytes, inc.config.LogRetentionBytes)
 		inc.checkpointCount++
-		inc.replicas[uint32(hosted[inc.checkpointCount%len(hosted)].requests.shard)].startFlush()
+		order[inc.checkpointCount%len(order)].startFlush()
 	}
 }
 

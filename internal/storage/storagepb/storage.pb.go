@@ -80,8 +80,10 @@ func (x *LogPosition) GetIndex() uint64 {
 type ShardState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied *LogPosition           `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	// The node IDs of the voting replicas as of `applied`, in ascending order.
-	Voters        []uint64 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// The voters of generation 0, in ascending order. Empty in later generations.
+	InitialVoters []uint64 `protobuf:"varint,2,rep,packed,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
+	// The configuration as of `applied`. Unset in generation 0.
+	Configuration *Configuration `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,11 +125,225 @@ func (x *ShardState) GetApplied() *LogPosition {
 	return nil
 }
 
-func (x *ShardState) GetVoters() []uint64 {
+func (x *ShardState) GetInitialVoters() []uint64 {
+	if x != nil {
+		return x.InitialVoters
+	}
+	return nil
+}
+
+func (x *ShardState) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+// Configuration is the membership of a shard's Raft group. All lists are in ascending order of node ID.
+type Configuration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of earlier configurations.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The log entry that holds this configuration.
+	Position *LogPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The version of the latest placement table that a leader has acted on.
+	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	// The nodes that have a replica. Those in neither list of voters are learners.
+	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Voters  []uint64  `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// If not empty, the configuration is joint: a quorum also needs a majority of these.
+	OutgoingVoters []uint64 `protobuf:"varint,6,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Configuration) Reset() {
+	*x = Configuration{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configuration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configuration) ProtoMessage() {}
+
+func (x *Configuration) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
+func (*Configuration) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Configuration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Configuration) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Configuration) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
+func (x *Configuration) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Configuration) GetVoters() []uint64 {
 	if x != nil {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *Configuration) GetOutgoingVoters() []uint64 {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return nil
+}
+
+// Member is one replica. A node that leaves and returns has a new one.
+type Member struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Node           uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	JoinGeneration uint64                 `protobuf:"varint,2,opt,name=join_generation,json=joinGeneration,proto3" json:"join_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Member) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Member) GetJoinGeneration() uint64 {
+	if x != nil {
+		return x.JoinGeneration
+	}
+	return 0
+}
+
+// ReplicaMetadata is stored with the Raft log of a shard, once its configuration has changed.
+type ReplicaMetadata struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest committed configuration that the node knows.
+	Committed *Configuration `protobuf:"bytes,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The last configuration that was appended to the log. It may have been overwritten since.
+	Proposed *Configuration `protobuf:"bytes,2,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// The node has no replica. Keys that remain in the engine are deleted at the next start.
+	IsDeleted     bool `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaMetadata) Reset() {
+	*x = ReplicaMetadata{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMetadata) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMetadata) ProtoMessage() {}
+
+func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
+func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicaMetadata) GetCommitted() *Configuration {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetProposed() *Configuration {
+	if x != nil {
+		return x.Proposed
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // Frame is one message between nodes, after one format version byte and a CRC-32C.
@@ -135,20 +351,19 @@ type Frame struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *Endpoint              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	// The sender's latest knowledge of the recipient.
-	Recipient    *Endpoint      `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	RaftMessages []*RaftMessage `protobuf:"bytes,3,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	// The shards for which the sender requests a StateReport.
-	ReportRequests []uint32         `protobuf:"varint,4,rep,packed,name=report_requests,json=reportRequests,proto3" json:"report_requests,omitempty"`
-	Reports        []*StateReport   `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
-	SnapshotChunks []*SnapshotChunk `protobuf:"bytes,6,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
-	SnapshotAcks   []*SnapshotAck   `protobuf:"bytes,7,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	Recipient      *Endpoint              `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	RaftMessages   []*RaftMessage         `protobuf:"bytes,3,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Notices        []*ConfigurationNotice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
+	Reports        []*StateReport         `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
+	SnapshotChunks []*SnapshotChunk       `protobuf:"bytes,6,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	SnapshotAcks   []*SnapshotAck         `protobuf:"bytes,7,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +375,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[2]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +388,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{2}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Frame) GetSender() *Endpoint {
@@ -197,9 +412,9 @@ func (x *Frame) GetRaftMessages() []*RaftMessage {
 	return nil
 }
 
-func (x *Frame) GetReportRequests() []uint32 {
+func (x *Frame) GetNotices() []*ConfigurationNotice {
 	if x != nil {
-		return x.ReportRequests
+		return x.Notices
 	}
 	return nil
 }
@@ -238,7 +453,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +465,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[3]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +478,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{3}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Endpoint) GetIncarnation() uint64 {
@@ -293,14 +508,16 @@ type RaftMessage struct {
 	RejectHint uint64                 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
 	// The entries at index + 1, index + 2, and so on.
-	Entries       []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The generation of the sender's configuration.
+	Generation    uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +529,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +542,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftMessage) GetShard() uint32 {
@@ -398,6 +615,13 @@ func (x *RaftMessage) GetEntries() []*RaftEntry {
 	return nil
 }
 
+func (x *RaftMessage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // RaftEntry is a raftpb.Entry without its index.
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -410,7 +634,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +646,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +659,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -459,23 +683,99 @@ func (x *RaftEntry) GetData() []byte {
 	return nil
 }
 
+// ConfigurationNotice states the latest committed configuration that the sender knows. A recipient that
+// knows a later one answers with that.
+type ConfigurationNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Configuration *Configuration         `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The sender is recovering and requests a StateReport.
+	IsReportRequest bool `protobuf:"varint,3,opt,name=is_report_request,json=isReportRequest,proto3" json:"is_report_request,omitempty"`
+	// In a request: the incarnation that the sender has accepted for each member.
+	Incarnations  []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigurationNotice) Reset() {
+	*x = ConfigurationNotice{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigurationNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigurationNotice) ProtoMessage() {}
+
+func (x *ConfigurationNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigurationNotice.ProtoReflect.Descriptor instead.
+func (*ConfigurationNotice) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ConfigurationNotice) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ConfigurationNotice) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *ConfigurationNotice) GetIsReportRequest() bool {
+	if x != nil {
+		return x.IsReportRequest
+	}
+	return false
+}
+
+func (x *ConfigurationNotice) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 // StateReport tells a recovering replica the state of the sender's replica.
 type StateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Last  *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	// The incarnation that the sender has accepted for each voter, in ascending order of node ID.
+	// The incarnation that the sender has accepted for each member. Empty if the sender is not a member.
 	Incarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The sender discarded corrupt data and has not caught up since.
-	IsDamaged     bool `protobuf:"varint,5,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDamaged bool `protobuf:"varint,5,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The generation of the sender's configuration.
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The voters of the next configuration, if the sender's log holds one.
+	ProposedVoters []uint64 `protobuf:"varint,7,rep,packed,name=proposed_voters,json=proposedVoters,proto3" json:"proposed_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
 	*x = StateReport{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +787,7 @@ func (x *StateReport) String() string {
 func (*StateReport) ProtoMessage() {}
 
 func (x *StateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +800,7 @@ func (x *StateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReport.ProtoReflect.Descriptor instead.
 func (*StateReport) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateReport) GetShard() uint32 {
@@ -538,6 +838,20 @@ func (x *StateReport) GetIsDamaged() bool {
 	return false
 }
 
+func (x *StateReport) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *StateReport) GetProposedVoters() []uint64 {
+	if x != nil {
+		return x.ProposedVoters
+	}
+	return nil
+}
+
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -549,13 +863,15 @@ type SnapshotChunk struct {
 	State          *ShardState       `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Records        []*SnapshotRecord `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
 	IsLast         bool              `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The generation of the sender's configuration.
+	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +883,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +896,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetShard() uint32 {
@@ -632,6 +948,13 @@ func (x *SnapshotChunk) GetIsLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // SnapshotRecord is one key of a snapshot. Keys are in ascending order throughout a transfer.
 type SnapshotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -644,7 +967,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +979,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +992,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotRecord) GetKey() []byte {
@@ -701,14 +1024,16 @@ type SnapshotAck struct {
 	// The number of chunks that the receiver has staged. Zero means that it abandoned the transfer.
 	ChunkCount uint64 `protobuf:"varint,3,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	// The receiver has the snapshot's state or a later one.
-	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The time that the receiver's rate limit asks the sender to wait before the next chunk.
+	DelayNanoseconds int64 `protobuf:"varint,5,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +1045,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +1058,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotAck) GetShard() uint32 {
@@ -764,6 +1089,13 @@ func (x *SnapshotAck) GetIsComplete() bool {
 	return false
 }
 
+func (x *SnapshotAck) GetDelayNanoseconds() int64 {
+	if x != nil {
+		return x.DelayNanoseconds
+	}
+	return 0
+}
+
 var File_jubilee_storage_v1_storage_proto protoreflect.FileDescriptor
 
 const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
@@ -771,22 +1103,40 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	" jubilee/storage/v1/storage.proto\x12\x12jubilee.storage.v1\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"_\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb7\x01\n" +
 	"\n" +
 	"ShardState\x129\n" +
-	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\x04R\x06voters\"\xb5\x03\n" +
+	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12%\n" +
+	"\x0einitial_voters\x18\x02 \x03(\x04R\rinitialVoters\x12G\n" +
+	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\x90\x02\n" +
+	"\rConfiguration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12;\n" +
+	"\bposition\x18\x02 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12+\n" +
+	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x124\n" +
+	"\amembers\x18\x04 \x03(\v2\x1a.jubilee.storage.v1.MemberR\amembers\x12\x16\n" +
+	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12'\n" +
+	"\x0foutgoing_voters\x18\x06 \x03(\x04R\x0eoutgoingVoters\"E\n" +
+	"\x06Member\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
+	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xb0\x01\n" +
+	"\x0fReplicaMetadata\x12?\n" +
+	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
+	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xcf\x03\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
-	"\rraft_messages\x18\x03 \x03(\v2\x1f.jubilee.storage.v1.RaftMessageR\fraftMessages\x12'\n" +
-	"\x0freport_requests\x18\x04 \x03(\rR\x0ereportRequests\x129\n" +
+	"\rraft_messages\x18\x03 \x03(\v2\x1f.jubilee.storage.v1.RaftMessageR\fraftMessages\x12A\n" +
+	"\anotices\x18\x04 \x03(\v2'.jubilee.storage.v1.ConfigurationNoticeR\anotices\x129\n" +
 	"\areports\x18\x05 \x03(\v2\x1f.jubilee.storage.v1.StateReportR\areports\x12J\n" +
 	"\x0fsnapshot_chunks\x18\x06 \x03(\v2!.jubilee.storage.v1.SnapshotChunkR\x0esnapshotChunks\x12D\n" +
 	"\rsnapshot_acks\x18\a \x03(\v2\x1f.jubilee.storage.v1.SnapshotAckR\fsnapshotAcks\"B\n" +
 	"\bEndpoint\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa0\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc0\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -799,18 +1149,30 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x127\n" +
 	"\aentries\x18\n" +
-	" \x03(\v2\x1d.jubilee.storage.v1.RaftEntryR\aentries\"G\n" +
+	" \x03(\v2\x1d.jubilee.storage.v1.RaftEntryR\aentries\x12\x1e\n" +
+	"\n" +
+	"generation\x18\v \x01(\x04R\n" +
+	"generation\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xaf\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc4\x01\n" +
+	"\x13ConfigurationNotice\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
+	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
+	"\x11is_report_request\x18\x03 \x01(\bR\x0fisReportRequest\x12\"\n" +
+	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\"\xf8\x01\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
 	"\x04last\x18\x03 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x04last\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\x98\x02\n" +
+	"is_damaged\x18\x05 \x01(\bR\tisDamaged\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\x12'\n" +
+	"\x0fproposed_voters\x18\a \x03(\x04R\x0eproposedVoters\"\xb8\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -818,18 +1180,22 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0fsequence_number\x18\x04 \x01(\x04R\x0esequenceNumber\x124\n" +
 	"\x05state\x18\x05 \x01(\v2\x1e.jubilee.storage.v1.ShardStateR\x05state\x12<\n" +
 	"\arecords\x18\x06 \x03(\v2\".jubilee.storage.v1.SnapshotRecordR\arecords\x12\x17\n" +
-	"\ais_last\x18\a \x01(\bR\x06isLast\"R\n" +
+	"\ais_last\x18\a \x01(\bR\x06isLast\x12\x1e\n" +
+	"\n" +
+	"generation\x18\b \x01(\x04R\n" +
+	"generation\"R\n" +
 	"\x0eSnapshotRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\x8e\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xbb\x01\n" +
 	"\vSnapshotAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ftransfer_number\x18\x02 \x01(\x04R\x0etransferNumber\x12\x1f\n" +
 	"\vchunk_count\x18\x03 \x01(\x04R\n" +
 	"chunkCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isCompleteB4Z2jubilee.example/jubilee/internal/storage/storagepbb\x06proto3"
+	"isComplete\x12+\n" +
+	"\x11delay_nanoseconds\x18\x05 \x01(\x03R\x10delayNanosecondsB4Z2jubilee.example/jubilee/internal/storage/storagepbb\x06proto3"
 
 var (
 	file_jubilee_storage_v1_storage_proto_rawDescOnce sync.Once
@@ -843,36 +1209,47 @@ func file_jubilee_storage_v1_storage_proto_rawDescGZIP() []byte {
 	return file_jubilee_storage_v1_storage_proto_rawDescData
 }
 
-var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_jubilee_storage_v1_storage_proto_goTypes = []any{
-	(*LogPosition)(nil),    // 0: jubilee.storage.v1.LogPosition
-	(*ShardState)(nil),     // 1: jubilee.storage.v1.ShardState
-	(*Frame)(nil),          // 2: jubilee.storage.v1.Frame
-	(*Endpoint)(nil),       // 3: jubilee.storage.v1.Endpoint
-	(*RaftMessage)(nil),    // 4: jubilee.storage.v1.RaftMessage
-	(*RaftEntry)(nil),      // 5: jubilee.storage.v1.RaftEntry
-	(*StateReport)(nil),    // 6: jubilee.storage.v1.StateReport
-	(*SnapshotChunk)(nil),  // 7: jubilee.storage.v1.SnapshotChunk
-	(*SnapshotRecord)(nil), // 8: jubilee.storage.v1.SnapshotRecord
-	(*SnapshotAck)(nil),    // 9: jubilee.storage.v1.SnapshotAck
+	(*LogPosition)(nil),         // 0: jubilee.storage.v1.LogPosition
+	(*ShardState)(nil),          // 1: jubilee.storage.v1.ShardState
+	(*Configuration)(nil),       // 2: jubilee.storage.v1.Configuration
+	(*Member)(nil),              // 3: jubilee.storage.v1.Member
+	(*ReplicaMetadata)(nil),     // 4: jubilee.storage.v1.ReplicaMetadata
+	(*Frame)(nil),               // 5: jubilee.storage.v1.Frame
+	(*Endpoint)(nil),            // 6: jubilee.storage.v1.Endpoint
+	(*RaftMessage)(nil),         // 7: jubilee.storage.v1.RaftMessage
+	(*RaftEntry)(nil),           // 8: jubilee.storage.v1.RaftEntry
+	(*ConfigurationNotice)(nil), // 9: jubilee.storage.v1.ConfigurationNotice
+	(*StateReport)(nil),         // 10: jubilee.storage.v1.StateReport
+	(*SnapshotChunk)(nil),       // 11: jubilee.storage.v1.SnapshotChunk
+	(*SnapshotRecord)(nil),      // 12: jubilee.storage.v1.SnapshotRecord
+	(*SnapshotAck)(nil),         // 13: jubilee.storage.v1.SnapshotAck
 }
 var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: jubilee.storage.v1.ShardState.applied:type_name -> jubilee.storage.v1.LogPosition
-	3,  // 1: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	3,  // 2: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	4,  // 3: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	6,  // 4: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	7,  // 5: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	9,  // 6: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	5,  // 7: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	0,  // 8: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 9: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	8,  // 10: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 1: jubilee.storage.v1.ShardState.configuration:type_name -> jubilee.storage.v1.Configuration
+	0,  // 2: jubilee.storage.v1.Configuration.position:type_name -> jubilee.storage.v1.LogPosition
+	3,  // 3: jubilee.storage.v1.Configuration.members:type_name -> jubilee.storage.v1.Member
+	2,  // 4: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
+	2,  // 5: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
+	6,  // 6: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	6,  // 7: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	7,  // 8: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	9,  // 9: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	10, // 10: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	11, // 11: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	13, // 12: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	8,  // 13: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	2,  // 14: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	0,  // 15: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 16: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	12, // 17: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }
@@ -886,7 +1263,7 @@ func file_jubilee_storage_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_storage_v1_storage_proto_rawDesc), len(file_jubilee_storage_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

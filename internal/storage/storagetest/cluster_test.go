@@ -33,14 +33,20 @@ type clusterOptions struct {
 	nodeCount, shardCount int
 	seed                  uint64
 	adjustConfig          func(*storage.Config)
+	// hasConfigurationsInTable sets Assignment.Configuration.
+	hasConfigurationsInTable bool
 }
 
 // cluster is an in-process cluster. Its logs and caches are tiny, so that a short test
 // rotates segments, flushes tables and needs snapshots.
 type cluster struct {
-	t        *testing.T
-	options  clusterOptions
-	replicas [][]nodeID
+	t       *testing.T
+	options clusterOptions
+	// replicas is the latest assignment of each shard. The test's goroutine owns it.
+	replicas, initialReplicas [][]nodeID
+	placementVersion          uint64
+	// observed holds the latest configuration of each shard that observeConfigurations has seen.
+	observed []storage.Configuration
 	ids      []nodeID
 	machines map[nodeID]*machine
 	network  *network
@@ -64,6 +70,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 			c.replicas[shard] = append(c.replicas[shard], c.ids[(shard+offset)%options.nodeCount])
 		}
 	}
+	c.initialReplicas, c.observed = slices.Clone(c.replicas), make([]storage.Configuration, options.shardCount)
 	t.Cleanup(func() { c.crashNodes(faultfs.DropUnsynced, c.ids...) })
 	c.startNodes(c.ids...)
 	c.waitUntilBalanced()
@@ -83,10 +90,12 @@ func (c *cluster) openNode(id nodeID) (err error) {
 		return nil
 	}
 	started := &process{id: id, network: c.network}
+	started.isPlacementCurrent.Store(c.placementVersion == 0)
 	config := storage.Config{
-		ClusterID: "test", NodeID: id, DataDirectory: dataDirectory, FS: m.disk.GetFS(), Replicas: c.replicas, Network: started,
-		Logger:       m.newLogger(c.t),
-		TickInterval: testTick, RequestTimeout: 5 * electionTimeout,
+		ClusterID: "test", NodeID: id, DataDirectory: dataDirectory, FS: m.disk.GetFS(), Replicas: c.initialReplicas, Network: started,
+		IsPlacementCurrent: func(int) bool { return started.isPlacementCurrent.Load() },
+		Logger:             m.newLogger(c.t),
+		TickInterval:       testTick, RequestTimeout: 5 * electionTimeout,
 		LogSegmentBytes: 16 << 10, LogRetentionBytes: logRetentionBytes,
 		BlockCacheBytes: 64 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 8 << 10,
 	}
@@ -162,6 +171,7 @@ func (c *cluster) removeFaults() {
 	c.network.unblockLinks()
 	c.setDiskFaults(faultfs.Faults{}, c.ids...)
 	c.startNodes(c.ids...)
+	c.deliverPlacement(c.ids...)
 }
 
 func (c *cluster) setDiskFaults(faults faultfs.Faults, ids ...nodeID) {
@@ -213,7 +223,7 @@ func (c *cluster) waitForLeader(candidates ...nodeID) *machine {
 
 func (c *cluster) waitUntilBalanced() {
 	c.t.Helper()
-	c.waitUntilVoting(c.ids...)
+	c.waitUntilSettled()
 	for shard, ids := range c.replicas {
 		c.waitUntil(fmt.Sprintf("node %d leads shard %d", ids[0], shard), func() bool { return c.machines[ids[0]].getShardStatus(shard).IsReadyLeader })
 	}

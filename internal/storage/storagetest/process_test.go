@@ -46,6 +46,8 @@ type process struct {
 	node    *storage.Node
 	// isDead suppresses the messages and results of a crashed node, which runs until it is closed.
 	isDead atomic.Bool
+	// isPlacementCurrent is set once the process has been given the latest table, or if no shard has been reassigned.
+	isPlacementCurrent atomic.Bool
 	// pauseMutex is held exclusively during a pause. The node's Raft loop then blocks in its next
 	// Send, so that it receives no ticks and keeps its role.
 	pauseMutex sync.RWMutex

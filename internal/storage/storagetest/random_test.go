@@ -184,7 +184,7 @@ func (f *faultInjector) injectDiskFault(id nodeID) {
 // destroyData crashes a node and damages its disk. If another node may still lack data, it selects
 // that one instead.
 func (f *faultInjector) destroyData(id nodeID, damage func(*machine)) {
-	if f.dataLossNode != 0 && (f.hasLatentCorruption || !f.machines[f.dataLossNode].isVoting()) {
+	if f.dataLossNode != 0 && (f.hasLatentCorruption || !f.hasRecovered(f.dataLossNode)) {
 		id = f.dataLossNode
 	}
 	f.dataLossNode = id

@@ -1,0 +1,29 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// SetCapacity changes the capacity of the shard's table, and evicts the clean records that exceed it.
+func (s *Shard) SetCapacity(capacityBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.table.capacityBytes = capacityBytes
+	s.table.enforceLimits()
+}
+
+// Delete durably and atomically removes the keys and the state of the shard. It must not overlap with
+// Apply or InstallSnapshot. Until one of them is called again, the handle writes nothing.
+func (s *Shard) Delete() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	s.generationMutex.Lock()
+	defer s.generationMutex.Unlock()
+	span := pebble.KeyRange{Start: appendKey(nil, s.number, stateTag, ""), End: appendKey(nil, s.number, endTag, "")}
+	if err := s.engine.recordFailure(s.engine.database.Excise(context.Background(), span)); err != nil {
+		return err
+	}
+	return s.resetMemory()
+}

@@ -1,0 +1,212 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// maxCacheShrinkBytes bounds what the Raft loop evicts from one shard's table in one tick.
+const maxCacheShrinkBytes = 1 << 20
+
+// openReplicas runs before the Raft loop. It opens what is on disk and what the node should host.
+func (inc *incarnation) openReplicas() error {
+	self, groups := inc.config.NodeID, inc.log.ListGroups()
+	if count := len(groups); count > 0 && groups[count-1] >= uint64(len(inc.node.shards)) {
+		return newForeignShardError(groups[count-1], self)
+	}
+	inc.placement = inc.node.placement.Load()
+	var candidates []*hostedShard
+	for shard, hosted := range inc.node.shards {
+		if inc.placement != nil {
+			hosted.configuration = selectLatest(hosted.configuration, inc.placement.configurations[shard])
+		}
+		_, isStored := slices.BinarySearch(groups, uint64(shard))
+		if isStored || slices.Contains(inc.config.Replicas[shard], self) || findMember(hosted.configuration, self) != nil {
+			candidates = append(candidates, hosted)
+		}
+	}
+	for _, hosted := range candidates {
+		r, latest, err := inc.loadReplica(hosted, hosted.configuration, inc.getCacheShare(len(candidates)))
+		if err != nil {
+			return err
+		}
+		if hosted.configuration = latest; r != nil {
+			inc.attachReplica(r)
+		}
+	}
+	for _, hosted := range inc.node.shards {
+		if r := hosted.replica.Load(); r != nil {
+			r.publishStatus()
+		} else {
+			hosted.publishStatus(ShardStatus{Shard: hosted.requests.shard}, inc.config)
+		}
+	}
+	return nil
+}
+
+func newForeignShardError(shard uint64, self NodeID) error {
+	return fmt.Errorf("%w: it holds shard %d, which Replicas does not assign to node %d", errIncompatible, shard, self)
+}
+
+// loadReplica opens the stored replica of a shard, with its stored configuration. If there is none, it creates
+// one if the node is a member of latest, the later of known and the stored configuration. It is safe for concurrent use.
+func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, cacheBytes int) (r *replica, latest *configuration, err error) {
+	r = &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, cacheBytes: cacheBytes}
+	group, metadata := uint64(r.shard), &storagepb.ReplicaMetadata{}
+	logState, isStored := inc.log.GetState(group)
+	if err := metadata.UnmarshalVT(logState.Metadata); err != nil {
+		return nil, nil, fmt.Errorf("%w: decode metadata of shard %d: %w", raftlog.ErrCorrupt, r.shard, err)
+	}
+	store, state, err := r.openStore(metadata.IsDeleted)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.configuration, r.proposed = metadata.Committed, metadata.Proposed
+	latest = selectLatest(known, selectLatest(metadata.Committed, state.Configuration))
+	initial := newInitialConfiguration(inc.config.Replicas[r.shard])
+	switch {
+	case metadata.IsDeleted || (!isStored && state.Applied == nil):
+		if r.configuration = latest; findMember(latest, inc.config.NodeID) == nil {
+			return nil, latest, nil
+		}
+		// The metadata precedes the first snapshot, which may be from before this replica joined.
+		if latest.Generation > 0 {
+			err = inc.log.Write([]raftlog.Update{{Group: group, Metadata: r.encodeMetadata()}}, true)
+		}
+	case r.configuration.GetGeneration() > 0:
+	case findMember(initial, inc.config.NodeID) == nil:
+		err = newForeignShardError(group, inc.config.NodeID)
+	case len(state.InitialVoters) > 0 && !slices.Equal(state.InitialVoters, initial.Voters):
+		err = fmt.Errorf("%w: shard %d has replicas %v, but Replicas lists %v", errIncompatible, r.shard, state.InitialVoters, initial.Voters)
+	default:
+		r.configuration = initial
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	applied := decodePosition(state.Applied)
+	if r.log, err = openReplicaLog(inc.log, group, applied); err != nil {
+		return nil, nil, err
+	}
+	r.applier = &applier{replica: r, store: store, initialVoters: initial.Voters, configuration: state.Configuration, tasks: newMailbox[func() error]()}
+	r.applier.appliedIndex.Store(applied.Index)
+	r.synced, r.dispatchedIndex, r.flushedIndex = r.log.last, applied.Index, applied.Index
+	return r, latest, nil
+}
+
+// openStore completes an interrupted deletion if isDeleted is set.
+func (r *replica) openStore(isDeleted bool) (*engine.Shard, *storagepb.ShardState, error) {
+	store, err := r.incarnation.engine.OpenShard(r.shard, r.cacheBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded, err := store.GetState()
+	if err == nil && isDeleted && encoded != nil {
+		encoded, err = nil, store.Delete()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := decodeShardState(encoded)
+	return store, state, err
+}
+
+func (inc *incarnation) attachReplica(r *replica) {
+	r.setConfiguration(r.configuration)
+	r.updatePreference()
+	r.applier.lifetime, r.applier.stop = context.WithCancel(inc.lifetime)
+	r.applyProgressTick = inc.tickCount
+	inc.replicas[r.shard], inc.checkpointOrder = r, append(inc.checkpointOrder, r)
+	r.hosted.replica.Store(r)
+}
+
+// reconcileReplica creates, reconfigures or deletes the replica of a shard to match hosted.configuration.
+func (inc *incarnation) reconcileReplica(hosted *hostedShard) {
+	shard := uint32(hosted.requests.shard)
+	switch r, self := inc.replicas[shard], findMember(hosted.configuration, inc.config.NodeID); {
+	case inc.busyShards[shard]: // It is reconciled afterwards.
+	case r == nil && self != nil:
+		inc.startCreation(hosted)
+	case r == nil:
+	case self == nil || self.JoinGeneration != r.joinGeneration:
+		r.startDeletion()
+	case hosted.configuration.Generation > r.configuration.Generation:
+		r.switchConfiguration(hosted.configuration)
+	}
+}
+
+func (inc *incarnation) startCreation(hosted *hostedShard) {
+	shard, known, cacheBytes := uint32(hosted.requests.shard), hosted.configuration, inc.getCacheShare(len(inc.replicas)+1)
+	inc.busyShards[shard] = true
+	inc.startWorker(func() error {
+		r, latest, err := inc.loadReplica(hosted, known, cacheBytes)
+		if err != nil {
+			return err
+		}
+		inc.events.pushItem(func() {
+			delete(inc.busyShards, shard)
+			if hosted.configuration = selectLatest(hosted.configuration, latest); r != nil {
+				inc.config.Logger.Info("created a replica", "shard_id", shard, "generation", r.configuration.Generation)
+				inc.attachReplica(r)
+				inc.startWorker(r.applier.runTasks)
+				r.advanceRecovery()
+				r.markDirty()
+			}
+			inc.reconcileReplica(hosted)
+		})
+		return nil
+	})
+}
+
+// startDeletion takes the replica out of service and replaces its log by a tombstone, which keeps the
+// term and the configuration. The keys are deleted once that is durable, since a log without them is corrupt.
+func (r *replica) startDeletion() {
+	inc, hosted := r.incarnation, r.hosted
+	r.revokeLease()
+	for _, peer := range r.peers {
+		peer.cancelTransfer()
+	}
+	r.raft, r.leadership, r.isDeleted = nil, nil, true
+	delete(inc.replicas, r.shard)
+	inc.checkpointOrder = slices.DeleteFunc(inc.checkpointOrder, func(other *replica) bool { return other == r })
+	inc.busyShards[r.shard] = true
+	hosted.stopServing(ShardStatus{Shard: int(r.shard)}, "the replica was removed", inc.config)
+	tombstone := &storagepb.ReplicaMetadata{Committed: hosted.configuration, IsDeleted: true}
+	r.writeUpdate(raftlog.Update{Reset: &position{}, Metadata: encodeMessage(tombstone)})
+	inc.releaseLostMarkers(r.peers)
+}
+
+// finishDeletion is the applier's last task.
+func (r *replica) finishDeletion() {
+	inc, a := r.incarnation, r.applier
+	a.tasks.pushItem(func() error {
+		defer a.stop()
+		if err := a.store.Delete(); err != nil {
+			return err
+		}
+		inc.config.Logger.Info("deleted a replica", "shard_id", r.shard)
+		inc.events.pushItem(func() {
+			delete(inc.busyShards, r.shard)
+			inc.reconcileReplica(r.hosted)
+		})
+		return nil
+	})
+}
+
+func (inc *incarnation) getCacheShare(shardCount int) int {
+	return int(inc.config.KeyCacheBytes) / shardCount
+}
+
+// resizeCache moves the capacity of the shard's table toward an equal share of KeyCacheBytes.
+func (r *replica) resizeCache() {
+	share := r.incarnation.getCacheShare(len(r.incarnation.replicas))
+	if capacity := max(share, r.cacheBytes-maxCacheShrinkBytes); capacity != r.cacheBytes {
+		r.cacheBytes = capacity
+		r.applier.store.SetCapacity(capacity)
+	}
+}

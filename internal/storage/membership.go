@@ -1,0 +1,230 @@
+package storage
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// A replica uses the latest committed configuration that its node has heard of, from any source, even
+// if its log has not reached that entry. To Raft such entries are ordinary ones.
+// journal/storage-membership.md has the rules and the argument.
+
+// learnConfiguration adopts committed if it is later than what the node knows.
+func (inc *incarnation) learnConfiguration(hosted *hostedShard, committed *configuration) {
+	if committed.GetGeneration() > hosted.configuration.Generation {
+		hosted.configuration = committed
+		inc.reconcileReplica(hosted)
+	}
+}
+
+// sendNotice tells the peer the configuration that this node knows. One that knows a later one answers with that.
+func (s *session) sendNotice(hosted *hostedShard) {
+	frame, shard := s.getFrame(messageOverheadBytes), uint32(hosted.requests.shard)
+	if count := len(frame.Notices); count == 0 || frame.Notices[count-1].Shard != shard || frame.Notices[count-1].Configuration != hosted.configuration {
+		frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{Shard: shard, Configuration: hosted.configuration})
+	}
+}
+
+func (inc *incarnation) handleNotice(s *session, hosted *hostedShard, notice *storagepb.ConfigurationNotice) {
+	_, peer := inc.findReplicaPeer(s, notice.Shard)
+	if peer == nil || !peer.isLost {
+		inc.learnConfiguration(hosted, notice.Configuration)
+	}
+	switch r, peer := inc.findReplicaPeer(s, notice.Shard); {
+	case notice.Configuration.Generation < hosted.configuration.Generation:
+		s.sendNotice(hosted)
+	case !notice.IsReportRequest:
+	case peer != nil && !peer.isLost:
+		r.sendReport(peer, notice.Incarnations)
+	case findMember(hosted.configuration, inc.config.NodeID) == nil:
+		frame := s.getFrame(messageOverheadBytes)
+		frame.Reports = append(frame.Reports, &storagepb.StateReport{Shard: notice.Shard, Generation: hosted.configuration.Generation})
+	}
+}
+
+// acceptsGeneration reports whether a message that peer sent in generation may be used. An earlier one
+// than either joined in is from or for a replica that has been deleted.
+func (r *replica) acceptsGeneration(peer *replicaPeer, generation uint64) bool {
+	return generation <= r.configuration.Generation && generation >= max(r.joinGeneration, peer.joinGeneration)
+}
+
+// isVoterOnly reports whether only a candidate or a leader sends messages of this type.
+func isVoterOnly(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow, raftpb.MsgTransferLeader:
+		return true
+	default:
+		return false
+	}
+}
+
+// searchForGroup lets a replica that hears no leader find out that it has been removed, or that the
+// other members have changed.
+func (r *replica) searchForGroup() {
+	inc := r.incarnation
+	leader := r.findPeer(r.leader)
+	if inc.tickCount%electionTicks != 0 || r.leadership != nil || (leader != nil && inc.tickCount <= leader.heardTick+electionTicks) {
+		return
+	}
+	for _, peer := range r.peers {
+		peer.session.sendNotice(r.hosted)
+	}
+	for _, id := range r.listAssignedNonMembers() {
+		inc.getSession(id).sendNotice(r.hosted)
+	}
+}
+
+// getProposedConfiguration returns the next configuration if the log holds one, which may be committed.
+func (r *replica) getProposedConfiguration() *configuration {
+	if r.proposed.GetGeneration() != r.configuration.Generation+1 {
+		return nil
+	}
+	if term, err := r.log.Term(r.proposed.Position.GetIndex()); err != nil || term != r.proposed.Position.GetTerm() {
+		return nil
+	}
+	return r.proposed
+}
+
+// recordProposedConfiguration adds metadata to an update that appends a configuration.
+func (r *replica) recordProposedConfiguration(update *raftlog.Update) {
+	for _, entry := range update.Entries {
+		if isConfigurationEntry(entry) {
+			// The applier reports an entry that cannot be decoded.
+			if proposed, err := decodeConfiguration(entry.Data); err == nil {
+				r.proposed = proposed
+				update.Metadata = r.encodeMetadata()
+			}
+		}
+	}
+}
+
+func (r *replica) encodeMetadata() []byte {
+	return encodeMessage(&storagepb.ReplicaMetadata{Committed: r.configuration, Proposed: r.proposed})
+}
+
+// adoptProposedConfiguration runs after Raft has handed out committed entries.
+func (r *replica) adoptProposedConfiguration() {
+	if proposed := r.getProposedConfiguration(); proposed != nil && proposed.Position.GetIndex() <= r.dispatchedIndex {
+		r.incarnation.learnConfiguration(r.hosted, proposed)
+	}
+}
+
+// switchConfiguration requires that next has this replica as a member.
+func (r *replica) switchConfiguration(next *configuration) {
+	previous, previousPeers := r.configuration, r.peers
+	if r.raft != nil {
+		status := r.raft.BasicStatus()
+		isOwnCommit := next.Generation == previous.Generation+1 && next.Position.GetTerm() <= status.GetTerm() && next.Position.GetIndex() <= status.GetCommit()
+		if !isOwnCommit {
+			r.stepDown()
+		}
+		r.revokeLease()
+		r.reconfigureRaft(previous, next)
+	}
+	r.setConfiguration(next)
+	r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
+	if r.leadership != nil {
+		r.incarnation.config.Logger.Info("shard configuration changed", "shard_id", r.shard, "generation", next.Generation,
+			"voters", next.Voters, "outgoing_voters", next.OutgoingVoters, "learners", r.description.Learners)
+		for _, peer := range slices.Concat(previousPeers, r.peers) {
+			peer.session.sendNotice(r.hosted)
+		}
+	}
+	r.incarnation.releaseLostMarkers(previousPeers)
+	r.markDirty()
+}
+
+// setConfiguration updates everything but Raft and the disk.
+func (r *replica) setConfiguration(next *configuration) {
+	inc := r.incarnation
+	var peers []*replicaPeer
+	for _, member := range next.Members {
+		if member.Node == inc.config.NodeID {
+			r.joinGeneration = member.JoinGeneration
+			continue
+		}
+		peer := r.findPeer(member.Node)
+		if peer == nil || peer.joinGeneration != member.JoinGeneration {
+			peer = &replicaPeer{session: inc.getSession(member.Node), joinGeneration: member.JoinGeneration, startTick: inc.tickCount}
+		}
+		peer.isVoter = isVoter(next, member.Node)
+		peers = append(peers, peer)
+	}
+	for _, peer := range r.peers {
+		if !slices.Contains(peers, peer) {
+			peer.cancelTransfer()
+		}
+	}
+	r.configuration, r.description, r.log.configuration = next, describeConfiguration(next), next
+	r.peers, r.isVoter = peers, isVoter(next, inc.config.NodeID)
+}
+
+// reconfigureRaft passes through other configurations unless next directly follows previous. That is
+// harmless on a follower.
+func (r *replica) reconfigureRaft(previous, next *configuration) {
+	if isJoint(previous) {
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
+	}
+	baseVoters := next.Voters
+	if isJoint(next) {
+		baseVoters = next.OutgoingVoters
+	}
+	for _, id := range subtractNodes(baseVoters, previous.Voters) {
+		r.changeRaftMember(raftpb.ConfChangeAddNode, id)
+	}
+	for _, member := range next.Members {
+		if !slices.Contains(baseVoters, member.Node) {
+			r.changeRaftMember(raftpb.ConfChangeAddLearnerNode, member.Node)
+		}
+	}
+	for _, member := range previous.Members {
+		if findMember(next, member.Node) == nil {
+			r.changeRaftMember(raftpb.ConfChangeRemoveNode, member.Node)
+		}
+	}
+	if !isJoint(next) {
+		return
+	}
+	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
+	for _, id := range next.Voters {
+		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+	}
+	for _, id := range subtractNodes(baseVoters, next.Voters) {
+		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &id})
+	}
+	r.raft.ApplyConfChange(joint)
+}
+
+func (r *replica) changeRaftMember(change raftpb.ConfChangeType, id NodeID) {
+	r.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
+}
+
+// stepDown makes a leader a follower. Raft does that only on hearing of a later term.
+func (r *replica) stepDown() {
+	if status := r.raft.BasicStatus(); status.RaftState == raft.StateLeader {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &status.ID, To: &status.ID, Term: new(status.GetTerm() + 1)})
+	}
+	r.updateLeadership()
+}
+
+// resetProgress makes a leader forget what peer has acknowledged, which Raft never does by itself.
+// Removing the peer and adding it again, on this leader only, has that effect. In between, the quorum
+// of three voters is both others, which is stricter. With other voters it would be weaker.
+func (r *replica) resetProgress(peer *replicaPeer) {
+	c, id := r.configuration, peer.session.peer
+	if isJoint(c) || (peer.isVoter && len(c.Voters) != replicaCount) {
+		r.stepDown()
+		return
+	}
+	r.changeRaftMember(raftpb.ConfChangeRemoveNode, id)
+	if peer.isVoter {
+		r.changeRaftMember(raftpb.ConfChangeAddNode, id)
+	} else {
+		r.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
+	}
+}

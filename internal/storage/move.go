@@ -1,0 +1,143 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+)
+
+// silentTicks is the time without a message after which a leader demotes a voter that the table no
+// longer lists, without waiting for its replacement.
+const silentTicks = 4 * electionTicks
+
+// advanceMove proposes the next configuration on the way to the assigned voters, one at a time. A ready
+// leader has committed an entry of its own term, as Raft requires before a change.
+func (r *replica) advanceMove() {
+	l := r.leadership
+	if !r.isReadyLeader() || l.configurationIndex > r.log.applied.Index {
+		return
+	}
+	next := r.planConfiguration()
+	if next == nil {
+		return
+	}
+	p := l.newProposal(r.log.last.Index)
+	next.Position = encodePosition(position{Index: p.index, Term: l.term})
+	if r.raft.Propose(encodeConfiguration(next)) == nil {
+		l.proposals, l.configurationIndex = append(l.proposals, p), p.index
+	}
+}
+
+// planConfiguration returns the next configuration, or nil if there is nothing to do yet.
+func (r *replica) planConfiguration() *configuration {
+	c, table := r.configuration, r.incarnation.placement
+	switch {
+	case isJoint(c) && slices.Contains(c.Voters, r.incarnation.config.NodeID):
+		return newSuccessor(c)
+	case isJoint(c):
+		if r.isHandoverAllowed() {
+			r.startHandover(r.findSuccessor())
+		}
+		return nil
+	case table == nil || table.Version < c.PlacementVersion:
+		return nil
+	}
+	assigned := r.getAssignedNodes()
+	if r.description.IsSettled && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) }) {
+		return nil
+	}
+	next := cmp.Or(r.planVoterChange(assigned), r.planLearnerChange(assigned))
+	if next != nil {
+		next.PlacementVersion = table.Version
+	}
+	return next
+}
+
+// planVoterChange promotes a learner, demotes a voter, or both. All voters of the result are current.
+func (r *replica) planVoterChange(assigned []NodeID) *configuration {
+	c := r.configuration
+	var candidates [][]NodeID
+	learners, unassigned := r.description.Learners, subtractNodes(c.Voters, assigned)
+	if len(c.Voters) < replicaCount {
+		// Any third voter is better than none.
+		for _, id := range slices.Concat(assigned, learners) {
+			if slices.Contains(learners, id) {
+				candidates = append(candidates, append(slices.Clone(c.Voters), id))
+			}
+		}
+	} else {
+		for _, leaving := range unassigned {
+			remaining := subtractNodes(c.Voters, []NodeID{leaving})
+			for _, id := range learners {
+				if slices.Contains(assigned, id) {
+					candidates = append(candidates, append(slices.Clone(remaining), id))
+				}
+			}
+			if r.isSilent(leaving) {
+				candidates = append(candidates, remaining)
+			}
+		}
+	}
+	if index := slices.IndexFunc(candidates, r.areCurrent); index >= 0 {
+		return enterJoint(c, candidates[index])
+	}
+	return nil
+}
+
+// planLearnerChange adds an assigned node, or removes a learner whose copy is no longer needed.
+func (r *replica) planLearnerChange(assigned []NodeID) *configuration {
+	c := r.configuration
+	missing, unassigned := r.listAssignedNonMembers(), subtractNodes(r.description.Learners, assigned)
+	if len(missing) > 0 && len(c.Members) < maxMemberCount {
+		return addLearner(c, missing[0])
+	}
+	hasFullRedundancy := len(c.Voters) == replicaCount && r.areCurrent(c.Voters)
+	if len(unassigned) == 0 || (!hasFullRedundancy && len(missing) == 0) {
+		return nil
+	}
+	return removeLearner(c, slices.MinFunc(unassigned, func(a, b NodeID) int {
+		return cmp.Compare(r.getSuccessorMatch(r.findPeer(a)), r.getSuccessorMatch(r.findPeer(b)))
+	}))
+}
+
+// areCurrent reports whether all nodes are live, near the end of the log, and have synced the current configuration.
+func (r *replica) areCurrent(nodes []NodeID) bool {
+	index := max(r.configuration.Position.GetIndex(), 1)
+	return !slices.ContainsFunc(nodes, func(id NodeID) bool {
+		if peer := r.findPeer(id); peer != nil {
+			return r.getSuccessorMatch(peer) < index
+		}
+		return r.synced.Index < index
+	})
+}
+
+func (r *replica) isSilent(id NodeID) bool {
+	peer := r.findPeer(id)
+	return peer != nil && r.incarnation.tickCount > max(peer.heardTick, peer.startTick, r.leadership.startTick)+silentTicks
+}
+
+// getAssignedNodes returns the nodes that the table assigns to the shard, with the preferred leader first.
+func (r *replica) getAssignedNodes() []NodeID {
+	if table := r.incarnation.placement; table != nil {
+		return table.Shards[r.shard].Replicas
+	}
+	return r.incarnation.config.Replicas[r.shard]
+}
+
+func (r *replica) listAssignedNonMembers() []NodeID {
+	return slices.DeleteFunc(slices.Clone(r.getAssignedNodes()), func(id NodeID) bool {
+		return id == r.incarnation.config.NodeID || r.findPeer(id) != nil
+	})
+}
+
+// updateProgress refreshes what a leader's status reports of its peers.
+func (r *replica) updateProgress() {
+	described := make([]ReplicaProgress, len(r.peers))
+	for index, peer := range r.peers {
+		progress, isLive := r.getProgress(peer)
+		described[index] = ReplicaProgress{Node: peer.session.peer, IsLive: isLive, IsCurrent: r.getSuccessorMatch(peer) > 0, MatchIndex: progress.Match}
+		if peer.transfer != nil {
+			described[index].SnapshotBytes = peer.transfer.acknowledgedBytes.Load()
+		}
+	}
+	r.leadership.progress = described
+}
