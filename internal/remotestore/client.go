@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/placement"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
 	"jubilee.example/jubilee/kv"
@@ -24,11 +25,11 @@ const (
 	maxScanLimit = 1 << 20
 )
 
-// Client is a kv.Store over the storage nodes that a cluster.yaml lists.
+// Client is a kv.Store over the storage nodes of a cluster.
 type Client struct {
 	*adapter.Store
 	transport     *transport.Transport
-	nodes         []topology.NodeID
+	follower      *placement.Follower
 	lastRequestID atomic.Uint64
 	calls         sync.Map // From request ID to call.
 }
@@ -49,13 +50,12 @@ func NewClient(cluster *topology.Config, logger *slog.Logger) (*Client, error) {
 	c.transport = transport.New(transport.Config{
 		Cluster: cluster, Credentials: agentCredentials, Handler: c.handleFrames, OnNodeUnreachable: c.handleUnreachableNode, Logger: logger,
 	})
-	for _, node := range cluster.StorageNodes {
-		c.nodes = append(c.nodes, node.ID)
-	}
-	placement, config := topology.NewPlacement(cluster), adapter.Config{ShardCount: cluster.ShardCount}
+	initial, config := topology.NewPlacement(cluster), adapter.Config{ShardCount: cluster.ShardCount}
+	c.follower = placement.NewFollower(placement.FollowerConfig{Cluster: cluster, Initial: initial, Transport: c.transport, Logger: logger})
+	c.follower.Start()
 	for shard := range cluster.ShardCount {
 		server := &shardClient{client: c, shard: uint32(shard)}
-		server.route.Store(&route{target: placement.GetReplicas(shard)[0]})
+		server.route.Store(&route{target: initial.GetReplicas(shard)[0]})
 		config.Servers = append(config.Servers, server)
 	}
 	c.Store = adapter.New(config)
@@ -65,12 +65,16 @@ func NewClient(cluster *topology.Config, logger *slog.Logger) (*Client, error) {
 // Close fails the requests in progress and closes the connections.
 func (c *Client) Close() {
 	c.Store.Close()
+	c.follower.Close()
 	c.transport.Close()
 }
 
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	for _, frame := range frames {
 		reply := &Reply{}
+		if frame.Channel == transport.ChannelPlacement {
+			c.follower.Receive(connection, frame.Payload)
+		}
 		if frame.Channel != transport.ChannelStore {
 			continue
 		}
@@ -154,8 +158,9 @@ func (s *shardClient) callLeader(ctx context.Context, request *Request) (*Reply,
 		case reply.Error == "":
 			continue
 		}
-		nodes, next := s.client.nodes, reply.Leader
-		if !slices.Contains(nodes, next) {
+		s.client.follower.RequestRefresh()
+		nodes, next := s.client.follower.GetPlacement().GetHolders(int(s.shard)), reply.Leader
+		if len(nodes) > 0 && !slices.Contains(nodes, next) {
 			next = nodes[(slices.Index(nodes, current.target)+1)%len(nodes)]
 		}
 		if next != current.target {

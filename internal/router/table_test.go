@@ -2,13 +2,16 @@ package router
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/topology/topologypb"
 	"jubilee.example/jubilee/internal/transport"
 )
 
@@ -146,4 +149,26 @@ func TestWronglySuspectedLeaderIsRestored(t *testing.T) {
 			f.expectDestinations(firstCopy, 1)
 		})
 	}
+}
+
+func TestRoutesFollowAMove(t *testing.T) {
+	f := newTableFixture(t)
+	setShard := func(shard *topologypb.Shard) []int {
+		table := proto.CloneOf(f.GetPlacement().GetTable())
+		for _, node := range table.Nodes {
+			node.Address = fmt.Sprint("node:", node.Id)
+		}
+		table.Shards[0] = shard
+		next, err := topology.NewPlacementFromTable(table)
+		require.NoError(t, err)
+		return f.SetPlacement(next)
+	}
+	require.Empty(t, setShard(&topologypb.Shard{Replicas: []uint32{4, 2, 3}, Move: &topologypb.Move{Source: 1, Target: 4}}))
+	f.expectDestinations(firstCopy, 1)
+	f.observeNotOwner(1, 4)
+	f.expectDestinations(firstCopy, 4)
+
+	require.Equal(t, []int{0}, setShard(&topologypb.Shard{Replicas: []uint32{5, 2, 3}}))
+	f.observeSuccess(4, 0)
+	f.expectDestinations(firstCopy, 5)
 }
