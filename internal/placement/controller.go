@@ -20,7 +20,7 @@ import (
 // TableShard and TableKey locate the table in the store. The key is absent at the initial version.
 const (
 	TableShard = 0
-	TableKey   = "p"
+	TableKey   = "m"
 )
 
 const tickInterval = 200 * time.Millisecond
@@ -220,6 +220,11 @@ func (c *Controller) updateTable(ctx context.Context, edit func(*topology.Placem
 	if _, err := c.execute(ctx, kv.Operation{Kind: kv.CompareAndSwap, Key: TableKey, ExpectedVersion: read.Version, Value: next.Encode()}); err != nil {
 		c.isStoreUncertain.Store(true)
 		return nil, err
+	}
+	for _, node := range current.GetNodes() {
+		if _, err := next.GetNode(node.ID); err != nil { // After Install, no member contacts a removed node.
+			c.config.Network.Send(node.ID, transport.ChannelPlacement, &topologypb.Message{Version: next.GetVersion(), Table: next.Encode()}, nil)
+		}
 	}
 	logChanges(c.config.Logger, current.GetTable(), next.GetTable())
 	return next, follower.Install(next)

@@ -10,7 +10,7 @@ import (
 const FormatVersion = 1
 
 // Store keys begin with one byte that gives the type of the record. The keys of a type are in the
-// range [prefix, end).
+// range [prefix, end). Package placement uses the key "m", and package lease the key "l".
 const (
 	ChunkKeyPrefix  = "c"
 	ChunkKeyEnd     = "d"
