@@ -192,6 +192,9 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 	status := n.store.Load().GetStatus()
 	report := &topologypb.Report{IsHealthy: status.DiskError == "", ConvergedShards: map[uint32][]byte{}}
 	for _, shard := range status.Shards {
+		if shard.Role == storage.RoleRecovering {
+			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))
+		}
 		entry, configuration := current.GetTable().Shards[shard.Shard], shard.Configuration
 		if entry.Move != nil && shard.IsReadyLeader && configuration.IsSettled &&
 			slices.Equal(convertNodeIDs[topology.NodeID](configuration.Voters), slices.Sorted(slices.Values(entry.Replicas))) {

@@ -51,7 +51,7 @@ func addNode(table *topologypb.Table, request *topologypb.Change_AddNode) error 
 	added.Zone = cmp.Or(added.Zone, replaced.GetZone())
 	switch existing := topology.FindNode(table, added.Id); {
 	case replacedID == added.Id && replacedID != 0:
-		return fmt.Errorf("node %d cannot replace itself", replacedID)
+		return fmt.Errorf("node %d cannot replace itself: to replace its disk, restart it with an empty directory", replacedID)
 	case existing == nil:
 		table.Nodes = append(table.Nodes, added)
 		slices.SortFunc(table.Nodes, func(a, b *topologypb.Node) int { return cmp.Compare(a.Id, b.Id) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	// maxProbeInterval separates the probes of a node, and the plans, of an idle cluster. A fifth of
 	// the dead node timeout replaces it if that is shorter.
 	maxProbeInterval = 5 * time.Second
-	// suspectProbeInterval applies to a node that has not answered, and is not dead.
+	// suspectProbeInterval applies to a node that is recovering, or has not answered and is not dead.
 	suspectProbeInterval = 600 * time.Millisecond
 	// replyTimeout is how long a node may leave its probes unanswered and still count as in service.
 	replyTimeout = 2 * time.Second
@@ -23,7 +24,8 @@ const (
 
 // nodeRecord holds times on the clock of a monitor.
 type nodeRecord struct {
-	isInService bool
+	isInService      bool
+	recoveringShards []uint32
 	// changedAt is the start of the current period in or out of service.
 	changedAt, nextProbeAt time.Duration
 	// unansweredSince is 0, or the time of the first probe after the last healthy report.
@@ -103,7 +105,13 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 	if !record.isInService {
 		record.isInService, record.changedAt, m.nextPlanAt = true, m.now, 0
 	}
+	if !slices.Equal(record.recoveringShards, message.Report.RecoveringShards) {
+		record.recoveringShards, m.nextPlanAt = message.Report.RecoveringShards, 0
+	}
 	probeInterval := m.getProbeInterval()
+	if len(record.recoveringShards) > 0 {
+		probeInterval = min(probeInterval, suspectProbeInterval)
+	}
 	record.unansweredSince, record.nextProbeAt = 0, m.now+probeInterval*3/4+rand.N(probeInterval/2)
 	for shard, configuration := range message.Report.ConvergedShards {
 		if int(shard) < m.placement.GetShardCount() && message.Version > m.convergences[int(shard)].Version {
@@ -134,7 +142,7 @@ func (m *monitor) getObservation() Observation {
 	defer m.mutex.Unlock()
 	observation := Observation{Health: make(map[topology.NodeID]Health, len(m.records)), Convergences: maps.Clone(m.convergences)}
 	for node, record := range m.records {
-		observation.Health[node] = Health{IsInService: record.isInService, Duration: m.now - record.changedAt}
+		observation.Health[node] = Health{IsInService: record.isInService, Duration: m.now - record.changedAt, RecoveringShards: record.recoveringShards}
 	}
 	return observation
 }

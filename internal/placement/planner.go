@@ -30,6 +30,8 @@ const (
 type Health struct {
 	IsInService bool
 	Duration    time.Duration
+	// RecoveringShards lists the replicas of a node in service that do not vote yet.
+	RecoveringShards []uint32
 }
 
 // Observation is what the controller knows of the cluster.
@@ -70,6 +72,10 @@ func (n *nodeState) isRetained() bool { return n.State == topologypb.Node_ACTIVE
 
 func (n *nodeState) canReceive() bool { return n.isRetained() && n.IsInService && !n.isReserved }
 
+func (n *nodeState) isVoting(shard int) bool {
+	return n.IsInService && !slices.Contains(n.RecoveringShards, uint32(shard))
+}
+
 // planner edits a copy of the table.
 type planner struct {
 	table     *topologypb.Table
@@ -107,6 +113,8 @@ func ComputePlan(current *topologypb.Table, observation Observation) Plan {
 	for _, node := range p.nodes {
 		if node.isRetained() && !node.IsInService {
 			p.notePendingWork("node %d is not in service", node.Id)
+		} else if node.IsInService && len(node.RecoveringShards) > 0 {
+			p.notePendingWork("node %d is recovering", node.Id)
 		}
 	}
 	p.table.Version--
@@ -229,21 +237,19 @@ func (p *planner) getSuccessor(node *nodeState) *nodeState {
 	return nil
 }
 
-// countInService counts the replicas of shard, as they were before any move in progress, that are in service.
-func (p *planner) countInService(shard int) (count int) {
-	move := p.table.Shards[shard].Move
+// hasQuorum considers the replicas of shard as they were before any move in progress.
+func (p *planner) hasQuorum(shard int) bool {
+	count, move := 0, p.table.Shards[shard].Move
 	for _, node := range p.replicas[shard] {
 		if node.Id == move.GetTarget() {
 			node = p.nodesByID[move.Source]
 		}
-		if node.IsInService {
+		if node.isVoting(shard) {
 			count++
 		}
 	}
-	return count
+	return count > topology.ReplicaCount/2
 }
-
-func (p *planner) hasQuorum(shard int) bool { return p.countInService(shard) > topology.ReplicaCount/2 }
 
 // candidateMove is a possible replacement of the desired replica at position of shard.
 type candidateMove struct {

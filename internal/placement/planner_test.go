@@ -75,7 +75,8 @@ func (m *model) addNode(zone string, replacedID topology.NodeID) topology.NodeID
 // step lets stepDuration pass, ends about half of the moves whose target is in service, and plans once.
 func (m *model) step() (isChanged bool) {
 	for id, health := range m.health {
-		m.health[id] = Health{IsInService: health.IsInService, Duration: health.Duration + stepDuration}
+		health.Duration += stepDuration
+		m.health[id] = health
 	}
 	previous, convergences := m.current.GetTable(), map[int]Convergence{}
 	for index, shard := range previous.Shards {
@@ -248,6 +249,22 @@ func TestWideOutageMovesNothing(t *testing.T) {
 	m.setInService(1, true)
 	require.Equal(t, 6*15, m.settle())
 	m.checkFinal()
+}
+
+func TestShardsWithoutAQuorumDelayNoOtherMove(t *testing.T) {
+	m := newModel(t, 1, 9, 45, 1)
+	require.NoError(t, m.tryChange(newSettingsChange(&topologypb.Change_SetSettings{MaxMoves: new(uint32(1))})))
+	m.setInService(1, false)
+	m.setInService(2, false)
+	restarted := Health{IsInService: true}
+	for _, shard := range m.current.GetShards(1) {
+		restarted.RecoveringShards = append(restarted.RecoveringShards, uint32(shard))
+	}
+	m.health[m.current.GetPeers(1)[0]] = restarted
+	m.runSteps(200)
+	require.Empty(t, m.current.GetShards(2))
+	require.Len(t, m.current.GetShards(1), 15)
+	require.Equal(t, "shard 0 cannot move, because fewer than 2 of its replicas vote", m.pendingWork)
 }
 
 func TestSettingsPauseMovesAndDisableTheRebuild(t *testing.T) {

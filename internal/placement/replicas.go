@@ -28,7 +28,7 @@ func (p *planner) evacuateNodes() (isEvacuated bool) {
 			case !target.IsInService:
 				p.notePendingWork("node %d, which replaces node %d, is not in service", target.Id, donor.Id)
 			case !p.hasQuorum(shard):
-				p.notePendingWork("shard %d cannot move, because fewer than 2 of its replicas are in service", shard)
+				p.notePendingWork("shard %d cannot move, because fewer than 2 of its replicas vote", shard)
 			// Until its move starts, a replica that is out of service keeps the other two from restarting.
 			case p.canStart(target) || !isInService && p.freeMoveCount > 0:
 				p.applyMove(candidateMove{shard, position, target})
@@ -98,7 +98,7 @@ func (p *planner) getPeerCost(move candidateMove) int {
 
 // isMovable reports whether shard may move although none of its replicas has to.
 func (p *planner) isMovable(shard int) bool {
-	return !slices.ContainsFunc(p.replicas[shard][:], func(node *nodeState) bool { return !node.canReceive() })
+	return !slices.ContainsFunc(p.replicas[shard][:], func(node *nodeState) bool { return !node.canReceive() || !node.isVoting(shard) })
 }
 
 // spreadOverZones moves a replica of each shard that can gain a zone.

@@ -539,8 +539,10 @@ type Report struct {
 	IsHealthy bool `protobuf:"varint,1,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
 	// The Raft configuration of each moving shard that this node leads, and whose voters are the desired replicas.
 	ConvergedShards map[uint32][]byte `protobuf:"bytes,2,rep,name=converged_shards,json=convergedShards,proto3" json:"converged_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shards whose replica on this node does not vote yet after a restart.
+	RecoveringShards []uint32 `protobuf:"varint,3,rep,packed,name=recovering_shards,json=recoveringShards,proto3" json:"recovering_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -583,6 +585,13 @@ func (x *Report) GetIsHealthy() bool {
 func (x *Report) GetConvergedShards() map[uint32][]byte {
 	if x != nil {
 		return x.ConvergedShards
+	}
+	return nil
+}
+
+func (x *Report) GetRecoveringShards() []uint32 {
+	if x != nil {
+		return x.RecoveringShards
 	}
 	return nil
 }
@@ -964,11 +973,12 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\fR\x05table\x12'\n" +
 	"\x0frequests_report\x18\x04 \x01(\bR\x0erequestsReport\x123\n" +
-	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\"\xc8\x01\n" +
+	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\"\xf5\x01\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x12[\n" +
-	"\x10converged_shards\x18\x02 \x03(\v20.jubilee.topology.v1.Report.ConvergedShardsEntryR\x0fconvergedShards\x1aB\n" +
+	"\x10converged_shards\x18\x02 \x03(\v20.jubilee.topology.v1.Report.ConvergedShardsEntryR\x0fconvergedShards\x12+\n" +
+	"\x11recovering_shards\x18\x03 \x03(\rR\x10recoveringShards\x1aB\n" +
 	"\x14ConvergedShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcc\x05\n" +
