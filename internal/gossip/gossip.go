@@ -1,5 +1,5 @@
 // Package gossip spreads each shard's settledTs (G7), and each node's estimate of wall time, among
-// the storage nodes. A node's cost does not depend on the number of nodes.
+// the storage nodes. A node's cost depends on neither the number of nodes nor that of shards.
 package gossip
 
 import (
@@ -22,6 +22,8 @@ const (
 	startupInterval   = 100 * time.Millisecond
 	maxStartupRounds  = 50
 	exchangesPerRound = 2
+	// meanCopiesPerExchange bounds the mean size of an exchange. With more shards, some carry only the time.
+	meanCopiesPerExchange = 400
 	// maxExchangeBytes bounds a message. At the bound it carries a random range of the shards.
 	maxExchangeBytes = 4 << 20
 )
@@ -38,6 +40,8 @@ type Gossiper struct {
 	neighbors atomic.Pointer[[]topology.NodeID]
 	settled   *agenthost.SettledTable
 	time      *clustertime.Estimator
+	// copyCredit counts the copies that this node may still send. It belongs to Run.
+	copyCredit int
 }
 
 // New returns the Gossiper of the node self. Every node must pass the same set of nodes.
@@ -86,10 +90,18 @@ func (g *Gossiper) Run(ctx context.Context) {
 
 func (g *Gossiper) runRound(random *rand.Rand) {
 	g.time.Update()
-	request, neighbors := g.buildExchange(nil), g.GetNeighbors()
+	neighbors := g.GetNeighbors()
 	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
-		g.network.Send(neighbors[index], transport.ChannelGossip, request, nil)
+		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(), nil)
 	}
+}
+
+func (g *Gossiper) buildRequest() *Exchange {
+	if g.copyCredit += meanCopiesPerExchange; g.copyCredit < g.settled.GetShardCount() {
+		return &Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs()}
+	}
+	g.copyCredit %= g.settled.GetShardCount()
+	return g.buildExchange(nil)
 }
 
 // buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.
@@ -116,6 +128,10 @@ func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*Exchange, err
 	if err := exchange.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("decode gossip: %w", err)
 	}
+	g.time.Observe(from, exchange.TimeMs)
+	if exchange.IsTimeOnly {
+		return &Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs()}, nil
+	}
 	peerVersions := make([]agenthost.SettledVersion, g.settled.GetShardCount())
 	for _, received := range exchange.Copies {
 		if int(received.Shard) >= len(peerVersions) {
@@ -125,7 +141,6 @@ func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*Exchange, err
 		peerVersions[received.Shard] = version
 		g.settled.Update(int(received.Shard), &agenthost.SettledCopy{Version: version, Settled: received.Settled})
 	}
-	g.time.Observe(from, exchange.TimeMs)
 	if exchange.IsReply {
 		return nil, nil
 	}

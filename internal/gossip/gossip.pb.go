@@ -29,8 +29,10 @@ type Exchange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// The sender's own estimate of wall time, in Unix milliseconds.
-	TimeMs        int64   `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Copies        []*Copy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	TimeMs int64   `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Copies []*Copy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	// Neither this request nor its reply carries copies.
+	IsTimeOnly    bool `protobuf:"varint,4,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,13 @@ func (x *Exchange) GetCopies() []*Copy {
 		return x.Copies
 	}
 	return nil
+}
+
+func (x *Exchange) GetIsTimeOnly() bool {
+	if x != nil {
+		return x.IsTimeOnly
+	}
+	return false
 }
 
 // Copy is one whole copy of a shard's settledTs and exceptions, without the exceptions' keys.
@@ -159,11 +168,13 @@ var File_jubilee_gossip_v1_gossip_proto protoreflect.FileDescriptor
 
 const file_jubilee_gossip_v1_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1ejubilee/gossip/v1/gossip.proto\x12\x11jubilee.gossip.v1\x1a\x1ejubilee/record/v1/record.proto\"o\n" +
+	"\x1ejubilee/gossip/v1/gossip.proto\x12\x11jubilee.gossip.v1\x1a\x1ejubilee/record/v1/record.proto\"\x91\x01\n" +
 	"\bExchange\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12/\n" +
-	"\x06copies\x18\x03 \x03(\v2\x17.jubilee.gossip.v1.CopyR\x06copies\"\x84\x01\n" +
+	"\x06copies\x18\x03 \x03(\v2\x17.jubilee.gossip.v1.CopyR\x06copies\x12 \n" +
+	"\fis_time_only\x18\x04 \x01(\bR\n" +
+	"isTimeOnly\"\x84\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -70,11 +70,11 @@ func newCopy(epoch, sequence uint64, exceptionCount int) *agenthost.SettledCopy 
 }
 
 func TestCopiesAndTimeReachEveryNode(t *testing.T) {
-	const shardCount = 30
 	for _, test := range []struct {
-		nodeCount, maxRounds int
-		lossProbability      float64
-	}{{6, 3, 0}, {400, 10, 0}, {400, 20, 0.3}} {
+		nodeCount, shardCount, maxRounds int
+		lossProbability                  float64
+	}{{6, 30, 3, 0}, {400, 30, 10, 0}, {400, 30, 20, 0.3}, {400, 2000, 30, 0}} {
+		shardCount := test.shardCount
 		network := newSimulatedNetwork(t, test.nodeCount, shardCount)
 		network.lossProbability = test.lossProbability
 		for shard := range shardCount {
@@ -109,6 +109,20 @@ func TestNewestWholeCopyWins(t *testing.T) {
 		require.Empty(t, gossiper.settled.Get(1).Settled.Exceptions)
 	}
 	require.Empty(t, network.deliver(1, 2, network.gossipers[0].buildExchange(nil)).Copies)
+}
+
+func TestMeanExchangeSizeDoesNotGrowWithTheShardCount(t *testing.T) {
+	for _, shardCount := range []int{500, 4000} {
+		gossiper := newSimulatedNetwork(t, 3, shardCount).gossipers[0]
+		for shard := range shardCount {
+			gossiper.settled.Update(shard, newCopy(1, 1, 0))
+		}
+		copyCount := 0
+		for range 100 {
+			copyCount += len(gossiper.buildRequest().Copies)
+		}
+		require.Equal(t, 100*meanCopiesPerExchange, copyCount)
+	}
 }
 
 func TestExchangeSizeIsBounded(t *testing.T) {
