@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"jubilee.example/jubilee/internal/bench"
@@ -62,7 +63,8 @@ type benchCommand struct {
 	Phase      []string `group:"Processes" sep:"none" placeholder:"SETTINGS" help:"One timed run; repeatable. Comma-separated, all optional: name=TEXT, workload=NAME, rate=R, duration=D, search, write-ahead, nodes=ID+ID, shards=N+N."`
 	Finish     string   `group:"Processes" default:"check" enum:"settle,read-back,check" help:"Last step: settle, read-back or check."`
 
-	Progress   bool   `group:"Output" help:"Report throughput and latency for each second (implied by --faults)."`
+	Progress   bool   `group:"Output" help:"Report throughput and latency for each second, not each tenth (implied by --faults and --peers)."`
+	Report     string `group:"Output" placeholder:"FILE" help:"Write an HTML report with plots over time to this new file. With --peers, process 0 does."`
 	History    string `group:"Output" placeholder:"FILE" help:"Keep the history in this new file."`
 	CPUProfile string `group:"Output" placeholder:"FILE" help:"Write a CPU profile of this process during the timed run."`
 	LogDir     string `group:"Output" placeholder:"DIR" help:"Copy the node logs of the temporary cluster to this new directory."`
@@ -113,6 +115,26 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 	if err = errors.Join(err, distributionErr); err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	var report *os.File
+	if c.Report != "" && c.ProcessIndex == 0 {
+		if report, err = os.OpenFile(c.Report, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644); err != nil {
+			return withExitCode(exitUsage, fmt.Errorf("create report: %w", err))
+		}
+	}
+	result, err := c.runBenchmark(ctx, env, faultKinds, distribution)
+	if result == nil && report != nil {
+		return errors.Join(err, report.Close(), os.Remove(c.Report))
+	} else if result == nil {
+		return err
+	}
+	if report != nil {
+		err = errors.Join(result.WriteReport(report), report.Close())
+	}
+	return errors.Join(env.printResult(result, result.String()), err)
+}
+
+// runBenchmark returns neither a result nor an error in a process other than the first.
+func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, faultKinds []faults.Kind, distribution *bench.Distribution) (*bench.Result, error) {
 	heap.Configure()
 	result, err := bench.Run(ctx, bench.Options{
 		Workload: workload.Config{
@@ -132,15 +154,13 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 		ClosedLoopConcurrencies: c.ClosedLoop, ClosedLoopDuration: c.Duration,
 		Scenario: c.Scenario, LoadFactor: c.LoadFactor, SearchDuration: c.SearchDuration,
 		HistoryPath: c.History, CPUProfilePath: c.CPUProfile, NodeLogDirectory: c.LogDir,
-		Log: env.Stderr, ShowProgress: c.Progress,
+		Log: env.Stderr, ShowProgress: c.Progress, KeepTimeline: c.Report != "",
 	})
 	switch {
 	case errors.Is(err, bench.ErrViolation):
-		return withExitCode(exitViolation, err)
+		return nil, withExitCode(exitViolation, err)
 	case errors.Is(err, bench.ErrInvalidOptions), errors.Is(err, localcluster.ErrInvalidOptions):
-		return withExitCode(exitUsage, err)
-	case err != nil, result == nil:
-		return err
+		return nil, withExitCode(exitUsage, err)
 	}
-	return env.printResult(result, result.String())
+	return result, err
 }

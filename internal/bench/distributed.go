@@ -235,7 +235,7 @@ func (m *member) run(ctx context.Context) (*history.Report, error) {
 	return report, err
 }
 
-// recordSteps records to the last of paths. It also settles what a crash left open in the one before.
+// recordSteps records to the last of paths. It also settles what a crash or an error left open in the one before.
 func (m *member) recordSteps(ctx context.Context, paths []string) (lastStep stepKind, err error) {
 	process := m.startCount*processNumberStride + m.peers.GetIndex()
 	m.random = rand.New(rand.NewPCG(m.options.Workload.Seed, ^uint64(process)))
@@ -259,13 +259,13 @@ func (m *member) recordSteps(ctx context.Context, paths []string) (lastStep step
 		return 0, err
 	}
 	if m.startCount > 0 {
-		m.settleCrash(paths[m.startCount-1])
+		m.settleHistory(paths[m.startCount-1])
 	}
 	return m.executeSteps(ctx)
 }
 
-// settleCrash only logs an error: the phases can still be measured, and the check reports it again.
-func (m *member) settleCrash(historyPath string) {
+// settleHistory only logs an error: the phases can still be measured, and the check reports it again.
+func (m *member) settleHistory(historyPath string) {
 	files, err := history.ReadFiles(historyPath)
 	if err != nil {
 		m.logf("%v", err)

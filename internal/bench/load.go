@@ -78,9 +78,6 @@ func (r *runner) offerLoad(ctx context.Context, rate, share float64, meter *mete
 		} else {
 			scheduled := r.generateJob(next)
 			stepCount = scheduled.transaction.CountSteps()
-			if meter.scenario != nil {
-				meter.scenario.countJob(scheduled.transaction)
-			}
 			worker <- scheduled
 		}
 		gap := r.random.ExpFloat64() * float64(stepCount) / currentRate

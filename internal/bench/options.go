@@ -104,9 +104,10 @@ type Options struct {
 	CPUProfilePath string
 	// Log receives progress lines. Default: none.
 	Log io.Writer
-	// ShowProgress adds one line, and one entry of Result.Timeline, for each second of the timed run.
-	// Faults imply it.
+	// ShowProgress logs every second of the timed run instead of every tenth. Faults and Distribution imply it.
 	ShowProgress bool
+	// KeepTimeline fills Result.Timeline. ShowProgress implies it.
+	KeepTimeline bool
 	// OnTimedRunStart, if set, is called when the warm-up ends. It must not block.
 	OnTimedRunStart func()
 }
@@ -134,7 +135,8 @@ func (o *Options) applyDefaults() {
 	o.MaxOutstanding = cmp.Or(o.MaxOutstanding, 8192)
 	o.RecoveryTimeout = cmp.Or(o.RecoveryTimeout, 2*time.Minute)
 	o.FaultInterval = cmp.Or(o.FaultInterval, 2*time.Second)
-	o.ShowProgress = o.ShowProgress || len(o.Faults) > 0
+	o.ShowProgress = o.ShowProgress || len(o.Faults) > 0 || o.Distribution != nil
+	o.KeepTimeline = o.KeepTimeline || o.ShowProgress
 	if o.Distribution != nil {
 		o.Distribution.Finish = cmp.Or(o.Distribution.Finish, FinishCheck)
 	}
@@ -171,6 +173,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("scenario %q is not one of %v", o.Scenario, scenarioNames)
 	case o.Scenario != "" && (o.ConfigPath != "" || o.System != nil || len(o.Faults) > 0):
 		return fmt.Errorf("scenario %s needs a temporary cluster without other faults", o.Scenario)
+	case o.Scenario == ScenarioClientCrash && o.AbandonRate != nil && *o.AbandonRate > maxCrashCommitCount:
+		return fmt.Errorf("abandon rate %g exceeds the limit %d of scenario %s", *o.AbandonRate, maxCrashCommitCount, o.Scenario)
 	case o.MaxOutstanding < 1:
 		return fmt.Errorf("max outstanding %d is below 1", o.MaxOutstanding)
 	case slices.ContainsFunc(o.ClosedLoopConcurrencies, func(count int) bool { return count < 1 || count > o.MaxOutstanding }):

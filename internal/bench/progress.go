@@ -8,7 +8,11 @@ import (
 	"time"
 )
 
-const nodeSampleInterval = 2 * time.Second
+const (
+	nodeSampleInterval = 2 * time.Second
+	// briefLogInterval separates the seconds that are logged without Options.ShowProgress.
+	briefLogInterval = 10 * time.Second
+)
 
 // progressHooks adapts reportProgress to the leader of a distributed run. Each field may be zero.
 type progressHooks struct {
@@ -59,8 +63,12 @@ func (r *runner) reportProgress(ctx context.Context, meter *meter, hooks progres
 		if hooks.onSecond != nil {
 			hooks.onSecond(&second)
 		}
-		r.logf("%s", second.formatLines())
-		timeline, previous = append(timeline, second), elapsed
+		if r.options.ShowProgress || elapsed%briefLogInterval == 0 {
+			r.logf("%s", second.formatLines())
+		}
+		if previous = elapsed; r.options.KeepTimeline {
+			timeline = append(timeline, second)
+		}
 	}
 	return timeline
 }

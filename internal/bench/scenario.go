@@ -24,7 +24,7 @@ const (
 	ScenarioOverload = "overload"
 	// ScenarioOrphans adds Options.AbandonRate abandoned commits per second. The other phases have none.
 	ScenarioOrphans = "orphans"
-	// ScenarioClientCrash adds a burst of Options.AbandonRate abandoned commits, once per second.
+	// ScenarioClientCrash kills, once per second, a client process with Options.AbandonRate commits in flight.
 	ScenarioClientCrash = "client-crash"
 	// ScenarioCutShard makes all replicas of one shard unreachable.
 	ScenarioCutShard = "cut-shard"
@@ -37,8 +37,6 @@ var scenarioNames = []string{ScenarioOverload, ScenarioOrphans, ScenarioClientCr
 
 const (
 	defaultScenarioAbandonRate = 300
-	// crashFraction is the share of abandoned commits among the arrivals during a crash.
-	crashFraction = 0.4
 	// scenarioMaxOutstanding is above the clients' own bounds, so that they refuse and the generator does not shed.
 	scenarioMaxOutstanding = 1 << 16
 	scenarioSampleInterval = 250 * time.Millisecond
@@ -48,15 +46,16 @@ const (
 // touch a shard of the fault are measured apart from the others.
 type scenario struct {
 	runner *runner
+	timed  *meter
 	phases [3]scenarioPhase
 	// node is the target of ScenarioKill and ScenarioPause.
 	node           *localcluster.Node
 	affectedShards []int
 	isAffected     shardSet
 
-	// These belong to the goroutine that schedules transactions.
-	nextCrashTime       time.Time
-	remainingCrashCount int
+	// nextCrashTime belongs to the goroutine that schedules transactions, which also fills bursts.
+	nextCrashTime time.Time
+	bursts        chan []*workload.Transaction
 
 	mutex     sync.Mutex
 	faultTime time.Time
@@ -70,7 +69,7 @@ type scenarioPhase struct{ unaffected, affected *meter }
 // newScenario selects the target of the fault, from the seed.
 func (r *runner) newScenario(ctx context.Context) *scenario {
 	shardCount, seed := r.cluster.config.ShardCount, r.options.Workload.Seed
-	s := &scenario{runner: r, servedTimes: map[int]time.Time{}}
+	s := &scenario{runner: r, servedTimes: map[int]time.Time{}, bursts: make(chan []*workload.Transaction, 1)}
 	switch r.options.Scenario {
 	case ScenarioCutShard:
 		s.affectedShards = []int{int(seed % uint64(shardCount))}
@@ -94,7 +93,7 @@ func (s *scenario) attachTo(timed *meter) {
 		start := timed.start.Add(time.Duration(index) * duration)
 		s.phases[index] = scenarioPhase{newMeter(start, duration), newMeter(start, duration)}
 	}
-	timed.scenario, s.nextCrashTime = s, s.getFaultWindow().start
+	timed.scenario, s.timed, s.nextCrashTime = s, timed, s.getFaultWindow().start
 }
 
 func (s *scenario) getFaultWindow() *meter { return s.phases[1].unaffected }
@@ -115,20 +114,16 @@ func (s *scenario) shapeLoad(rate float64, scheduledTime time.Time) float64 {
 	case options.Scenario == ScenarioOrphans:
 		rate += abandonRate
 		fraction = abandonRate / rate
-	case s.remainingCrashCount > 0:
-		rate, fraction = rate/(1-crashFraction), crashFraction
-	case !scheduledTime.Before(s.nextCrashTime):
-		s.nextCrashTime, s.remainingCrashCount = s.nextCrashTime.Add(time.Second), int(abandonRate)
+	case !scheduledTime.Before(s.nextCrashTime) && len(s.bursts) == 0:
+		burst := make([]*workload.Transaction, int(abandonRate))
+		for index := range burst {
+			burst[index] = s.runner.generator.GenerateOrphan()
+		}
+		s.nextCrashTime = s.nextCrashTime.Add(time.Second)
+		s.bursts <- burst
 	}
 	s.runner.generator.SetAbandonedFraction(fraction)
 	return rate
-}
-
-// countJob counts a scheduled transaction toward the crash in progress.
-func (s *scenario) countJob(transaction *workload.Transaction) {
-	if transaction.IsAbandoned && s.remainingCrashCount > 0 {
-		s.remainingCrashCount--
-	}
 }
 
 func (s *scenario) addReply(transaction *workload.Transaction, result *reply, scheduledTime, endTime time.Time) {
@@ -194,6 +189,8 @@ func (s *scenario) run(ctx context.Context) error {
 func (s *scenario) injectFault(ctx context.Context) error {
 	var start, end func() error
 	switch s.runner.options.Scenario {
+	case ScenarioClientCrash:
+		return s.crashClients(ctx)
 	case ScenarioKill:
 		start, end = s.node.Kill, s.node.Start
 	case ScenarioPause:

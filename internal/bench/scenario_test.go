@@ -40,5 +40,6 @@ func TestOrphanScenariosAbandonOnlyInTheMiddlePhase(t *testing.T) {
 		assert.Zero(t, result.Phases[0].Unaffected.AbandonedCount, name)
 		assert.Positive(t, result.Phases[1].Unaffected.AbandonedCount, name)
 		assert.Zero(t, result.Phases[2].Unaffected.AbandonedCount, name)
+		assert.Equal(t, name == bench.ScenarioClientCrash, len(result.CommitsInFlightAtKills) > 0, name)
 	}
 }

@@ -14,6 +14,8 @@ type ScenarioResult struct {
 	UnnamedErrorExample string `json:"unnamed_error_example,omitempty"`
 	// MaxDeadlineOverrunMs is the longest time between the deadline of an affected transaction and its error.
 	MaxDeadlineOverrunMs float64 `json:"max_deadline_overrun_ms"`
+	// CommitsInFlightAtKills has, for each client process that was killed, its commits without an answer.
+	CommitsInFlightAtKills []int `json:"commits_in_flight_at_kills,omitempty"`
 }
 
 // PhaseResult holds the figures of one third of the timed run. The gauges are sampled.
@@ -46,6 +48,9 @@ func (r *ScenarioResult) addRows(addRow func(name, format string, arguments ...a
 	addRow("scenario", "%s, during/before: throughput %.3f, commit p99 %.2f, read p99 %.2f; success %.3f%%; %d abandoned; refusal p50 %.1f p99 %.1f ms",
 		r.Name, getRatio(during.TransactionsPerSecond, before.TransactionsPerSecond), getRatio(during.CommitP99Ms, before.CommitP99Ms),
 		getRatio(during.ReadP99Ms, before.ReadP99Ms), 100*(1-during.FailedFraction), during.AbandonedCount, during.RefusalP50Ms, during.RefusalP99Ms)
+	if len(r.CommitsInFlightAtKills) > 0 {
+		addRow("killed", "%d client processes, with these commits in flight: %v", len(r.CommitsInFlightAtKills), r.CommitsInFlightAtKills)
+	}
 	if len(r.AffectedShards) > 0 {
 		addRow("outage", "%.2f s on shards %v; errors at most %.0f ms after the deadline; %d name no such shard  %s",
 			r.OutageSeconds, r.AffectedShards, r.MaxDeadlineOverrunMs, r.UnnamedErrorCount, r.UnnamedErrorExample)

@@ -60,12 +60,10 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 			result.CPU, err = r.profileCPU(ctx, meter.end)
 			return err
 		})
-		if options.ShowProgress {
-			group.Go(func() error {
-				result.Timeline = r.reportProgress(ctx, meter, progressHooks{})
-				return nil
-			})
-		}
+		group.Go(func() error {
+			result.Timeline = r.reportProgress(ctx, meter, progressHooks{})
+			return nil
+		})
 		if phases != nil {
 			group.Go(func() error { return phases.run(ctx) })
 		}

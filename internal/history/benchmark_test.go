@@ -111,6 +111,38 @@ func BenchmarkCheck(b *testing.B) {
 	}
 }
 
+// BenchmarkCheckTogether checks one history of b.N events on peers that share this process.
+func BenchmarkCheckTogether(b *testing.B) {
+	for _, peerCount := range []int{1, 4, 100} {
+		b.Run(fmt.Sprint("peers=", peerCount), func(b *testing.B) {
+			outputs, recorders, files := make([]bytes.Buffer, peerCount), make([]*Recorder, peerCount), make([]File, peerCount)
+			for peer := range recorders {
+				recorders[peer] = NewRecorder(&outputs[peer], RecorderOptions{Process: uint32(peer), ClockError: time.Millisecond, StartTime: testEpoch})
+			}
+			var event Event
+			generator := newTrafficGenerator(trafficOptions{1500, 30})
+			for number := range b.N {
+				generator.fillEvent(&event, number)
+				event.Source.Process = uint32(event.Source.Session) % uint32(peerCount)
+				if event.Kind == KindHandOff && event.Source.Session > 100 { // Bounds the moves of a session, as the benchmark does.
+					event.Source.Session = event.Session
+					event.Source.Process = uint32(event.Session) % uint32(peerCount)
+				}
+				recorders[event.Session%uint64(peerCount)].Record(&event)
+			}
+			for peer, recorder := range recorders {
+				require.NoError(b, recorder.Close())
+				files[peer] = File{Data: outputs[peer].Bytes()}
+			}
+			b.ReportAllocs()
+			b.ResetTimer()
+			report, err := checkOnPeers(b, accessesPerPass, files)
+			require.NoError(b, err)
+			require.Empty(b, report.Violations)
+		})
+	}
+}
+
 // BenchmarkRecord excludes the hashing of values, the clock readings and the write system call.
 func BenchmarkRecord(b *testing.B) {
 	generator, events := newTrafficGenerator(trafficOptions{1500, 30}), make([]Event, 256)

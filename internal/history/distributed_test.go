@@ -39,7 +39,7 @@ func (p memoryPeer) Exchange(ctx context.Context, outgoing [][]byte) (incoming [
 }
 
 // checkOnPeers gives each file to its own peer.
-func checkOnPeers(t *testing.T, accessesPerPass int, files []File) (*Report, error) {
+func checkOnPeers(t testing.TB, accessesPerPass int, files []File) (*Report, error) {
 	links, reports := make([][]chan []byte, len(files)), make([]*Report, len(files))
 	for sender := range links {
 		for range links {

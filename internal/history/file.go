@@ -8,8 +8,6 @@ import (
 	"hash/crc32"
 	"os"
 	"time"
-
-	"github.com/google/uuid"
 )
 
 // FormatVersion is the version of the file format.
@@ -119,7 +117,6 @@ type parsedFile struct {
 	// These describe a file whose process died in write-ahead mode. See recoverFrames.
 	isRecovered    bool
 	recoveredCount int
-	unsettledIDs   []uuid.UUID
 }
 
 func parseFiles(files []File) (parsed []*parsedFile, err error) {

@@ -52,15 +52,15 @@ func TestMalformedHistoriesAreErrors(t *testing.T) {
 	require.NoError(t, err)
 	encodeEvent := func(event Event) []File { return []File{EncodeEvents(RecorderOptions{}, []Event{event})} }
 	for expected, files := range map[string][]File{
-		"frames hold 0 events":                            {{Data: slices.Concat(file.Data[:frames[1].offset], frames[2].data)}},
+		"frames hold 0 events": {{Data: slices.Concat(file.Data[:frames[1].offset], frames[2].data)}},
 		"format version 9 is outside the supported versions 1 to 2": {{Data: []byte(fileMagic + "\x09")}},
-		"no file was given":                               nil,
-		"not a history file":                              {{Data: []byte("{}")}},
-		"process 0 is also that of":                       {file, file},
-		"event kind 0 is outside":                         encodeEvent(Event{}),
-		"duration of -1 ns":                               encodeEvent(makeRead(0, 2, 1)),
-		"has no value hash":                               encodeEvent(makeCommit(0, 1, 2, 1, Write{Kind: Put})),
-		"FailedConditionIndex 3":                          encodeEvent(Event{Kind: KindRead, Outcome: OutcomeFailedCondition, FailedConditionIndex: 3}),
+		"no file was given":         nil,
+		"not a history file":        {{Data: []byte("{}")}},
+		"process 0 is also that of": {file, file},
+		"event kind 0 is outside":   encodeEvent(Event{}),
+		"duration of -1 ns":         encodeEvent(makeRead(0, 2, 1)),
+		"has no value hash":         encodeEvent(makeCommit(0, 1, 2, 1, Write{Kind: Put})),
+		"FailedConditionIndex 3":    encodeEvent(Event{Kind: KindRead, Outcome: OutcomeFailedCondition, FailedConditionIndex: 3}),
 	} {
 		_, err := Check(t.Context(), files...)
 		require.ErrorContains(t, err, expected)

@@ -105,22 +105,31 @@ func (r *Recorder) syncFile() (err error) {
 	return nil
 }
 
-// ListUnsettledIDs returns the IDs without a final outcome in file, if its process died in write-ahead
-// mode, and none if the file is complete. Their settlements belong in another file of the same checker.
-func ListUnsettledIDs(file File) ([]uuid.UUID, error) {
+// ListUnsettledIDs returns the IDs that may have committed but have no final outcome in file. Their
+// settlements belong in another file of the same checker.
+func ListUnsettledIDs(file File) (ids []uuid.UUID, err error) {
 	parsed, err := parseFile(file)
+	ledgers := map[uuid.UUID]callLedger{}
+	for index := 0; err == nil && index < len(parsed.frames); index++ {
+		err = updateLedgers(ledgers, parsed.frames[index])
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read history %q: %w", file.Name, err)
 	}
-	return parsed.unsettledIDs, nil
+	for id, ledger := range ledgers {
+		if ledger.wasUnknown && !ledger.isFinal {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
 }
 
 // callLedger counts the calls of one ID in a file.
 type callLedger struct {
 	// unreturnedCount is the number of intents minus that of the submissions recorded after the first.
-	unreturnedCount int
-	firstIntent     []byte
-	isFinal         bool
+	unreturnedCount     int
+	firstIntent         []byte
+	wasUnknown, isFinal bool
 }
 
 // recoverFrames returns the intact frames of a file without a trailer, and one more with a submission
@@ -144,15 +153,10 @@ func (f *parsedFile) recoverFrames(frames []frame) ([]frame, error) {
 		return nil, errors.New("its process was not in write-ahead mode, so writes may be missing")
 	}
 	recovered := eventBuffer{frame: startFrame(nil, frameEvents)}
+	maps.DeleteFunc(ledgers, func(_ uuid.UUID, ledger callLedger) bool { return ledger.unreturnedCount <= 0 })
 	for _, id := range slices.SortedFunc(maps.Keys(ledgers), func(a, b uuid.UUID) int { return slices.Compare(a[:], b[:]) }) {
-		ledger := ledgers[id]
-		if ledger.unreturnedCount > 0 {
-			recovered.frame = append(recovered.frame, ledger.firstIntent...)
-			recovered.eventCount++
-		}
-		if !ledger.isFinal {
-			f.unsettledIDs = append(f.unsettledIDs, id)
-		}
+		recovered.frame = append(recovered.frame, ledgers[id].firstIntent...)
+		recovered.eventCount++
 	}
 	f.isRecovered, f.recoveredCount = true, int(recovered.eventCount)
 	return append(frames, frame{data: recovered.sealEvents()}), nil
@@ -177,6 +181,7 @@ func updateLedgers(ledgers map[uuid.UUID]callLedger, source frame) error {
 		} else if event.isSubmission() && ledger.firstIntent != nil {
 			ledger.unreturnedCount--
 		}
+		ledger.wasUnknown = ledger.wasUnknown || event.isSubmission() && event.Outcome == OutcomeUnknown
 		ledger.isFinal = ledger.isFinal || event.Outcome != OutcomeUnknown && event.Outcome != OutcomeRefused
 		ledgers[event.ID] = ledger
 	}

@@ -142,14 +142,19 @@ func (g *Generator) GenerateTransaction() *Transaction {
 	case draw < readFraction:
 		return g.traffic.generateRead()
 	case draw < readFraction+g.abandonedFraction:
-		orphan := g.traffic.generateOrphan()
-		orphan.IsAbandoned = true
-		return orphan
+		return g.GenerateOrphan()
 	default:
 		commit := g.traffic.generateCommit()
 		g.owedReadCount += float64(commit.CountSteps()-1) * readFraction / (1 - readFraction)
 		return commit
 	}
+}
+
+// GenerateOrphan returns a commit with IsAbandoned.
+func (g *Generator) GenerateOrphan() *Transaction {
+	orphan := g.traffic.generateOrphan()
+	orphan.IsAbandoned = true
+	return orphan
 }
 
 func (g *Generator) drawBoolean(probability float64) bool {
