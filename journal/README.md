@@ -79,6 +79,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 
 | Entry | Subject |
 |---|---|
+| [distributed-benchmark.md](distributed-benchmark.md) | Load and checks on many machines: the shuffle, clocks, and processes that lose power |
 | [benchmark-method.md](benchmark-method.md) | How `jubilee bench` generates load, measures and injects faults |
 | [baseline.md](baseline.md) | The tag `baseline`: the first whole system, before speed work |
 | [roofline.md](roofline.md) | The least cost of `boards`, calculated from unit costs |

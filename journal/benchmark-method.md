@@ -23,7 +23,7 @@ help an ID that expires during the call itself, so such runs also need a shorter
 One goroutine generates all traffic, so a seed fixes the sequence. It took 5.1 µs and 10 allocations per `boards` transaction
 (`BenchmarkGenerateBoards`, one run), which would limit one process to about 200,000/s and is 1.5% of a budget of 333 µs per
 transaction. Generating in the workers would scale further but make the sequence depend on scheduling. For higher rates,
-`workload.Config` has a process index and count; a shared preload barrier and a merged check are not built yet.
+there are [several processes](distributed-benchmark.md).
 
 - **Zipf.** `rand.Zipf` refuses exponents below 1, and a full table is 8 B per key in each process. The sampler keeps exact
   weights for 4,096 ranks and inverts the integral beyond them. The head also makes clipping exact.
