@@ -162,13 +162,14 @@ func TestSettlementWaitsForTheClusterButNotUntilExpiry(t *testing.T) {
 
 func TestCPUOfUnknownAndRestartedNodesIsNamed(t *testing.T) {
 	actual := subtractSamples(cpuSample{
-		benchSeconds: 5,
+		benchSeconds: 5, time: time.Time{}.Add(2 * time.Second),
 		storageNodes: []processCPU{{"steady", 7, true, 1}, {"restarted", 2, true, 2}, {"silent", 0, false, 0}},
 	}, cpuSample{
 		benchSeconds: 1,
 		storageNodes: []processCPU{{"steady", 4, true, 1}, {"restarted", 9, true, 1}, {"silent", 3, true, 1}},
 	})
-	assert.Equal(t, CPUUsage{Bench: 4, StorageNodes: 5, NotCounted: []string{"restarted", "silent"}}, actual)
+	assert.Equal(t, CPUUsage{Bench: 4, StorageNodes: 5, NotCounted: []string{"restarted", "silent"},
+		Nodes: &NodeLoad{NodeCount: 1, MedianCores: 1.5, BusiestCores: 1.5, BusiestName: "steady"}}, actual)
 }
 
 func TestClosedLoopKeepsItsConcurrency(t *testing.T) {
