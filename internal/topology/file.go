@@ -82,11 +82,14 @@ func findAmbiguousNumber(node *yaml.Node) *yaml.Node {
 	return nil
 }
 
+// secretPattern matches a line that may contain the password of a store.
+var secretPattern = regexp.MustCompile(`(?i)@|password`)
+
 // quoteSourceLine adds the source line, which names the field, to a message "line N: ...".
 func quoteSourceLine(message string, content []byte) error {
 	lines := strings.Split(string(content), "\n")
 	var lineNumber int
-	if _, err := fmt.Sscanf(message, "line %d:", &lineNumber); err != nil || lineNumber < 1 || lineNumber > len(lines) {
+	if _, err := fmt.Sscanf(message, "line %d:", &lineNumber); err != nil || lineNumber < 1 || lineNumber > len(lines) || secretPattern.MatchString(lines[lineNumber-1]) {
 		return errors.New(message)
 	}
 	return fmt.Errorf("%s (%.80q)", message, strings.TrimSpace(lines[lineNumber-1]))

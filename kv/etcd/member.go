@@ -69,7 +69,7 @@ type member struct {
 	client     *clientv3.Client
 	httpClient *http.Client
 	// verifiedAt is zero if the member must be verified, as after each failed probe.
-	verifiedAt             time.Time
+	verifiedAt           time.Time
 	hasLimits, hasWarned bool
 }
 
