@@ -81,7 +81,7 @@ func TestEmptiedStoreIsNotReadAsAbsent(t *testing.T) {
 	runCommand(t, 0, "put", "--config", cluster.ConfigPath, "card/1", "hello")
 	require.Contains(t, runCommand(t, 0, "get", "--config", cluster.ConfigPath, "card/1"), "hello")
 	server.ExecuteSQL("TRUNCATE jubilee")
-	require.Contains(t, runCommand(t, 1, "get", "--config", cluster.ConfigPath, "--timeout=3s", "card/1"), "unavailable")
+	require.Contains(t, runCommand(t, 1, "get", "--config", cluster.ConfigPath, "--timeout=3s", "card/1"), "no result from shard")
 	require.Equal(t, "0", server.ExecuteSQL("SELECT count(*) FROM jubilee WHERE shard >= 0 AND key IN ('l', 's')"))
 }
 

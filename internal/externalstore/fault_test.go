@@ -119,7 +119,7 @@ func (c testCluster) runDuel() {
 				depositionCount += replica.GetAgent().GetReplacementCount()
 			}
 		}
-		return depositionCount >= 12*shardCount
+		return depositionCount >= 18*shardCount
 	})
 	for _, node := range c.StorageNodes[1:] {
 		node.Command = node.Command[:len(node.Command)-1]
