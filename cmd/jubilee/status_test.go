@@ -47,7 +47,7 @@ func TestStorageRefusesInvalidNodeIDs(t *testing.T) {
 	configPath, dataDirectory := transporttest.NewCluster(t, 3, 3).ConfigPath, filepath.Join(t.TempDir(), "data")
 	for expected, flags := range map[string][]string{
 		"storage_nodes has no node with id 4":       {"--node-id=4"},
-		"lost nodes: the cluster has no node":     {"--node-id=1", "--lost-nodes=2,9"},
+		"lost nodes: the cluster has no node":       {"--node-id=1", "--lost-nodes=2,9"},
 		"lost nodes [1] include this node's id 1\n": {"--node-id=1", "--lost-nodes=1"},
 	} {
 		arguments := append([]string{"storage", "--config", configPath, "--data-dir", dataDirectory}, flags...)

@@ -72,6 +72,10 @@ func Check(ctx context.Context, files ...File) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.checkEvents(ctx)
+}
+
+func (c *checker) checkEvents(ctx context.Context) (*Report, error) {
 	if err := runStages(ctx, c.loadEvents, c.resolveOutcomes, c.checkKeys, c.groupSessions, c.propagateFloors, c.judgeEvents); err != nil {
 		return nil, err
 	}

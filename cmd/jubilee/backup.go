@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/backup"
+	"jubilee.example/jubilee/internal/history"
+)
+
+func init() {
+	registerCommand[backupCommand]("backup", "Write a transactionally consistent copy of a running cluster.")
+	registerCommand[restoreCommand]("restore", "Load a backup into an empty cluster with any number of shards.")
+	registerCommand[verifyBackupCommand]("verify-backup", "Check that a backup is complete and undamaged.")
+}
+
+type backupCommand struct {
+	snapshotFlags
+	Directory  string `arg:"" help:"New or empty directory to write."`
+	ShardRange string `placeholder:"FIRST-LAST" help:"Copy only these shards. Other processes copy the rest with --resume."`
+}
+
+func (c *backupCommand) parseShardRange(shardCount int) (backup.ShardRange, error) {
+	if c.ShardRange == "" {
+		return backup.ShardRange{Last: shardCount - 1}, nil
+	}
+	firstText, lastText, _ := strings.Cut(c.ShardRange, "-")
+	first, firstErr := strconv.Atoi(firstText)
+	last, lastErr := strconv.Atoi(lastText)
+	if firstErr != nil || lastErr != nil || first > last || last >= shardCount {
+		return backup.ShardRange{}, withExitCode(exitUsage, fmt.Errorf("--shard-range %q is not FIRST-LAST within 0-%d", c.ShardRange, shardCount-1))
+	}
+	return backup.ShardRange{First: first, Last: last}, nil
+}
+
+func (c *backupCommand) Run(ctx context.Context, env *environment) error {
+	cluster, config, err := c.connectAsAdmin()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	shards, err := c.parseShardRange(config.ShardCount)
+	if err != nil {
+		return err
+	}
+	options, err := c.getSnapshotOptions(env, shards.Last-shards.First+1)
+	if err != nil {
+		return err
+	}
+	result, err := cluster.WriteBackup(ctx, c.Directory, shards, options)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	state := "the backup is complete"
+	if result.MissingShardCount > 0 {
+		state = fmt.Sprintf("the backup still lacks %d shards", result.MissingShardCount)
+	}
+	return env.printResult(result, formatTransfer("copied", result.Result)+"; "+state)
+}
+
+type restoreCommand struct {
+	transferFlags
+	Directory string `arg:"" help:"Directory of the backup."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
+	source, err := backup.OpenDirectory(c.Directory)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	cluster, config, err := c.connectAsAdmin()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	options, err := c.getOptions(env, config.ShardCount)
+	if err != nil {
+		return err
+	}
+	client, err := jubilee.Open(c.Config, jubilee.Options{})
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer client.Close()
+	result, err := cluster.Restore(ctx, client, source, options)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	return env.printResult(result, formatTransfer("restored", result))
+}
+
+type verifyBackupCommand struct {
+	Directory    string   `arg:"" help:"Directory of the backup."`
+	HistoryFiles []string `name:"history-file" sep:"none" placeholder:"FILE" help:"Also require the backup to be one snapshot of this history from bench. Repeatable."`
+}
+
+func (c *verifyBackupCommand) Run(ctx context.Context, env *environment) error {
+	source, err := backup.OpenDirectory(c.Directory)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	result, err := source.Verify(ctx, runtime.GOMAXPROCS(0), env.Logger)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	text := formatTransfer("verified", result)
+	if len(c.HistoryFiles) > 0 {
+		if err := c.checkHistory(ctx, source); err != nil {
+			return err
+		}
+		text += "; they are one snapshot of the history"
+	}
+	return env.printResult(result, text)
+}
+
+func (c *verifyBackupCommand) checkHistory(ctx context.Context, source *backup.Directory) error {
+	files, err := history.ReadFiles(c.HistoryFiles...)
+	if err != nil {
+		return err
+	}
+	report, err := source.CheckHistory(ctx, files...)
+	if err == nil && report.ViolationCount > 0 {
+		err = withExitCode(exitViolation, fmt.Errorf("check the backup against the history: %s", report))
+	}
+	return err
+}

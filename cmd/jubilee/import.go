@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/backup"
+)
+
+func init() {
+	registerCommand[importCommand]("import", "Load items from a JSON Lines file.")
+	registerCommand[exportCommand]("export", "Write one snapshot of all items as JSON Lines.")
+}
+
+type importCommand struct {
+	transferFlags
+	File       string                `arg:"" help:"File with one item per line."`
+	OnConflict backup.ConflictPolicy `default:"fail" enum:"fail,skip,overwrite" help:"What to do with an item whose key exists with different content: fail, skip or overwrite."`
+}
+
+func (c *importCommand) Run(ctx context.Context, env *environment) error {
+	if c.File == "-" {
+		return withExitCode(exitUsage, errors.New("import reads its input twice, so it needs a file instead of standard input"))
+	}
+	client, err := jubilee.Open(c.Config, jubilee.Options{})
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer client.Close()
+	options, err := c.getOptions(env, client.GetShardCount())
+	if err != nil {
+		return err
+	}
+	result, err := backup.Import(ctx, client, c.File, c.OnConflict, options)
+	if errors.Is(err, backup.ErrConflict) {
+		return fmt.Errorf("import %s: %w; continue with --resume and --on-conflict=skip or --on-conflict=overwrite", c.File, err)
+	}
+	if err != nil {
+		return classifyTransferError(fmt.Errorf("import %s: %w", c.File, err))
+	}
+	return env.printResult(result, formatTransfer("imported", result))
+}
+
+type exportCommand struct {
+	snapshotFlags
+	File string `arg:"" help:"New file to write, or - for standard output."`
+}
+
+func (c *exportCommand) Run(ctx context.Context, env *environment) error {
+	if c.File == "-" && c.Resume {
+		return withExitCode(exitUsage, errors.New("--resume needs a file instead of standard output"))
+	}
+	cluster, config, err := c.connectAsAdmin()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	options, err := c.getSnapshotOptions(env, config.ShardCount)
+	if err != nil {
+		return err
+	}
+	if c.File == "-" {
+		_, err := cluster.ExportToStream(ctx, env.Stdout, options)
+		return classifyTransferError(err)
+	}
+	result, err := cluster.ExportToFile(ctx, c.File, options)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	return env.printResult(result, formatTransfer("exported", result))
+}

@@ -1,0 +1,137 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/bench"
+	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/workload"
+)
+
+func startProcessCluster(t *testing.T) *localcluster.Cluster {
+	binaryPath := filepath.Join(t.TempDir(), "jubilee")
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../../cmd/jubilee").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	local, err := localcluster.Start(t.Context(), localcluster.Options{BinaryPath: binaryPath, ShardCount: 6})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, local.Close()) })
+	return local
+}
+
+// TestBackupUnderLoadIsOneSnapshot runs storage nodes as processes. It is not parallel, to leave them the processors.
+func TestBackupUnderLoadIsOneSnapshot(t *testing.T) {
+	local, historyPath := startProcessCluster(t), filepath.Join(t.TempDir(), "history")
+	connectAs := func(newRouter func(router.Receiver) (router.Router, error)) *testCluster {
+		cluster, err := Connect(local.Config.ClusterID, local.Config.ShardCount, newRouter)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+		return &testCluster{Cluster: cluster, t: t}
+	}
+	client := connectAs(func(receiver router.Receiver) (router.Router, error) {
+		return router.NewClient(local.Config, receiver, nil)
+	})
+	_, err := client.ExportToStream(t.Context(), io.Discard, newOptions())
+	require.ErrorContains(t, err, "needs the admin role")
+	cluster := connectAs(func(receiver router.Receiver) (router.Router, error) {
+		return router.NewAdminClient(local.Config, receiver, nil)
+	})
+
+	administrator, err := admin.NewClient(local.Config)
+	require.NoError(t, err)
+	defer administrator.Close()
+
+	loadCtx, endLoad := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	var loadErr error
+	group.Go(func() {
+		defer endLoad()
+		_, loadErr = bench.Run(t.Context(), bench.Options{
+			Workload: workload.Config{Name: "boards", KeyCount: 2000, MemberCount: 300}, ConfigPath: local.ConfigPath, HistoryPath: historyPath,
+			Rate: 300, Duration: 12 * time.Second, AbandonRate: new(20.0), SlowWriterDelay: time.Second, Log: io.Discard,
+		})
+	})
+	paths := []string{cluster.writeBackup()}
+	for index := 0; loadCtx.Err() == nil; index++ {
+		node := local.StorageNodes[index%len(local.StorageNodes)]
+		require.NoError(t, administrator.WaitUntilStoppable(t.Context(), []topology.NodeID{node.ID}))
+		// S6 ends a snapshot if a failover takes several seconds, as it can on a busy machine.
+		if path, err := cluster.writeBackupAcrossKill(node); !errors.Is(err, ErrSnapshotLost) {
+			require.NoError(t, err)
+			paths = append(paths, path)
+		}
+	}
+	require.Greater(t, len(paths), 1, "no backup outlasted a kill")
+	t.Logf("%d backups outlasted a kill", len(paths)-1)
+	paths = append(paths, cluster.writeBackup())
+	require.NoError(t, loadErr)
+
+	files, err := history.ReadFiles(historyPath)
+	require.NoError(t, err)
+	checkBackup := func(path string) *history.Report {
+		directory, err := OpenDirectory(path)
+		require.NoError(t, err)
+		report, err := directory.CheckHistory(t.Context(), files...)
+		require.NoError(t, err)
+		return report
+	}
+	for _, path := range paths {
+		report := checkBackup(path)
+		require.Zero(t, report.ViolationCount, "%s", report)
+	}
+	during, last := paths[1], paths[len(paths)-1]
+	require.Equal(t, 1, checkBackup(mixBackups(t, during, last, 3)).ViolationCount, "half of the shards are from a later snapshot")
+	require.Equal(t, 1, checkBackup(mixBackups(t, last, during, 0)).ViolationCount, "all shards are older than the manifest states")
+}
+
+// writeBackupAcrossKill copies one shard, and the others while node is killed.
+func (c *testCluster) writeBackupAcrossKill(node *localcluster.Node) (path string, err error) {
+	path, options := c.t.TempDir(), newOptions()
+	options.BatchSize = 100
+	if _, err = c.WriteBackup(c.t.Context(), path, ShardRange{0, 0}, options); err != nil {
+		return "", err
+	}
+	require.NoError(c.t, node.Kill())
+	options.Resume = true
+	_, err = c.WriteBackup(c.t.Context(), path, c.getAllShards(), options)
+	require.NoError(c.t, node.Start())
+	return path, err
+}
+
+// mixBackups returns a backup with valid checksums. It has the manifest of the backup at path and its
+// shards below boundary, and the other shards of the one at otherPath.
+func mixBackups(t *testing.T, path, otherPath string, boundary int) string {
+	mixedPath := t.TempDir()
+	source, err := OpenDirectory(path)
+	require.NoError(t, err)
+	snapshot := source.Snapshot
+	require.NoError(t, writeJSONFile(filepath.Join(mixedPath, manifestName), snapshot))
+	for shard := range snapshot.ShardCount {
+		if shard == boundary {
+			source, err = OpenDirectory(otherPath)
+			require.NoError(t, err)
+		}
+		file, err := os.Create(getShardPath(mixedPath, shard))
+		require.NoError(t, err)
+		chain := snapshot.getFirstChecksum(shard)
+		require.NoError(t, source.VisitShard(t.Context(), shard, func(item *record.Item) error { return writeBlock(file, &chain, []*record.Item{item}) }))
+		require.NoError(t, writeBlock(file, &chain, nil))
+		require.NoError(t, file.Close())
+	}
+	return mixedPath
+}

@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/hlc"
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+)
+
+const (
+	// clockMargin is how far the target's clocks are set above an estimate of the source's, and
+	// maxBackupAge bounds that estimate against a wrong wall time.
+	clockMargin  = time.Hour
+	maxBackupAge = 365 * 24 * time.Hour
+	// emptinessLease is the lease of the snapshot in which the target must be empty.
+	emptinessLease = time.Minute
+)
+
+// Restore verifies the whole of source, and then commits its items through client, which belongs to
+// the same cluster. That cluster must be empty, unless options.Resume is set.
+func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *Directory, options Options) (Result, error) {
+	verification, err := source.Verify(ctx, options.Concurrency, options.Logger)
+	if err != nil {
+		return Result{}, err
+	}
+	digest := source.getFirstChecksum(0)
+	l := newLoader(client, "restore", digest[:], ConflictFail, options)
+	return l.runLoad(ctx, verification, func() error {
+		if err := c.checkEmpty(ctx, options); err != nil {
+			return err
+		}
+		return c.supersedeSource(ctx, source.Snapshot, options.Timeout)
+	}, func() error {
+		return visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
+			p, position := l.newPartition(shard, getShardPath(source.path, shard)+": item"), int64(0)
+			err := source.VisitShard(ctx, shard, func(item *record.Item) error {
+				position++
+				return p.addItem(ctx, loadItem{Write: newPut(item), position: position, byteCount: item.SizeVT()})
+			})
+			if err != nil {
+				return err
+			}
+			return p.commitBatch(ctx)
+		})
+	})
+}
+
+func newPut(item *record.Item) jubilee.Write {
+	put := jubilee.PutValue(item.Key, item.Value)
+	for _, entry := range item.Entries {
+		if entry.HasField {
+			setElement(&put.Fields, entry.Name, entry.Field)
+		}
+		if entry.HasCounter {
+			setElement(&put.Counters, entry.Name, entry.Counter)
+		}
+	}
+	return put
+}
+
+func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
+	r := &snapshotReader{Cluster: c, options: SnapshotOptions{Options: options, Lease: emptinessLease}, meter: startMeter("check the target", options)}
+	defer r.meter.finishRun()
+	return r.repeatAfterLoss(func() error {
+		if err := r.pinSnapshot(ctx); err != nil {
+			return err
+		}
+		defer r.releaseSnapshot(ctx)
+		return r.copyShards(ctx, listShards(0, c.shardCount), func(ctx context.Context, shard int) error {
+			return r.scanShard(ctx, shard, "", func(page *message.SnapshotReply) error {
+				if len(page.Items) > 0 {
+					return fmt.Errorf("%w: the cluster is not empty: it has the key %q", ErrInvalidInput, page.Items[0].Key)
+				}
+				return nil
+			})
+		})
+	})
+}
+
+// supersedeSource implements S7: no version and no transaction ID of the source is valid afterwards.
+func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout time.Duration) error {
+	probe := &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE}
+	highest, err := c.callAllShards(ctx, timeout, 0, probe)
+	for deadline := time.Now().Add(timeout); err == nil && highest.ClusterTimeMs == 0; {
+		if time.Now().After(deadline) {
+			return errors.New("the cluster has not agreed on a time")
+		}
+		if err = sleepContext(ctx, retryDelay); err == nil {
+			highest, err = c.callAllShards(ctx, timeout, 0, probe)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	age := min(max(time.UnixMilli(highest.ClusterTimeMs).Sub(source.Time), 0), maxBackupAge)
+	clockTs := source.Timestamp + hlc.ConvertDuration(age+clockMargin)
+	if clockTs > hlc.MaxValid-hlc.ConvertDuration(maxBackupAge) {
+		return fmt.Errorf("%w: timestamp %d of the backup is within two years of the limit %d", ErrInvalidInput, source.Timestamp, hlc.MaxValid)
+	}
+	_, err = c.callAllShards(ctx, timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE, IdHorizonMs: highest.ClusterTimeMs})
+	return err
+}
