@@ -17,7 +17,7 @@ import (
 	"jubilee.example/jubilee/kv/adapter"
 )
 
-// The concurrent requests to one cluster; journal/store-adapters.md has the measurements.
+// The concurrent requests to one cluster. A request holds few operations, so more writes are in flight.
 const (
 	readConcurrency  = 4
 	writeConcurrency = 8

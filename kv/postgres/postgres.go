@@ -16,7 +16,7 @@ import (
 	"jubilee.example/jubilee/kv/adapter"
 )
 
-// The concurrent statements on one server; journal/store-adapters.md has the measurements.
+// The concurrent statements on one server. Three agents use under a third of the default max_connections.
 const (
 	readConcurrency  = 3
 	writeConcurrency = 4

@@ -21,10 +21,10 @@ const (
 	monitorInterval = time.Second
 )
 
-// sessionSQL fixes the isolation level, and plans each statement once, as an index scan, although
+// sessionSQL fixes the isolation level, and plans each statement once, as index lookups, although
 // the table may be empty at that time.
 const sessionSQL = `SET default_transaction_isolation = 'read committed'; SET plan_cache_mode = force_generic_plan;
-	SET enable_seqscan = off; SET enable_bitmapscan = off; SET jit = off`
+	SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off`
 
 // server is the adapter.Server of one primary.
 type server struct {

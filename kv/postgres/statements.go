@@ -25,7 +25,12 @@ type statements struct{ createTable, barrier, read, scan, insert, update, remove
 // The fill factor leaves room for updates that need no index entry, and the TOAST target keeps
 // ordinary records in their row, uncompressed.
 func newStatements(quotedTable string) statements {
-	expand := strings.NewReplacer("{table}", quotedTable).Replace
+	expand := strings.NewReplacer("{table}", quotedTable,
+		// The LIMIT removes nothing, but the planner estimates one row for it. So it looks up each write
+		// in array order, which is the lock order, even if the table was tiny when it was last analyzed.
+		"{writes}", `(SELECT * FROM unnest($1::integer[], $2::bytea[], $3::bigint[], $4::bytea[]) request (shard, key, version, value)
+			LIMIT cardinality($1)) request`,
+		"{condition}", "stored.shard = request.shard AND stored.key = request.key AND stored.version = request.version").Replace
 	return statements{
 		createTable: expand(`CREATE TABLE IF NOT EXISTS {table} (
 			version bigint GENERATED ALWAYS AS IDENTITY (CACHE 256), shard integer, key bytea, value bytea NOT NULL, PRIMARY KEY (shard, key)
@@ -38,9 +43,11 @@ func newStatements(quotedTable string) statements {
 		scan: expand(`SELECT key, version, value FROM (
 			SELECT key, version, value, sum(length(value)) OVER (ORDER BY key ROWS UNBOUNDED PRECEDING) - length(value) AS preceding_bytes
 			FROM {table} WHERE shard = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT $4) page WHERE preceding_bytes < $5 ORDER BY key`),
-		insert: expand(`INSERT INTO {table} (shard, key, value) VALUES ($1, $2, $3) ON CONFLICT (shard, key) DO NOTHING RETURNING version`),
-		update: expand(`UPDATE {table} SET value = $4, version = DEFAULT WHERE shard = $1 AND key = $2 AND version = $3 RETURNING version`),
-		remove: expand(`DELETE FROM {table} WHERE shard = $1 AND key = $2 AND version = $3 RETURNING 0::bigint`),
+		insert: expand(`INSERT INTO {table} AS stored (shard, key, value) SELECT shard, key, value FROM {writes} ON CONFLICT (shard, key) DO NOTHING
+			RETURNING stored.shard, stored.key, stored.version`),
+		update: expand(`UPDATE {table} stored SET value = request.value, version = DEFAULT FROM {writes} WHERE {condition}
+			RETURNING stored.shard, stored.key, stored.version`),
+		remove: expand(`DELETE FROM {table} stored USING {writes} WHERE {condition} RETURNING stored.shard, stored.key, 0::bigint`),
 	}
 }
 
@@ -60,12 +67,12 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 	var batch pgx.Batch
 	if len(writes) > 0 {
 		// With one lock order, the batches of different agents cannot deadlock.
-		slices.SortFunc(writes, func(a, b int) int {
-			return cmp.Or(cmp.Compare(operations[a].Shard, operations[b].Shard), strings.Compare(operations[a].Key, operations[b].Key))
-		})
+		slices.SortFunc(writes, func(a, b int) int { return compareKeys(operations[a], operations[b].Shard, operations[b].Key) })
 		batch.Queue("BEGIN")
-		for _, index := range writes {
-			s.queueWrite(&batch, operations[index], &results[index])
+		for len(writes) > 0 {
+			count := s.countSameStatement(operations, writes)
+			s.queueWrites(&batch, operations, writes[:count], results)
+			writes = writes[count:]
 		}
 		batch.Queue("COMMIT")
 	}
@@ -78,26 +85,51 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 	return results, nil
 }
 
-func (s *server) queueWrite(batch *pgx.Batch, operation adapter.Operation, result *kv.Result) {
-	shard, key, expected, value := int32(operation.Shard), []byte(operation.Key), int64(operation.ExpectedVersion), operation.Value
-	if value == nil {
-		value = []byte{} // nil would be NULL.
-	}
-	var query *pgx.QueuedQuery
+func compareKeys(operation adapter.Operation, shard int, key string) int {
+	return cmp.Or(cmp.Compare(operation.Shard, shard), strings.Compare(operation.Key, key))
+}
+
+func (s *server) selectStatement(write adapter.Operation) string {
 	switch {
-	case operation.Kind == kv.CompareAndDelete:
-		query = batch.Queue(s.statements.remove, shard, key, expected)
-	case expected == 0:
-		query = batch.Queue(s.statements.insert, shard, key, value)
-	default:
-		query = batch.Queue(s.statements.update, shard, key, expected, value)
+	case write.Kind == kv.CompareAndDelete:
+		return s.statements.remove
+	case write.ExpectedVersion == 0:
+		return s.statements.insert
 	}
-	query.Query(func(rows pgx.Rows) (err error) {
-		var version int64
-		if result.Mismatch = !rows.Next(); !result.Mismatch {
-			err = rows.Scan(&version)
+	return s.statements.update
+}
+
+// countSameStatement returns the number of leading indexes whose writes have one statement and distinct keys.
+func (s *server) countSameStatement(operations []adapter.Operation, indexes []int) (count int) {
+	for count = 1; count < len(indexes); count++ {
+		previous, next := operations[indexes[count-1]], operations[indexes[count]]
+		if s.selectStatement(previous) != s.selectStatement(next) || compareKeys(previous, next.Shard, next.Key) == 0 {
+			break
 		}
-		result.Version = kv.Version(version)
+	}
+	return count
+}
+
+// queueWrites queues one statement for the sorted writes at indexes. It returns the rows that matched.
+func (s *server) queueWrites(batch *pgx.Batch, operations []adapter.Operation, indexes []int, results []kv.Result) {
+	shards, keys, versions, values := make([]int32, len(indexes)), make([][]byte, len(indexes)), make([]int64, len(indexes)), make([][]byte, len(indexes))
+	for offset, index := range indexes {
+		write := &operations[index]
+		shards[offset], keys[offset], versions[offset], values[offset] = int32(write.Shard), []byte(write.Key), int64(write.ExpectedVersion), write.Value
+		if write.Value == nil {
+			values[offset] = []byte{} // nil would be NULL.
+		}
+		results[index].Mismatch = true
+	}
+	batch.Queue(s.selectStatement(operations[indexes[0]]), shards, keys, versions, values).Query(func(rows pgx.Rows) error {
+		var shard int32
+		var key []byte
+		var version int64
+		_, err := pgx.ForEachRow(rows, []any{&shard, &key, &version}, func() error {
+			offset, _ := slices.BinarySearchFunc(indexes, string(key), func(index int, key string) int { return compareKeys(operations[index], int(shard), key) })
+			results[indexes[offset]] = kv.Result{Version: kv.Version(version)}
+			return nil
+		})
 		return err
 	})
 }
