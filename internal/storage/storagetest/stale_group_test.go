@@ -1,0 +1,209 @@
+package storagetest
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/kv"
+)
+
+// These tests check the rules of journal/storage-membership.md one by one.
+
+var initialTrio = []nodeID{nodeA, nodeB, nodeC}
+
+// requireNoServiceInPartition starts the initial trio without a table, cut off from all other nodes.
+func (c *cluster) requireNoServiceInPartition() {
+	c.t.Helper()
+	c.splitNetwork(initialTrio...)
+	c.startNodes(initialTrio...)
+	c.requireNoService(initialTrio...)
+}
+
+func (c *cluster) requireRecovery(expected string) {
+	c.t.Helper()
+	c.removeFaults()
+	c.waitUntilSettled()
+	c.requireValue(expected, c.replicas[0]...)
+	c.requireEqualReplicas()
+}
+
+// A has a copy from before both moves, and C was dead during its removal. Only B's tombstone knows of them.
+func TestStaleTrioDoesNotServe(t *testing.T) {
+	c := startMoveCluster(t, 5)
+	oldImage := c.machines[nodeA].disk.TakeImage()
+	c.crashNodes(faultfs.DropUnsynced, nodeC)
+	c.moveShard(nodeA, nodeB, nodeD)
+	c.moveShard(nodeA, nodeD, nodeE)
+	c.writeValue("new", c.replicas[0]...)
+	c.closeNode(nodeB)
+	c.crashNodes(faultfs.DropUnsynced, nodeA)
+	c.machines[nodeA].disk.Restore(oldImage)
+	c.requireNoServiceInPartition()
+	c.waitUntil("node C has deleted its replica", func() bool { return c.machines[nodeC].getShardStatus(0).Role == "" })
+	c.requireRecovery("new")
+}
+
+// Each of the trio was dead during its own removal, so each knows one generation more than the last.
+func TestRemovedNodesFindTheShardThroughEachOther(t *testing.T) {
+	c := startMoveCluster(t, 6)
+	for index, ids := range [][]nodeID{{nodeD, nodeA, nodeB}, {nodeD, nodeE, nodeA}, {nodeD, nodeE, nodeF}} {
+		c.crashNodes(faultfs.DropUnsynced, initialTrio[2-index])
+		c.moveShard(ids...)
+	}
+	c.writeValue("new", c.replicas[0]...)
+	c.requireNoServiceInPartition()
+	c.network.unblockLinks()
+	c.waitUntilSettled()
+	c.requireValue("new", c.replicas[0]...)
+}
+
+func moveAwayAndWipeTrio(t *testing.T) *cluster {
+	c := startMoveCluster(t, 6)
+	c.moveShard(nodeD, nodeE, nodeF)
+	c.crashNodes(faultfs.DropUnsynced, initialTrio...)
+	for _, id := range initialTrio {
+		c.machines[id].disk.Wipe()
+	}
+	return c
+}
+
+func TestWipedInitialTrioDoesNotBootstrap(t *testing.T) {
+	c := moveAwayAndWipeTrio(t)
+	c.requireNoServiceInPartition()
+	// A current table without configurations names the nodes to ask.
+	c.deliverPlacement(initialTrio...)
+	c.requireNoService(initialTrio...)
+	c.requireRecovery("old")
+}
+
+func TestTableDeletesAReplicaThatReachesNoPeer(t *testing.T) {
+	c := moveAwayAndWipeTrio(t)
+	c.options.hasConfigurationsInTable = true
+	c.isolateNode(nodeA)
+	c.startNodes(nodeA)
+	c.deliverPlacement(nodeA)
+	c.waitUntilSettled()
+}
+
+func TestMovedShardWithoutAnyCopyDoesNotRestartEmpty(t *testing.T) {
+	c := moveAwayAndWipeTrio(t)
+	c.crashNodes(faultfs.DropUnsynced, c.replicas[0]...)
+	for _, id := range c.replicas[0] {
+		c.machines[id].disk.Wipe()
+	}
+	c.options.hasConfigurationsInTable = true
+	c.removeFaults()
+	c.waitForMembers(nodeD, c.replicas[0], nil)
+	c.requireNoService(c.ids...)
+}
+
+func TestReplicaAcceptsNoEntriesFromALaterGeneration(t *testing.T) {
+	c := startMoveCluster(t, 6)
+	c.isolateNode(nodeB)
+	c.crashNodes(faultfs.DropUnsynced, nodeD, nodeE)
+	c.startMove(nodeB, nodeD, nodeE)
+	c.waitForMembers(nodeA, initialTrio, []nodeID{nodeD, nodeE})
+	// B could otherwise hold the entry of generation 2 without knowing that generation 1 is committed.
+	expected := c.machines[nodeB].getShardStatus(0).CommitIndex
+	c.network.setFilter(func(sent message) bool { return sent.to != nodeB || len(sent.frame.Notices) == 0 })
+	c.network.unblockLinks()
+	time.Sleep(8 * electionTimeout)
+	require.Equal(t, expected, c.machines[nodeB].getShardStatus(0).CommitIndex)
+	c.requireRecovery("old")
+}
+
+func TestJointConfigurationNeedsBothMajorities(t *testing.T) {
+	c := startMoveCluster(t, 4)
+	c.network.setFilter(func(sent message) bool { return sent.getProposedGeneration() < 3 })
+	c.startMove(nodeA, nodeB, nodeD)
+	c.waitUntil("node D knows generation 2", func() bool { return c.machines[nodeD].getShardStatus(0).Configuration.Generation == 2 })
+	c.splitNetwork(nodeA, nodeD)
+	c.network.setFilter(nil)
+	time.Sleep(2 * electionTimeout)
+	require.ErrorIs(t, (<-c.machines[nodeA].startOperation(scriptedGet)).err, kv.ErrUnavailable)
+	c.requireNoService(nodeA, nodeD)
+	c.requireRecovery("old")
+}
+
+func TestRecoveryWaitsForALearnerWhosePromotionIsProposed(t *testing.T) {
+	c := startMoveCluster(t, 4)
+	// Nobody learns whether the promotion has committed, and C never receives it.
+	var isProposed atomic.Bool
+	c.network.setFilter(func(sent message) bool {
+		isProposed.CompareAndSwap(false, sent.getProposedGeneration() == 2)
+		return !isProposed.Load() || (len(sent.frame.RaftMessages) == 0 && sent.from != nodeD)
+	})
+	c.startMove(nodeA, nodeB, nodeD)
+	c.waitUntil("the promotion is proposed", isProposed.Load)
+	c.restartNode(nodeC)
+	c.waitUntil("node C waits for node D", func() bool { return slices.Contains(c.machines[nodeC].getShardStatus(0).WaitingFor, nodeD) })
+	c.requireRecovery("old")
+}
+
+func TestFormerVoterGetsNoAnswerToItsCampaign(t *testing.T) {
+	c := startMoveCluster(t, 4)
+	c.isolateNode(nodeC)
+	c.network.setFilter(dropSnapshots)
+	c.startMove(nodeA, nodeB, nodeD)
+	c.waitForMembers(nodeB, []nodeID{nodeA, nodeB}, []nodeID{nodeC, nodeD})
+	c.crashNodes(faultfs.DropUnsynced, nodeA)
+	var campaignCount, answerCount atomic.Int64
+	c.network.setFilter(func(sent message) bool {
+		if sent.link == (link{nodeC, nodeB}) && sent.hasRaftMessage(raftpb.MsgPreVote) {
+			campaignCount.Add(1)
+		} else if sent.link == (link{nodeB, nodeC}) && slices.ContainsFunc(sent.frame.RaftMessages, isPreVoteResponse) {
+			answerCount.Add(1)
+		}
+		return sent.to != nodeC
+	})
+	c.network.unblockLinks()
+	c.waitUntil("node C has campaigned", func() bool { return campaignCount.Load() >= 8 })
+	require.Zero(t, answerCount.Load())
+	c.requireRecovery("old")
+}
+
+func isPreVoteResponse(encoded *storagepb.RaftMessage) bool {
+	return raftpb.MessageType(encoded.Type) == raftpb.MsgPreVoteResp
+}
+
+func TestRestartOfTheOnlyOtherVoterCommitsNothing(t *testing.T) {
+	c := startReplacingDeadNode(t)
+	var isSent atomic.Bool
+	c.network.setFilter(func(sent message) bool {
+		isSent.CompareAndSwap(false, sent.hasRaftMessage(raftpb.MsgApp) && sent.to != nodeD && sent.to != nodeC)
+		return dropSnapshots(sent) && !sent.hasRaftMessage(raftpb.MsgApp)
+	})
+	leader := c.waitForLeader(nodeA, nodeB)
+	completion := leader.startOperation(kv.Operation{Kind: kv.CompareAndSwap, Key: "unreplicated"})
+	c.waitUntil("the write is proposed or refused", func() bool { return isSent.Load() || len(completion) > 0 })
+	c.restartNode(nodeA + nodeB - leader.id)
+	require.ErrorIs(t, (<-completion).err, kv.ErrUnavailable)
+	c.requireRecovery("new")
+}
+
+// The table claims a generation that the leader has not committed, as it would for a deposed leader.
+func TestLeaderStepsDownOnHearingOfALaterConfiguration(t *testing.T) {
+	c := startMoveCluster(t, 3)
+	leader := c.waitForLeader(initialTrio...)
+	term := leader.getShardStatus(0).Term
+	later := &storagepb.Configuration{Generation: 4, Voters: initialTrio, Members: []*storagepb.Member{{Node: nodeA}, {Node: nodeB}, {Node: nodeC}}}
+	encoded, err := later.MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, leader.process.Load().node.SetPlacement(storage.Placement{
+		Shards: []storage.Assignment{{Replicas: initialTrio, Configuration: append([]byte{configurationTag}, encoded...)}},
+	}))
+	var actual storage.ShardStatus
+	c.waitUntil("the leader has adopted it", func() bool {
+		actual = leader.getShardStatus(0)
+		return actual.Configuration.Generation == later.Generation
+	})
+	require.Greater(t, actual.Term, term)
+}
