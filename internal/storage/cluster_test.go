@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -12,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -31,41 +30,15 @@ var testNodeIDs = []NodeID{1, 2, 3}
 
 // testCluster is three nodes with in-memory disks and a network that delivers at once or not at all.
 type testCluster struct {
-	t          testing.TB
-	config     Config
-	disks      [4]*vfs.MemFS
-	cloneMutex sync.Mutex
+	t      testing.TB
+	config Config
+	disks  [4]*faultfs.Disk
 	// diskHooks run before each disk operation, and may block or fail it.
 	diskHooks  [4]atomic.Pointer[func(errorfs.Op) error]
-	nodes      [4]atomic.Pointer[Node]
-	isIsolated [4]atomic.Bool
+	nodes      [5]atomic.Pointer[Node]
+	isIsolated [5]atomic.Bool
 	// filter, if set, returns false to drop a message.
 	filter atomic.Pointer[func(from, to NodeID, message []byte) bool]
-}
-
-// cloneSafeFS excludes CrashClone from the methods of MemFS that acquire its clone lock recursively,
-// and would deadlock with it.
-type cloneSafeFS struct {
-	*vfs.MemFS
-	cloneMutex *sync.Mutex
-}
-
-func (f cloneSafeFS) Link(oldName, newName string) error {
-	f.cloneMutex.Lock()
-	defer f.cloneMutex.Unlock()
-	return f.MemFS.Link(oldName, newName)
-}
-
-func (f cloneSafeFS) Lock(name string) (io.Closer, error) {
-	f.cloneMutex.Lock()
-	defer f.cloneMutex.Unlock()
-	return f.MemFS.Lock(name)
-}
-
-func (f cloneSafeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f.cloneMutex.Lock()
-	defer f.cloneMutex.Unlock()
-	return f.MemFS.ReuseForWrite(oldName, newName, category)
 }
 
 type testNetwork struct {
@@ -111,16 +84,16 @@ func startCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *t
 		}
 	})
 	for _, id := range testNodeIDs {
-		c.startNode(id, vfs.NewCrashableMem())
+		c.startNode(id, newDisk())
 	}
 	c.waitUntilBalanced()
 	return c
 }
 
-func (c *testCluster) startNode(id NodeID, disk *vfs.MemFS) {
+func (c *testCluster) startNode(id NodeID, disk *faultfs.Disk) {
 	config := c.config
 	config.NodeID, config.Network = id, testNetwork{cluster: c, from: id}
-	config.FS = errorfs.Wrap(cloneSafeFS{disk, &c.cloneMutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	config.FS = errorfs.Wrap(disk.GetFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if hook := c.diskHooks[id].Load(); hook != nil {
 			return (*hook)(operation)
 		}
@@ -136,15 +109,17 @@ func (c *testCluster) startNode(id NodeID, disk *vfs.MemFS) {
 	c.isIsolated[id].Store(false)
 }
 
+func newDisk() *faultfs.Disk { return faultfs.NewDisk(0) }
+
 // copyDisk returns what the node's disk would hold after a power loss.
-func (c *testCluster) copyDisk(id NodeID) *vfs.MemFS {
-	c.cloneMutex.Lock()
-	defer c.cloneMutex.Unlock()
-	return c.disks[id].CrashClone(vfs.CrashCloneCfg{})
+func (c *testCluster) copyDisk(id NodeID) *faultfs.Disk {
+	disk := newDisk()
+	disk.Restore(c.disks[id].TakeImage())
+	return disk
 }
 
 // crashNode stops a node as a power loss would, and returns its disk.
-func (c *testCluster) crashNode(id NodeID) *vfs.MemFS {
+func (c *testCluster) crashNode(id NodeID) *faultfs.Disk {
 	c.isIsolated[id].Store(true)
 	disk := c.copyDisk(id)
 	if node := c.nodes[id].Swap(nil); node != nil {

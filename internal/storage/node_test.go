@@ -85,9 +85,9 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 
 func TestOpenLeavesCorruptSingleReplicaInPlace(t *testing.T) {
 	t.Parallel()
-	disk := vfs.NewMem()
+	disk := newDisk()
 	config := newSingleNodeConfig(t)
-	config.FS, config.DataDirectory = disk, testDirectory
+	config.FS, config.DataDirectory = disk.GetFS(), testDirectory
 	require.NoError(t, openSingleNode(t, config).Close())
 	corruptFiles(t, disk, "log", "segment")
 	_, err := Open(config)

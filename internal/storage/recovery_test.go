@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -22,7 +23,7 @@ func TestWipedFollowerRebuildsFromSnapshot(t *testing.T) {
 	c.createKeys(0, "key", 200)
 	c.waitUntil("the leader has truncated its log", func() bool { return c.getStatus(1).Shards[0].FirstIndex > 1 })
 	c.crashNode(2)
-	c.startNode(2, vfs.NewCrashableMem())
+	c.startNode(2, newDisk())
 	c.waitUntilCaughtUp(2)
 	c.waitUntilIdentical()
 	require.NotZero(t, c.getStatus(2).InstalledSnapshotCount)
@@ -99,7 +100,7 @@ func TestRestartedReplicaDoesNotVoteTwiceInOneTerm(t *testing.T) {
 		return to != 2 || len(frame.RaftMessages) == 0
 	}))
 	c.crashNode(2)
-	c.startNode(2, vfs.NewCrashableMem())
+	c.startNode(2, newDisk())
 	c.waitUntil("node 2 has joined", func() bool { return c.getStatus(2).Shards[0].Term >= term })
 	inc := c.nodes[2].Load().current.Load()
 	state := make(chan *raftpb.HardState)
@@ -124,7 +125,7 @@ func TestRestartOfAllNodesKeepsWritesOnOneCurrentDisk(t *testing.T) {
 	c.crashNode(2)
 	c.startNode(3, c.crashNode(3))
 	c.startNode(1, oldCopy)
-	c.startNode(2, vfs.NewCrashableMem())
+	c.startNode(2, newDisk())
 	for shard := range 3 {
 		c.requireKeys(shard, "key", 50)
 	}
@@ -145,7 +146,7 @@ func TestReplayedMessagesOfOldIncarnationsAreIgnored(t *testing.T) {
 	for _, prefix := range []string{"first", "second", "third"} {
 		c.createKeys(0, prefix, 30)
 		c.crashNode(2)
-		c.startNode(2, vfs.NewCrashableMem())
+		c.startNode(2, newDisk())
 		mutex.Lock()
 		recorded := slices.Clone(replays)
 		mutex.Unlock()
@@ -170,7 +171,7 @@ func TestLostNodesOverridesTheWait(t *testing.T) {
 	c.requireKeys(0, "key", 5)
 	c.createKeys(0, "later", 5)
 	c.config.LostNodes = nil
-	c.startNode(3, vfs.NewCrashableMem())
+	c.startNode(3, newDisk())
 	c.waitUntilCaughtUp(3)
 	c.waitUntilIdentical()
 }
@@ -204,7 +205,7 @@ func TestLostNodeIsRefusedUntilItsDirectoryIsEmpty(t *testing.T) {
 	c.requireUnavailable(testNodeIDs...)
 
 	c.crashNode(3)
-	c.startNode(3, vfs.NewCrashableMem())
+	c.startNode(3, newDisk())
 	c.waitUntilBalanced()
 	c.waitUntilIdentical()
 	c.requireKeys(0, "later", 5)
@@ -215,14 +216,15 @@ func TestLostNodeIsRefusedUntilItsDirectoryIsEmpty(t *testing.T) {
 }
 
 // corruptFiles inverts the start of each file in a directory of the state whose name has infix.
-func corruptFiles(t *testing.T, disk *vfs.MemFS, directory, infix string) *vfs.MemFS {
-	path := disk.PathJoin(testDirectory, stateName, directory)
-	names, err := disk.List(path)
+func corruptFiles(t *testing.T, disk *faultfs.Disk, directory, infix string) *faultfs.Disk {
+	fs := disk.GetFS()
+	path := fs.PathJoin(testDirectory, stateName, directory)
+	names, err := fs.List(path)
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, infix) })
 	require.NotEmpty(t, names)
 	for _, name := range names {
-		file, err := disk.OpenReadWrite(disk.PathJoin(path, name), vfs.WriteCategoryUnspecified)
+		file, err := fs.OpenReadWrite(fs.PathJoin(path, name), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		content, err := io.ReadAll(file)
 		require.NoError(t, err)
@@ -236,8 +238,8 @@ func corruptFiles(t *testing.T, disk *vfs.MemFS, directory, infix string) *vfs.M
 	return disk
 }
 
-func listDirectories(t *testing.T, disk *vfs.MemFS, prefix string) []string {
-	names, err := disk.List(testDirectory)
+func listDirectories(t *testing.T, disk *faultfs.Disk, prefix string) []string {
+	names, err := disk.GetFS().List(testDirectory)
 	require.NoError(t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
@@ -265,7 +267,7 @@ func TestCorruptStateIsKeptUntilTheRebuildCompletes(t *testing.T) {
 func TestShardWithoutIntactCopyDoesNotRestartEmpty(t *testing.T) {
 	c := startCluster(t, 1)
 	c.createKeys(0, "key", 5)
-	disks := []*vfs.MemFS{c.crashNode(1), c.crashNode(2), c.crashNode(3)}
+	disks := []*faultfs.Disk{c.crashNode(1), c.crashNode(2), c.crashNode(3)}
 	for offset, id := range testNodeIDs {
 		c.startNode(id, corruptFiles(t, disks[offset], "log", "segment"))
 	}
@@ -281,7 +283,7 @@ func TestCorruptStateIsRetainedIfAnotherReplicaLostData(t *testing.T) {
 		frame, _ := decodeFrame(message)
 		return to != 3 || len(frame.RaftMessages) == 0
 	}))
-	c.startNode(3, vfs.NewCrashableMem())
+	c.startNode(3, newDisk())
 	c.waitUntil("the corrupt state is retained", func() bool { return len(listDirectories(t, c.disks[2], retainedPrefix)) == 1 })
 	c.requireKeys(0, "key", 5)
 }

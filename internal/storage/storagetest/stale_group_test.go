@@ -105,6 +105,16 @@ func TestMovedShardWithoutAnyCopyDoesNotRestartEmpty(t *testing.T) {
 	c.requireNoService(c.ids...)
 }
 
+func TestMovedShardContinuesFromItsLastCopy(t *testing.T) {
+	c := startMoveCluster(t, 5)
+	c.moveShard(nodeA, nodeD, nodeE)
+	c.requireEqualReplicas()
+	c.crashNodes(faultfs.DropUnsynced, nodeA, nodeD)
+	c.machines[nodeA].disk.Wipe()
+	c.machines[nodeD].disk.Wipe()
+	c.requireRecovery("old")
+}
+
 func TestReplicaAcceptsNoEntriesFromALaterGeneration(t *testing.T) {
 	c := startMoveCluster(t, 6)
 	c.isolateNode(nodeB)
