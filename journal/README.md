@@ -39,6 +39,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [storage-pacing.md](storage-pacing.md) | Pauses between Raft rounds, and idle ticks |
 | [storage-heap.md](storage-heap.md) | Garbage collection and huge pages on a storage node |
 | [storage-recovery.md](storage-recovery.md) | How a replica with an empty, old or corrupt disk rejoins safely |
+| [storage-membership.md](storage-membership.md) | Moving replicas: configurations, ghost groups and dead voters |
 | [storage-disk-failures.md](storage-disk-failures.md) | Disk errors with Pebble inside the process |
 | [failover-under-load.md](failover-under-load.md) | The loss and return of a storage node under load |
 

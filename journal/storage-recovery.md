@@ -1,5 +1,7 @@
 # How a restarted replica becomes safe
 
+This entry assumes three fixed replicas. [storage-membership.md](storage-membership.md) extends it to moves.
+
 ## Problem
 
 Raft assumes that a disk remembers every vote and acknowledgment. Ours may come back empty, as an old

@@ -181,9 +181,10 @@ func TestCrashInEachStepOfAMove(t *testing.T) {
 func (c *cluster) interruptMove(step uint64, victims, oldReplica string) {
 	previous, generation := c.replicas[0], c.observed[0].Generation+(step+1)/2
 	next, oldIndex := slices.Clone(previous), 2
-	if oldReplica == "leader" {
+	switch oldReplica {
+	case "leader":
 		oldIndex = 0
-	} else if oldReplica == "dead" {
+	case "dead":
 		c.crashNodes(faultfs.DropUnsynced, previous[oldIndex])
 	}
 	next[oldIndex] = c.ids[slices.IndexFunc(c.ids, func(id nodeID) bool { return !slices.Contains(previous, id) })]

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -156,6 +157,46 @@ func TestRecoveryWaitsForALearnerWhosePromotionIsProposed(t *testing.T) {
 	c.restartNode(nodeC)
 	c.waitUntil("node C waits for node D", func() bool { return slices.Contains(c.machines[nodeC].getShardStatus(0).WaitingFor, nodeD) })
 	c.requireRecovery("old")
+}
+
+func TestRecoveryDiscardsTheReportsOfAnEarlierGeneration(t *testing.T) {
+	c := startMoveCluster(t, 4)
+	c.isolateNode(nodeD)
+	c.network.setFilter(func(sent message) bool {
+		return sent.getProposedGeneration() < 2 && (sent.link != link{nodeB, nodeC} || len(sent.frame.Reports) == 0)
+	})
+	c.startMove(nodeA, nodeB, nodeD)
+	c.waitForMembers(nodeC, initialTrio, []nodeID{nodeD})
+	c.restartNode(nodeC)
+	getStatus := func() storage.ShardStatus { return c.machines[nodeC].getShardStatus(0) }
+	c.waitUntil("node C has the report of node A", func() bool { return slices.Equal(getStatus().WaitingFor, []nodeID{nodeB}) })
+	c.network.setFilter(func(sent message) bool { return sent.to != nodeC || len(sent.frame.Reports) == 0 })
+	c.waitForMembers(nodeC, []nodeID{nodeA, nodeB}, []nodeID{nodeC, nodeD})
+	require.Equal(t, []nodeID{nodeA, nodeB}, getStatus().WaitingFor)
+	c.requireRecovery("old")
+}
+
+// A replica applies entries before it has synced them, so either of its log and its engine can be ahead.
+func TestConfigurationSurvivesInTheLogAndInTheEngine(t *testing.T) {
+	for _, oldDirectory := range []string{"log", "engine"} {
+		t.Run("old "+oldDirectory, func(t *testing.T) {
+			c := startMoveCluster(t, 4)
+			disk, oldDisk := c.machines[nodeB].disk, faultfs.NewDisk(0)
+			oldDisk.Restore(disk.TakeImage())
+			c.moveShard(nodeA, nodeB, nodeD)
+			c.isolateNode(nodeD) // The write then waits for B's sync.
+			c.writeValue("new", nodeA, nodeB)
+			c.closeNode(nodeB)
+			path := dataDirectory + "/state/" + oldDirectory
+			require.NoError(t, disk.GetFS().RemoveAll(path))
+			_, err := vfs.Clone(oldDisk.GetFS(), disk.GetFS(), path, path)
+			require.NoError(t, err)
+			c.isolateNode(nodeB)
+			c.startNodes(nodeB)
+			c.waitForMembers(nodeB, c.replicas[0], nil)
+			c.requireRecovery("new")
+		})
+	}
 }
 
 func TestFormerVoterGetsNoAnswerToItsCampaign(t *testing.T) {
