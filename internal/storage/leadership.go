@@ -124,9 +124,10 @@ func (r *replica) isHandoverAllowed() bool {
 }
 
 // handleLeadershipRequest refuses if both replicas consider themselves preferred. One has an old table, and
-// they would pass the leadership back and forth.
+// they would pass the leadership back and forth. It also refuses during a snapshot, which would start again.
 func (r *replica) handleLeadershipRequest(peer *replicaPeer, term uint64) {
-	if !r.isPreferred && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 {
+	isSendingSnapshot := slices.ContainsFunc(r.peers, func(other *replicaPeer) bool { return other.transfer != nil })
+	if !r.isPreferred && !isSendingSnapshot && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 {
 		r.startHandover(peer.session.peer)
 	}
 }

@@ -111,11 +111,11 @@ func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
 	r.evaluateReports()
 }
 
-// isWitness reports whether recovery needs the report of peer. A learner whose promotion is in some log
+// isWitness reports whether recovery needs the report of peer. A learner whose promotion is in another log
 // may already be a candidate or a leader.
 func (r *replica) isWitness(peer *replicaPeer) bool {
 	id := peer.session.peer
-	return peer.isVoter || slices.Contains(r.getProposedConfiguration().GetVoters(), id) || slices.ContainsFunc(r.peers, func(other *replicaPeer) bool {
+	return peer.isVoter || slices.ContainsFunc(r.peers, func(other *replicaPeer) bool {
 		return other.report.GetGeneration() == r.configuration.Generation && slices.Contains(other.report.GetProposedVoters(), id)
 	})
 }

@@ -89,7 +89,7 @@ func TestOldReplicaKeepsItsDataUntilThreeVotersAreCurrent(t *testing.T) {
 	c.waitForMembers(nodeA, []nodeID{nodeA, nodeB}, []nodeID{nodeC, nodeD})
 	time.Sleep(8 * electionTimeout)
 	c.network.unblockLinks()
-	c.waitForMembers(nodeC, []nodeID{nodeA, nodeB, nodeC}, []nodeID{nodeD})
+	c.waitForMembers(nodeA, []nodeID{nodeA, nodeB, nodeC}, []nodeID{nodeD})
 	require.True(t, c.machines[nodeC].hasKeys())
 	c.removeFaults()
 	c.waitUntilSettled()
