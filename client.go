@@ -1,10 +1,13 @@
 package jubilee
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"time"
+
+	"go.opentelemetry.io/otel/trace"
 
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/router"
@@ -23,25 +26,39 @@ type Options struct {
 	MaxInFlight int
 	// Logger receives connection events. The default discards them.
 	Logger *slog.Logger
+	// TracerProvider receives one OpenTelemetry span per call. Spans contain no keys or values. The
+	// default records none; pass otel.GetTracerProvider() for the global provider.
+	TracerProvider trace.TracerProvider
 }
 
 // Client holds the connections to one cluster. It is safe for concurrent use.
 type Client writerhost.Host
 
 // Open returns a client of the cluster that the cluster.yaml at configPath describes. It reads the
-// client credentials that the file refers to, and does not wait for any connection.
+// client credentials that the file refers to, follows their rotation, and does not wait for any connection.
 func Open(configPath string, options Options) (*Client, error) {
 	config, err := topology.Load(configPath)
 	if err != nil {
 		return nil, err
 	}
-	secret, err := credentials.LoadSessionTokenKey(config)
+	keys, err := credentials.LoadSessionTokenKeys(config)
 	if err != nil {
 		return nil, err
 	}
+	installedKeys := keys.GetCurrent()
+	tokens := token.NewCodec((*installedKeys)[0], config.ClusterID)
+	tokens.SetSecrets(*installedKeys)
 	host, err := writerhost.New(writerhost.Cluster{
 		ShardCount: config.ShardCount,
-		Tokens:     token.NewCodec(secret, config.ClusterID),
+		Tokens:     tokens,
+		WatchTokens: func(ctx context.Context) {
+			keys.Watch(ctx, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), func() {
+				if current := keys.GetCurrent(); current != installedKeys {
+					installedKeys = current
+					tokens.SetSecrets(*current)
+				}
+			})
+		},
 		Connect: func(receiver router.Receiver) (router.Router, error) {
 			return router.NewClient(config, receiver, options.Logger)
 		},

@@ -24,7 +24,10 @@ func (s *Session) Read(ctx context.Context, request ReadRequest) (ReadResult, er
 	return ReadResult{Items: convertStates(request.Keys, result.States), RoundCount: result.RoundCount}, nil
 }
 
-func (s *Session) readStates(ctx context.Context, request ReadRequest) (writer.ReadResult, error) {
+func (s *Session) readStates(ctx context.Context, request ReadRequest) (result writer.ReadResult, err error) {
+	if _, span := s.startSpan(ctx, "Read"); span != nil {
+		defer func() { endReadSpan(span, len(request.Keys), result.RoundCount, err) }()
+	}
 	read, err := writer.NewRead(s.host.GetShardCount(), &s.state, convertKeyReads(request.Keys), convertConditions(request.Conditions))
 	if err == nil && request.ReserveFor != (TransactionID{}) {
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))

@@ -50,7 +50,11 @@ func (s *Session) WaiveUnknownCommit(id TransactionID) {
 
 // Commit applies request atomically. It returns nil only if the request is committed, by this call
 // or by another with the same ID. On failure the result has only its ID set, if there is one.
-func (s *Session) Commit(ctx context.Context, request CommitRequest) (CommitResult, error) {
+func (s *Session) Commit(ctx context.Context, request CommitRequest) (result CommitResult, err error) {
+	if _, span := s.startSpan(ctx, "Commit"); span != nil {
+		defer func() { endCommitSpan(span, result, err) }()
+		span.SetAttributes(writeCountKey.Int(len(request.Writes)), conditionCountKey.Int(len(request.Conditions)))
+	}
 	id := record.ConvertUUID(request.ID)
 	call, err := s.host.BeginCall(ctx)
 	if err != nil {
@@ -73,13 +77,17 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (CommitResu
 
 // Settle returns the outcome of id, first aborting it permanently if it is undecided.
 func (s *Session) Settle(ctx context.Context, id TransactionID) (OutcomeResult, error) {
+	_, span := s.startSpan(ctx, "Settle")
 	result, err := s.queryOutcome(ctx, id, true)
+	endOutcomeSpan(span, id, result, err)
 	return result, s.wrapError("settle", err)
 }
 
 // GetOutcome is Settle without the abort. An ID that was never used is undecided.
 func (s *Session) GetOutcome(ctx context.Context, id TransactionID) (OutcomeResult, error) {
+	_, span := s.startSpan(ctx, "GetOutcome")
 	result, err := s.queryOutcome(ctx, id, false)
+	endOutcomeSpan(span, id, result, err)
 	return result, s.wrapError("get outcome", err)
 }
 

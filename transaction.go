@@ -38,19 +38,24 @@ type TransactionOptions struct {
 // RunReadOnly runs closure with all its reads in one snapshot, and returns the closure's error. If
 // an item that the closure has read changes before a later read, it may run again, so it must have
 // no external side effects.
-func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context, *Snapshot) error) (ReadOnlyResult, error) {
-	var result ReadOnlyResult
+func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context, *Snapshot) error) (result ReadOnlyResult, err error) {
+	ctx, span := s.startSpan(ctx, "RunReadOnly")
+	if span != nil {
+		defer func() { endSpan(span, err, roundCountKey.Int(result.RoundCount)) }()
+	}
 	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{IsReadOnly: true})
 	if err != nil {
 		return result, s.wrapError("run read-only transaction", err)
 	}
 	defer call.End()
-	for ; ; state.Restart() {
+	for runCount := 1; ; runCount++ {
+		recordClosureRun(span, runCount)
 		snapshot := &Snapshot{session: s, call: &call, state: state}
 		err := snapshot.runClosure(func() error { return closure(ctx, snapshot) })
 		result.RoundCount += snapshot.roundCount
 		switch readError := state.Err(); {
 		case errors.Is(readError, writer.ErrRestart):
+			state.Restart()
 		case readError == nil || errors.Is(err, readError):
 			return result, err
 		default:
@@ -66,14 +71,19 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 // If the closure returns an error, nothing is written, and the returned error matches both that
 // error and [ErrNotCommitted]; options.ID is then permanently aborted. A call whose options.ID is
 // already committed succeeds, whatever the closure does.
-func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions, closure func(context.Context, *Transaction) error) (CommitResult, error) {
+func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions, closure func(context.Context, *Transaction) error) (result CommitResult, err error) {
+	ctx, span := s.startSpan(ctx, "RunTransaction")
+	if span != nil {
+		defer func() { endCommitSpan(span, result, err) }()
+	}
 	id := record.ConvertUUID(options.ID)
 	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{ID: id, AfterIDs: convertIDs(options.AfterTransactionIDs)})
 	if err != nil {
 		return CommitResult{ID: options.ID}, s.wrapError("run transaction", err)
 	}
 	defer call.End()
-	for ; ; state.Restart() {
+	for runCount := 1; ; runCount++ {
+		recordClosureRun(span, runCount)
 		transaction := &Transaction{Snapshot{session: s, call: &call, state: state}}
 		var commit *writer.Commit
 		if err := transaction.runClosure(func() error { return closure(ctx, transaction) }); err != nil {
@@ -84,6 +94,7 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 		if call.Run(ctx, commit); !commit.ShouldRestart() {
 			return convertCommitResult(commit.Result), s.wrapError("run transaction", commit.Err)
 		}
+		state.Restart()
 	}
 }
 
@@ -138,9 +149,11 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 	}
 	read, err := s.state.NewRead(convertKeyReads(reads), needsExistence)
 	if err == nil {
+		_, span := s.session.startSpan(ctx, "GetItems")
 		s.call.Run(ctx, read)
 		s.roundCount += read.Result.RoundCount
 		err = read.Err
+		endReadSpan(span, len(reads), read.Result.RoundCount, err)
 	}
 	if err != nil {
 		return nil, s.session.wrapError("read", err)

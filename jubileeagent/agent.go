@@ -12,10 +12,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"time"
 
 	"jubilee.example/jubilee/internal/lease"
+	"jubilee.example/jubilee/internal/monitoring"
 	"jubilee.example/jubilee/internal/node"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/kv"
@@ -71,7 +73,11 @@ type Options struct {
 }
 
 // Node is a running agent node. It holds no data, and takes over the shards of nodes that fail.
-type Node struct{ node *node.Node }
+type Node struct {
+	node         *node.Node
+	monitor      *monitoring.Monitor
+	markStopping context.CancelFunc
+}
 
 // Start verifies that store holds the cluster's shards, and serves until Close. It does not wait for
 // the other nodes, nor for more than 5 s for the store.
@@ -89,8 +95,17 @@ func Start(store kv.Store, options Options) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start agent node %d: %w", options.NodeID, err)
 	}
-	return &Node{started}, nil
+	ctx, markStopping := context.WithCancel(context.Background())
+	monitor := monitoring.New(ctx, cluster.ClusterID, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)))
+	monitor.SetProcess(started.NewMonitoredProcess())
+	return &Node{node: started, monitor: monitor, markStopping: markStopping}, nil
 }
 
+// GetMonitoringHandler returns the handler of /metrics, /livez and /readyz, for an HTTP server of your own.
+func (n *Node) GetMonitoringHandler() http.Handler { return n.monitor }
+
 // Close hands the node's shards to the other nodes and stops it. It does not close the store.
-func (n *Node) Close() error { return n.node.Close() }
+func (n *Node) Close() error {
+	n.markStopping()
+	return n.node.Close()
+}

@@ -21,6 +21,7 @@ func init() {
 
 type agentCommand struct {
 	configFlag
+	metricsFlag
 	NodeID           topology.NodeID `name:"node-id" required:"" placeholder:"ID" help:"ID of this node in storage_nodes."`
 	EnableFaultHooks bool            `help:"Let administrators inject network faults. For tests only."`
 	IgnoreLeases     bool            `help:"Compete with the other nodes for every shard. For tests only."`
@@ -31,6 +32,11 @@ func (c *agentCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
+	monitor, stopMonitor, err := c.startMonitor(ctx, env, cluster)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
 	heap.Configure()
 	store, err := externalstore.Open(ctx, cluster, env.Logger)
 	if err != nil {
@@ -44,6 +50,7 @@ func (c *agentCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return classifyStoreError(err)
 	}
+	monitor.SetProcess(agentNode.NewMonitoredProcess())
 	<-ctx.Done()
 	env.Logger.Info("agent node stopping", "node_id", c.NodeID)
 	return agentNode.Close()

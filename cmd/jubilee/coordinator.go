@@ -21,6 +21,7 @@ func init() {
 
 type coordinatorCommand struct {
 	configFlag
+	metricsFlag
 	NodeID           topology.NodeID `name:"node-id" default:"1" help:"ID of this coordinator in cluster.yaml."`
 	ListenAddress    string          `placeholder:"HOST:PORT" help:"Address to bind instead of the one in cluster.yaml. With it, the coordinator needs no entry there."`
 	TLS              bool            `name:"tls" help:"Serve TLS on loopback too. Other addresses always use TLS."`
@@ -28,17 +29,40 @@ type coordinatorCommand struct {
 	ShutdownTimeout  time.Duration   `default:"10s" help:"How long calls in progress may continue after SIGINT or SIGTERM."`
 	MaxCalls         int             `default:"8192" help:"Limit on the calls in progress."`
 	MaxBufferedBytes int64           `default:"268435456" help:"Limit on the size of the requests and replies in progress."`
+	TraceEndpoint    string          `placeholder:"URL" help:"Send the spans of calls with a sampled traceparent header to this OTLP/HTTP URL, such as http://localhost:4318/v1/traces."`
 }
 
 func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
-	address, options, err := c.loadOptions()
+	if err := errors.Join(
+		checkFlagMinimum("default-timeout", &c.DefaultTimeout, time.Millisecond),
+		checkFlagMinimum("shutdown-timeout", &c.ShutdownTimeout, time.Millisecond),
+		checkFlagMinimum("max-calls", &c.MaxCalls, 1),
+		checkFlagMinimum("max-buffered-bytes", &c.MaxBufferedBytes, 1),
+	); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	cluster, err := c.loadConfig()
+	if err != nil {
+		return err
+	}
+	address, options, err := c.loadOptions(cluster)
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	tracerProvider, stopTracing, err := startTracing(ctx, env, c.TraceEndpoint)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer stopTracing()
+	monitor, stopMonitor, err := c.startMonitor(ctx, env, cluster)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
 	heap.Configure()
 	defer heap.ReserveHeadroom(coordinatorHeadroomBytes)()
 	options.Logger = env.Logger
-	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls})
+	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls, TracerProvider: tracerProvider})
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
@@ -51,23 +75,15 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	env.Logger.Info("coordinator started", "config", c.Config, "address", listener.Addr().String(), "tls", options.TLS != nil,
+	monitor.SetProcess(server)
+	env.Logger.Info("coordinator started", "config", c.Config, "listen_address", listener.Addr().String(), "tls", options.Certificate != nil,
 		"default_timeout", c.DefaultTimeout, "max_calls", c.MaxCalls, "max_buffered_bytes", c.MaxBufferedBytes)
 	return server.Serve(ctx, listener)
 }
 
-func (c *coordinatorCommand) loadOptions() (address string, options coordinator.Options, err error) {
+func (c *coordinatorCommand) loadOptions(config *topology.Config) (address string, options coordinator.Options, err error) {
 	options = coordinator.Options{
 		DefaultTimeout: c.DefaultTimeout, ShutdownTimeout: c.ShutdownTimeout, MaxCalls: c.MaxCalls, MaxBufferedBytes: c.MaxBufferedBytes,
-	}
-	config, err := c.loadConfig()
-	if err := errors.Join(err,
-		checkFlagMinimum("default-timeout", &c.DefaultTimeout, time.Millisecond),
-		checkFlagMinimum("shutdown-timeout", &c.ShutdownTimeout, time.Millisecond),
-		checkFlagMinimum("max-calls", &c.MaxCalls, 1),
-		checkFlagMinimum("max-buffered-bytes", &c.MaxBufferedBytes, 1),
-	); err != nil {
-		return "", options, err
 	}
 	if address = c.ListenAddress; address == "" {
 		node, err := config.GetCoordinator(c.NodeID)
@@ -77,10 +93,10 @@ func (c *coordinatorCommand) loadOptions() (address string, options coordinator.
 		address = node.GetListenAddress()
 	}
 	if c.TLS || !topology.IsLoopback(address) {
-		if options.TLS, err = credentials.LoadCoordinatorConfig(config); err != nil {
+		if options.Certificate, err = credentials.Load(config, credentials.Identity{Role: credentials.RoleCoordinator}); err != nil {
 			return "", options, err
 		}
 	}
-	options.APIToken, err = credentials.LoadAPIToken(config)
+	options.APITokens, err = credentials.LoadAPITokens(config)
 	return address, options, err
 }

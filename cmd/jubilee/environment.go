@@ -33,15 +33,22 @@ type environment struct {
 	Logger         *slog.Logger
 	// JSON is the value of --json.
 	JSON bool
+	// isLogJSON makes the final error a log record too, so that every line of standard error is JSON.
+	isLogJSON bool
 }
 
 func newEnvironment(flags globalFlags, stdin io.Reader, stdout, stderr io.Writer) *environment {
-	options := &slog.HandlerOptions{Level: flags.LogLevel}
+	options := &slog.HandlerOptions{Level: flags.LogLevel, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Value.Kind() == slog.KindDuration { // The JSON handler would print nanoseconds without a unit.
+			attribute.Value = slog.StringValue(attribute.Value.String())
+		}
+		return attribute
+	}}
 	var handler slog.Handler = slog.NewTextHandler(stderr, options)
 	if flags.LogFormat == "json" {
 		handler = slog.NewJSONHandler(stderr, options)
 	}
-	return &environment{Stdin: stdin, Stdout: stdout, Stderr: stderr, Logger: slog.New(handler), JSON: flags.JSON}
+	return &environment{Stdin: stdin, Stdout: stdout, Stderr: stderr, Logger: slog.New(handler), JSON: flags.JSON, isLogJSON: flags.LogFormat == "json"}
 }
 
 // printResult writes result as one line of JSON with --json, and otherwise text and a newline.
@@ -77,9 +84,12 @@ func (e *environment) reportError(err error) int {
 	}
 	failure := &exitError{exitCode: exitFailure, errorCode: defaultErrorCodes[exitFailure]}
 	errors.As(err, &failure)
-	if e.JSON {
+	switch {
+	case e.JSON:
 		_ = json.NewEncoder(e.Stderr).Encode(map[string]string{"code": failure.errorCode, "message": err.Error()})
-	} else {
+	case e.isLogJSON:
+		e.Logger.Error("command failed", "code", failure.errorCode, "error", err)
+	default:
 		fmt.Fprintln(e.Stderr, "jubilee:", err)
 	}
 	return failure.exitCode

@@ -94,10 +94,10 @@ func TestInitWritesHostsOnce(t *testing.T) {
 
 	address, options, err := (&coordinatorCommand{
 		configFlag: configFlag{Config: path}, NodeID: 1, DefaultTimeout: processTimeout, ShutdownTimeout: processTimeout, MaxCalls: 1, MaxBufferedBytes: 1,
-	}).loadOptions()
+	}).loadOptions(config)
 	require.NoError(t, err)
 	require.Equal(t, "0.0.0.0:7400", address)
-	require.NotNil(t, options.TLS, "a coordinator off loopback uses TLS")
+	require.NotNil(t, options.Certificate, "a coordinator off loopback uses TLS")
 
 	require.Contains(t, runInProcess(t, exitUsage, arguments...).stderr, "does not overwrite")
 	content, err := os.ReadFile(path)

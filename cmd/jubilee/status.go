@@ -8,6 +8,7 @@ import (
 
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/writer"
 )
 
 // profileTransferTimeout is the time that `profile` waits in addition to --duration.
@@ -30,11 +31,17 @@ func (f configFlag) newAdminClient() (*admin.Client, error) {
 type statusCommand struct {
 	configFlag
 	StatusRecords bool          `default:"true" negatable:"" help:"Count the status records, which scans all of them."`
+	Key           *string       `help:"Show the shard of this key, and the transactions that block it."`
 	Verbose       bool          `help:"List every shard, not only the degraded ones. With --json, add how often each protocol path ran."`
 	Timeout       time.Duration `default:"30s" help:"Longest time to wait for the nodes."`
 }
 
 func (c *statusCommand) Run(ctx context.Context, env *environment) error {
+	if c.Key != nil {
+		if err := writer.ValidateKey(*c.Key); err != nil {
+			return withExitCode(exitUsage, fmt.Errorf("--key: %w", err))
+		}
+	}
 	client, err := c.newAdminClient()
 	if err != nil {
 		return err
@@ -42,7 +49,7 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	status := client.GetClusterStatus(ctx, &admin.StatusOptions{CountStatusRecords: c.StatusRecords, IncludePathCounts: c.Verbose})
+	status := client.GetClusterStatus(ctx, &admin.StatusOptions{CountStatusRecords: c.StatusRecords, IncludePathCounts: c.Verbose, Key: getFlagValue(c.Key, "")})
 	if status.ReachableNodeCount == 0 {
 		return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
 	}

@@ -21,6 +21,7 @@ const (
 
 type storageCommand struct {
 	configFlag
+	metricsFlag
 	NodeID              topology.NodeID   `name:"node-id" required:"" placeholder:"ID" help:"ID of this node, in storage_nodes or from 'node add'."`
 	DataDirectory       string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
 	EnableFaultHooks    bool              `help:"Let administrators inject network faults. For tests only."`
@@ -44,6 +45,11 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
+	monitor, stopMonitor, err := c.startMonitor(ctx, env, cluster)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
 	heap.Configure()
 	storageNode, err := node.Start(node.Config{
 		Cluster: cluster, NodeID: c.NodeID, DataDirectory: c.DataDirectory,
@@ -58,6 +64,7 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	} else if err != nil {
 		return fmt.Errorf("start storage node %d: %w", c.NodeID, err)
 	}
+	monitor.SetProcess(storageNode.NewMonitoredProcess())
 	<-ctx.Done()
 	env.Logger.Info("storage node stopping", "node_id", c.NodeID)
 	closeErr := make(chan error, 1)

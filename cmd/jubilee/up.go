@@ -28,6 +28,7 @@ type upCommand struct {
 	BasePort         *int           `placeholder:"7400" help:"First of consecutive ports: coordinators, then storage nodes. 0 selects free ports."`
 	IDRetention      *time.Duration `name:"id-retention" placeholder:"10m" help:"How long the outcome of a transaction ID stays available, at least 5s."`
 	EnableFaultHooks bool           `help:"Let administrators inject network faults into the storage nodes."`
+	MetricsBasePort  uint16         `placeholder:"PORT" help:"Serve the metrics of storage node N on PORT+N, and of coordinator N on PORT-N."`
 	StartTimeout     time.Duration  `default:"2m" help:"How long to wait until every shard serves requests."`
 	storeFlags
 }
@@ -63,6 +64,7 @@ func (c *upCommand) Run(ctx context.Context, env *environment) error {
 		IDRetention:      getFlagValue(c.IDRetention, 10*time.Minute),
 		Initialize:       c.createCluster,
 		EnableFaultHooks: c.EnableFaultHooks,
+		MetricsBasePort:  int(c.MetricsBasePort),
 		Logger:           env.Logger,
 	})
 	switch {

@@ -234,8 +234,10 @@ type StatusOptions struct {
 	CountStatusRecords bool `protobuf:"varint,1,opt,name=count_status_records,json=countStatusRecords,proto3" json:"count_status_records,omitempty"`
 	// Fills AgentStatus.path_counts.
 	IncludePathCounts bool `protobuf:"varint,2,opt,name=include_path_counts,json=includePathCounts,proto3" json:"include_path_counts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not empty, the node that serves this key fills NodeStatus.key.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusOptions) Reset() {
@@ -280,6 +282,13 @@ func (x *StatusOptions) GetIncludePathCounts() bool {
 		return x.IncludePathCounts
 	}
 	return false
+}
+
+func (x *StatusOptions) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // Faults replaces the faults of a node; the empty message removes them. Each probability applies to
@@ -493,7 +502,9 @@ type NodeStatus struct {
 	Replicas         []*ReplicaStatus `protobuf:"bytes,17,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	PlacementVersion uint64           `protobuf:"varint,30,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Set if the node runs the placement controller.
-	Controller    *ControllerStatus `protobuf:"bytes,31,opt,name=controller,proto3" json:"controller,omitempty"`
+	Controller    *ControllerStatus  `protobuf:"bytes,31,opt,name=controller,proto3" json:"controller,omitempty"`
+	Certificates  *CertificateStatus `protobuf:"bytes,40,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	Key           *KeyStatus         `protobuf:"bytes,41,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +672,233 @@ func (x *NodeStatus) GetController() *ControllerStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetCertificates() *CertificateStatus {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetKey() *KeyStatus {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// CAs are named by the first 16 hexadecimal digits of their certificate's SHA-256 hash.
+type CertificateStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The CA of the node's own certificate.
+	Issuer string `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// From the oldest to the newest.
+	TrustedAuthorities []string `protobuf:"bytes,2,rep,name=trusted_authorities,json=trustedAuthorities,proto3" json:"trusted_authorities,omitempty"`
+	// The number of connections of each identity whose certificate is not from the newest CA.
+	OutdatedPeers map[string]uint32 `protobuf:"bytes,3,rep,name=outdated_peers,json=outdatedPeers,proto3" json:"outdated_peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateStatus) Reset() {
+	*x = CertificateStatus{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateStatus) ProtoMessage() {}
+
+func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
+func (*CertificateStatus) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CertificateStatus) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *CertificateStatus) GetTrustedAuthorities() []string {
+	if x != nil {
+		return x.TrustedAuthorities
+	}
+	return nil
+}
+
+func (x *CertificateStatus) GetOutdatedPeers() map[string]uint32 {
+	if x != nil {
+		return x.OutdatedPeers
+	}
+	return nil
+}
+
+type KeyStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 20 of blocker_count.
+	Blockers          []*KeyBlocker `protobuf:"bytes,1,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	BlockerCount      uint32        `protobuf:"varint,2,opt,name=blocker_count,json=blockerCount,proto3" json:"blocker_count,omitempty"`
+	WaitingWriteCount uint32        `protobuf:"varint,3,opt,name=waiting_write_count,json=waitingWriteCount,proto3" json:"waiting_write_count,omitempty"`
+	WritesPerSecond   uint32        `protobuf:"varint,4,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *KeyStatus) Reset() {
+	*x = KeyStatus{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStatus) ProtoMessage() {}
+
+func (x *KeyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
+func (*KeyStatus) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyStatus) GetBlockers() []*KeyBlocker {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
+func (x *KeyStatus) GetBlockerCount() uint32 {
+	if x != nil {
+		return x.BlockerCount
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetWaitingWriteCount() uint32 {
+	if x != nil {
+		return x.WaitingWriteCount
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetWritesPerSecond() uint32 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+// KeyBlocker is an undecided transaction that can make requests for a key wait.
+type KeyBlocker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// "write", "condition" or "reservation".
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The shard that holds the transaction's outcome.
+	StatusShard         uint32 `protobuf:"varint,3,opt,name=status_shard,json=statusShard,proto3" json:"status_shard,omitempty"`
+	IsStatusUnreachable bool   `protobuf:"varint,4,opt,name=is_status_unreachable,json=isStatusUnreachable,proto3" json:"is_status_unreachable,omitempty"`
+	// Since the agent answered the transaction's Prepare, or loaded its version.
+	AgeSeconds    float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyBlocker) Reset() {
+	*x = KeyBlocker{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyBlocker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyBlocker) ProtoMessage() {}
+
+func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
+func (*KeyBlocker) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeyBlocker) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *KeyBlocker) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *KeyBlocker) GetStatusShard() uint32 {
+	if x != nil {
+		return x.StatusShard
+	}
+	return 0
+}
+
+func (x *KeyBlocker) GetIsStatusUnreachable() bool {
+	if x != nil {
+		return x.IsStatusUnreachable
+	}
+	return false
+}
+
+func (x *KeyBlocker) GetAgeSeconds() float64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
 type ControllerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the placement is final, and otherwise what the controller waits for.
@@ -671,7 +909,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +921,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +934,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -732,7 +970,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +982,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +995,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -866,7 +1104,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1116,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1129,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -1016,7 +1254,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1266,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1279,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1078,10 +1316,11 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
-	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"q\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x83\x01\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
-	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\"\xfc\x03\n" +
+	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xfc\x03\n" +
 	"\x06Faults\x12)\n" +
 	"\x10drop_probability\x18\x01 \x01(\x01R\x0fdropProbability\x123\n" +
 	"\x15duplicate_probability\x18\x02 \x01(\x01R\x14duplicateProbability\x12/\n" +
@@ -1099,7 +1338,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xbf\x06\n" +
+	"durationMs\"\xb7\a\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1127,7 +1366,29 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x11placement_version\x18\x1e \x01(\x04R\x10placementVersion\x12B\n" +
 	"\n" +
 	"controller\x18\x1f \x01(\v2\".jubilee.admin.v1.ControllerStatusR\n" +
-	"controller\"5\n" +
+	"controller\x12G\n" +
+	"\fcertificates\x18( \x01(\v2#.jubilee.admin.v1.CertificateStatusR\fcertificates\x12-\n" +
+	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\"\xfd\x01\n" +
+	"\x11CertificateStatus\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12/\n" +
+	"\x13trusted_authorities\x18\x02 \x03(\tR\x12trustedAuthorities\x12]\n" +
+	"\x0eoutdated_peers\x18\x03 \x03(\v26.jubilee.admin.v1.CertificateStatus.OutdatedPeersEntryR\routdatedPeers\x1a@\n" +
+	"\x12OutdatedPeersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc6\x01\n" +
+	"\tKeyStatus\x128\n" +
+	"\bblockers\x18\x01 \x03(\v2\x1c.jubilee.admin.v1.KeyBlockerR\bblockers\x12#\n" +
+	"\rblocker_count\x18\x02 \x01(\rR\fblockerCount\x12.\n" +
+	"\x13waiting_write_count\x18\x03 \x01(\rR\x11waitingWriteCount\x12*\n" +
+	"\x11writes_per_second\x18\x04 \x01(\rR\x0fwritesPerSecond\"\xbf\x01\n" +
+	"\n" +
+	"KeyBlocker\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12!\n" +
+	"\fstatus_shard\x18\x03 \x01(\rR\vstatusShard\x122\n" +
+	"\x15is_status_unreachable\x18\x04 \x01(\bR\x13isStatusUnreachable\x12\x1f\n" +
+	"\vage_seconds\x18\x05 \x01(\x01R\n" +
+	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
 	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xee\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
@@ -1188,7 +1449,7 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),           // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),             // 1: jubilee.admin.v1.Reply
@@ -1196,29 +1457,37 @@ var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Faults)(nil),            // 3: jubilee.admin.v1.Faults
 	(*ProfileOptions)(nil),    // 4: jubilee.admin.v1.ProfileOptions
 	(*NodeStatus)(nil),        // 5: jubilee.admin.v1.NodeStatus
-	(*ControllerStatus)(nil),  // 6: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),     // 7: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),       // 8: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),            // 9: jubilee.admin.v1.HotKey
-	nil,                       // 10: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil), // 11: jubilee.topology.v1.Change
+	(*CertificateStatus)(nil), // 6: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),         // 7: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),        // 8: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),  // 9: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),     // 10: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),       // 11: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),            // 12: jubilee.admin.v1.HotKey
+	nil,                       // 13: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                       // 14: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil), // 15: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
 	3,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
 	4,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
-	11, // 3: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	15, // 3: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	5,  // 4: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	7,  // 5: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	6,  // 6: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	8,  // 7: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	9,  // 8: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	10, // 9: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 5: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	9,  // 6: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	6,  // 7: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	7,  // 8: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	13, // 9: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	8,  // 10: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	11, // 11: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	12, // 12: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	14, // 13: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -1232,14 +1501,14 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_GetProfile)(nil),
 		(*Request_ChangeMembership)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,9 @@ type ClusterStatus struct {
 	ClusterID          string `json:"cluster_id"`
 	ReachableNodeCount int    `json:"reachable_node_count"`
 	ServingShardCount  int    `json:"serving_shard_count"`
+	UnavailableShards  []int  `json:"unavailable_shards"`
+	// Key is set if StatusOptions.Key is.
+	Key *KeyReport `json:"key,omitempty"`
 
 	// These counts are sums over the shards that have an agent. StatusRecords is nil unless it was
 	// requested. They are lower bounds unless AreCountsComplete.
@@ -223,6 +226,7 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 		status.addAgent(shard, leader.GetAgent())
 	}
 	status.addMembership(placement.GetTable(), leaders)
+	status.addDiagnosis(options.GetKey())
 	slices.SortStableFunc(status.HotKeys, func(a, b *HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
 	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxHotKeys)]
 	return status

@@ -47,6 +47,7 @@ func (s *ClusterStatus) Format(includesAllShards bool) string {
 	for _, hotKey := range s.HotKeys {
 		fmt.Fprintf(table, "%q\t%d\n", hotKey.Key, hotKey.WritesPerSecond)
 	}
+	s.Key.writeReport(table)
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")
 }
@@ -62,6 +63,7 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "cluster\t%s\n", s.ClusterID)
 	fmt.Fprintf(table, "nodes\t%d of %d reachable\n", s.ReachableNodeCount, len(s.Nodes))
 	fmt.Fprintf(table, "shards\t%d of %d serving\n", s.ServingShardCount, len(s.Shards))
+	s.writeUnavailableShards(table)
 	s.Membership.writeSummary(table)
 	fmt.Fprintf(table, "tentative versions\t%s%d\n", qualifier, s.TentativeVersions)
 	fmt.Fprintf(table, "status records\t%s\n", statusRecords)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"compress/gzip"
 	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"go.opentelemetry.io/otel/propagation"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
@@ -41,11 +41,13 @@ type admissionHandler struct {
 	calls       *semaphore.Weighted
 	bytes       *semaphore.Weighted
 	errorWriter *connect.ErrorWriter
+	metrics     *metrics
 }
 
-func newAdmissionHandler(next http.Handler, options Options) *admissionHandler {
+func newAdmissionHandler(next http.Handler, options Options, metrics *metrics) *admissionHandler {
 	return &admissionHandler{
 		next:        next,
+		metrics:     metrics,
 		options:     options,
 		calls:       semaphore.NewWeighted(int64(options.MaxCalls)),
 		bytes:       semaphore.NewWeighted(options.MaxBufferedBytes),
@@ -53,15 +55,26 @@ func newAdmissionHandler(next http.Handler, options Options) *admissionHandler {
 	}
 }
 
+// authenticateCaller checks the header Authorization against the tokens that are accepted now.
+func (h *admissionHandler) authenticateCaller(header http.Header) error {
+	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
+	switch index := h.options.APITokens.GetCurrent().FindIndex(token); {
+	case index < 0 || !strings.EqualFold(scheme, "Bearer"):
+		h.metrics.unauthenticated.Inc()
+		return connect.NewError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token`))
+	case index > 0:
+		h.metrics.alternateTokenCalls.Inc()
+	}
+	return nil
+}
+
 func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(h.options.APIToken)) != 1 {
+	if err := h.authenticateCaller(request.Header); err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		if request.ProtoMajor == 1 { // Otherwise net/http waits for the body before it sends the reply.
 			writer.Header().Set("Connection", "close")
 		}
-		_ = h.errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated,
-			errors.New(`header Authorization is not "Bearer" followed by the API token`)))
+		_ = h.errorWriter.Write(writer, request, err)
 		return
 	}
 	body := &admittedBody{ReadCloser: request.Body, expansion: 1}
@@ -86,7 +99,11 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		request.Header.Get("Connect-Content-Encoding") == "gzip" {
 		body.expansion = maxGzipRatio
 	}
-	request = request.WithContext(context.WithValue(request.Context(), admittedBodyKey{}, body))
+	ctx := request.Context()
+	if request.Header["Traceparent"] != nil {
+		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(request.Header))
+	}
+	request = request.WithContext(context.WithValue(ctx, admittedBodyKey{}, body))
 	request.Body = body
 	h.next.ServeHTTP(writer, request)
 }
@@ -139,6 +156,7 @@ type reservation struct {
 
 func (h *admissionHandler) admitCall() (reservation, error) {
 	if !h.calls.TryAcquire(1) {
+		h.metrics.callLimit.Inc()
 		return reservation{}, connect.NewError(connect.CodeResourceExhausted,
 			fmt.Errorf("coordinator is at its limit of %d calls in progress", h.options.MaxCalls))
 	}
@@ -157,6 +175,7 @@ func (r *reservation) resize(byteCount int64) error {
 	case increase < 0:
 		r.handler.bytes.Release(-increase)
 	case increase > 0 && !r.handler.bytes.TryAcquire(increase):
+		r.handler.metrics.byteLimit.Inc()
 		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
 			"coordinator cannot buffer %d bytes within its limit of %d bytes", byteCount, r.handler.options.MaxBufferedBytes))
 	}

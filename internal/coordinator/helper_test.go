@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -38,7 +39,7 @@ func startTestServer(t *testing.T, clientOptions ClientOptions, options Options)
 	cluster, err := jubileetest.StartCluster(jubileetest.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-	options.APIToken, options.DefaultTimeout = testAPIToken, cmp.Or(options.DefaultTimeout, maxCallTimeout)
+	options.APITokens, options.DefaultTimeout = cmp.Or(options.APITokens, credentials.NewFixedSecrets(testAPIToken)), cmp.Or(options.DefaultTimeout, maxCallTimeout)
 	server, err := NewServer(cluster.Client, options)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -48,7 +49,7 @@ func startTestServer(t *testing.T, clientOptions ClientOptions, options Options)
 	go func() { serveResult <- server.Serve(ctx, listener) }()
 
 	clientOptions.APIToken, clientOptions.URL = testAPIToken, "http://"+listener.Addr().String()
-	if options.TLS != nil {
+	if options.Certificate != nil {
 		clientOptions.URL = "https://" + listener.Addr().String()
 	}
 	s := &testServer{T: t, cluster: cluster, server: server, clientOptions: clientOptions, client: NewClient(clientOptions)}

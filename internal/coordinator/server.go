@@ -5,19 +5,21 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/monitoring"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -32,10 +34,10 @@ const (
 
 // Options configures a Server. A zero limit or timeout selects the default.
 type Options struct {
-	// APIToken is the bearer token that every call must carry. It is required.
-	APIToken string
-	// TLS is required unless the listener is on loopback.
-	TLS *tls.Config
+	// APITokens holds the bearer tokens, one of which every call must carry. It is required.
+	APITokens *credentials.Source[credentials.Secrets]
+	// Certificate enables TLS. It is required unless the listener is on loopback.
+	Certificate *credentials.Credentials
 	// DefaultTimeout bounds a call that has no deadline. Default: 8 s.
 	DefaultTimeout time.Duration
 	// ShutdownTimeout bounds the wait for calls in progress at shutdown. Default: 10 s.
@@ -58,8 +60,8 @@ type Server struct {
 
 // NewServer returns a coordinator that executes calls with client.
 func NewServer(client *jubilee.Client, options Options) (*Server, error) {
-	if options.APIToken == "" {
-		return nil, errors.New("coordinator option APIToken is empty")
+	if options.APITokens == nil {
+		return nil, errors.New("coordinator option APITokens is nil")
 	}
 	options.DefaultTimeout = cmp.Or(options.DefaultTimeout, 8*time.Second)
 	options.ShutdownTimeout = cmp.Or(options.ShutdownTimeout, 10*time.Second)
@@ -67,7 +69,7 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 256<<20)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
-	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{})}
+	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
 	_, handler := jubileev1connect.NewTransactionServiceHandler(methods,
 		connect.WithCodec(binaryCodec{}),
 		connect.WithCodec(jsonCodec{name: "json"}),
@@ -77,17 +79,26 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithInterceptors(newTimeoutInterceptor(options.DefaultTimeout), connect.UnaryInterceptorFunc(accountMessageSizes)),
 	)
-	return &Server{options: options, service: methods, admission: newAdmissionHandler(handler, options)}, nil
+	return &Server{options: options, service: methods, admission: newAdmissionHandler(handler, options, methods.metrics)}, nil
 }
 
 // Serve serves calls until ctx ends. It then closes listener and completes the calls in progress.
 // It may be called once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
-	if address := listener.Addr().String(); s.options.TLS == nil && !topology.IsLoopback(address) {
+	if address := listener.Addr().String(); s.options.Certificate == nil && !topology.IsLoopback(address) {
 		return fmt.Errorf("listen address %s is not on loopback and requires TLS", address)
 	}
 	server := s.newHTTPServer(ctx)
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	watchContext, stopWatchers := context.WithCancel(ctx)
+	defer stopWatchers()
+	watchers.Go(func() { s.options.APITokens.Watch(watchContext, s.options.Logger, nil) })
+	if certificate := s.options.Certificate; certificate != nil {
+		server.TLSConfig = certificate.NewCoordinatorConfig()
+		watchers.Go(func() { certificate.Watch(watchContext, s.options.Logger, nil) })
+	}
 	serveResult := make(chan error, 1)
 	go func() {
 		if server.TLSConfig != nil {
@@ -113,8 +124,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("/"+jubileev1connect.TransactionServiceName+"/", s.admission)
-	mux.Handle("GET /livez", newHealthHandler("process", func() bool { return true }))
-	mux.Handle("GET /readyz", newHealthHandler("shutdown", func() bool { return ctx.Err() == nil }))
+	monitoring.RegisterHealthChecks(mux, func() []monitoring.Check { return []monitoring.Check{{Name: "shutdown", IsOK: ctx.Err() == nil}} })
 	s.registerDiscovery(ctx, mux)
 	protocols := &http.Protocols{}
 	protocols.SetHTTP1(true)
@@ -123,7 +133,6 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	return &http.Server{
 		Handler:           mux,
 		Protocols:         protocols,
-		TLSConfig:         s.options.TLS.Clone(),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
 		MaxHeaderBytes:    64 << 10,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -136,20 +145,6 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 
 // maxStreamsPerConnection lets one HTTP/2 connection carry the calls of a busy application server.
 const maxStreamsPerConnection = 4096
-
-func newHealthHandler(checkName string, isHealthy func() bool) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		result := "ok"
-		if !isHealthy() {
-			result = "failed"
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
-		if request.URL.Query().Has("verbose") {
-			result = checkName + ": " + result
-		}
-		fmt.Fprintln(writer, result)
-	}
-}
 
 // limitTimeout shortens a caller's own timeout, so that an error that names the unavailable shard
 // arrives before the caller stops waiting.

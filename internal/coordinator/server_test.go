@@ -175,7 +175,7 @@ func (externalListener) Close() error   { return nil }
 func TestServerRefusesUnsafeOptions(t *testing.T) {
 	_, err := NewServer(nil, Options{})
 	require.ErrorContains(t, err, "APIToken")
-	server, err := NewServer(nil, Options{APIToken: testAPIToken})
+	server, err := NewServer(nil, Options{APITokens: credentials.NewFixedSecrets(testAPIToken)})
 	require.NoError(t, err)
 	require.ErrorContains(t, server.Serve(t.Context(), externalListener{}), "requires TLS")
 }
@@ -186,13 +186,13 @@ func TestBothProtocolsWorkOverTLS(t *testing.T) {
 	require.NoError(t, err)
 	config, err := topology.Load(path)
 	require.NoError(t, err)
-	serverConfig, err := credentials.LoadCoordinatorConfig(config)
+	certificate, err := credentials.Load(config, credentials.Identity{Role: credentials.RoleCoordinator})
 	require.NoError(t, err)
 	clientOptions, err := LoadClientOptions(config, topology.Node{Address: "127.0.0.1:1", ListenAddress: ":1"})
 	require.NoError(t, err)
 	require.Equal(t, "https://127.0.0.1:1", clientOptions.URL)
 	for _, clientOptions.UseJSON = range []bool{false, true} {
-		s := startTestServer(t, clientOptions, Options{TLS: serverConfig})
+		s := startTestServer(t, clientOptions, Options{Certificate: certificate})
 		s.mustCommit(incrementViews)
 
 		plaintext := NewClient(ClientOptions{URL: strings.Replace(s.clientOptions.URL, "https", "http", 1), APIToken: testAPIToken, UseJSON: clientOptions.UseJSON})

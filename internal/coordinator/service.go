@@ -21,6 +21,7 @@ type service struct {
 	defaultTimeout time.Duration
 	// shutdown is closed when the server stops accepting calls.
 	shutdown chan struct{}
+	metrics  *metrics
 }
 
 // tokenHeader holds the values of SessionTokenHeader in a request and in its reply.
@@ -59,7 +60,8 @@ func (s *service) runInSession(header *tokenHeader, requestToken string, operati
 	return header.reply, nil
 }
 
-func (s *service) read(ctx context.Context, message *jubileev1.ReadRequest, header *tokenHeader) (*jubileev1.ReadResponse, error) {
+func (s *service) read(ctx context.Context, message *jubileev1.ReadRequest, header *tokenHeader) (_ *jubileev1.ReadResponse, err error) {
+	defer s.metrics.read.recordCall(time.Now(), &err)
 	request, err := convertReadRequest(message)
 	if err != nil {
 		return nil, convertError(err)
@@ -77,7 +79,8 @@ func (s *service) read(ctx context.Context, message *jubileev1.ReadRequest, head
 	}, nil
 }
 
-func (s *service) commit(ctx context.Context, message *jubileev1.CommitRequest, header *tokenHeader) (*jubileev1.CommitResponse, error) {
+func (s *service) commit(ctx context.Context, message *jubileev1.CommitRequest, header *tokenHeader) (_ *jubileev1.CommitResponse, err error) {
+	defer s.metrics.commit.recordCall(time.Now(), &err)
 	request, err := ConvertCommitRequest(message)
 	if err != nil {
 		return nil, convertError(err)
@@ -119,7 +122,8 @@ func (s *service) queryOutcome(ctx context.Context, request outcomeRequest, head
 	return result, token, err
 }
 
-func (s *service) settle(ctx context.Context, message *jubileev1.SettleRequest, header *tokenHeader) (*jubileev1.SettleResponse, error) {
+func (s *service) settle(ctx context.Context, message *jubileev1.SettleRequest, header *tokenHeader) (_ *jubileev1.SettleResponse, err error) {
+	defer s.metrics.settle.recordCall(time.Now(), &err)
 	result, token, err := s.queryOutcome(ctx, message, header, (*jubilee.Session).Settle)
 	if err != nil {
 		return nil, err
@@ -128,7 +132,8 @@ func (s *service) settle(ctx context.Context, message *jubileev1.SettleRequest, 
 	return &jubileev1.SettleResponse{SessionToken: token, Outcome: outcome, Version: version}, nil
 }
 
-func (s *service) getOutcome(ctx context.Context, message *jubileev1.GetOutcomeRequest, header *tokenHeader) (*jubileev1.GetOutcomeResponse, error) {
+func (s *service) getOutcome(ctx context.Context, message *jubileev1.GetOutcomeRequest, header *tokenHeader) (_ *jubileev1.GetOutcomeResponse, err error) {
+	defer s.metrics.getOutcome.recordCall(time.Now(), &err)
 	result, token, err := s.queryOutcome(ctx, message, header, (*jubilee.Session).GetOutcome)
 	if err != nil {
 		return nil, err
@@ -137,7 +142,8 @@ func (s *service) getOutcome(ctx context.Context, message *jubileev1.GetOutcomeR
 	return &jubileev1.GetOutcomeResponse{SessionToken: token, Outcome: outcome, Version: version}, nil
 }
 
-func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTransactionIdRequest, _ *tokenHeader) (*jubileev1.NewTransactionIdResponse, error) {
+func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTransactionIdRequest, _ *tokenHeader) (_ *jubileev1.NewTransactionIdResponse, err error) {
+	defer s.metrics.newID.recordCall(time.Now(), &err)
 	id, err := s.client.NewTransactionID(ctx, message.GetHomeKey())
 	if err != nil {
 		return nil, convertError(err)

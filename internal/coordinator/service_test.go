@@ -17,6 +17,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/commitfault"
+	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/jubileetest"
 )
@@ -187,7 +188,7 @@ func TestIDThatExpiresAfterCommitWasSentIsUnknown(t *testing.T) {
 	cluster, err := jubileetest.StartCluster(jubileetest.Options{IDRetention: retention})
 	require.NoError(t, err)
 	defer cluster.Close()
-	server, err := NewServer(cluster.Client, Options{APIToken: testAPIToken, DefaultTimeout: time.Minute})
+	server, err := NewServer(cluster.Client, Options{APITokens: credentials.NewFixedSecrets(testAPIToken), DefaultTimeout: time.Minute})
 	require.NoError(t, err)
 
 	ctx := commitfault.AttachFault(t.Context(), commitfault.Fault{CommitDelay: 4 * retention})

@@ -120,6 +120,10 @@ func (s *serverStream) receiveCalls(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		// A stream must not outlast its token.
+		if err := s.body.handler.authenticateCaller(s.stream.RequestHeader()); err != nil {
+			return err
+		}
 		// The calls take over the bytes of their message, so the message's own reservation ends first.
 		s.body.readBytes = 0
 		_ = s.body.resize(0) // A decrease cannot fail.

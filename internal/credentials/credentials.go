@@ -13,15 +13,15 @@
 //	coordinator.crt, .key       coordinators that serve TLS
 //	api-token                   coordinators and their callers
 //	ca.key                      no process; it signs further certificates
+//
+// Running processes follow changes of the files, and rotate.go replaces them in three steps.
 package credentials
 
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -30,14 +30,9 @@ import (
 )
 
 const (
-	authorityName       = "ca"
-	certificateSuffix   = ".crt"
-	keySuffix           = ".key"
-	apiTokenFile        = "api-token"
-	sessionTokenKeyFile = "session-token.key"
-
-	secretBytes       = 32
-	minAPITokenLength = 16
+	authorityName     = "ca"
+	certificateSuffix = ".crt"
+	keySuffix         = ".key"
 )
 
 // Role is what a certificate permits.
@@ -73,7 +68,10 @@ func (i Identity) String() string {
 func (i Identity) getServerName() string { return i.String() + ".jubilee.invalid" }
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
-	name := certificate.Subject.CommonName
+	return parseIdentityName(certificate.Subject.CommonName)
+}
+
+func parseIdentityName(name string) (Identity, error) {
 	role, idText, _ := strings.Cut(name, "-")
 	nodeID, _ := strconv.ParseUint(idText, 10, 32)
 	identity := Identity{Role: Role(role), NodeID: topology.NodeID(nodeID)}
@@ -95,74 +93,95 @@ func GetPeerIdentity(state tls.ConnectionState) (Identity, error) {
 	return parseIdentity(state.PeerCertificates[0])
 }
 
-// Credentials is the certificate of one identity, with the CA that verifies its peers.
+// Credentials is the certificate of one identity, with the CAs that verify its peers. Its TLS
+// configurations use the files that Watch has read last.
 type Credentials struct {
-	Identity    Identity
-	certificate tls.Certificate
-	authority   *x509.CertPool
+	Identity Identity
+	*Source[Material]
+}
+
+// Material is one version of the files of Credentials.
+type Material struct {
+	// IssuerFingerprint identifies the CA of the certificate, and TrustedFingerprints those of ca.crt,
+	// from the oldest to the newest.
+	IssuerFingerprint   string
+	TrustedFingerprints []string
+	certificate         tls.Certificate
+	authority           *x509.CertPool
+}
+
+// VerifyPeer returns the fingerprint of the trusted CA that issued certificate.
+func (m *Material) VerifyPeer(certificate *x509.Certificate) (issuerFingerprint string, err error) {
+	chains, err := certificate.Verify(x509.VerifyOptions{Roots: m.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	if err != nil {
+		return "", err
+	}
+	return getFingerprint(chains[0][len(chains[0])-1]), nil
+}
+
+// HasSameCertificate reports whether m and other present the same certificate.
+func (m *Material) HasSameCertificate(other *Material) bool {
+	return m.certificate.Leaf.Equal(other.certificate.Leaf)
 }
 
 // Load reads the certificate and key of identity, and checks that the cluster's CA issued them.
 func Load(config *topology.Config, identity Identity) (*Credentials, error) {
-	authority, err := LoadAuthority(config)
+	prefix := filepath.Join(config.CredentialsDirectory, identity.String())
+	source, err := newSource(func() (*Material, error) { return loadMaterial(config, identity, prefix) },
+		filepath.Join(config.CredentialsDirectory, authorityName+certificateSuffix), prefix+certificateSuffix, prefix+keySuffix)
 	if err != nil {
 		return nil, err
 	}
-	prefix := filepath.Join(config.CredentialsDirectory, identity.String())
-	certificate, err := tls.LoadX509KeyPair(prefix+certificateSuffix, prefix+keySuffix)
-	if err != nil {
-		return nil, fmt.Errorf("load certificate and key %s: %w", prefix, err)
-	}
-	options := x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-	if _, err := certificate.Leaf.Verify(options); err != nil {
-		return nil, fmt.Errorf("verify certificate %s: %w", prefix+certificateSuffix, err)
-	}
-	if name := certificate.Leaf.Subject.CommonName; name != identity.String() {
-		return nil, fmt.Errorf("certificate %s has identity %q, expected %q", prefix+certificateSuffix, name, identity)
-	}
-	return &Credentials{Identity: identity, certificate: certificate, authority: authority}, nil
+	return &Credentials{Identity: identity, Source: source}, nil
 }
 
-// LoadAuthority reads the cluster's CA certificate, and checks that it belongs to config.ClusterID.
-func LoadAuthority(config *topology.Config) (*x509.CertPool, error) {
-	path := filepath.Join(config.CredentialsDirectory, authorityName+certificateSuffix)
-	certificate, err := readCertificate(path)
+func loadMaterial(config *topology.Config, identity Identity, prefix string) (*Material, error) {
+	trusted, err := readAuthorities(config)
 	if err != nil {
-		return nil, fmt.Errorf("load CA certificate: %w", err)
+		return nil, err
 	}
-	if clusterID := certificate.Subject.SerialNumber; clusterID != config.ClusterID {
-		return nil, fmt.Errorf("CA certificate %s belongs to cluster %q, but cluster_id is %q", path, clusterID, config.ClusterID)
+	material := &Material{authority: trusted.newPool()}
+	for _, authority := range trusted {
+		material.TrustedFingerprints = append(material.TrustedFingerprints, getFingerprint(authority))
 	}
-	pool := x509.NewCertPool()
-	pool.AddCert(certificate)
-	return pool, nil
+	if material.certificate, err = tls.LoadX509KeyPair(prefix+certificateSuffix, prefix+keySuffix); err != nil {
+		return nil, fmt.Errorf("load certificate and key %s: %w", prefix, err)
+	}
+	if material.IssuerFingerprint, err = material.VerifyPeer(material.certificate.Leaf); err != nil {
+		return nil, fmt.Errorf("verify certificate %s: %w", prefix+certificateSuffix, err)
+	}
+	if name := material.certificate.Leaf.Subject.CommonName; name != identity.String() {
+		return nil, fmt.Errorf("certificate %s has identity %q, expected %q", prefix+certificateSuffix, name, identity)
+	}
+	return material, nil
 }
 
 // NewServerConfig returns the TLS configuration of a storage node's listener. It accepts every
 // client certificate of the cluster; the caller authorizes by GetPeerIdentity.
 func (c *Credentials) NewServerConfig() *tls.Config {
-	config := c.newConfig()
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = c.authority
-	config.SessionTicketsDisabled = true
+	config := &tls.Config{MinVersion: tls.VersionTLS13, ClientAuth: tls.RequireAndVerifyClientCert, SessionTicketsDisabled: true}
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		material, current := c.GetCurrent(), config.Clone()
+		current.Certificates, current.ClientCAs = []tls.Certificate{material.certificate}, material.authority
+		return current, nil
+	}
 	return config
 }
 
-// NewClientConfig returns the TLS configuration that accepts only storage node nodeID as the server.
+// NewClientConfig returns the TLS configuration of one dial, which accepts only storage node nodeID as the server.
 func (c *Credentials) NewClientConfig(nodeID topology.NodeID) *tls.Config {
-	config := c.newConfig()
-	config.RootCAs = c.authority
+	config := c.newDialConfig()
 	config.ServerName = Identity{Role: RoleStorage, NodeID: nodeID}.getServerName()
 	return config
 }
 
-// NewSeedConfig returns the TLS configuration that accepts any storage node of the cluster as the server.
+// NewSeedConfig returns the TLS configuration of one dial, which accepts any storage node of the cluster as the server.
 func (c *Credentials) NewSeedConfig() *tls.Config {
-	config := c.newConfig()
+	config := c.newDialConfig()
 	// The built-in verification needs the name of one node. VerifyConnection replaces it.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: c.authority}); err != nil {
+		if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: config.RootCAs}); err != nil {
 			return err
 		}
 		identity, err := parseIdentity(state.PeerCertificates[0])
@@ -174,47 +193,20 @@ func (c *Credentials) NewSeedConfig() *tls.Config {
 	return config
 }
 
-func (c *Credentials) newConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.certificate}}
+func (c *Credentials) newDialConfig() *tls.Config {
+	material := c.GetCurrent()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: material.authority, Certificates: []tls.Certificate{material.certificate},
+		// The handshake must not present an older certificate than the one that is current when it starts.
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.GetCurrent().certificate, nil },
+	}
 }
 
-// LoadCoordinatorConfig returns the TLS configuration of the coordinator API. It requests no client
+// NewCoordinatorConfig returns the TLS configuration of the coordinator API. It requests no client
 // certificate: callers authenticate with the API token.
-func LoadCoordinatorConfig(config *topology.Config) (*tls.Config, error) {
-	credentials, err := Load(config, Identity{Role: RoleCoordinator})
-	if err != nil {
-		return nil, err
+func (c *Credentials) NewCoordinatorConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.GetCurrent().certificate, nil },
 	}
-	return credentials.newConfig(), nil
-}
-
-// LoadAPIToken reads the bearer token of the coordinator API.
-func LoadAPIToken(config *topology.Config) (string, error) {
-	token, path, err := readSecret(config, apiTokenFile)
-	if err == nil && len(token) < minAPITokenLength {
-		return "", fmt.Errorf("API token in %s has %d characters, below the minimum %d", path, len(token), minAPITokenLength)
-	}
-	return token, err
-}
-
-// LoadSessionTokenKey reads the 32-byte HMAC key that authenticates session tokens.
-func LoadSessionTokenKey(config *topology.Config) ([]byte, error) {
-	text, path, err := readSecret(config, sessionTokenKeyFile)
-	if err != nil {
-		return nil, err
-	}
-	key, err := hex.DecodeString(text)
-	if err != nil || len(key) != secretBytes {
-		return nil, fmt.Errorf("session token key in %s is not %d hexadecimal digits", path, 2*secretBytes)
-	}
-	return key, nil
-}
-
-func readSecret(config *topology.Config, name string) (secret, path string, err error) {
-	path = filepath.Join(config.CredentialsDirectory, name)
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return "", path, fmt.Errorf("load credentials: %w", err)
-	}
-	return strings.TrimSpace(string(content)), path, nil
 }

@@ -84,7 +84,10 @@ func TestHandshakeRefusesWrongPeers(t *testing.T) {
 	server, client := loadIdentity(t, config, storageIdentity), loadIdentity(t, config, clientIdentity)
 	withCertificate := func(credentials *Credentials) *tls.Config {
 		clientConfig := client.NewClientConfig(1)
-		clientConfig.Certificates = []tls.Certificate{credentials.certificate}
+		clientConfig.Certificates, clientConfig.GetClientCertificate = nil, nil
+		if credentials != nil {
+			clientConfig.Certificates = []tls.Certificate{credentials.GetCurrent().certificate}
+		}
 		return clientConfig
 	}
 	for name, pair := range map[string][2]*tls.Config{
@@ -93,7 +96,7 @@ func TestHandshakeRefusesWrongPeers(t *testing.T) {
 		"client certificate on a server":    {client.NewServerConfig(), client.NewClientConfig(1)},
 		"client of another cluster":         {server.NewServerConfig(), withCertificate(loadIdentity(t, otherConfig, clientIdentity))},
 		"coordinator certificate as client": {server.NewServerConfig(), withCertificate(loadIdentity(t, config, Identity{Role: RoleCoordinator}))},
-		"no client certificate":             {server.NewServerConfig(), withCertificate(&Credentials{})},
+		"no client certificate":             {server.NewServerConfig(), withCertificate(nil)},
 	} {
 		state, err := runHandshake(t, pair[0], pair[1])
 		require.Error(t, err, name)
@@ -104,8 +107,7 @@ func TestHandshakeRefusesWrongPeers(t *testing.T) {
 
 func TestCoordinatorCertificateCoversItsHosts(t *testing.T) {
 	config := initializeTestCluster(t)
-	serverConfig, err := LoadCoordinatorConfig(config)
-	require.NoError(t, err)
+	serverConfig := loadIdentity(t, config, Identity{Role: RoleCoordinator}).NewCoordinatorConfig()
 	authority, err := LoadAuthority(config)
 	require.NoError(t, err)
 	for host, isCovered := range map[string]bool{"api.example": true, "192.0.2.1": true, "localhost": true, "other.example": false} {
@@ -155,9 +157,9 @@ func TestLoadRefusesMisplacedFiles(t *testing.T) {
 
 func TestSecretsAreValidatedWithoutBeingQuoted(t *testing.T) {
 	config := initializeTestCluster(t)
-	key, err := LoadSessionTokenKey(config)
+	key, err := LoadSessionTokenKeys(config)
 	require.NoError(t, err)
-	require.Len(t, key, secretBytes)
+	require.Len(t, (*key.GetCurrent())[0], secretBytes)
 	token, err := LoadAPIToken(config)
 	require.NoError(t, err)
 	otherToken, err := LoadAPIToken(initializeTestCluster(t))
@@ -168,7 +170,7 @@ func TestSecretsAreValidatedWithoutBeingQuoted(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(config.CredentialsDirectory, name), []byte("hunter2\n"), 0o600))
 	}
 	_, tokenErr := LoadAPIToken(config)
-	_, keyErr := LoadSessionTokenKey(config)
+	_, keyErr := LoadSessionTokenKeys(config)
 	for _, err := range []error{tokenErr, keyErr} {
 		require.Error(t, err)
 		require.NotContains(t, err.Error(), "hunter2")

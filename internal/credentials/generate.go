@@ -11,7 +11,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
-	"os"
 	"time"
 
 	"jubilee.example/jubilee/internal/topology"
@@ -30,26 +29,35 @@ type fileSet map[string][]byte
 // generateFiles returns the content of the credentials directory of a new cluster.
 func generateFiles(config *topology.Config) (fileSet, error) {
 	files := fileSet{apiTokenFile: generateSecret(), sessionTokenKeyFile: generateSecret()}
-	authority, err := files.issueCertificate(authorityName, nil, &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Jubilee cluster CA", SerialNumber: config.ClusterID},
-		KeyUsage:              x509.KeyUsageCertSign,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
-		BasicConstraintsValid: true,
-	})
+	authority, err := files.issueCertificate(authorityName, nil, newAuthorityTemplate(config))
 	if err != nil {
 		return nil, err
 	}
-	identities := []Identity{{Role: RoleClient}, {Role: RoleAdmin}, {Role: RoleAgent}, {Role: RoleCoordinator}}
-	for _, node := range config.StorageNodes {
-		identities = append(identities, Identity{Role: RoleStorage, NodeID: node.ID})
-	}
-	for _, identity := range identities {
+	for _, identity := range listIdentities(config) {
 		if _, err := files.issueCertificate(identity.String(), authority, newTemplate(config, identity)); err != nil {
 			return nil, err
 		}
 	}
 	return files, nil
+}
+
+// listIdentities returns the identities that config implies.
+func listIdentities(config *topology.Config) []Identity {
+	identities := []Identity{{Role: RoleClient}, {Role: RoleAdmin}, {Role: RoleAgent}, {Role: RoleCoordinator}}
+	for _, node := range config.StorageNodes {
+		identities = append(identities, Identity{Role: RoleStorage, NodeID: node.ID})
+	}
+	return identities
+}
+
+func newAuthorityTemplate(config *topology.Config) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Jubilee cluster CA", SerialNumber: config.ClusterID},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+		BasicConstraintsValid: true,
+	}
 }
 
 func generateSecret() []byte {
@@ -103,24 +111,8 @@ func (f fileSet) issueCertificate(name string, issuer *tls.Certificate, template
 	if err != nil {
 		return nil, fmt.Errorf("encode key %s: %w", name, err)
 	}
-	f[name+certificateSuffix] = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})
+	f[name+certificateSuffix] = encodeCertificate(certificateDER)
 	f[name+keySuffix] = pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})
 	certificate, err := tls.X509KeyPair(f[name+certificateSuffix], f[name+keySuffix])
 	return &certificate, err
-}
-
-func readCertificate(path string) (*x509.Certificate, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(content)
-	if block == nil {
-		return nil, fmt.Errorf("%s is not a PEM file", path)
-	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("parse %s: %w", path, err)
-	}
-	return certificate, nil
 }

@@ -56,6 +56,10 @@ func (f fileSet) writeFiles(directory string, mode fs.FileMode) error {
 			return err
 		}
 	}
+	return syncDirectory(directory)
+}
+
+func syncDirectory(directory string) error {
 	file, err := os.Open(directory)
 	if err != nil {
 		return err

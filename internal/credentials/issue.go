@@ -1,7 +1,6 @@
 package credentials
 
 import (
-	"crypto/tls"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,16 +16,16 @@ func IssueStorageCertificate(config *topology.Config, node topology.NodeID) erro
 		_, err = Load(config, identity)
 		return err
 	}
-	if _, err := LoadAuthority(config); err != nil {
+	trusted, err := readAuthorities(config)
+	if err != nil {
 		return err
 	}
-	prefix := filepath.Join(config.CredentialsDirectory, authorityName)
-	authority, err := tls.LoadX509KeyPair(prefix+certificateSuffix, prefix+keySuffix)
+	authority, err := trusted.loadIssuer(filepath.Join(config.CredentialsDirectory, authorityName+keySuffix))
 	if err != nil {
-		return fmt.Errorf("issue certificate %s: load CA key: %w", identity, err)
+		return fmt.Errorf("issue certificate %s: %w", identity, err)
 	}
 	files := fileSet{}
-	if _, err := files.issueCertificate(identity.String(), &authority, newTemplate(config, identity)); err != nil {
+	if _, err := files.issueCertificate(identity.String(), authority, newTemplate(config, identity)); err != nil {
 		return err
 	}
 	return files.writeFiles(config.CredentialsDirectory, 0o600)

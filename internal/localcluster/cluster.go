@@ -57,6 +57,9 @@ type Options struct {
 
 	// EnableFaultHooks starts the storage nodes with --enable-fault-hooks.
 	EnableFaultHooks bool
+	// MetricsBasePort, if not 0, gives each node a metrics port on loopback: this port plus the ID for a
+	// storage node, and minus the ID for a coordinator.
+	MetricsBasePort int
 	// StorageArguments are appended to the command of each storage node.
 	StorageArguments []string
 	// Logger receives a warning when a node exits without a request to. Default: no logging.
@@ -229,7 +232,7 @@ func (c *Cluster) newNode(commandName string, entry topology.Node) *Node {
 	threadCount := min(coreCount, max(2, 2*coreCount/c.initialNodeCount))
 	// The storage nodes share the memory too, and one share is left for all other processes.
 	budgetBytes := max(heap.GetBudgetBytes()/int64(c.initialNodeCount+1), minBudgetBytes)
-	return &Node{
+	node := &Node{
 		ID:             entry.ID,
 		Name:           name,
 		Address:        entry.Address,
@@ -239,6 +242,14 @@ func (c *Cluster) newNode(commandName string, entry topology.Node) *Node {
 		killWithParent: c.options.KillWithParent || c.options.Directory == "",
 		logger:         c.options.Logger,
 	}
+	if port := c.options.MetricsBasePort; port != 0 {
+		offset := int(entry.ID)
+		if commandName == "coordinator" {
+			offset = -offset
+		}
+		node.Command = append(node.Command, "--metrics-address", fmt.Sprint("127.0.0.1:", port+offset))
+	}
+	return node
 }
 
 // GetNodes returns the storage nodes followed by the coordinators.

@@ -45,6 +45,7 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 		WriteCount:             statistics.WriteCount,
 	}
 	n.addMembershipStatus(status)
+	status.Certificates, status.Key = n.getCertificateStatus(), n.getKeyStatus(ctx, options.GetKey())
 	if status.ClusterTimeMs != 0 {
 		status.ClockOffsetSeconds = float64(time.Now().UnixMilli()-status.ClusterTimeMs) / 1000
 	}

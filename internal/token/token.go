@@ -15,6 +15,7 @@ import (
 	"hash"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/hlc"
 )
@@ -35,21 +36,42 @@ const (
 var ErrInvalid = errors.New("invalid session token")
 
 // Codec formats and parses the tokens of one cluster. It is safe for concurrent use.
-type Codec struct{ macs sync.Pool }
+type Codec struct {
+	clusterID string
+	signers   atomic.Pointer[[]*signer]
+}
+
+// signer holds the HMAC states of one secret.
+type signer struct{ macs sync.Pool }
 
 // NewCodec returns the Codec of the cluster with the given secret and ID.
 func NewCodec(secret []byte, clusterID string) *Codec {
-	derivation := hmac.New(sha256.New, secret)
-	derivation.Write([]byte("jubilee session token " + clusterID))
-	key := derivation.Sum(nil)
-	return &Codec{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+	codec := &Codec{clusterID: clusterID}
+	codec.SetSecrets([][]byte{secret})
+	return codec
+}
+
+// SetSecrets makes Format use the first of secrets, and Parse accept all of them.
+func (c *Codec) SetSecrets(secrets [][]byte) {
+	signers := make([]*signer, len(secrets))
+	for index, secret := range secrets {
+		derivation := hmac.New(sha256.New, secret)
+		derivation.Write([]byte("jubilee session token " + c.clusterID))
+		key := derivation.Sum(nil)
+		signers[index] = &signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+	}
+	c.signers.Store(&signers)
 }
 
 // Format returns the token of timestamp.
 func (c *Codec) Format(timestamp hlc.Timestamp) string {
+	return (*c.signers.Load())[0].formatToken(timestamp)
+}
+
+func (s *signer) formatToken(timestamp hlc.Timestamp) string {
 	payload := binary.BigEndian.AppendUint64(append(make([]byte, 0, payloadBytes+sha256.Size), formatVersion), timestamp)
-	mac := c.macs.Get().(hash.Hash)
-	defer c.macs.Put(mac)
+	mac := s.macs.Get().(hash.Hash)
+	defer s.macs.Put(mac)
 	mac.Reset()
 	mac.Write(payload)
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(payload)[:tokenBytes])
@@ -86,8 +108,10 @@ func (c *Codec) parseElement(text string) (hlc.Timestamp, error) {
 		return 0, fmt.Errorf("%w: format version %d is not the supported version %d", ErrInvalid, decoded[0], formatVersion)
 	}
 	timestamp := binary.BigEndian.Uint64(decoded[1:])
-	if !hmac.Equal([]byte(c.Format(timestamp)), []byte(text)) || timestamp > hlc.MaxValid {
-		return 0, fmt.Errorf("%w: it was altered, or issued by another cluster", ErrInvalid)
+	for _, signer := range *c.signers.Load() {
+		if hmac.Equal([]byte(signer.formatToken(timestamp)), []byte(text)) && timestamp <= hlc.MaxValid {
+			return timestamp, nil
+		}
 	}
-	return timestamp, nil
+	return 0, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ type session struct {
 	stream *tls.Conn
 	peer   credentials.Identity
 	lane   lane
+	// material is at most as new as the credentials of the handshake. checkCredentials advances it.
+	material        *credentials.Material
+	peerCertificate *x509.Certificate
 }
 
 // dialSession connects to node.
@@ -63,7 +67,7 @@ func (t *Transport) openSession(ctx context.Context, connection net.Conn, lane l
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, func() { connection.Close() })
 	socket, err := newSocket(connection)
-	opened := &session{socket: socket, stream: newStream(socket), lane: lane}
+	opened := &session{socket: socket, stream: newStream(socket), lane: lane, material: t.config.Credentials.GetCurrent()}
 	if err == nil {
 		err = opened.exchangeHello(hello{WireVersion: t.wireVersion, Lane: lane, PlacementFingerprint: t.placementFingerprint})
 	}
@@ -85,6 +89,7 @@ func (s *session) exchangeHello(local hello) (err error) {
 	if s.peer, err = credentials.GetPeerIdentity(s.stream.ConnectionState()); err != nil {
 		return err
 	}
+	s.peerCertificate = s.stream.ConnectionState().PeerCertificates[0]
 	// If the peer refused this side's certificate, the read returns the reason, so its error comes first.
 	var remote hello
 	writeErr := binary.Write(s.stream, binary.BigEndian, local)

@@ -1,11 +1,12 @@
 // Package writerhost runs the state machines of package writer for blocking callers.
 //
-// It starts no goroutine. A caller runs the first step of its operation itself, the router's
+// A caller runs the first step of its operation itself, the router's
 // goroutines run the steps that replies cause, and the caller is woken once, at the end. The state
 // is divided into stripes, each a Writer with its own mutex and timer.
 package writerhost
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"go.opentelemetry.io/otel/trace"
 
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/router"
@@ -38,6 +41,7 @@ type Options struct {
 	DefaultTimeout time.Duration
 	MaxInFlight    int
 	Logger         *slog.Logger
+	TracerProvider trace.TracerProvider
 }
 
 // Cluster describes the cluster that a Host uses.
@@ -45,6 +49,8 @@ type Cluster struct {
 	ShardCount int
 	Tokens     *token.Codec
 	Connect    func(router.Receiver) (router.Router, error)
+	// WatchTokens, if set, keeps the secrets of Tokens current until ctx ends.
+	WatchTokens func(ctx context.Context)
 }
 
 // Host is the representation of jubilee.Client. Its methods are safe for concurrent use.
@@ -57,6 +63,9 @@ type Host struct {
 	isClosed      atomic.Bool
 	inFlightCount atomic.Int64
 	admission     *admission
+	tracer        trace.Tracer // nil without a TracerProvider.
+	stopWatcher   context.CancelFunc
+	watcher       sync.WaitGroup
 
 	timeMutex sync.Mutex
 	timeQuery *timeQuery
@@ -90,6 +99,13 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	if h.router, err = cluster.Connect(h); err != nil {
 		return nil, err
 	}
+	if options.TracerProvider != nil {
+		h.tracer = options.TracerProvider.Tracer("jubilee.example/jubilee")
+	}
+	var ctx context.Context
+	if ctx, h.stopWatcher = context.WithCancel(context.Background()); cluster.WatchTokens != nil {
+		h.watcher.Go(func() { cluster.WatchTokens(ctx) })
+	}
 	h.refreshTime()
 	return h, nil
 }
@@ -99,6 +115,8 @@ func (h *Host) Close() error {
 	if h.isClosed.Swap(true) {
 		return nil
 	}
+	h.stopWatcher()
+	h.watcher.Wait()
 	h.admission.admitAll()
 	for _, s := range h.stripes {
 		s.mutex.Lock()
@@ -111,6 +129,9 @@ func (h *Host) Close() error {
 
 // GetShardCount returns the number of shards.
 func (h *Host) GetShardCount() int { return h.cluster.ShardCount }
+
+// GetTracer returns nil if the Host has no TracerProvider.
+func (h *Host) GetTracer() trace.Tracer { return h.tracer }
 
 // GetTokens returns the codec of the cluster's session tokens.
 func (h *Host) GetTokens() *token.Codec { return h.cluster.Tokens }

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/topology"
+)
+
+const rotationPollInterval = 500 * time.Millisecond
+
+func init() {
+	registerCommand[rotateCommand]("rotate", "Take one step of replacing the certificates, the API token or the session token key.")
+}
+
+type rotateCommand struct {
+	configFlag
+	Kind    string           `arg:"" enum:"certificates,api-token,session-token-key" help:"What to replace: certificates, api-token or session-token-key."`
+	Step    credentials.Step `arg:"" enum:"begin,switch,finish" help:"begin accepts the new credential, switch uses it, and finish refuses the old one."`
+	Timeout time.Duration    `default:"30s" help:"How long to wait until every node has the certificates of the previous step."`
+	Force   bool             `help:"Do not wait for the nodes. Each process without the files of the previous step loses its connections."`
+}
+
+// nextRotationActions holds what the operator does after copying the files of a step.
+var nextRotationActions = map[[2]string]string{
+	{"certificates", "begin"}:       "Include the coordinators, the library clients, and the callers of TLS coordinators. Then run the step switch.",
+	{"certificates", "switch"}:      "Then run the step finish.",
+	{"api-token", "begin"}:          "Wait until every coordinator logs \"credentials reloaded\". Then run the step switch.",
+	{"api-token", "switch"}:         "Give api-token to every caller. Run the step finish once jubilee_coordinator_alternate_token_requests_total stops increasing.",
+	{"session-token-key", "begin"}:  "Wait until every coordinator and library client logs \"credentials reloaded\". Then run the step switch.",
+	{"session-token-key", "switch"}: "Run the step finish once no stored session token, such as a cookie, is older than this step.",
+}
+
+func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
+	cluster, err := c.loadConfig()
+	if err != nil {
+		return err
+	}
+	var files []string
+	switch c.Kind {
+	case "certificates":
+		files, err = credentials.RotateCertificates(cluster, c.Step, func(fingerprint string) ([]topology.NodeID, error) {
+			return c.waitForNodes(ctx, cluster, fingerprint)
+		})
+	case "api-token":
+		files, err = credentials.RotateAPIToken(cluster, c.Step)
+	default:
+		files, err = credentials.RotateSessionTokenKey(cluster, c.Step)
+	}
+	if errors.Is(err, credentials.ErrStepOrder) {
+		err = withExitCode(exitUsage, err)
+	}
+	if err != nil {
+		return fmt.Errorf("rotate %s: %w", c.Kind, err)
+	}
+	text := fmt.Sprintf("Changed in %s: %s\nCopy each file to the hosts that need it. Running processes reload it within a second.\n%s",
+		cluster.CredentialsDirectory, strings.Join(files, " "), nextRotationActions[[2]string{c.Kind, string(c.Step)}])
+	return env.printResult(map[string]any{"credentials_directory": cluster.CredentialsDirectory, "changed_files": files}, strings.TrimSpace(text))
+}
+
+// waitForNodes returns the IDs of the storage nodes once the step can disconnect none of them.
+func (c *rotateCommand) waitForNodes(ctx context.Context, cluster *topology.Config, fingerprint string) (nodes []topology.NodeID, err error) {
+	if c.Force {
+		return nil, nil
+	}
+	client, err := admin.NewClient(cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	for {
+		status := client.GetClusterStatus(ctx, nil)
+		problem := status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish)
+		if problem == nil {
+			for _, node := range status.Nodes {
+				nodes = append(nodes, node.ID)
+			}
+			return nodes, nil
+		}
+		if err == nil || ctx.Err() == nil { // A query that ctx interrupted explains nothing.
+			err = problem
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("step %s changed nothing within --timeout %s (--force skips this check): %w", c.Step, c.Timeout, err)
+		case <-time.After(rotationPollInterval):
+		}
+	}
+}
