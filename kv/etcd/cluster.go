@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -28,10 +29,31 @@ type cluster struct {
 	keys    keySpace
 	members []*member
 	logger  *slog.Logger
+	term    atomic.Pointer[raftTerm]
+}
+
+// raftTerm is the newest term that a probe has seen. Its context ends with it, and so do the requests
+// that began in it: etcd never answers a write that a failed leader dropped.
+type raftTerm struct {
+	number uint64
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newRaftTerm(number uint64) *raftTerm {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &raftTerm{number: number, ctx: ctx, cancel: cancel}
+}
+
+func (c *cluster) observeTerm(number uint64) {
+	if current := c.term.Load(); number > current.number && c.term.CompareAndSwap(current, newRaftTerm(number)) {
+		current.cancel()
+	}
 }
 
 func newCluster(config *Config, index int) (*cluster, error) {
 	c := &cluster{name: fmt.Sprintf("etcd cluster %d", index+1), keys: keySpace(config.Prefix + "/"), logger: config.Logger}
+	c.term.Store(newRaftTerm(0))
 	clientConfig, err := parseURL(config.Clusters[index])
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", c.name, kv.ErrMisconfigured, err)
@@ -48,7 +70,7 @@ func newCluster(config *Config, index int) (*cluster, error) {
 func parseURL(address Cluster) (config clientv3.Config, err error) {
 	parsed, err := url.Parse(address.URL)
 	if err != nil || parsed.Scheme != "etcd" && parsed.Scheme != "etcds" || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" {
-		return config, errors.New("the URL is not etcd://[USER@]HOST:PORT[,HOST:PORT...] or etcds://...")
+		return config, errors.New("the URL is not etcd://[USER@]HOST:PORT[,HOST:PORT...] or its etcds form")
 	}
 	config = clientv3.Config{Username: parsed.User.Username(), Password: address.Password, DialTimeout: probeTimeout, Logger: zap.NewNop(), DialOptions: dialOptions}
 	if (config.Username == "") != (config.Password == "") {
@@ -85,13 +107,13 @@ func loadTLSConfig(parameters url.Values) (*tls.Config, error) {
 // selectClient returns the client of the leader, which saves a follower's forwarding, or else of
 // another member that answers. One unsafe member makes the cluster unsafe, since it counts toward a quorum.
 func (c *cluster) selectClient() (etcdserverpb.KVClient, error) {
-	selected := c.members[0].state.Load()
+	selected, term := c.members[0].state.Load(), c.term.Load().number
 	for _, m := range c.members {
 		state := m.state.Load()
 		if state.isRefused {
 			return nil, state.err
 		}
-		if state.getPreference() > selected.getPreference() {
+		if state.getPreference(term) > selected.getPreference(term) {
 			selected = state
 		}
 	}
@@ -105,6 +127,9 @@ var receiveLimit = grpc.MaxCallRecvMsgSize(math.MaxInt32)
 
 // sendRequest executes operations in one request. It is a linearizable read if all are ranges.
 func (c *cluster) sendRequest(ctx context.Context, operations ...*etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.term.Load().ctx, cancel)()
 	client, err := c.selectClient()
 	if err != nil {
 		return nil, err

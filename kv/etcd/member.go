@@ -45,15 +45,16 @@ type memberState struct {
 	// client is nil until the member has been verified.
 	client              etcdserverpb.KVClient
 	err                 error
+	term                uint64
 	isLeader, isRefused bool
 }
 
 // getPreference ranks a verified member that missed a probe last but one, since overload can cause that.
-func (s *memberState) getPreference() int {
+func (s *memberState) getPreference(term uint64) int {
 	switch {
 	case s.client == nil:
 		return 0
-	case s.err != nil:
+	case s.err != nil || s.term < term:
 		return 1
 	case !s.isLeader:
 		return 2
@@ -100,7 +101,7 @@ func sleepContext(ctx context.Context, duration time.Duration) bool {
 
 func (m *member) probeMember(ctx context.Context) error {
 	state := memberState{client: m.state.Load().client}
-	if state.isLeader, state.err = m.checkHealth(ctx); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
+	if state.err = m.checkHealth(ctx, &state); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
 		if state.err = m.verifyMember(ctx); state.err == nil {
 			state.client, m.verifiedAt = etcdserverpb.NewKVClient(m.client.ActiveConnection()), time.Now()
 		}
@@ -113,6 +114,7 @@ func (m *member) probeMember(ctx context.Context) error {
 		state.err = fmt.Errorf("%s, member %s: %w", m.cluster.name, m.config.Endpoints[0], state.err)
 	}
 	m.state.Store(&state)
+	m.cluster.observeTerm(state.term)
 	return state.err
 }
 
@@ -121,21 +123,24 @@ func isAccessError(err error) bool {
 	return errors.Is(err, rpctypes.ErrAuthFailed) || errors.Is(err, rpctypes.ErrPermissionDenied) || errors.Is(err, rpctypes.ErrUserEmpty)
 }
 
-func (m *member) checkHealth(ctx context.Context) (isLeader bool, err error) {
+// checkHealth sets the term and the role in state.
+func (m *member) checkHealth(ctx context.Context, state *memberState) (err error) {
 	if m.client == nil {
 		if m.client, err = clientv3.New(m.config); err != nil {
-			return false, err
+			return err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	connection := m.client.ActiveConnection()
-	if _, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.keys.getProbeKey()}); err != nil {
-		return false, err
+	response, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.keys.getProbeKey()})
+	if err != nil {
+		return err
 	}
 	// A user without the root role may get no status. Requests then go to any member.
 	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
-	return err == nil && memberStatus.Leader == memberStatus.Header.MemberId, nil
+	state.term, state.isLeader = response.Header.RaftTerm, err == nil && memberStatus.Leader == memberStatus.Header.MemberId
+	return nil
 }
 
 // verifyMember detects --unsafe-no-fsync, which no API reports: such a member logs a write without

@@ -35,7 +35,8 @@ func newStatements(quotedTable string) statements {
 		createTable: expand(`CREATE TABLE IF NOT EXISTS {table} (
 			version bigint GENERATED ALWAYS AS IDENTITY (CACHE 256), shard integer, key bytea, value bytea NOT NULL, PRIMARY KEY (shard, key)
 		) WITH (fillfactor = 70, toast_tuple_target = 8160)`),
-		barrier: expand(`INSERT INTO {table} (shard, key, value) VALUES (-1, '', '') ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT`),
+		// Sessions use different rows, so that their commits do not queue for one lock.
+		barrier: expand(`INSERT INTO {table} (shard, key, value) VALUES (-1 - pg_backend_pid() % 64, '', '') ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT`),
 		// OFFSET 0 keeps the subquery a lookup by primary key, whatever the statistics say.
 		read: expand(`SELECT request.position, found.version, found.value
 			FROM unnest($1::integer[], $2::bytea[]) WITH ORDINALITY request (shard, key, position),
