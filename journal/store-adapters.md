@@ -1,0 +1,69 @@
+# Adapters for PostgreSQL and etcd
+
+## Problem
+
+An agent submits many small batches per shard, and each batch of writes ends with a Get that must follow them. A request and a sync per
+operation would waste the store. The adapters may use only single-key conditions, and must work on servers with default limits.
+
+`kv/adapter` gives each server a few workers for reads and a few for writes. An idle worker starts at once; batches that arrive meanwhile,
+of any shard, share the next call and their final Gets. The worker counts (3 and 4 for PostgreSQL, 4 and 8 for etcd) were not tuned.
+
+## PostgreSQL
+
+One round trip carries `BEGIN`, the writes, `COMMIT`, and a read of the final Gets. Versions come from an identity column. `xmin` wraps
+around, and a counter in the row restarts after a deletion.
+
+**A statement per row, or per run of rows.** Writes are sorted by key, so duelling agents cannot deadlock. One statement per kind of write
+would lose that order, and `MERGE` raises an error on a concurrent insert. One statement per run of consecutive writes of one kind keeps
+it. With `boards` and 1,024 in progress, on one server and a heavily loaded machine, alternating:
+
+| | Per row (`1503659`) | Per run |
+|---|---|---|
+| Server CPU per transaction, µs | 439; 443; 295 | 358; 273; 272 |
+| Transactions/s | 9,232; 7,603; 10,737 | 9,026; 12,137; 10,869 |
+
+CPU time fell in each pair. The throughput ranges overlap. The join brought a hazard: for a table analyzed with 3 rows, the cached plan
+scanned the whole table in the outer loop, and an idle new cluster is that small. A `LIMIT` that removes nothing lowers the estimate for
+the arrays to one row. A test checks the plans for 2 to 11 rows.
+
+**Synchronous replication has two gaps**, and `TestStandbys` covers both.
+
+- Canceling a commit that waits for a standby makes it visible, unreplicated. pgx sends a cancel request whenever a context expires
+  (`asyncClose`). An agent would then read its own write and acknowledge it. The adapter's dialer refuses that one connection.
+- A restarted primary shows such commits too. Each new session therefore commits a write before its first read.
+
+Without cancellation, backends pile up behind a lost standby. A new session gives up if one has waited for 3 s.
+
+Forcing `synchronous_commit` on in the session was possible. Refusing it was chosen, because an operator who turned it off should learn
+of the conflict.
+
+## etcd
+
+A request is a `Txn` of nested single-key `Txn`s, followed by the final Gets, so one mismatch affects no other write. The version is the
+modification revision. The default `--max-txn-ops` of 128 leaves 127, because nesting counts (`checkTxnRequest`).
+
+**Large values.** A request has at most 1.5 MiB, and a record with a 1 MiB value and one tentative version has 2 MiB. Refusing it would make
+the agent retry forever, and raising the limit is not ours to ask. Values above 256 KiB go into immutable fragments, which one CAS of the
+head installs. The hard part is deleting fragments while a delayed CAS may still install them:
+
+| Option | Result |
+|---|---|
+| Delete by age | Depends on a clock. |
+| Make the CAS require that the fragments exist | A condition on a second key. |
+| **Name the fragments after the revision that the CAS expects** | Chosen. Once the head has another revision, that CAS can never apply. |
+
+"Absent" can recur, so a large creation first writes a reservation, which reads as absent and has a revision. If a writer crashes and the
+key is never written again, its fragments remain.
+
+**`--unsafe-no-fsync`** appears in no API. `WAL.sync` returns before it updates its histogram, so the adapter logs a write and checks that
+the count in `/metrics` rises. A stalled disk looks the same, so the total must also be no more than startup and segment cuts explain. The
+adapter's tests, this one included, pass on etcd 3.4.16 and 3.7.4.
+
+**A failed leader.** I expected an outage as long as etcd's election. It was 5 s, because etcd never answers a write that the old leader
+dropped, and those requests held every worker until their timeout. Requests now end when a probe sees a new Raft term. With three members
+at 300 transactions/s, one leader paused and the next killed, one run each (the first over TLS, on a busier machine):
+
+| | Seconds with no commit, per fault | Failed transactions |
+|---|---|---|
+| Timeout only | 4 to 5 | 725 |
+| End with the term | about 2 | 0 |
