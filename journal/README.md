@@ -43,6 +43,14 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [storage-disk-failures.md](storage-disk-failures.md) | Disk errors with Pebble inside the process |
 | [failover-under-load.md](failover-under-load.md) | The loss and return of a storage node under load |
 
+## Outside stores
+
+| Entry | Subject |
+|---|---|
+| [store-adapters.md](store-adapters.md) | Batching, versions, large values and durability checks on PostgreSQL and etcd |
+| [agent-failover.md](agent-failover.md) | Leases that select a shard's agent node, and refusal of the wrong store |
+| [agent-process.md](agent-process.md) | The agent inside the storage process against its own process |
+
 ## Network and cluster
 
 | Entry | Subject |
