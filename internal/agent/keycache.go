@@ -50,10 +50,15 @@ type keyState struct {
 	waiters      []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
 	reservations []*reservation
 	watchers     []*task // Woken at the next change.
+	// writeWatchers are woken when a CAS ends.
+	writeWatchers []*task
+	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
+	readRefresh, writeRefresh *refresh
+	watchedRefreshes          []*refresh
 	// These back the slices above while a key has one request at a time.
 	inlineVersions [3]*version
 	inlineWaiter   [1]*prepareKey
-	inlineWatcher  [1]*task
+	inlineWatchers [2]*task
 	pinCount       int
 	writeRate      rateMeter
 
@@ -107,9 +112,9 @@ func (a *Agent) pinKey(key string) *keyState {
 
 // resetSlices points the empty slices of k to their inline arrays, and drops what those referred to.
 func (k *keyState) resetSlices() {
-	k.inlineVersions, k.inlineWaiter, k.inlineWatcher = [3]*version{}, [1]*prepareKey{}, [1]*task{}
+	k.inlineVersions, k.inlineWaiter, k.inlineWatchers = [3]*version{}, [1]*prepareKey{}, [2]*task{}
 	k.undecided, k.committed, k.unsettled = k.inlineVersions[0:0:1], k.inlineVersions[1:1:2], k.inlineVersions[2:2:3]
-	k.waiters, k.watchers = k.inlineWaiter[:0], k.inlineWatcher[:0]
+	k.waiters, k.watchers, k.writeWatchers = k.inlineWaiter[:0], k.inlineWatchers[0:0:1], k.inlineWatchers[1:1:2]
 }
 
 // watchKey wakes t at the next change of k.
@@ -126,6 +131,7 @@ func (a *Agent) markChanged(k *keyState) {
 func (a *Agent) processChangedKeys() {
 	for _, k := range a.changedKeys {
 		a.foldVersions(k)
+		a.advanceRefreshes(k)
 		a.wakeTasks(&k.watchers)
 		a.updateResidency(k)
 		k.isChanged = false
@@ -168,7 +174,7 @@ func (a *Agent) addIdleKey(k *keyState) {
 	} else {
 		k.idleList.pushBack(&k.node, k)
 	}
-	if len(k.waiters)+len(k.watchers) == 0 {
+	if len(k.waiters)+len(k.watchers)+len(k.writeWatchers) == 0 {
 		k.resetSlices()
 	}
 }

@@ -43,6 +43,7 @@ func (a *Agent) reloadKey(k *keyState) {
 	k.isLoaded, k.isDirty, k.isWriteRequested = false, false, false
 	k.base, k.undecided, k.committed, k.chunks = item.Base{}, nil, nil, nil
 	k.versionTotals, k.versionBytes = item.Totals{}, 0
+	a.wakeTasks(&k.writeWatchers)
 	a.markChanged(k)
 	a.loadKey(k)
 }

@@ -142,6 +142,7 @@ func (a *Agent) completeWrite(k *keyState, versionCount int) {
 		a.countPath(pathWriteCombined)
 		a.keysToWrite = append(a.keysToWrite, k)
 	}
+	a.wakeTasks(&k.writeWatchers)
 	a.markChanged(k)
 }
 

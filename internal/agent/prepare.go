@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/item"
@@ -119,12 +120,16 @@ func (r *prepareRequest) start() bool {
 func (r *prepareRequest) startRefresh() {
 	r.refreshTs = r.agent.flushTs
 	for index := range r.keys {
-		write := &r.keys[index].write
-		r.awaitVersions(r.keys[index].key, &write.Footprint, func(v *version) bool {
+		k, write := r.keys[index].key, &r.keys[index].write
+		var shared **refresh
+		if write.Footprint.IsWhole() && len(r.attempt.versions) == 0 {
+			shared = &k.writeRefresh
+		}
+		r.awaitVersions(k, &write.Footprint, func(v *version) bool {
 			return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard || v.isOverwrittenBy(write, r.refreshTs)
-		})
+		}, shared)
 	}
-	if len(r.awaited) > 0 {
+	if slices.ContainsFunc(r.refreshes, func(f *refresh) bool { return len(f.awaited) > 0 }) {
 		r.agent.countPath(pathPrepareRefresh)
 	}
 }
@@ -199,7 +204,8 @@ func (p *prepareKey) findFailedCondition() *message.FailedCondition {
 func (r *prepareRequest) waitForWrites() bool {
 	for index := range r.keys {
 		if key := &r.keys[index]; key.key.completedWrites < key.requiredWrite {
-			r.waitForKey(key.key, nil)
+			r.setBlocker(key.key, nil)
+			key.key.writeWatchers = append(key.key.writeWatchers, &r.task)
 			return false
 		}
 	}

@@ -122,8 +122,12 @@ func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
 // isStatusUnreachable reports whether the status shard of attempt has been silent for so long that
 // waiting requests should fail, instead of filling the request table.
 func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
-	return attempt != nil && attempt.query != nil && attempt.query.retryCount > 0 &&
-		a.now-attempt.query.sentAt >= a.config.RequestTimeout/4
+	return attempt.hasLateQuery() && a.now-attempt.query.sentAt >= a.config.RequestTimeout/4
+}
+
+// hasLateQuery reports whether the query in flight has been retransmitted. s may be nil.
+func (s *attemptState) hasLateQuery() bool {
+	return s != nil && s.query != nil && s.query.retryCount > 0
 }
 
 func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {

@@ -129,7 +129,11 @@ func (r *readRequest) startRefresh() bool {
 		if r.body.Keys[index].Selection != message.KeyRead_NAMES || !k.isCertainToExist(r.refreshTs) {
 			footprint = &whole
 		}
-		r.awaitVersions(k, footprint, nil)
+		var shared **refresh
+		if footprint.IsWhole() && r.body.SnapshotTs == 0 {
+			shared = &k.readRefresh
+		}
+		r.awaitVersions(k, footprint, nil, shared)
 	}
 	return true
 }

@@ -2,13 +2,15 @@ package main
 
 var readMutations = []mutation{
 	newMutation("R1.refresh", "all", "agent/read.go",
-		"r.awaitVersions(k, footprint, nil)", "_ = footprint"),
+		"r.awaitVersions(k, footprint, nil, shared)", "_ = shared"),
 	newMutation("R1.refreshAboveR", "TestRaceVersionAboveCeilingMovesNextOwnersClock", "agent/keyload.go",
 		"a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))", "a.clock.Observe(stored.CommitTs)"),
 	newMutation("R1.afterArrival", "all", "agent/agent.go",
 		"a.flushTs = a.clock.Tick()", ""),
 	newMutation("R1.afterLoad", "TestRaceVersionAboveCeilingMovesNextOwnersClock", "agent/keyload.go",
 		"a.flushTs = a.clock.Tick()", ""),
+	newMutation("R1.sharedRefresh", "all", "agent/refresh.go",
+		" && (*shared).timestamp == r.refreshTs", ""),
 	newMutation("R1.existence", "all", "agent/read.go",
 		" || !k.isCertainToExist(r.refreshTs)", ""),
 	newMutation("R1.freshAnswer", "all", "agent/query.go",
@@ -25,8 +27,8 @@ var readMutations = []mutation{
 		"agent/read.go", "max(r.minSnapshotTs, k.base.GetTs(), k.base.GetFloorTs())", "max(r.minSnapshotTs, k.base.GetFloorTs())"),
 	newMutation("R3.versions", "sessions", "agent/read.go",
 		"max(r.minSnapshotTs, r.newestAwaitedTs)", "r.minSnapshotTs"),
-	newMutation("R3.undecidedAfterArrival", "sessions", "agent/keyrequest.go",
-		"v.undecidedAtTs < r.refreshTs", "v.undecidedAtTs == 0"),
+	newMutation("R3.undecidedAfterArrival", "sessions", "agent/refresh.go",
+		"v.undecidedAtTs < f.timestamp", "v.undecidedAtTs == 0"),
 	newMutation("R3.blank", "all", "agent/read.go",
 		"max(r.minSnapshotTs, k.base.GetTs(), k.base.GetFloorTs())", "max(r.minSnapshotTs, k.base.GetTs())").
 		addEdit("item/base.go", "Ts: max(version, b.floorTs)", "Ts: version"),
