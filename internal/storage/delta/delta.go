@@ -5,6 +5,7 @@
 package delta
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math/bits"
@@ -20,6 +21,8 @@ const (
 	// two meet in any common range that is longer than their product.
 	minProbeStride = 3
 	maxProbeStride = 15
+	// maxDenseBaseBytes is the largest base of which every word is indexed.
+	maxDenseBaseBytes = 256
 )
 
 // Encoder computes deltas. Its zero value is ready for use. It is not safe for concurrent use.
@@ -38,7 +41,14 @@ func (e *Encoder) AppendDelta(buffer, base, target []byte) []byte {
 	if len(base) < wordBytes {
 		return append(appendLiteral(buffer, target), 0)
 	}
+	if bytes.HasPrefix(target, base) { // An appended suffix seldom repeats the base, so no index is needed.
+		buffer = append(binary.AppendUvarint(appendLiteral(buffer, nil), uint64(len(base))), 0)
+		return append(appendLiteral(buffer, target[len(base):]), 0)
+	}
 	indexStride := wordBytes << bits.Len(uint(len(base)/(wordBytes*len(e.offsets)/2)))
+	if len(base) > maxDenseBaseBytes {
+		indexStride = max(indexStride, 2*wordBytes)
+	}
 	for offset := 0; offset+wordBytes <= len(base); offset += indexStride {
 		e.offsets[hashWord(loadWord(base, offset))] = uint32(offset)
 	}
