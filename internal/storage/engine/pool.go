@@ -14,13 +14,7 @@ const maxPoolClassBytes = 64 << 10
 // recordPool holds the memory of replaced records for reuse. Such memory is still in the processor's
 // cache, and causes no garbage collection.
 type recordPool struct {
-	maxClassBytes int
-	free          [len(poolSizes)][]Record
-}
-
-// newRecordPool returns a pool that holds at most a sixteenth of capacityBytes.
-func newRecordPool(capacityBytes int) recordPool {
-	return recordPool{maxClassBytes: min(capacityBytes/16/len(poolSizes), maxPoolClassBytes)}
+	free [len(poolSizes)][]Record
 }
 
 // takeBuffer returns an empty buffer with room for sizeBytes.
@@ -38,10 +32,11 @@ func (p *recordPool) takeBuffer(sizeBytes int) []byte {
 	return buffer[:0]
 }
 
-// releaseRecord takes the memory of record, to which nothing else may refer.
-func (p *recordPool) releaseRecord(record Record) {
+// releaseRecord takes the memory of record, to which nothing else may refer. The pool holds at most a
+// sixteenth of tableBytes.
+func (p *recordPool) releaseRecord(record Record, tableBytes int) {
 	class, isPooled := slices.BinarySearch(poolSizes[:], cap(record))
-	if isPooled && (len(p.free[class])+1)*cap(record) <= p.maxClassBytes {
+	if isPooled && (len(p.free[class])+1)*cap(record) <= min(tableBytes/16/len(poolSizes), maxPoolClassBytes) {
 		p.free[class] = append(p.free[class], record)
 	}
 }

@@ -57,7 +57,7 @@ type Shard struct {
 
 // OpenShard returns the handle of a shard, with a table of about capacityBytes. A shard must have only one handle.
 func (e *Engine) OpenShard(number uint32, capacityBytes int) (*Shard, error) {
-	s := &Shard{engine: e, number: number, pool: newRecordPool(capacityBytes), table: recordTable{capacityBytes: capacityBytes}}
+	s := &Shard{engine: e, number: number, table: recordTable{capacityBytes: capacityBytes}}
 	return s, s.resetMemory()
 }
 
@@ -220,7 +220,7 @@ func (s *Shard) applyChunk(records []Record, isPrivate bool) {
 			s.newKeys.addKey(record.GetKey())
 		}
 		if isUnused {
-			s.pool.releaseRecord(previous)
+			s.pool.releaseRecord(previous, s.table.capacityBytes)
 		}
 	}
 }
