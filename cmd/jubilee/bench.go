@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/bench"
@@ -83,6 +84,24 @@ func (c *benchCommand) Validate() error {
 	)
 }
 
+// parseFaultKinds leaves out the faults of disks for agent nodes, which have none.
+func (c *benchCommand) parseFaultKinds() ([]faults.Kind, error) {
+	kinds, err := faults.ParseKinds(c.Faults)
+	if err != nil || len(c.Store.Store) == 0 {
+		return kinds, err
+	}
+	if c.Config != "" {
+		return nil, errors.New("--store describes a temporary cluster, and cannot be combined with --config")
+	}
+	for _, diskFault := range []faults.Kind{faults.Wipe, faults.OldDisk} {
+		if slices.Contains(c.Faults, string(diskFault)) {
+			return nil, fmt.Errorf("fault %s cannot be combined with --store: agent nodes have no disk", diskFault)
+		}
+		kinds = slices.DeleteFunc(kinds, func(kind faults.Kind) bool { return kind == diskFault })
+	}
+	return kinds, nil
+}
+
 func requirePositive[T int | float64 | time.Duration](flagName string, value T) error {
 	if value <= 0 {
 		return fmt.Errorf("--%s %v is not positive", flagName, value)
@@ -110,7 +129,7 @@ func (c *benchCommand) buildDistribution() (*bench.Distribution, error) {
 }
 
 func (c *benchCommand) Run(ctx context.Context, env *environment) error {
-	faultKinds, err := faults.ParseKinds(c.Faults)
+	faultKinds, err := c.parseFaultKinds()
 	distribution, distributionErr := c.buildDistribution()
 	if err = errors.Join(err, distributionErr); err != nil {
 		return withExitCode(exitUsage, err)

@@ -105,6 +105,11 @@ func TestStorageNodesWithAgentsRefuseRawOperations(t *testing.T) {
 	require.ErrorContains(t, err, "--external-agents")
 }
 
+func TestBenchRefusesFaultsOfDisksForAgents(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, runCommand(t, exitUsage, "bench", "--workload=boards", "--store=etcd://"+storeserver.ChooseAddress(t), "--faults=old-disk"), "no disk")
+}
+
 func TestDefinitionKeepsPasswordsOutOfServersAndErrors(t *testing.T) {
 	for given, expected := range map[string]string{
 		"postgres://user:secret@host/db":                          "postgres://user@host/db",
