@@ -45,9 +45,10 @@ for case in "$@"; do
   start_cluster 30
   case $case in
     commits)
-      for width in 1 5; do
-        "$binary" bench --workload commits --keys 200000 --keys-per-transaction "$width" --value-bytes 100 --rate 1 --warmup 0s --duration 3s --closed-loop 1024 2>/dev/null |
-          jq -r --argjson width "$width" '"commits of \($width) keys: \(.closed_loops[0].commits_per_second * $width | round) keys/s"'
+      for shape in commits:1 commits:5 peer-write:1; do
+        workload=${shape%:*} width=${shape#*:}
+        "$binary" bench --workload "$workload" --keys 100000 --keys-per-transaction "$width" --value-bytes 100 --rate 1 --warmup 0s --duration 3s --closed-loop 1024 2>/dev/null |
+          jq -r --arg name "$workload" --argjson width "$width" '"\($name) with \($width) keys: \(.closed_loops[0].commits_per_second * $width | round) keys/s"'
       done ;;
     rates)
       print_rate import "$directory/items.jsonl" --rate-per-shard 0
