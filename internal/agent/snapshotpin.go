@@ -14,7 +14,7 @@ import (
 // maxSnapshotPins bounds the pins of a shard. Each costs one pre-image per key that is written.
 const maxSnapshotPins = 4
 
-// pinRequest implements the actions PROBE (S7), PIN (S1) and RELEASE (S6).
+// pinRequest implements the actions PROBE (S7), PIN (S1), RENEW and RELEASE (S6).
 type pinRequest struct {
 	request
 	body       *message.SnapshotRequest
@@ -34,7 +34,7 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 
 func validateSnapshot(body *message.SnapshotRequest) error {
 	switch action := body.GetAction(); {
-	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_RELEASE:
+	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_RENEW:
 		return fmt.Errorf("snapshot action %d is unknown", action)
 	case action == message.SnapshotRequest_SCAN && (body.Limit == 0 || body.Limit > record.MaxRequestKeys):
 		return fmt.Errorf("limit %d is outside 1 to MaxRequestKeys %d", body.Limit, record.MaxRequestKeys)
@@ -57,7 +57,7 @@ func (r *pinRequest) advance() {
 	switch r.body.Action {
 	case message.SnapshotRequest_PROBE:
 		isStored = a.storedShard.IdHorizonMs >= r.body.IdHorizonMs
-	case message.SnapshotRequest_PIN:
+	case message.SnapshotRequest_PIN, message.SnapshotRequest_RENEW:
 		if !r.requirePin(a.proposedShard, snapshotTs) {
 			return
 		}
@@ -84,10 +84,12 @@ func (r *pinRequest) proposeChange() bool {
 		}
 	case hasPin(a.proposedShard, body.SnapshotTs):
 		a.proposePin(body) // The next write of the shard record stores the lease.
+	case body.Action == message.SnapshotRequest_RENEW:
 	case a.clock.Read() >= body.SnapshotTs: // S1
 		a.countPath(pathPinRefused)
 	case len(a.proposedShard.SnapshotPins) >= maxSnapshotPins:
-		r.fail(&message.Failure{Reason: message.Failure_INVALID, Detail: fmt.Sprintf("%d snapshots are already pinned, which is the limit", maxSnapshotPins)})
+		detail := fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied or its lease expires", maxSnapshotPins)
+		r.fail(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 		return false
 	default:
 		a.proposePin(body)

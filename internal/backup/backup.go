@@ -38,8 +38,10 @@ func (c *Cluster) WriteBackup(ctx context.Context, directory string, shards Shar
 	var err error
 	switch {
 	case options.Resume:
+		w.isCopied = w.hasShardFile
 		err = w.resumeBackup(ctx, selected)
 	case len(selected) < c.shardCount: // Other processes may use the snapshot, so it cannot be replaced.
+		w.isCopied = w.hasShardFile
 		err = w.startBackup(ctx, selected)
 	default:
 		err = w.repeatAfterLoss(func() error {
@@ -119,10 +121,12 @@ func (w *backupWriter) resumeBackup(ctx context.Context, shards []int) error {
 }
 
 func (w *backupWriter) listMissingShards(shards []int) []int {
-	return slices.DeleteFunc(shards, func(shard int) bool {
-		_, err := os.Stat(getShardPath(w.directory, shard))
-		return err == nil
-	})
+	return slices.DeleteFunc(shards, w.hasShardFile)
+}
+
+func (w *backupWriter) hasShardFile(shard int) bool {
+	_, err := os.Stat(getShardPath(w.directory, shard))
+	return err == nil
 }
 
 func (w *backupWriter) writeShardFile(ctx context.Context, shard int) error {
@@ -131,6 +135,9 @@ func (w *backupWriter) writeShardFile(ctx context.Context, shard int) error {
 		return err
 	}
 	defer file.closeFile()
+	if w.hasShardFile(shard) { // Another process has copied it meanwhile.
+		return os.Remove(file.Name())
+	}
 	chain := w.snapshot.getFirstChecksum(shard)
 	err = w.scanShard(ctx, shard, "", func(page *message.SnapshotReply) error {
 		if len(page.Items) == 0 {

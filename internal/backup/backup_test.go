@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/router"
@@ -120,6 +122,61 @@ func TestShardRangesShareOneSnapshotAcrossTakeovers(t *testing.T) {
 	require.NoError(t, target.restoreBackup(t.Context(), path, newOptions()))
 	require.Equal(t, lines, target.exportLines())
 	source.waitUntilPreImagesAreDeleted()
+}
+
+func TestOverlappingRangesCopyEachShardOnce(t *testing.T) {
+	t.Parallel()
+	source, target, lines, path := startCluster(t, 3), startCluster(t, 1), generateLines(150), t.TempDir()
+	source.importLines(lines)
+	_, err := source.WriteBackup(t.Context(), path, ShardRange{0, 0}, newOptions())
+	require.NoError(t, err)
+	options, result := newResumeOptions(), make(chan error, 1)
+	options.Rate, options.Concurrency = 20, 1
+	go func() {
+		_, err := source.WriteBackup(t.Context(), path, source.getAllShards(), options)
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return mayExist(getShardPath(path, 1) + partialSuffix) }, testTimeout, time.Millisecond)
+	_, err = source.WriteBackup(t.Context(), path, ShardRange{2, 2}, newResumeOptions())
+	require.NoError(t, errors.Join(err, <-result))
+	require.NoError(t, target.restoreBackup(t.Context(), path, newOptions()))
+	require.Equal(t, lines, target.exportLines())
+}
+
+func TestResumptionOnErasedClusterPinsNothing(t *testing.T) {
+	t.Parallel()
+	source, erased, path := startCluster(t, 2), startCluster(t, 2), t.TempDir()
+	_, err := source.callAllShards(t.Context(), testTimeout, hlc.ConvertDuration(time.Hour), &message.SnapshotRequest{})
+	require.NoError(t, err)
+	_, err = source.WriteBackup(t.Context(), path, ShardRange{0, 0}, newOptions())
+	require.NoError(t, err)
+	var snapshot Snapshot
+	require.NoError(t, readJSONFile(filepath.Join(path, incompleteManifestName), &snapshot))
+	_, err = erased.callShard(t.Context(), testTimeout, 1, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RENEW, SnapshotTs: snapshot.Timestamp})
+	require.ErrorIs(t, err, ErrSnapshotLost)
+	_, err = erased.WriteBackup(t.Context(), path, erased.getAllShards(), newResumeOptions())
+	require.ErrorIs(t, err, ErrSnapshotLost)
+}
+
+func TestLostSnapshotIsReplaced(t *testing.T) {
+	t.Parallel()
+	source, target, lines, path := startCluster(t, 2), startCluster(t, 1), generateLines(100), t.TempDir()
+	source.importLines(lines)
+	options, result := newOptions(), make(chan error, 1)
+	options.Rate, options.Concurrency = 40, 1
+	go func() {
+		_, err := source.WriteBackup(t.Context(), path, source.getAllShards(), options)
+		result <- err
+	}()
+	var first Snapshot
+	require.Eventually(t, func() bool { return readJSONFile(filepath.Join(path, incompleteManifestName), &first) == nil }, testTimeout, time.Millisecond)
+	_, err := source.callShard(t.Context(), testTimeout, 1, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: first.Timestamp})
+	require.NoError(t, errors.Join(err, <-result))
+	second, err := OpenDirectory(path)
+	require.NoError(t, err)
+	require.Greater(t, second.Timestamp, first.Timestamp)
+	require.NoError(t, target.restoreBackup(t.Context(), path, newOptions()))
+	require.Equal(t, lines, target.exportLines())
 }
 
 // changeAllKeys deletes half of the keys of generateLines, changes the others, and adds as many.

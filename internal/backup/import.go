@@ -42,6 +42,9 @@ func Import(ctx context.Context, client *jubilee.Client, path string, policy Con
 	if err != nil {
 		return Result{}, err
 	}
+	if validation.ItemCount == 0 {
+		return Result{}, fmt.Errorf("%w: the file has no items", ErrInvalidInput)
+	}
 	l := newLoader(client, "import", input.digest, policy, options)
 	return l.runLoad(ctx, validation, func() error { return nil }, func() error { return l.loadLines(ctx, input) })
 }

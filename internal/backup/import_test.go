@@ -51,6 +51,7 @@ func TestImportNamesTheInvalidLineAndWritesNothing(t *testing.T) {
 	for line, expected := range map[string]string{
 		`[{"key":"a","value":"secret"}]`:                                  "one JSON object per line",
 		`{"key":"a","value":"secret"`:                                     "does not end on this line",
+		"{\"key\":\"a\",\"value\":\"secret\"}\r{}":                        "not with CR alone",
 		`{"key":"a","value":"secret"},`:                                   "invalid JSON at byte 29",
 		"{\"key\":\"a\",\"value\":\"secret\xe9\"}":                        "invalid UTF-8",
 		`{"key":"a","key":"b","value":"secret"}`:                          "duplicate",
@@ -75,6 +76,8 @@ func TestImportNamesTheInvalidLineAndWritesNothing(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "secret")
 	}
+	_, err := Import(t.Context(), c.client, writeTemporaryFile(t, "\n"), ConflictFail, newOptions().Options)
+	require.ErrorContains(t, err, "no items")
 	require.Empty(t, c.listStoreKeys(record.DataKeyPrefix))
 }
 

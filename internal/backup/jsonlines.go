@@ -131,6 +131,9 @@ func parseLine(line []byte) (jubilee.Write, error) {
 	}
 	var item jsonItem
 	if err := json.Unmarshal(line, &item, json.RejectUnknownMembers(true)); err != nil {
+		if bytes.Contains(line, []byte("}\r")) {
+			return jubilee.Write{}, errors.New("lines must end with LF or CRLF, not with CR alone")
+		}
 		return jubilee.Write{}, explainJSONError(err)
 	}
 	value, fields := item.ValueBase64, item.FieldsBase64

@@ -48,6 +48,8 @@ type snapshotReader struct {
 	options  SnapshotOptions
 	meter    *meter
 	snapshot Snapshot
+	// isCopied is set if other processes may share the snapshot. It reports whether one has copied shard.
+	isCopied func(shard int) bool
 }
 
 // pinSnapshot implements S1. The snapshot has every commit that was acknowledged before the call.
@@ -66,7 +68,7 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 		if highest.ClusterTimeMs == 0 {
 			r.snapshot.Time = probeTime.UTC()
 		}
-		if _, err = r.callAllShards(ctx, r.options.Timeout, 0, r.newPinRequest(lead)); err == nil {
+		if _, err = r.callAllShards(ctx, r.options.Timeout, 0, r.newLeaseRequest(message.SnapshotRequest_PIN, lead)); err == nil {
 			// An earlier scan would make the clocks jump, which aborts the commits in progress.
 			err = sleepContext(ctx, time.Until(probeTime.Add(lead+lead/16)))
 		}
@@ -82,8 +84,8 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 	}
 }
 
-func (r *snapshotReader) newPinRequest(lead time.Duration) *message.SnapshotRequest {
-	return &message.SnapshotRequest{Action: message.SnapshotRequest_PIN, SnapshotTs: r.snapshot.Timestamp, LeaseMs: uint32((lead + r.options.Lease).Milliseconds())}
+func (r *snapshotReader) newLeaseRequest(action message.SnapshotRequest_Action, lead time.Duration) *message.SnapshotRequest {
+	return &message.SnapshotRequest{Action: action, SnapshotTs: r.snapshot.Timestamp, LeaseMs: uint32((lead + r.options.Lease).Milliseconds())}
 }
 
 // adoptSnapshot continues with the snapshot that the file at path names.
@@ -150,7 +152,7 @@ func (r *snapshotReader) copyShards(ctx context.Context, shards []int, copyShard
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	if errors.Is(err, ErrSnapshotLost) {
+	if errors.Is(err, ErrSnapshotLost) && r.isCopied == nil {
 		r.releaseSnapshot(ctx)
 	}
 	return err
@@ -158,7 +160,8 @@ func (r *snapshotReader) copyShards(ctx context.Context, shards []int, copyShard
 
 func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(error)) {
 	for ctx.Err() == nil {
-		if _, err := r.callShard(ctx, r.options.Timeout, shard, 0, r.newPinRequest(0)); errors.Is(err, ErrSnapshotLost) && ctx.Err() == nil {
+		_, err := r.callShard(ctx, r.options.Timeout, shard, 0, r.newLeaseRequest(message.SnapshotRequest_RENEW, 0))
+		if errors.Is(err, ErrSnapshotLost) && ctx.Err() == nil && (r.isCopied == nil || !r.isCopied(shard)) {
 			onLoss(err)
 		}
 		interval := min(r.options.Lease/4, maxRenewalInterval)

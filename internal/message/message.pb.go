@@ -144,6 +144,8 @@ const (
 	// Reads the items above start_after at snapshot_ts, from at most `limit` data records.
 	SnapshotRequest_SCAN    SnapshotRequest_Action = 2
 	SnapshotRequest_RELEASE SnapshotRequest_Action = 3
+	// PIN, but only of a snapshot that is pinned.
+	SnapshotRequest_RENEW SnapshotRequest_Action = 4
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -153,12 +155,14 @@ var (
 		1: "PIN",
 		2: "SCAN",
 		3: "RELEASE",
+		4: "RENEW",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
 		"PROBE":   0,
 		"PIN":     1,
 		"SCAN":    2,
 		"RELEASE": 3,
+		"RENEW":   4,
 	}
 )
 
@@ -1874,7 +1878,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"_\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xa1\x02\n" +
+	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xac\x02\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -1883,12 +1887,13 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vstart_after\x18\x04 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\"\n" +
-	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\"3\n" +
+	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\">\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
 	"\x04SCAN\x10\x02\x12\v\n" +
-	"\aRELEASE\x10\x03\"\xab\x01\n" +
+	"\aRELEASE\x10\x03\x12\t\n" +
+	"\x05RENEW\x10\x04\"\xab\x01\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
