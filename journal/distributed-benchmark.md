@@ -20,7 +20,7 @@ batches of one shard, which is one request for 100 keys. This is calculated; it 
 
 | option | verdict |
 |---|---|
-| Copy all files to one machine | 30 GB to move and about 150 GB of memory (calculated). |
+| Copy all files to one machine | 45 GB to move and about 150 GB of memory (calculated). |
 | Check each process's file alone | Every key has writers in every process. |
 | Split by time | A read needs the last write of its key, however old. |
 | Split by key, each part alone | Misses atomicity and causality, which relate different keys. |

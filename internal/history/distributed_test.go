@@ -156,7 +156,7 @@ func TestPeersAgreeWithOneProcess(t *testing.T) {
 			continue
 		}
 		require.Len(t, actual.Violations, len(expected.Violations), "seed %d", seed)
-		actual.Violations = expected.Violations
+		actual.Violations, actual.MovedSessionCount = expected.Violations, 0
 		require.Equal(t, expected, actual, "seed %d", seed)
 		violatingCount += min(1, actual.ViolationCount)
 	}
@@ -171,6 +171,7 @@ func TestFloorFollowsASessionThroughEveryPeer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, report.ViolationCount)
 	require.Equal(t, Causality, report.Violations[0].Promise)
+	require.Equal(t, 3, report.MovedSessionCount)
 }
 
 func TestIDAtTwoPeersGivesNoVerdict(t *testing.T) {

@@ -158,6 +158,9 @@ func (c *checker) loadEvents(ctx context.Context) error {
 				c.sessions.addRecord(worker, mixBits(session.session^uint64(session.process)<<32),
 					sessionRecord{session, event.Invoke, event.Return, index})
 			}
+			if event.Source.Session != 0 && event.Source.Process != frame.file.options.Process {
+				c.counts[worker].MovedSessionCount++
+			}
 			if c.hasRemoteKeys {
 				c.counts[worker].accessCount += len(elementOffsets)
 			} else {

@@ -60,6 +60,8 @@ type Report struct {
 	// that the reads of a closure and the order within the session are not checked.
 	CrashedProcessCount int `json:"crashed_processes"`
 	RecoveredCount      int `json:"recovered_transactions"`
+	// MovedSessionCount counts the hand-offs of a session from one process to another.
+	MovedSessionCount int `json:"moved_sessions"`
 	// The clock errors bound how far a recorded time may be from true time. They are 0 for one file.
 	MedianClockErrorMs float64 `json:"clock_error_median_ms"`
 	MaxClockErrorMs    float64 `json:"clock_error_max_ms"`
@@ -78,6 +80,7 @@ func (r *Report) addCounts(other *Report) {
 	r.WrittenKeyCount += other.WrittenKeyCount
 	r.ReadBackKeyCount += other.ReadBackKeyCount
 	r.CrashedProcessCount += other.CrashedProcessCount
+	r.MovedSessionCount += other.MovedSessionCount
 	r.RecoveredCount += other.RecoveredCount
 	r.ViolationCount += other.ViolationCount
 }
@@ -122,7 +125,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "%d of %d written keys read back; %d unknown transactions; %d observations checked in part",
 		r.ReadBackKeyCount, r.WrittenKeyCount, r.UnknownCount, r.SkippedCount)
 	if r.MaxClockErrorMs > 0 {
-		fmt.Fprintf(&text, "\nclock error bound: median %.2f ms, max %.2f ms", r.MedianClockErrorMs, r.MaxClockErrorMs)
+		fmt.Fprintf(&text, "\nclock error bound: median %.2f ms, max %.2f ms; %d sessions moved between processes",
+			r.MedianClockErrorMs, r.MaxClockErrorMs, r.MovedSessionCount)
 	}
 	if r.CrashedProcessCount > 0 {
 		fmt.Fprintf(&text, "\n%d processes crashed; %d transactions recovered from their requests", r.CrashedProcessCount, r.RecoveredCount)
