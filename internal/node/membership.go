@@ -32,8 +32,8 @@ type membership struct {
 
 	// isCurrent is set once the node has compared its table with the controller's, or with those of
 	// enough nodes. Before that, the store starts no shard whose replicas have empty disks.
-	isCurrent atomic.Bool
-	mutex     sync.Mutex
+	isCurrent, hasAskedSeeds atomic.Bool
+	mutex                    sync.Mutex
 	// comparedNodes holds the nodes whose version was not newer than this node's.
 	comparedNodes map[topology.NodeID]bool
 }
@@ -137,9 +137,11 @@ func (n *Node) savePlacements(ctx context.Context) {
 	}
 }
 
-// compareVersions asks the gossip neighbors for newer tables until the node's table counts as current.
+// compareVersions asks the seeds, and then the gossip neighbors, for newer tables until the node's table counts as current.
 func (n *Node) compareVersions(ctx context.Context) {
 	m := &n.membership
+	m.follower.FetchFromAllSeeds(ctx)
+	m.hasAskedSeeds.Store(true)
 	for interval := minComparisonInterval; !m.isCurrent.Load(); interval = min(2*interval, maxComparisonInterval) {
 		for _, neighbor := range n.gossiper.GetNeighbors() {
 			n.transport.Send(neighbor, transport.ChannelPlacement, m.follower.NewRequest(), nil)
@@ -165,7 +167,7 @@ func (n *Node) recordComparison(peer topology.NodeID) {
 			comparedCount++
 		}
 	}
-	if comparedCount >= min(len(neighbors), max(topology.ReplicaCount, len(neighbors)/2+1)) {
+	if m.hasAskedSeeds.Load() && comparedCount >= min(len(neighbors), max(topology.ReplicaCount, len(neighbors)/2+1)) {
 		m.isCurrent.Store(true)
 	}
 }
@@ -186,7 +188,7 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 // answerProbe returns the node's report to the controller.
 func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 	current := n.GetPlacement()
-	if probe.Version <= current.GetVersion() {
+	if n.membership.hasAskedSeeds.Load() && probe.Version <= current.GetVersion() {
 		n.membership.isCurrent.Store(true)
 	}
 	status := n.store.Load().GetStatus()

@@ -259,6 +259,15 @@ func (f *Follower) Fetch(ctx context.Context) error {
 	return f.fetchFromAddresses(ctx, addresses)
 }
 
+// FetchFromAllSeeds returns when every seed has answered or failed.
+func (f *Follower) FetchFromAllSeeds(ctx context.Context) {
+	var fetches sync.WaitGroup
+	for _, address := range f.config.Cluster.Seeds {
+		fetches.Go(func() { _ = f.fetchFromAddress(ctx, address) })
+	}
+	fetches.Wait()
+}
+
 func (f *Follower) fetchFromAddresses(ctx context.Context, addresses []string) (err error) {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()

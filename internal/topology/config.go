@@ -28,6 +28,8 @@ const (
 	MinIDRetention = 5 * time.Second
 	// MaxNodeID is the largest ID of a storage node or coordinator.
 	MaxNodeID = 1<<16 - 1
+
+	maxSeedCount = 32
 )
 
 // NodeID identifies a storage node or a coordinator. Each kind has its own IDs, from 1 to MaxNodeID.
@@ -139,6 +141,12 @@ func (c *Config) Validate() error {
 	}
 	if err := c.Store.validate(c.ShardCount); err != nil {
 		return err
+	}
+	if len(c.Seeds) > maxSeedCount {
+		return fmt.Errorf("seeds has %d addresses, above the limit %d", len(c.Seeds), maxSeedCount)
+	}
+	if c.Store != nil && len(c.Seeds) > 0 {
+		return errors.New("seeds must be absent with store: a cluster with an outside store has a fixed membership")
 	}
 	for index, address := range c.Seeds {
 		if !isValidAddress(address) || (Node{Address: address}).GetHost() == "" {

@@ -3,6 +3,7 @@ package placementtest
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -46,6 +47,10 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "jubilee.example/jubilee/cmd/jubilee").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build jubilee: %v\n%s", err, output))
 	}
+	// The tests mostly wait for rate-limited moves, so several fit on one core.
+	if err := flag.Set("test.parallel", "5"); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
@@ -81,9 +86,12 @@ func startCluster(t *testing.T, shardCount int, zones ...string) *testCluster {
 	c.admin, err = admin.NewClient(cluster.Config)
 	require.NoError(t, err)
 	c.client = c.openClient(cluster.ConfigPath)
-	for index := range shardCount * markersPerShard {
-		key, value := getMarker(index)
-		_, err := c.client.NewSession().Commit(ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue(key, value)}})
+	for firstIndex := 0; firstIndex < shardCount*markersPerShard; firstIndex += markersPerShard {
+		var request jubilee.CommitRequest
+		for offset := range markersPerShard {
+			request.Writes = append(request.Writes, jubilee.PutValue(getMarker(firstIndex+offset)))
+		}
+		_, err := c.client.NewSession().Commit(ctx, request)
 		require.NoError(t, err)
 	}
 	return c
@@ -143,7 +151,7 @@ func (c *testCluster) runUnderLoad(transactionTimeout time.Duration, scenario fu
 			for isFirst := true; isFirst || !isDone.Load(); isFirst = false {
 				result, err := bench.Run(c.ctx, bench.Options{
 					Workload: workload.Config{Name: "boards", KeyCount: 500, MemberCount: 100}, ConfigPath: c.ConfigPath, Via: via,
-					Rate: 150, Duration: 8 * time.Second, Timeout: transactionTimeout, OnTimedRunStart: reportStart,
+					Rate: 150, Duration: 5 * time.Second, Timeout: transactionTimeout, OnTimedRunStart: reportStart,
 				})
 				if !assert.NoError(c.t, err, via) || !assert.Positive(c.t, result.SucceededCount) {
 					return

@@ -117,7 +117,7 @@ func TestCrashesDuringReplace(t *testing.T) {
 // The dead node is the first controller. With it gone, each further crash stops the shards that it
 // shared with the victim, until the victim has restarted.
 func TestCrashesDuringRebuild(t *testing.T) {
-	c := startCluster(t, 12, "", "", "", "")
+	c := startCluster(t, 16, "", "", "", "")
 	c.runUnderLoad(crashTransactionTimeout, func() {
 		c.runNodeCommand("configure", "--dead-node-timeout=5s")
 		c.waitUntilFinal()
@@ -129,12 +129,12 @@ func TestCrashesDuringRebuild(t *testing.T) {
 		for _, victimRole := range []role{roleTarget, roleLeader, roleController} {
 			require.NoError(t, c.getNode(c.findNodeInMove(victimRole)).Restart())
 		}
-		require.Equal(t, map[topology.NodeID]int{2: 12, 3: 12, 4: 12}, c.waitUntilFinal())
+		require.Equal(t, map[topology.NodeID]int{2: 16, 3: 16, 4: 16}, c.waitUntilFinal())
 
 		// The node returns with an empty disk and the initial table.
 		require.NoError(t, c.getNode(1).Start())
 		c.waitForStatus("the node is alive", func(status *admin.ClusterStatus) bool { return !status.Nodes[0].IsDead })
-		require.Equal(t, []int{9, 9, 9, 9}, slices.Collect(maps.Values(c.waitUntilFinal())))
+		require.Equal(t, []int{12, 12, 12, 12}, slices.Collect(maps.Values(c.waitUntilFinal())))
 	})
 }
 

@@ -57,6 +57,21 @@ func TestClientsFollowTheReplacementOfEveryNode(t *testing.T) {
 	require.NotContains(t, seedConfig, c.getNode(1).Address)
 	seedConfigPath := filepath.Join(c.Directory, "seeds.yaml")
 	require.NoError(t, os.WriteFile(seedConfigPath, []byte(seedConfig), 0o600))
+
+	// The removed nodes return with empty disks, and with a file that still lists them as the replicas.
+	mixedConfig := *c.Config
+	mixedConfig.Seeds = []string{c.getNode(1).Address, c.getNode(6).Address}
+	content, err := mixedConfig.Encode()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, "mixed.yaml"), content, 0o600))
+	for _, node := range c.StorageNodes[:3] {
+		require.NoError(t, node.Wipe())
+		node.Command[slices.Index(node.Command, c.ConfigPath)] = filepath.Join(c.Directory, "mixed.yaml")
+	}
+	for _, node := range c.StorageNodes[:3] {
+		require.NoError(t, node.Start())
+	}
+	c.checkMarkers(c.openClient(c.ConfigPath))
 	for _, node := range c.StorageNodes {
 		require.NoError(t, node.Kill())
 	}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	up := startUp(t, directory, "--coordinators=0", "--shards=3")
+	runNode := func(expectedExitCode int, arguments ...string) processOutput {
+		t.Helper()
+		return runBinary(t, expectedExitCode, "", append(append([]string{"node"}, arguments...), "--config", up.Config)...)
+	}
+	up.runClient(t, exitSuccess, "", "put", "card", "hello")
+	for expected, arguments := range map[string][]string{
+		"2 active nodes, below the minimum 3":       {"remove", "1"},
+		"has no node with id 9":                     {"drain", "9"},
+		"has no node with id 0":                     {"replace", "0", "127.0.0.1:1"},
+		"is not host:port":                          {"add", "127.0.0.1:0"},
+		"only one may stop at a time":               {"wait-stoppable", "1", "2"},
+		"--dead-node-timeout 1ms is below the mini": {"configure", "--dead-node-timeout=1ms"},
+	} {
+		require.Contains(t, runNode(exitUsage, arguments...).stderr, expected)
+	}
+	require.NoFileExists(t, filepath.Join(directory, "credentials", "storage-4.key"))
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address := listener.Addr().String()
+	require.NoError(t, listener.Close())
+	keyPath := filepath.Join(directory, "credentials", "ca.key")
+	require.NoError(t, os.Rename(keyPath, keyPath+".offline"))
+	require.Contains(t, runNode(exitUsage, "replace", "1", address).stderr, "load CA key")
+	require.NoError(t, os.Rename(keyPath+".offline", keyPath))
+	for range 2 {
+		require.JSONEq(t, fmt.Sprintf(`{"nodes": [{"id": 4, "address": %q, "zone": "b"}]}`, address), runNode(exitSuccess, "replace", "1", address+"@b", "--json").stdout)
+	}
+	require.Contains(t, runNode(exitFailure, "wait-balanced", "--timeout=1ms").stderr, "deadline exceeded")
+	require.Contains(t, up.runClient(t, exitSuccess, "", "status").stdout, "leaving")
+
+	require.NoError(t, up.process.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, up.process.Wait())
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "storage-4"), 0o700))
+	up = startUp(t, directory)
+	require.Len(t, up.StorageNodes, 4)
+	runNode(exitSuccess, "wait-balanced")
+	require.Contains(t, runNode(exitUsage, "activate", "1").stderr, "node 1 was removed")
+
+	// Node 4 moves to another address with its data.
+	killUpNode(t, up.StorageNodes[3])
+	listener, err = net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	runNode(exitSuccess, "set-address", "4", listener.Addr().String())
+	command := up.StorageNodes[3].Command
+	startProcessGroup(t, exec.Command(command[0], append(command[1:], "--listen-address", listener.Addr().String())...))
+	runNode(exitSuccess, "wait-stoppable", "2")
+	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "hello")
+}
