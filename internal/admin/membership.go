@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,31 +119,51 @@ func (c *Client) AddNode(ctx context.Context, node topology.Node, replacedID top
 	return c.GetPlacement().GetNode(node.ID)
 }
 
-// waitForController polls the controller until isDone returns true for its status and its table.
-func (c *Client) waitForController(ctx context.Context, isDone func(*ControllerStatus, *topology.Placement) bool) error {
+// checkController returns an error unless isDone returns true for the controller's status and its table.
+func (c *Client) checkController(ctx context.Context, isDone func(*ControllerStatus, *topology.Placement) bool) error {
 	request := &Request{Body: &Request_GetStatus{GetStatus: &StatusOptions{}}}
+	reply, err := c.askController(ctx, request, func(reply *Reply) bool { return reply.Status.GetController() != nil })
+	if err != nil {
+		return err
+	}
+	if current := c.GetPlacement(); reply.Status.PlacementVersion != current.GetVersion() || !isDone(reply.Status.Controller, current) {
+		return fmt.Errorf("the controller reports %q", reply.Status.Controller.PendingWork)
+	}
+	return nil
+}
+
+// WaitUntilBalanced waits until the controller has nothing left to do, and every node with replicas answers.
+func (c *Client) WaitUntilBalanced(ctx context.Context) error {
 	return repeatUntilSuccess(ctx, func() error {
-		reply, err := c.askController(ctx, request, func(reply *Reply) bool { return reply.Status.GetController() != nil })
-		if err != nil {
+		if err := c.checkController(ctx, func(status *ControllerStatus, _ *topology.Placement) bool { return status.PendingWork == "" }); err != nil {
 			return err
 		}
-		if current := c.GetPlacement(); reply.Status.PlacementVersion != current.GetVersion() || !isDone(reply.Status.Controller, current) {
-			return fmt.Errorf("the controller reports %q", reply.Status.Controller.PendingWork)
+		// The controller notices a failure only seconds later.
+		current := c.GetPlacement()
+		holders := slices.DeleteFunc(slices.Clone(current.GetNodes()), func(node topology.Node) bool { return len(current.GetShards(node.ID)) == 0 })
+		for _, report := range c.querySomeNodes(ctx, holders, nil, func(*NodeStatus) {}) {
+			if report.Error != "" {
+				return errors.New(report.Error)
+			}
 		}
-		return nil
+		return c.checkUnchanged(current)
 	})
 }
 
-// WaitUntilBalanced waits until the controller has nothing left to do, and every active node is in service.
-func (c *Client) WaitUntilBalanced(ctx context.Context) error {
-	return c.waitForController(ctx, func(status *ControllerStatus, _ *topology.Placement) bool { return status.PendingWork == "" })
+func (c *Client) checkUnchanged(previous *topology.Placement) error {
+	if c.GetPlacement() != previous {
+		return errors.New("the placement table is changing")
+	}
+	return nil
 }
 
 // WaitUntilEmpty waits until the nodes have no replicas, and those that are leaving are removed.
 func (c *Client) WaitUntilEmpty(ctx context.Context, nodes []topology.NodeID) error {
-	return c.waitForController(ctx, func(_ *ControllerStatus, current *topology.Placement) bool {
-		return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool {
-			return len(current.GetShards(node)) > 0 || topology.FindNode(current.GetTable(), node).GetState() == topologypb.Node_LEAVING
+	return repeatUntilSuccess(ctx, func() error {
+		return c.checkController(ctx, func(_ *ControllerStatus, current *topology.Placement) bool {
+			return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool {
+				return len(current.GetShards(node)) > 0 || topology.FindNode(current.GetTable(), node).GetState() == topologypb.Node_LEAVING
+			})
 		})
 	})
 }
@@ -151,7 +172,7 @@ func (c *Client) WaitUntilEmpty(ctx context.Context, nodes []topology.NodeID) er
 // them can recover when it restarts.
 func (c *Client) WaitUntilStoppable(ctx context.Context, nodes []topology.NodeID) error {
 	return repeatUntilSuccess(ctx, func() error {
-		if err := c.FetchPlacement(ctx); err != nil {
+		if err := c.FetchPlacement(ctx); err != nil && c.GetPlacement().GetVersion() <= topology.InitialVersion {
 			return err
 		}
 		current := c.GetPlacement()
@@ -164,10 +185,7 @@ func (c *Client) WaitUntilStoppable(ctx context.Context, nodes []topology.NodeID
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		reports := c.querySomeNodes(attemptContext, peers, nil, func(*NodeStatus) {})
-		if c.GetPlacement() != current {
-			return errors.New("the placement table is changing")
-		}
-		return checkStoppable(current, reports, nodes)
+		return cmp.Or(c.checkUnchanged(current), checkStoppable(current, reports, nodes))
 	})
 }
 

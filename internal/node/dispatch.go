@@ -74,6 +74,7 @@ func (o *outbox) SendReply(to agent.Address, reply *message.Message) {
 func (o *outbox) Flush() { o.batch.Flush() }
 
 func (n *Node) handleUnreachableNode(peer topology.NodeID) {
+	n.membership.controller.HandleConnectionLoss(peer)
 	if store := n.store.Load(); store != nil {
 		store.HandlePeerLoss(storage.NodeID(peer))
 	}

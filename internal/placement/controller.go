@@ -88,6 +88,13 @@ func (c *Controller) HandleReport(from topology.NodeID, message *topologypb.Mess
 	}
 }
 
+// HandleConnectionLoss probes node at once, since its process may have ended. It does not block.
+func (c *Controller) HandleConnectionLoss(node topology.NodeID) {
+	if active := c.monitor.Load(); active != nil {
+		active.requestProbe(node)
+	}
+}
+
 // Run controls the placement whenever the node is the leader, until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
 	for {
@@ -118,7 +125,7 @@ func (c *Controller) runWhileLeader(ctx context.Context) {
 		}
 		if isLoaded = err == nil; isLoaded {
 			c.sendProbes(active)
-			if active.takePlanRequest() {
+			if status := c.GetStatus(); active.takePlanRequest(status == nil || status.PendingWork != "") {
 				err = c.executePlan(ctx, active.getObservation())
 			}
 		}
@@ -137,11 +144,13 @@ func (c *Controller) runWhileLeader(ctx context.Context) {
 func (c *Controller) sendProbes(active *monitor) {
 	current := c.config.Follower.GetPlacement()
 	probe := &topologypb.Message{Version: current.GetVersion(), RequestsReport: true}
+	var batch transport.Batch
+	defer batch.Flush()
 	for _, node := range active.advance(current) {
 		if node == c.config.NodeID {
 			active.recordReport(node, c.config.AnswerProbe(probe))
 		} else {
-			c.config.Network.Send(node, transport.ChannelPlacement, probe, nil)
+			c.config.Network.Send(node, transport.ChannelPlacement, probe, &batch)
 		}
 	}
 }

@@ -88,7 +88,7 @@ func TestControllerRestoresATableThatTheStoreHasLost(t *testing.T) {
 }
 
 func TestMonitorProbesRarelyAndNoticesSilence(t *testing.T) {
-	const nodeCount, silentNode, duration = 400, 7, time.Minute
+	const nodeCount, silentNode, duration = 400, 7, 2 * time.Minute
 	current, active, probeCount := newModel(t, 1, nodeCount, 2000, 1).current, newMonitor(), 0
 	for range duration / tickInterval {
 		for _, node := range active.advance(current) {
@@ -97,7 +97,7 @@ func TestMonitorProbesRarelyAndNoticesSilence(t *testing.T) {
 			}
 		}
 	}
-	require.Less(t, probeCount, 100*int(duration/time.Second))
+	require.Less(t, probeCount, 30*int(duration/time.Second))
 	health := active.getObservation().Health
 	require.True(t, health[1].IsInService)
 	require.Equal(t, Health{Duration: duration - tickInterval}, health[silentNode+1], "the node has a disk failure")

@@ -15,7 +15,9 @@ import (
 const (
 	// maxProbeInterval separates the probes of a node, and the plans, of an idle cluster. A fifth of
 	// the dead node timeout replaces it if that is shorter.
-	maxProbeInterval = 5 * time.Second
+	maxProbeInterval = 20 * time.Second
+	// busyPlanInterval separates the plans while work is pending, which may wait for a timeout.
+	busyPlanInterval = 2 * time.Second
 	// suspectProbeInterval applies to a node that is recovering, or has not answered and is not dead.
 	suspectProbeInterval = 600 * time.Millisecond
 	// replyTimeout is how long a node may leave its probes unanswered and still count as in service.
@@ -35,12 +37,12 @@ type nodeRecord struct {
 // monitor schedules the probes of an active Controller and collects the reports. Its clock counts
 // ticks, so that a controller that was paused does not conclude that all nodes are dead.
 type monitor struct {
-	mutex           sync.Mutex
-	now, nextPlanAt time.Duration
-	placement       *topology.Placement
-	movingNodes     map[topology.NodeID]bool // The holders of the shards that are moving.
-	records         map[topology.NodeID]*nodeRecord
-	convergences    map[int]Convergence
+	mutex                      sync.Mutex
+	now, plannedAt, nextPlanAt time.Duration
+	placement                  *topology.Placement
+	movingNodes                map[topology.NodeID]bool // The holders of the shards that are moving.
+	records                    map[topology.NodeID]*nodeRecord
+	convergences               map[int]Convergence
 }
 
 func newMonitor() *monitor { return &monitor{convergences: map[int]Convergence{}} }
@@ -84,6 +86,9 @@ func (m *monitor) setPlacement(current *topology.Placement) {
 		records[node.ID] = cmp.Or(m.records[node.ID], &nodeRecord{changedAt: m.now})
 	}
 	m.placement, m.records, m.movingNodes, m.nextPlanAt = current, records, map[topology.NodeID]bool{}, 0
+	for _, record := range records { // The dead node timeout may have become shorter.
+		record.nextProbeAt = min(record.nextProbeAt, m.now+m.getProbeInterval()*5/4)
+	}
 	for index, shard := range current.GetTable().Shards {
 		if shard.Move == nil {
 			delete(m.convergences, index)
@@ -120,6 +125,14 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 	}
 }
 
+func (m *monitor) requestProbe(node topology.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if record := m.records[node]; record != nil {
+		record.nextProbeAt = 0
+	}
+}
+
 func (m *monitor) requestPlan() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -127,13 +140,13 @@ func (m *monitor) requestPlan() {
 }
 
 // takePlanRequest reports whether anything has happened, or enough time has passed, since it last reported true.
-func (m *monitor) takePlanRequest() bool {
+func (m *monitor) takePlanRequest(hasPendingWork bool) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.now < m.nextPlanAt {
+	if m.now < m.nextPlanAt && (!hasPendingWork || m.now < m.plannedAt+busyPlanInterval) {
 		return false
 	}
-	m.nextPlanAt = m.now + m.getProbeInterval()
+	m.plannedAt, m.nextPlanAt = m.now, m.now+m.getProbeInterval()
 	return true
 }
 

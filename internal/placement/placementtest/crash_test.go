@@ -144,7 +144,6 @@ func TestMoveToATargetThatNeverReturnsIsUndone(t *testing.T) {
 		c.runNodeCommand("configure", "--dead-node-timeout=5s", "--max-moves=1")
 		c.addNode("", 0)
 		require.NoError(t, c.getNode(c.findNodeInMove(roleTarget)).Kill())
-		c.waitForStatus("the target is dead", func(status *admin.ClusterStatus) bool { return status.Nodes[3].IsDead })
 		require.Equal(t, map[topology.NodeID]int{1: 4, 2: 4, 3: 4}, c.waitUntilFinal())
 	})
 }
