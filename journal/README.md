@@ -58,7 +58,8 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [transport.md](transport.md) | Which goroutine writes to a socket |
 | [routing.md](routing.md) | How a request finds a new leader |
 | [gossip-and-cluster-time.md](gossip-and-cluster-time.md) | The distribution of settledTs, and a wall time that tolerates wrong clocks |
-| [placement.md](placement.md) | Shard replicas in fixed groups of nodes |
+| [placement.md](placement.md) | The initial placement: shard replicas in groups of nodes |
+| [membership.md](membership.md) | The placement table, its controller and the planner |
 | [credentials.md](credentials.md) | The identity and validity of certificates |
 | [local-cluster.md](local-cluster.md) | Ports and child processes of a cluster on one machine |
 

@@ -26,4 +26,4 @@ Fixed groups have 136 triples that can lose a shard (132 groups of three, and 4 
 - Placement is computed, not listed in `cluster.yaml`. An edit of `shard_count` or of the node list would therefore
   move shards to nodes that have no data for them, and those would answer "absent". `GetFingerprint` hashes the
   result, data directories and handshakes compare it, and a test pins its value.
-- Adding and removing nodes needs a stored, versioned placement table. This function can remain its initial value.
+- This function is now the first version of a stored table: see [membership.md](membership.md).
