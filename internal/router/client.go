@@ -24,6 +24,7 @@ type Client struct {
 	table     *Table
 	follower  *placement.Follower
 	receiver  Receiver
+	guards    guardTable
 }
 
 var _ Router = (*Client)(nil)
@@ -32,11 +33,20 @@ var _ Router = (*Client)(nil)
 // when it first sends to it. If cluster lists only seeds, it waits up to seedTimeout for the placement
 // table. logger may be nil.
 func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
-	clientCredentials, err := credentials.Load(cluster, credentials.Identity{Role: credentials.RoleClient})
+	return newClient(cluster, credentials.RoleClient, receiver, logger)
+}
+
+// NewAdminClient is NewClient with the admin certificate, which snapshot requests need.
+func NewAdminClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
+	return newClient(cluster, credentials.RoleAdmin, receiver, logger)
+}
+
+func newClient(cluster *topology.Config, role credentials.Role, receiver Receiver, logger *slog.Logger) (*Client, error) {
+	clientCredentials, err := credentials.Load(cluster, credentials.Identity{Role: role})
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{receiver: receiver, coalescer: transport.NewCoalescer()}
+	client := &Client{receiver: receiver}
 	initial := topology.NewPlacement(cluster)
 	client.transport = transport.New(transport.Config{
 		Cluster:           cluster,
@@ -46,6 +56,7 @@ func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger)
 		OnNodeUnreachable: client.handleUnreachableNode,
 		Logger:            logger,
 	})
+	client.coalescer = transport.NewCoalescer(client.transport)
 	client.table = NewTable(initial, client.transport)
 	client.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, Logger: logger,
@@ -61,7 +72,7 @@ func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger)
 
 // Send implements Router.
 func (c *Client) Send(request *message.Message, isRetry bool) bool {
-	isSent := c.table.Send(request, isRetry, c.coalescer.GetBatch())
+	isSent := c.table.Send(request, isRetry, c.coalescer.GetBatch(c.guards.isDeferrable(request)))
 	if isRetry || !isSent {
 		c.follower.RequestRefresh()
 	}

@@ -15,7 +15,7 @@ type Router interface {
 	Send(request *message.Message, isRetry bool) bool
 	// Flush must follow every sequence of calls of Send, whose length is requestCount. It writes on
 	// the caller's goroutine. If callCount, the number of the client's calls in progress, is high,
-	// requests may wait for up to a millisecond to share their writes with later ones.
+	// requests may wait for a few milliseconds, and Resolves longer, to share their writes with later ones.
 	Flush(requestCount, callCount int)
 	// Close releases the connections. The Receiver is not called after Close returns.
 	Close() error

@@ -23,9 +23,11 @@ const (
 // Coalescer lets the frames of concurrent calls share their writes. The more calls are in progress,
 // the more frames it gathers. Its methods are safe for concurrent use.
 type Coalescer struct {
-	batch    Batch
-	maxDelay time.Duration
-	timer    *time.Timer
+	transport             *Transport
+	batch, deferringBatch Batch
+	throttle              *throttle
+	maxDelay              time.Duration
+	timer                 *time.Timer
 
 	mutex sync.Mutex
 	// connections had an empty queue when a frame was sent on them with batch.
@@ -33,10 +35,10 @@ type Coalescer struct {
 	frameCount, bypassCount int
 }
 
-// NewCoalescer returns a Coalescer with no frames. It needs no closing.
-func NewCoalescer() *Coalescer {
-	c := &Coalescer{maxDelay: maxCoalescingDelay}
-	c.batch.coalescer = c
+// NewCoalescer returns a Coalescer for the connections of transport. It needs no closing.
+func NewCoalescer(transport *Transport) *Coalescer {
+	c := &Coalescer{transport: transport, throttle: newThrottle(), maxDelay: maxCoalescingDelay}
+	c.batch, c.deferringBatch = Batch{coalescer: c}, Batch{coalescer: c, isDeferring: true}
 	c.timer = time.AfterFunc(time.Hour, func() {
 		c.mutex.Lock()
 		c.flushAndUnlock(c.frameCount > 0)
@@ -47,7 +49,14 @@ func NewCoalescer() *Coalescer {
 
 // GetBatch returns the argument for Send. Goroutines may share it, and call Submit instead of its
 // Flush. A connection that it is used with must be used with no other Batch.
-func (c *Coalescer) GetBatch() *Batch { return &c.batch }
+// A busy client with many connections holds a frame with isDeferrable for up to maxDeferral, so that
+// it shares the write of a later one.
+func (c *Coalescer) GetBatch(isDeferrable bool) *Batch {
+	if isDeferrable {
+		return &c.deferringBatch
+	}
+	return &c.batch
+}
 
 func (c *Coalescer) addConnection(connection *Connection) {
 	c.mutex.Lock()
@@ -56,13 +65,23 @@ func (c *Coalescer) addConnection(connection *Connection) {
 }
 
 // Submit reports that the caller has sent frameCount frames, while callCount calls are in progress.
-// It writes all queued frames, without blocking, or leaves them for at most maxCoalescingDelay.
+// It writes all queued frames, without blocking, or leaves them for at most maxCoalescingDelay,
+// except those that the throttle holds.
 func (c *Coalescer) Submit(frameCount, callCount int) {
+	isBusy := callCount >= minCoalescedCalls
+	if c.transport.hasFewCalls.Load() == isBusy {
+		c.transport.hasFewCalls.Store(!isBusy)
+	}
+	if isBusy && c.transport.hasManyConnections() {
+		c.throttle.addSample(time.Now(), frameCount, callCount)
+	} else {
+		c.throttle.deactivate()
+	}
 	c.mutex.Lock()
 	isFirst := c.frameCount == 0
 	c.frameCount += frameCount
 	switch {
-	case callCount < minCoalescedCalls || c.bypassCount > 0:
+	case !isBusy || c.bypassCount > 0 || c.throttle.writeInterval.Load() != 0:
 		c.bypassCount -= min(frameCount, c.bypassCount)
 		c.flushAndUnlock(false)
 	case c.frameCount >= callCount*callCount/callsPerFrame:

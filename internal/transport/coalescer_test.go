@@ -19,7 +19,8 @@ type coalescerTest struct {
 // startCoalescerTest returns a Coalescer whose client has an established, idle connection.
 func startCoalescerTest(t *testing.T, maxDelay time.Duration) coalescerTest {
 	cluster := transporttest.NewCluster(t, 3, 3)
-	test := coalescerTest{NewCoalescer(), startNode(t, cluster, 1), startClient(t, cluster)}
+	client := startClient(t, cluster)
+	test := coalescerTest{NewCoalescer(client.Transport), startNode(t, cluster, 1), client}
 	test.maxDelay = maxDelay
 	test.sendFrame("connect", 1)
 	test.node.expectPayload(t, "connect")
@@ -34,7 +35,7 @@ func startCoalescerTest(t *testing.T, maxDelay time.Duration) coalescerTest {
 
 func (c coalescerTest) sendFrame(payload string, callCount int) (writeCount int) {
 	before := c.client.GetStatistics().WriteCount
-	c.client.Send(1, ChannelProtocol, Bytes(payload), c.GetBatch())
+	c.client.Send(1, ChannelProtocol, Bytes(payload), c.GetBatch(false))
 	c.Submit(1, callCount)
 	return int(c.client.GetStatistics().WriteCount - before)
 }

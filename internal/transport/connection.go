@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"jubilee.example/jubilee/internal/credentials"
 )
@@ -40,6 +41,8 @@ type Connection struct {
 	// queue again. A value in wakeups passes the right to runWriter.
 	isWriting bool
 	wakeups   chan struct{}
+	// writeTime is the time of the last write. dueTime is zero unless a throttle holds the queue.
+	writeTime, dueTime time.Time
 
 	// See checkLiveness.
 	unansweredTicks, unacknowledgedTicks tickCounter
@@ -101,7 +104,9 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 		c.wakeups <- struct{}{}
 	case batch.coalescer == nil:
 		batch.add(c)
-	case wasEmpty:
+	case !wasEmpty && c.dueTime.IsZero(): // The Coalescer has the connection.
+	case !batch.coalescer.throttle.holdQueue(c, batch.isDeferring):
+		c.dueTime = time.Time{}
 		batch.coalescer.addConnection(c)
 	}
 	return err == nil
@@ -117,6 +122,7 @@ func (c *Connection) takeQueue() *[]byte {
 			c.unansweredTicks.start()
 		}
 		c.transport.writeCount.Add(1)
+		c.writeTime, c.dueTime = time.Now(), time.Time{}
 	}
 	c.queue, c.hasMessage, c.isWriting = nil, false, queue != nil
 	return queue
@@ -189,23 +195,32 @@ func (c *Connection) writeQueue(session *session, queue *[]byte) error {
 
 func (c *Connection) runReader(session *session) error {
 	reader := frameReader{source: session.stream, sender: c.peer.Role, receiver: c.transport.config.Credentials.Identity.Role}
-	for {
-		frames, err := reader.readBatch()
-		if err != nil {
+	for !c.transport.pollers.shouldAdopt(c, session) {
+		if err := c.receiveBatch(&reader); err != nil {
 			return err
 		}
-		c.unansweredTicks.stop()
-		if len(frames) > 0 || reader.hasPartialFrame() {
-			c.unacknowledgedTicks.start()
-		}
-		if faults := c.transport.faults.Load(); faults != nil {
-			frames = faults.filterReceived(c, frames)
-		}
-		if len(frames) > 0 {
-			c.transport.receivedFrameCount.Add(uint64(len(frames)))
-			c.handler(c, frames)
-		}
 	}
+	return c.transport.pollers.serveConnection(c, session, &reader)
+}
+
+// receiveBatch performs one read, and passes its frames to the handler.
+func (c *Connection) receiveBatch(reader *frameReader) error {
+	frames, err := reader.readBatch()
+	if err != nil {
+		return err
+	}
+	c.unansweredTicks.stop()
+	if len(frames) > 0 || reader.hasPartialFrame() {
+		c.unacknowledgedTicks.start()
+	}
+	if faults := c.transport.faults.Load(); faults != nil {
+		frames = faults.filterReceived(c, frames)
+	}
+	if len(frames) > 0 {
+		c.transport.receivedFrameCount.Add(uint64(len(frames)))
+		c.handler(c, frames)
+	}
+	return nil
 }
 
 // finish releases a connection that failed with err, unless it was closed for another reason.
@@ -218,6 +233,7 @@ func (c *Connection) finish(err error) {
 	c.isClosed, c.queue = true, nil
 	c.mutex.Unlock()
 	c.transport.connections.Delete(c.id)
+	c.transport.connectionCount.Add(-1)
 	if errors.Is(err, errInvalidFrame) {
 		c.Refuse(err)
 	}
@@ -230,7 +246,8 @@ func (c *Connection) finish(err error) {
 // value is ready for use. It is not safe for concurrent use.
 type Batch struct {
 	connections []*Connection
-	coalescer   *Coalescer // Set in the result of Coalescer.GetBatch.
+	coalescer   *Coalescer // Set in the batches of a Coalescer.
+	isDeferring bool
 }
 
 // batchSearchLength bounds the search for a duplicate. One that is missed only costs a lock.

@@ -11,8 +11,9 @@ import (
 const (
 	deadPeerTicks  = 12
 	keepaliveTicks = 2
-	// tcpKeepaliveInterval lets the kernel discover that the peer of an idle connection is gone.
-	tcpKeepaliveInterval = time.Minute
+	// tcpKeepaliveInterval lets the kernel discover that the peer of an idle connection is gone. It is
+	// below the idle timeouts of firewalls and overlay networks, which can delay the next packet.
+	tcpKeepaliveInterval = 20 * time.Second
 )
 
 // tickCounter counts the ticks since start. Its value is 0 while it is stopped.

@@ -30,6 +30,8 @@ func releaseBuffer(buffer *[]byte) {
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
+	// closeMutex orders Close with replaceConnection.
+	closeMutex sync.Mutex
 
 	mutex        sync.Mutex
 	isBuffering  bool
@@ -44,6 +46,21 @@ func newSocket(connection net.Conn) (*socket, error) {
 	s := &socket{Conn: connection, raw: raw}
 	s.writeCallback = s.writeToDescriptor
 	return s, err
+}
+
+// replaceConnection continues on another descriptor of the same TCP connection. The caller holds
+// mutex, and is the only reader.
+func (s *socket) replaceConnection(connection net.Conn, raw syscall.RawConn) {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	s.Conn, s.raw = connection, raw
+}
+
+// Close does not wait for a blocked write.
+func (s *socket) Close() error {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	return s.Conn.Close()
 }
 
 func (s *socket) Write(ciphertext []byte) (int, error) {

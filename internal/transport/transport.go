@@ -28,6 +28,8 @@ const (
 	maxPendingHandshakes = 512
 	acceptRetryDelay     = 50 * time.Millisecond
 	refusalLogInterval   = time.Second
+	// minManyConnections is the number of connections from which pollers and the throttle are used.
+	minManyConnections = 32
 )
 
 // Handler consumes the frames of one read from connection. Calls are concurrent and must not block.
@@ -59,6 +61,9 @@ type Config struct {
 	HandshakeTimeout time.Duration
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
+
+	// minManyConnections replaces the constant of that name, in tests.
+	minManyConnections int64
 }
 
 // Transport owns the connections of one process. Its methods are safe for concurrent use.
@@ -68,8 +73,12 @@ type Transport struct {
 	placementFingerprint uint64
 	nodes                atomic.Pointer[map[NodeID]*destination] // Copied on write.
 	connections          sync.Map                                // From ID to *Connection.
+	connectionCount      atomic.Int64
 	lastConnectionID     atomic.Uint64
-	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
+	pollers              pollerSet
+	// hasFewCalls is set by the Coalescer of a client whose replies must not wait for a round.
+	hasFewCalls atomic.Bool
+	faults      atomic.Pointer[faultInjector] // nil if there are no faults.
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -106,6 +115,11 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
+// hasManyConnections reports whether most reads and writes would carry a single frame.
+func (t *Transport) hasManyConnections() bool {
+	return t.connectionCount.Load() >= cmp.Or(t.config.minManyConnections, minManyConnections)
+}
+
 // startGoroutine runs function, and reports true, unless the Transport is closed.
 func (t *Transport) startGoroutine(function func()) bool {
 	t.closeMutex.Lock()
@@ -124,6 +138,7 @@ func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *C
 	}
 	connection.ctx, connection.cancel = context.WithCancelCause(t.ctx)
 	t.connections.Store(connection.id, connection)
+	t.connectionCount.Add(1)
 	return connection
 }
 
@@ -246,13 +261,10 @@ type Statistics struct {
 
 // GetStatistics returns the current statistics.
 func (t *Transport) GetStatistics() Statistics {
-	statistics := Statistics{
+	return Statistics{
+		ConnectionCount:    int(t.connectionCount.Load()),
 		ReceivedFrameCount: t.receivedFrameCount.Load(),
 		DroppedFrameCount:  t.droppedFrameCount.Load(),
 		WriteCount:         t.writeCount.Load(),
 	}
-	for range t.connections.Range {
-		statistics.ConnectionCount++
-	}
-	return statistics
 }

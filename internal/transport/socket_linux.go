@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxRawTransferBytes bounds a transfer that does not notify the Go scheduler. Notifying it wakes its
+// monitor thread, which costs more than a small transfer.
+const maxRawTransferBytes = 16 << 10
+
+// maxPeekedBytes bounds the input that stays in the kernel after it has been read.
+const maxPeekedBytes = 8 << 10
+
+// transferWithoutBlocking calls sendto or recvfrom, which trap selects.
+func transferWithoutBlocking(trap, descriptor uintptr, data []byte, flags uintptr) (int, syscall.Errno) {
+	flags |= unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+	buffer, size := unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))
+	if size > maxRawTransferBytes {
+		byteCount, _, errno := unix.Syscall6(trap, descriptor, uintptr(buffer), size, flags, 0, 0)
+		return max(int(byteCount), 0), errno
+	}
+	byteCount, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(buffer), size, flags, 0, 0)
+	return max(int(byteCount), 0), errno
+}
+
+// writeWithoutBlocking returns the number of bytes written, which is 0 after an error.
+func writeWithoutBlocking(descriptor uintptr, data []byte) int {
+	byteCount, _ := transferWithoutBlocking(unix.SYS_SENDTO, descriptor, data, 0)
+	return byteCount
+}
+
+// detachedSocket is a TCP connection that the runtime's network poller does not watch, so that an
+// arriving packet wakes no thread. Read never blocks. Write, which is used only when the socket is
+// full, blocks a thread.
+type detachedSocket struct {
+	net.Conn // Closed; it still has the addresses.
+	file     *os.File
+	raw      syscall.RawConn
+
+	// The remaining fields belong to the poller. readCredit is the number of reads that may follow.
+	readCredit   int
+	isDrained    bool // The last read reached the end of the input.
+	shouldPeek   bool
+	peekedBytes  int // Read has returned them, but they are still in the socket.
+	readBuffer   []byte
+	readBytes    int
+	readErrno    syscall.Errno
+	readCallback func(descriptor uintptr)
+}
+
+// detachSocket closes connection and returns its replacement.
+func detachSocket(connection net.Conn, raw syscall.RawConn) (*detachedSocket, error) {
+	var duplicate int
+	var err error
+	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(controlErr, err); err != nil {
+		return nil, err
+	}
+	// os.NewFile registers only non-blocking descriptors with the runtime.
+	err = errors.Join(connection.Close(), unix.SetNonblock(duplicate, false))
+	s := &detachedSocket{Conn: connection, file: os.NewFile(uintptr(duplicate), "socket")}
+	s.readCallback = s.readFromDescriptor
+	if err == nil {
+		s.raw, err = s.file.SyscallConn()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	return s, nil
+}
+
+// startReads permits readCount system calls that read.
+func (s *detachedSocket) startReads(readCount int) {
+	s.readCredit, s.isDrained, s.shouldPeek = readCount, false, true
+}
+
+// readFromDescriptor leaves a small input in the kernel until more arrives. Linux acknowledges two small
+// segments at once, with a packet of its own, when a read empties the socket. Otherwise the
+// acknowledgment waits for the next data in the other direction. A large input is consumed, since its
+// memory could keep the receive window closed.
+func (s *detachedSocket) readFromDescriptor(descriptor uintptr) {
+	if s.readBytes, s.readErrno = 0, s.discardPeeked(descriptor); s.readErrno != 0 {
+		return
+	}
+	if !s.shouldPeek {
+		s.readBytes, s.readErrno = transferWithoutBlocking(unix.SYS_RECVFROM, descriptor, s.readBuffer, 0)
+		return
+	}
+	s.readBytes, s.readErrno = transferWithoutBlocking(unix.SYS_RECVFROM, descriptor, s.readBuffer, unix.MSG_PEEK)
+	if s.peekedBytes, s.shouldPeek = s.readBytes, false; s.peekedBytes > maxPeekedBytes {
+		s.readErrno = s.discardPeeked(descriptor)
+	}
+}
+
+// discardPeeked removes the peeked bytes from the socket. With MSG_TRUNC, TCP needs no buffer.
+func (s *detachedSocket) discardPeeked(descriptor uintptr) syscall.Errno {
+	for s.peekedBytes > 0 {
+		byteCount, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, 0, uintptr(s.peekedBytes), unix.MSG_DONTWAIT|unix.MSG_TRUNC, 0, 0)
+		if errno != 0 || byteCount == 0 {
+			return cmp.Or(errno, unix.ECONNRESET) // A reset discards the input.
+		}
+		s.peekedBytes -= int(byteCount)
+	}
+	return 0
+}
+
+// Read returns EAGAIN if there is no data or no readCredit. That is a temporary net.Error, after
+// which a tls.Conn stays usable, as after a read deadline.
+func (s *detachedSocket) Read(buffer []byte) (int, error) {
+	if s.readCredit == 0 || s.isDrained {
+		return 0, unix.EAGAIN
+	}
+	s.readCredit--
+	s.readBuffer = buffer
+	err := s.raw.Control(s.readCallback)
+	s.isDrained = s.readBytes < len(buffer)
+	switch s.readBuffer = nil; {
+	case err != nil:
+		return 0, err
+	case s.readErrno != 0:
+		return 0, s.readErrno
+	case s.readBytes == 0:
+		return 0, io.EOF
+	}
+	return s.readBytes, nil
+}
+
+// Write fails with os.ErrDeadlineExceeded if the peer accepts nothing within the write timeout.
+func (s *detachedSocket) Write(data []byte) (int, error) {
+	byteCount, err := s.file.Write(data)
+	if errors.Is(err, unix.EAGAIN) {
+		err = os.ErrDeadlineExceeded
+	}
+	return byteCount, err
+}
+
+// SetWriteDeadline sets the write timeout to the time until deadline. It ignores the zero time.
+func (s *detachedSocket) SetWriteDeadline(deadline time.Time) (err error) {
+	if deadline.IsZero() {
+		return nil
+	}
+	timeout := unix.NsecToTimeval(max(time.Until(deadline), time.Millisecond).Nanoseconds())
+	controlErr := s.raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptTimeval(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// interrupt ends a blocked Write, and makes the socket readable.
+func (s *detachedSocket) interrupt() {
+	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) }) // Fails only if the socket is closed.
+}
+
+func (s *detachedSocket) Close() error {
+	s.interrupt()
+	return s.file.Close()
+}
