@@ -83,6 +83,14 @@ func (h *Host) StopAgent(shard int) {
 	}
 }
 
+// TakeMessageCount returns the number of messages that the agent of shard has received since the last call.
+func (h *Host) TakeMessageCount(shard int) uint64 {
+	if started := h.slots[shard].Load(); started != nil {
+		return started.messageCount.Swap(0)
+	}
+	return 0
+}
+
 // GetSettledTable returns the table that backs Environment.GetSettled.
 func (h *Host) GetSettledTable() *SettledTable { return h.settled }
 

@@ -2,6 +2,7 @@ package agenthost
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/agent"
@@ -19,10 +20,11 @@ const (
 )
 
 // slot holds the successive agents of one shard between StartAgent and StopAgent, and is their
-// agent.Environment. Except for shard and loop, only the loop's goroutine uses its fields.
+// agent.Environment. Except for the first three, only the loop's goroutine uses its fields.
 type slot struct {
-	shard int
-	loop  *loop
+	shard        int
+	loop         *loop
+	messageCount atomic.Uint64
 
 	agent StateMachine // nil while waiting for a replacement, and after StopAgent.
 	// deadline is the time of the next Flush, or of the replacement.
@@ -56,6 +58,7 @@ func (s *slot) markTouched() {
 
 func (s *slot) receive(from agent.Address, m *message.Message) {
 	if s.agent != nil {
+		s.messageCount.Add(1)
 		s.agent.Receive(from, m)
 		s.markTouched()
 	} else if !router.IsReply(m) {

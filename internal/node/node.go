@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,9 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 
 // MaxDefaultCacheBytes is the size of the caches of a node that has plenty of memory.
 const MaxDefaultCacheBytes = 1536 << 20
+
+// minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
+const minBalancedRatePerCore = 2000
 
 // The shares of Config.CacheBytes, in twelfths.
 const (
@@ -211,6 +215,8 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		BlockCacheBytes:       n.config.CacheBytes / 12 * blockCacheTwelfths,
 		LeaseReads:            n.config.LeaseReads,
 		OnLeaderChange:        n.handleLeaderChange,
+		TakeRequestCount:      n.agents.TakeMessageCount,
+		MinBalancedRate:       float64(minBalancedRatePerCore * runtime.GOMAXPROCS(0)),
 		Logger:                n.config.Logger,
 		LostNodes:             convertNodeIDs[storage.NodeID](n.config.LostNodes),
 	}

@@ -51,6 +51,11 @@ type Config struct {
 	// means that this node serves the shard. Two periods of service are always separated by a call
 	// with isReadyLeader false. Calls are sequential, may start before Open returns, and must not block.
 	OnLeaderChange func(shard int, leader NodeID, isReadyLeader bool)
+	// TakeRequestCount, if set, returns the number of requests that the user of the store has served on a shard
+	// since the last call. A node whose leaders get more than MinBalancedRate requests per second then moves
+	// leaders to less busy replicas. It must not block.
+	TakeRequestCount func(shard int) uint64
+	MinBalancedRate  float64
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
 

@@ -53,6 +53,7 @@ type incarnation struct {
 	// catchUpTick is the last tick at which any replica was far behind its leader.
 	catchUpTick uint64
 	pacer       pacer
+	balancer    loadBalancer
 	// dirty lists the replicas that may have work.
 	dirty []*replica
 	// queuedWrites holds the log writes of the current loop iteration.
@@ -186,7 +187,7 @@ func (inc *incarnation) runLoop() {
 	}()
 	inc.ticks = tickSchedule{timer: time.NewTimer(inc.config.TickInterval), tickCount: 1}
 	defer inc.ticks.timer.Stop()
-	inc.pacer.timer = time.NewTimer(0)
+	inc.pacer.start()
 	defer inc.pacer.timer.Stop()
 	closing := inc.node.closing
 	for _, r := range inc.replicas {
@@ -246,6 +247,7 @@ func (inc *incarnation) handleTick() {
 	for _, r := range inc.replicas {
 		r.handleTick()
 	}
+	inc.balanceLoad()
 	inc.advanceCheckpoint()
 	inc.truncateLog()
 	inc.releaseDamagedState()

@@ -28,6 +28,8 @@ type leadership struct {
 	// configurationIndex is the index of the last configuration that it has proposed.
 	configurationIndex uint64
 	progress           []ReplicaProgress
+	// requestRate is a moving average of Config.TakeRequestCount, per second.
+	requestRate float64
 
 	// successor is the target of the handover in progress, or zero. No new requests are admitted during one.
 	successor         NodeID
@@ -126,10 +128,13 @@ func (r *replica) isHandoverAllowed() bool {
 // handleLeadershipRequest refuses if both replicas consider themselves preferred. One has an old table, and
 // they would pass the leadership back and forth. It also refuses during a snapshot, which would start again.
 func (r *replica) handleLeadershipRequest(peer *replicaPeer, term uint64) {
-	isSendingSnapshot := slices.ContainsFunc(r.peers, func(other *replicaPeer) bool { return other.transfer != nil })
-	if !r.isPreferred && !isSendingSnapshot && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 {
+	if !r.isPreferred && !r.isSendingSnapshot() && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 && r.isReturnBalanced(peer) {
 		r.startHandover(peer.session.peer)
 	}
+}
+
+func (r *replica) isSendingSnapshot() bool {
+	return slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return peer.transfer != nil })
 }
 
 // isDiskStalled reports whether a log write or an apply has taken half of the request timeout.

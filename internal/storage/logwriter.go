@@ -2,6 +2,7 @@ package storage
 
 import (
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,6 +33,7 @@ type unsyncedWrite struct {
 
 // writeLog runs on the log writer. One sync serves all updates that queued during the previous one.
 func (inc *incarnation) writeLog(batches [][]logWrite) error {
+	defer inc.pacer.waitForNextSync(time.Now())
 	var updates []raftlog.Update
 	var replicas []*replica
 	hasTruncation := false

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -11,6 +12,20 @@ const (
 	pausePerRate = 125 * time.Nanosecond
 	minPause     = 500 * time.Microsecond
 	maxPause     = 2 * time.Millisecond
+)
+
+// On a machine of at most maxSmallCores, packets and syncs take most of the processor time, and a longer
+// pause lowers the latency of a busy node. It is pausePerLatency times the latency of a round, but at most
+// longPausePerRate for each operation per second. journal/small-machines.md has the measurements.
+const (
+	maxSmallCores    = 4
+	pausePerLatency  = 3
+	longPausePerRate = 2 * time.Microsecond
+	maxLongPause     = 8 * time.Millisecond
+	// At maxLongPause, two syncs of the log start at least longSyncInterval apart.
+	longSyncInterval = 6 * time.Millisecond
+	// latencySmoothing is the number of rounds over which their latency is averaged.
+	latencySmoothing = 64
 )
 
 const (
@@ -25,10 +40,11 @@ const (
 // in between. A round costs frames, syncs and wake-ups whatever it carries, so without a pause a node
 // at a tenth of its peak rate uses most of the CPU of the peak.
 type pacer struct {
-	// isPaused is safe for concurrent use.
-	isPaused atomic.Bool
-	pause    time.Duration
-	timer    *time.Timer
+	// isPaused and shouldSpaceSyncs are safe for concurrent use.
+	isPaused, shouldSpaceSyncs atomic.Bool
+	isSmallMachine             bool
+	pause                      time.Duration
+	timer                      *time.Timer
 
 	// hasStartedRound is set by a leader that starts a proposal or a read round.
 	hasStartedRound bool
@@ -36,10 +52,27 @@ type pacer struct {
 	operationCount int
 	sampleTime     time.Time
 	operationRate  float64
+	// roundLatency is a moving average of the time that a quorum takes to confirm a read round.
+	roundLatency time.Duration
+}
+
+func (p *pacer) start() {
+	p.timer, p.isSmallMachine = time.NewTimer(0), runtime.GOMAXPROCS(0) <= maxSmallCores
+}
+
+// waitForNextSync runs on the log writer, after a sync that began at startTime.
+func (p *pacer) waitForNextSync(startTime time.Time) {
+	if p.shouldSpaceSyncs.Load() {
+		time.Sleep(longSyncInterval - time.Since(startTime))
+	}
 }
 
 func (p *pacer) countRequest(r *request) {
 	p.operationCount += min(len(r.operations), maxCountedOperations)
+}
+
+func (p *pacer) addRoundLatency(latency time.Duration) {
+	p.roundLatency += (min(latency, maxLongPause) - p.roundLatency) / latencySmoothing
 }
 
 // updatePause runs on each tick.
@@ -48,9 +81,14 @@ func (p *pacer) updatePause(now time.Time) {
 		p.operationRate = (p.operationRate + float64(p.operationCount)/elapsed.Seconds()) / 2
 		p.operationCount, p.sampleTime = 0, now
 	}
-	if p.pause = min(time.Duration(p.operationRate)*pausePerRate, maxPause); p.pause < minPause {
+	p.pause = min(time.Duration(p.operationRate)*pausePerRate, maxPause)
+	longPause := min(pausePerLatency*p.roundLatency, time.Duration(p.operationRate)*longPausePerRate, maxLongPause)
+	if p.isSmallMachine && longPause > maxPause {
+		p.pause = longPause
+	} else if p.pause < minPause {
 		p.pause = 0
 	}
+	p.shouldSpaceSyncs.Store(p.pause == maxLongPause)
 }
 
 // startPause pauses if the loop iteration has started a round on a busy node.

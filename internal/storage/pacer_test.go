@@ -39,3 +39,20 @@ func TestPauseNeedsConcurrentRequests(t *testing.T) {
 		require.Equal(t, count == minPendingRequests, inc.pacer.isPaused.Load())
 	}
 }
+
+func TestLongPauseNeedsASmallMachineSlowRoundsAndLoad(t *testing.T) {
+	getPause := func(isSmallMachine bool, latency time.Duration, operationRate float64) time.Duration {
+		p := pacer{isSmallMachine: isSmallMachine, operationRate: operationRate}
+		for range 20 * latencySmoothing {
+			p.addRoundLatency(latency)
+		}
+		p.updatePause(p.sampleTime)
+		require.Equal(t, p.pause == maxLongPause, p.shouldSpaceSyncs.Load())
+		return p.pause
+	}
+	require.Equal(t, maxLongPause, getPause(true, 3*time.Millisecond, 8000))
+	require.Equal(t, 4*time.Millisecond, getPause(true, 3*time.Millisecond, 2000))
+	require.Zero(t, getPause(true, 3*time.Millisecond, 1000))
+	require.Equal(t, time.Millisecond, getPause(true, 300*time.Microsecond, 8000))
+	require.Equal(t, time.Millisecond, getPause(false, 3*time.Millisecond, 8000))
+}

@@ -99,6 +99,7 @@ func (r *replica) recordConfirmedReads(states []raft.ReadState) {
 		for index := range l.readRounds {
 			if round := &l.readRounds[index]; slices.Equal(state.RequestCtx, encodeReadContext(l.term, round.number)) {
 				round.index = state.Index
+				r.incarnation.pacer.addRoundLatency(time.Since(round.startTime))
 			}
 		}
 	}

@@ -357,6 +357,9 @@ type Frame struct {
 	Reports        []*StateReport         `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	SnapshotChunks []*SnapshotChunk       `protobuf:"bytes,6,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
 	SnapshotAcks   []*SnapshotAck         `protobuf:"bytes,7,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	// The requests per second of the shards that the sender leads, and whether it is fit to lead more.
+	RequestRate    uint32 `protobuf:"varint,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	AcceptsLeaders bool   `protobuf:"varint,9,opt,name=accepts_leaders,json=acceptsLeaders,proto3" json:"accepts_leaders,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -438,6 +441,20 @@ func (x *Frame) GetSnapshotAcks() []*SnapshotAck {
 		return x.SnapshotAcks
 	}
 	return nil
+}
+
+func (x *Frame) GetRequestRate() uint32 {
+	if x != nil {
+		return x.RequestRate
+	}
+	return 0
+}
+
+func (x *Frame) GetAcceptsLeaders() bool {
+	if x != nil {
+		return x.AcceptsLeaders
+	}
+	return false
 }
 
 // Endpoint is one side of a session between two nodes.
@@ -1125,7 +1142,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xcf\x03\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x9b\x04\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1133,7 +1150,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\anotices\x18\x04 \x03(\v2'.jubilee.storage.v1.ConfigurationNoticeR\anotices\x129\n" +
 	"\areports\x18\x05 \x03(\v2\x1f.jubilee.storage.v1.StateReportR\areports\x12J\n" +
 	"\x0fsnapshot_chunks\x18\x06 \x03(\v2!.jubilee.storage.v1.SnapshotChunkR\x0esnapshotChunks\x12D\n" +
-	"\rsnapshot_acks\x18\a \x03(\v2\x1f.jubilee.storage.v1.SnapshotAckR\fsnapshotAcks\"B\n" +
+	"\rsnapshot_acks\x18\a \x03(\v2\x1f.jubilee.storage.v1.SnapshotAckR\fsnapshotAcks\x12!\n" +
+	"\frequest_rate\x18\b \x01(\rR\vrequestRate\x12'\n" +
+	"\x0faccepts_leaders\x18\t \x01(\bR\x0eacceptsLeaders\"B\n" +
 	"\bEndpoint\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc0\x02\n" +

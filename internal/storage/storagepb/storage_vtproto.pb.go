@@ -376,6 +376,21 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsLeaders {
+		i--
+		if m.AcceptsLeaders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RequestRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestRate))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.SnapshotAcks) > 0 {
 		for iNdEx := len(m.SnapshotAcks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SnapshotAcks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1185,6 +1200,12 @@ func (m *Frame) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RequestRate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestRate))
+	}
+	if m.AcceptsLeaders {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2518,6 +2539,45 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestRate", wireType)
+			}
+			m.RequestRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLeaders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsLeaders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

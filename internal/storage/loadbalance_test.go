@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// simulateBalancing applies the rules to three nodes whose samples have up to 8% of noise. It returns the
+// nodes' rates at the end, and the number of moves in the second half of the run.
+func simulateBalancing(random *rand.Rand, shardRates []float64) (nodeRates [3]float64, lateMoveCount int) {
+	const stepCount, minRate = 3000, 4000
+	leaders := make([]int, len(shardRates))
+	for shard, rate := range shardRates {
+		leaders[shard] = shard % 3
+		nodeRates[shard%3] += rate
+	}
+	sampleRate := func(rate float64) float64 { return rate * (0.96 + 0.08*random.Float64()) }
+	for step := range stepCount {
+		shard := random.IntN(len(shardRates))
+		from := leaders[shard]
+		to := (from + 1 + random.IntN(2)) % 3
+		fromRate, toRate, shardRate := sampleRate(nodeRates[from]), sampleRate(nodeRates[to]), sampleRate(shardRates[shard])
+		_, isWorthwhile := getMovePeak(fromRate, toRate, shardRate, minRate)
+		if isWorthwhile || to == shard%3 && shouldReturnShard(fromRate, toRate, shardRate, minRate) {
+			leaders[shard], nodeRates[from], nodeRates[to] = to, nodeRates[from]-shardRates[shard], nodeRates[to]+shardRates[shard]
+			lateMoveCount += step / (stepCount / 2)
+		}
+	}
+	return nodeRates, lateMoveCount
+}
+
+func TestLoadBalancingIsolatesAHotShardAndSparesEvenNodes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	shardRates := slices.Repeat([]float64{1000}, 15)
+	nodeRates, _ := simulateBalancing(random, shardRates)
+	require.Equal(t, [3]float64{5000, 5000, 5000}, nodeRates)
+	shardRates[0] = 12000
+	nodeRates, lateMoveCount := simulateBalancing(random, shardRates)
+	require.Equal(t, 12000.0, nodeRates[0])
+	require.Zero(t, lateMoveCount)
+}
+
+func TestLoadBalancingDoesNotOscillate(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		shardRates := make([]float64, 15)
+		for shard := range shardRates {
+			if shardRates[shard] = 500 + 1000*random.Float64(); random.IntN(8) == 0 {
+				shardRates[shard] += 12000 * random.Float64()
+			}
+		}
+		_, lateMoveCount := simulateBalancing(random, shardRates)
+		// A state at a threshold can still change late. An oscillation would make dozens of moves.
+		require.LessOrEqual(t, lateMoveCount, 3, "seed %d", seed)
+	}
+}
+
+func TestLeadersLeaveAHotNodeAndReturnWhenItIsIdle(t *testing.T) {
+	const shardCount = 9
+	var isLoaded atomic.Bool
+	var sampleTimes [shardCount]atomic.Int64
+	c := startCluster(t, shardCount, func(config *Config) {
+		config.MinBalancedRate = 4000
+		config.TakeRequestCount = func(shard int) uint64 {
+			now, rate := time.Now().UnixNano(), 1000.0
+			elapsed := time.Duration(now - sampleTimes[shard].Swap(now))
+			if !isLoaded.Load() {
+				return 0
+			} else if shard == 0 {
+				rate = 30000
+			}
+			return uint64(rate * elapsed.Seconds())
+		}
+	})
+	c.createKeys(3, "key", 3)
+	c.waitUntil("every shard has been sampled", func() bool {
+		for shard := range sampleTimes {
+			if sampleTimes[shard].Load() == 0 {
+				return false
+			}
+		}
+		return true
+	})
+	isHotShardAlone := func() bool {
+		return slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
+			shards := c.getStatus(id).Shards
+			return shards[0].IsReadyLeader && !slices.ContainsFunc(shards[1:], func(s ShardStatus) bool { return s.Role == RoleLeader })
+		})
+	}
+	require.False(t, isHotShardAlone())
+	isLoaded.Store(true)
+	c.waitUntil("the leader of shard 0 leads nothing else", isHotShardAlone)
+	// The preferred replica asks for its shards throughout. Only a spurious election may interrupt the state.
+	aloneSince := time.Now()
+	c.waitUntil("that lasts", func() bool {
+		if !isHotShardAlone() {
+			aloneSince = time.Now()
+		}
+		return time.Since(aloneSince) > 2*quietPeriod
+	})
+	c.requireKeys(3, "key", 3)
+	isLoaded.Store(false)
+	c.waitUntilBalanced()
+}
