@@ -75,8 +75,8 @@ func (p *prepareKey) findConditionBlocker() (*attemptState, bool) {
 		return nil, false
 	}
 	r := p.request
-	for _, v := range p.key.undecided {
-		if v.attempt != r.attempt && v.Footprint.Overlaps(&p.conditionFootprint) {
+	for v := range p.key.iterateOverlapping(&p.conditionFootprint) {
+		if v.attempt != r.attempt {
 			r.agent.countPath(pathConditionWaitedForVersion)
 			return v.attempt, true
 		}

@@ -25,7 +25,9 @@ type keyState struct {
 
 	base      item.Base
 	undecided []*version // In arrival order. It includes expired versions (G3).
-	committed []*version // Not yet folded, in commit timestamp order.
+	// undecidedMasks has the masks of their footprints, so that a search of a hot key does not visit each version.
+	undecidedMasks []item.Mask
+	committed      []*version // Not yet folded, in commit timestamp order.
 	// versionTotals and versionBytes sum up undecided and committed.
 	versionTotals item.Totals
 	versionBytes  int
@@ -57,6 +59,7 @@ type keyState struct {
 	watchedRefreshes          []*refresh
 	// These back the slices above while a key has one request at a time.
 	inlineVersions [3]*version
+	inlineMask     [1]item.Mask
 	inlineWaiter   [1]*prepareKey
 	inlineWatchers [2]*task
 	pinCount       int
@@ -114,6 +117,7 @@ func (a *Agent) pinKey(key string) *keyState {
 func (k *keyState) resetSlices() {
 	k.inlineVersions, k.inlineWaiter, k.inlineWatchers = [3]*version{}, [1]*prepareKey{}, [2]*task{}
 	k.undecided, k.committed, k.unsettled = k.inlineVersions[0:0:1], k.inlineVersions[1:1:2], k.inlineVersions[2:2:3]
+	k.undecidedMasks = k.inlineMask[:0]
 	k.waiters, k.watchers, k.writeWatchers = k.inlineWaiter[:0], k.inlineWatchers[0:0:1], k.inlineWatchers[1:1:2]
 }
 

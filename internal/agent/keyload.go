@@ -42,7 +42,7 @@ func (a *Agent) reloadKey(k *keyState) {
 	k.generation++
 	k.isLoaded, k.isDirty, k.isWriteRequested = false, false, false
 	k.base, k.undecided, k.committed, k.chunks = item.Base{}, nil, nil, nil
-	k.versionTotals, k.versionBytes = item.Totals{}, 0
+	k.undecidedMasks, k.versionTotals, k.versionBytes = nil, item.Totals{}, 0
 	a.wakeTasks(&k.writeWatchers)
 	a.markChanged(k)
 	a.loadKey(k)

@@ -15,7 +15,7 @@ func (v *version) isOverwrittenBy(write *item.Write, timestamp hlc.Timestamp) bo
 	}
 	k, isWhole := v.key, func(other *version) bool { return other.Footprint.IsWhole() }
 	return write.Footprint.IsWhole() ||
-		k.base.GetItem() != nil && !slices.ContainsFunc(k.undecided, isWhole) && !slices.ContainsFunc(k.committed, isWhole)
+		k.base.GetItem() != nil && !k.hasWholeUndecided() && !slices.ContainsFunc(k.committed, isWhole)
 }
 
 // blocksFolding reports whether v can be ordered before committed, and overlaps it (G4).

@@ -141,8 +141,7 @@ func (r *readRequest) startRefresh() bool {
 // isCertainToExist reports whether k exists at snapshotTs, whatever its undecided versions do. If
 // not, a write to any name can change the reply to a read of other names.
 func (k *keyState) isCertainToExist(snapshotTs hlc.Timestamp) bool {
-	return k.getStateAt(snapshotTs, &item.Footprint{}).Item != nil &&
-		!slices.ContainsFunc(k.undecided, func(v *version) bool { return v.Footprint.IsWhole() })
+	return k.getStateAt(snapshotTs, &item.Footprint{}).Item != nil && !k.hasWholeUndecided()
 }
 
 // checkHistory reports whether every key still has its state at the read timestamp. If not, a Read

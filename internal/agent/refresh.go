@@ -33,8 +33,8 @@ func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSki
 		return
 	}
 	var started *refresh
-	for _, v := range k.undecided {
-		if !v.Footprint.Overlaps(footprint) || v.getLowerBound() > r.refreshTs {
+	for v := range k.iterateOverlapping(footprint) {
+		if v.getLowerBound() > r.refreshTs {
 			continue
 		}
 		if v.state == versionUndecided {

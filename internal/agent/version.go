@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"jubilee.example/jubilee/internal/hlc"
@@ -80,7 +81,7 @@ func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
 func (v *version) attach(attempt *attemptState) {
 	v.attempt = attempt
 	attempt.versions = append(attempt.versions, v)
-	v.key.undecided = append(v.key.undecided, v)
+	v.key.undecided, v.key.undecidedMasks = append(v.key.undecided, v), append(v.key.undecidedMasks, v.Footprint.GetMask())
 	v.key.countVersion(v, 1)
 	v.key.unsettled = append(v.key.unsettled, v)
 }
@@ -101,7 +102,9 @@ func (k *keyState) countVersion(v *version, sign int) {
 
 func (k *keyState) removeUndecided(v *version, state versionState) {
 	k.countVersion(v, -1)
-	k.undecided = removeElement(k.undecided, v)
+	if index := slices.Index(k.undecided, v); index >= 0 {
+		k.undecided, k.undecidedMasks = slices.Delete(k.undecided, index, index+1), slices.Delete(k.undecidedMasks, index, index+1)
+	}
 	v.state, v.attempt = state, nil
 }
 
@@ -153,7 +156,7 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 	unfolded := k.committed[:0]
 	for _, v := range k.committed {
 		isBlocker := func(other *version) bool { return other.blocksFolding(v) }
-		if slices.ContainsFunc(unfolded, isBlocker) || slices.ContainsFunc(k.undecided, isBlocker) {
+		if slices.ContainsFunc(unfolded, isBlocker) || k.hasFoldBlocker(v) {
 			a.countPath(pathFoldBlocked)
 			unfolded = append(unfolded, v)
 			continue
@@ -166,6 +169,33 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 	}
 	clear(k.committed[len(unfolded):])
 	k.committed = unfolded
+}
+
+// iterateOverlapping yields the undecided versions that overlap footprint, in arrival order.
+func (k *keyState) iterateOverlapping(footprint *item.Footprint) iter.Seq[*version] {
+	return func(yield func(*version) bool) {
+		selected := footprint.GetMask()
+		for index, mask := range k.undecidedMasks {
+			if mask.MayOverlap(selected) && k.undecided[index].Footprint.Overlaps(footprint) && !yield(k.undecided[index]) {
+				return
+			}
+		}
+	}
+}
+
+func (k *keyState) hasFoldBlocker(committed *version) bool {
+	for v := range k.iterateOverlapping(&committed.Footprint) {
+		if v.blocksFolding(committed) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasWholeUndecided reports whether an undecided version puts or deletes the item.
+func (k *keyState) hasWholeUndecided() bool {
+	first := slices.Index(k.undecidedMasks, item.WholeMask)
+	return first >= 0 && slices.ContainsFunc(k.undecided[first:], func(v *version) bool { return v.Footprint.IsWhole() })
 }
 
 // refreshFoldBlockers asks about the versions that hold back the committed ones. Without this,

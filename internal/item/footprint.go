@@ -13,18 +13,34 @@ import (
 type Footprint struct {
 	isWhole bool
 	names   []string // Sorted, without duplicates.
-	mask    uint64   // One bit per name hash: footprints with disjoint masks do not overlap.
+	mask    Mask
 }
 
+// Mask summarizes a footprint. Each name sets one bit in each half.
+type Mask uint64
+
+// MayOverlap is false only if the footprints of m and other do not overlap.
+func (m Mask) MayOverlap(other Mask) bool {
+	common := m & other
+	return min(uint32(common), uint32(common>>32)) != 0
+}
+
+// WholeMask is the mask of the whole item. Many names can have it too.
+const WholeMask = ^Mask(0)
+
+// GetMask returns the mask of f.
+func (f *Footprint) GetMask() Mask { return f.mask }
+
 // NewWholeFootprint returns the footprint that overlaps every non-empty footprint.
-func NewWholeFootprint() Footprint { return Footprint{isWhole: true, mask: ^uint64(0)} }
+func NewWholeFootprint() Footprint { return Footprint{isWhole: true, mask: WholeMask} }
 
 // NewNamesFootprint returns the footprint of names. It takes ownership of the slice.
 func NewNamesFootprint(names []string) Footprint {
 	slices.Sort(names)
 	footprint := Footprint{names: slices.Compact(names)}
 	for _, name := range footprint.names {
-		footprint.mask |= 1 << (xxhash.Sum64String(name) % 64)
+		hash := xxhash.Sum64String(name)
+		footprint.mask |= 1<<(hash%32) | 1<<(32+hash/32%32)
 	}
 	return footprint
 }
@@ -70,7 +86,7 @@ func (f *Footprint) Contains(name string) bool {
 
 // Overlaps reports whether f and other touch a common part.
 func (f *Footprint) Overlaps(other *Footprint) bool {
-	if f.mask&other.mask == 0 {
+	if !f.mask.MayOverlap(other.mask) {
 		return false
 	}
 	if f.isWhole || other.isWhole {

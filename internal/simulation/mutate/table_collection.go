@@ -21,7 +21,7 @@ var collectionMutations = []mutation{
 	newMutation("G3.remove", "all", "agent/keywrite.go",
 		"if v.state != versionExpired {", "if true {"),
 	newMutation("G4.undecided", "all", "agent/version.go",
-		" || slices.ContainsFunc(k.undecided, isBlocker)", ""),
+		" || k.hasFoldBlocker(v)", ""),
 	newMutation("G4.order", "all", "agent/version.go",
 		"slices.ContainsFunc(unfolded, isBlocker) || ", ""),
 	newMutation("G4.largestTs", "all", "item/base.go",
