@@ -148,6 +148,9 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 		case message.Outcome_EXPIRED:
 			a.learnExpiry(attempt)
 		case message.Outcome_UNDECIDED:
+			if outcome.MayBeRecreated {
+				a.doubtfulStatusCount++
+			}
 			attempt.undecidedAtTs = max(attempt.undecidedAtTs, q.message.GetStatus().ReadTs)
 			a.markAttemptKeysChanged(attempt)
 			a.queueQuery(attempt)

@@ -32,7 +32,11 @@ type readRequest struct {
 	minSnapshotTs hlc.Timestamp
 	// isReservationEnded reports that the reader's transaction ended while the read was queued.
 	isReservationEnded bool
-	reply              *message.Message
+	// isCheckOutdated reports that the reply depends on something that the started ownership check does not cover.
+	isCheckOutdated bool
+	// doubtfulStatusCount is that field of the agent at the start of the check.
+	doubtfulStatusCount uint64
+	reply               *message.Message
 }
 
 func newReadRequest(body *message.ReadRequest) *request {
@@ -54,26 +58,45 @@ func (r *readRequest) advance() {
 		if !r.waitForLoads() || !r.waitForTurns() || !r.startRefresh() {
 			return
 		}
-		r.phase = readRefreshing
+		r.phase, r.isCheckOutdated = readRefreshing, r.isChecking
+		r.passCheck()
 	}
 	if r.phase == readRefreshing {
 		if !r.waitForRefresh() || !r.checkHistory() {
 			return
 		}
 		r.reply, r.phase = r.buildReply(), readConfirming
+		r.isCheckOutdated = r.isCheckOutdated || r.hasDoubtfulStatus()
 	}
 	isCovered := r.agent.passCeiling(&r.task, r.refreshTs)
-	if r.agent.passOwnershipCheck(&r.task) && isCovered {
+	if r.passCheck() && isCovered {
 		r.extendValidity()
 		r.finish(r.reply)
 	}
+}
+
+// passCheck is passOwnershipCheck for a check that runs concurrently with the refresh (O6). It starts
+// another if the first does not cover the reply.
+func (r *readRequest) passCheck() bool {
+	if r.isCheckOutdated && r.isPassed {
+		r.isCheckOutdated, r.isChecking, r.isPassed = false, false, false
+	}
+	if !r.isChecking {
+		r.doubtfulStatusCount = r.agent.doubtfulStatusCount
+	}
+	return r.agent.passOwnershipCheck(&r.task)
+}
+
+// hasDoubtfulStatus reports whether the agent has used a doubtful status since the check began.
+func (r *readRequest) hasDoubtfulStatus() bool {
+	return r.doubtfulStatusCount != r.agent.doubtfulStatusCount
 }
 
 // extendValidity raises validUntilTs as far as the states are known to hold (R3). The keys of a
 // read are served at different times, and this saves the second round at those that were early.
 func (r *readRequest) extendValidity() {
 	reply := r.reply.GetReadReply()
-	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() {
+	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() || r.hasDoubtfulStatus() {
 		return
 	}
 	untilTs := min(r.agent.clock.Read(), r.agent.storedShard.CeilingTs)

@@ -29,6 +29,9 @@ type statusState struct {
 type statusCache struct {
 	statuses      map[record.ID]*statusState
 	evictionQueue delayQueue[*statusState]
+	// doubtfulStatusCount counts the answers and the loaded PENDING records that a delayed CAS may have
+	// caused after collection. Only a later ownership check excludes that (O6).
+	doubtfulStatusCount uint64
 }
 
 func (a *Agent) getStatus(id record.ID) *statusState {
@@ -74,6 +77,9 @@ func (a *Agent) loadStatus(status *statusState) {
 			status.record = &record.Status{}
 			if !a.decodeRecord(storeKey, result.Value, status.record) || !a.verifyEpoch(status.record.Epoch) {
 				return
+			}
+			if status.record.State == record.Status_PENDING {
+				a.doubtfulStatusCount++
 			}
 		}
 		a.completeStatusOperation(status, result.Version, horizonMs)

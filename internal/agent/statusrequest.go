@@ -36,6 +36,7 @@ func (a *Agent) applyHorizon(id record.ID, outcome *message.Outcome) {
 		a.countPath(pathAbortedReportedAsExpired)
 		outcome.State, outcome.RecordAttemptNumber, outcome.IsSuperseded = message.Outcome_EXPIRED, 0, false
 	}
+	outcome.MayBeRecreated = outcome.State == message.Outcome_UNDECIDED && a.mayHaveExpired(id) // O6
 	if outcome.State == message.Outcome_EXPIRED {
 		outcome.ClusterTimeMs = a.getIDTimeMs()
 	}

@@ -1354,8 +1354,10 @@ type Outcome struct {
 	IsSuperseded bool `protobuf:"varint,5,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// With EXPIRED: the time to put in new IDs, in Unix milliseconds.
 	ClusterTimeMs int64 `protobuf:"varint,6,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With UNDECIDED: the ID may be below idHorizon, so a delayed CAS may have recreated the record (O6).
+	MayBeRecreated bool `protobuf:"varint,7,opt,name=may_be_recreated,json=mayBeRecreated,proto3" json:"may_be_recreated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -1428,6 +1430,13 @@ func (x *Outcome) GetClusterTimeMs() int64 {
 		return x.ClusterTimeMs
 	}
 	return 0
+}
+
+func (x *Outcome) GetMayBeRecreated() bool {
+	if x != nil {
+		return x.MayBeRecreated
+	}
+	return false
 }
 
 // StatusReply has one outcome per query, in order.
@@ -1861,14 +1870,15 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fshould_abort\x18\x02 \x01(\bR\vshouldAbort\"c\n" +
 	"\rStatusRequest\x129\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1f.jubilee.message.v1.StatusQueryR\aqueries\x12\x17\n" +
-	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\"\xb9\x02\n" +
+	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\"\xe3\x02\n" +
 	"\aOutcome\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.jubilee.message.v1.Outcome.StateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x122\n" +
 	"\x15record_attempt_number\x18\x04 \x01(\rR\x13recordAttemptNumber\x12#\n" +
 	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\x12&\n" +
-	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\"?\n" +
+	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\x12(\n" +
+	"\x10may_be_recreated\x18\a \x01(\bR\x0emayBeRecreated\"?\n" +
 	"\x05State\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

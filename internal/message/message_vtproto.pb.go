@@ -1267,6 +1267,16 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeRecreated {
+		i--
+		if m.MayBeRecreated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ClusterTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
@@ -2181,6 +2191,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
+	if m.MayBeRecreated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4843,6 +4856,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeRecreated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeRecreated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ var collectionMutations = []mutation{
 	newMutation("G4.undecided", "all", "agent/version.go",
 		" || k.hasFoldBlocker(v)", ""),
 	newMutation("G4.order", "all", "agent/version.go",
-		"slices.ContainsFunc(unfolded, isBlocker) || ", ""),
+		"slices.ContainsFunc(unfolded, isBlocker)", "slices.ContainsFunc(unfolded[:0], isBlocker)"),
 	newMutation("G4.largestTs", "all", "item/base.go",
 		"b.ts = max(b.ts, write.CommitTs)", "b.ts = write.CommitTs"),
 	newMutation("G5.inFlight", "all", "agent/collector.go",
