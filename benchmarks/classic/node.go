@@ -91,10 +91,10 @@ func (n *storeNode) newStorageConfig(cluster *topology.Config, nodeID topology.N
 		}
 	}
 	// The total equals that of a Jubilee node. The key cache also gets the share of the agents.
-	cacheBytes := min(heap.GetBudgetBytes()/3, node.MaxDefaultCacheBytes)
+	caches := node.GetCacheSizes(0)
 	return storage.Config{
 		ClusterID: cluster.ClusterID, NodeID: storage.NodeID(nodeID), DataDirectory: dataDirectory,
-		Replicas: replicas, Network: n, Logger: slog.Default(), KeyCacheBytes: cacheBytes / 6 * 5, BlockCacheBytes: cacheBytes / 6,
+		Replicas: replicas, Network: n, Logger: slog.Default(), KeyCacheBytes: caches.KeyBytes + caches.AgentBytes, BlockCacheBytes: caches.BlockBytes,
 		OnLeaderChange: func(shard int, leader storage.NodeID, _ bool) { n.leaders[shard].Store(uint32(leader)) },
 	}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +52,7 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	heap.Configure()
 	storageNode, err := node.Start(node.Config{
 		Cluster: cluster, NodeID: c.NodeID, DataDirectory: c.DataDirectory,
-		CacheBytes:            cmp.Or(c.CacheMiB<<20, min(heap.GetBudgetBytes()/3, node.MaxDefaultCacheBytes)),
+		CacheBytes:            c.CacheMiB << 20,
 		RebuildBytesPerSecond: c.RebuildMiBPerSecond << 20, ListenAddress: c.ListenAddress,
 		LeaseReads:       c.LeaseReads,
 		External:         node.ExternalConfig{ServesRawStore: c.ExternalAgents},

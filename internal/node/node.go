@@ -28,18 +28,8 @@ import (
 // ErrInvalidConfig marks the errors of Start that the configuration or the credentials cause.
 var ErrInvalidConfig = errors.New("invalid configuration")
 
-// MaxDefaultCacheBytes is the size of the caches of a node that has plenty of memory.
-const MaxDefaultCacheBytes = 1536 << 20
-
 // minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
 const minBalancedRatePerCore = 2000
-
-// The shares of Config.CacheBytes, in twelfths.
-const (
-	keyCacheTwelfths   = 7
-	blockCacheTwelfths = 2
-	agentCacheTwelfths = 3
-)
 
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
@@ -50,7 +40,7 @@ type Config struct {
 	EnableFaultHooks bool
 	// LostNodes is storage.Config.LostNodes.
 	LostNodes []topology.NodeID
-	// CacheBytes is the total size of the caches of the store and the agents. The default is MaxDefaultCacheBytes.
+	// CacheBytes is the total size of the caches of the store and the agents. GetCacheSizes has the default.
 	CacheBytes int64
 	// LeaseReads is storage.Config.LeaseReads.
 	LeaseReads bool
@@ -94,7 +84,6 @@ type Node struct {
 // configuration nor the data directory lists this one.
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.CacheBytes = cmp.Or(config.CacheBytes, MaxDefaultCacheBytes)
 	nodeCredentials, err := loadCredentials(config)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -184,7 +173,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		IDRetention:        cluster.IDRetention,
 		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n} },
 		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
-		CacheBytes:         int(config.CacheBytes / 12 * agentCacheTwelfths),
+		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
 		GetLeaderHint:      func(shard int) uint32 { return n.leaders[shard].Load() },
 		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
@@ -211,8 +200,8 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		IsPlacementCurrent:    func(int) bool { return n.membership.isCurrent.Load() },
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
 		Network:               raftNetwork{n.transport},
-		KeyCacheBytes:         n.config.CacheBytes / 12 * keyCacheTwelfths,
-		BlockCacheBytes:       n.config.CacheBytes / 12 * blockCacheTwelfths,
+		KeyCacheBytes:         GetCacheSizes(n.config.CacheBytes).KeyBytes,
+		BlockCacheBytes:       GetCacheSizes(n.config.CacheBytes).BlockBytes,
 		LeaseReads:            n.config.LeaseReads,
 		OnLeaderChange:        n.handleLeaderChange,
 		TakeRequestCount:      n.agents.TakeMessageCount,
