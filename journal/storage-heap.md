@@ -23,3 +23,9 @@ then reuses those addresses. 93% of the resident memory was in huge pages. If a 
 
 `GOGC=200` gains about 4% for half as much memory again. It is safe because the node also sets a memory limit from its cgroup,
 and sizes its caches from that limit.
+
+## The block was sometimes zeroed
+
+Once the executable had more dependencies, about one process start in ten took 3 to 5 s. A goroutine dump showed `adviseHugePages`. If a
+collection has run during package initialization, the block can begin on a page that was used before, and `make` then zeroes all 4 GiB of
+it, which also makes it resident. The block now comes from `strings.Builder.Grow`, which does not zero.

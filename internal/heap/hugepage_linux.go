@@ -2,6 +2,8 @@ package heap
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,6 +13,10 @@ import (
 // stays with the address range of a block, and the runtime reuses the range once the block is free.
 // The block is never touched, so it takes no physical memory.
 func adviseHugePages(sizeBytes int64) {
-	_ = unix.Madvise(make([]byte, sizeBytes), unix.MADV_HUGEPAGE) // Fails if the kernel has no huge pages.
+	// make would zero the whole block if its first page had been used before. A Builder never zeroes.
+	var block strings.Builder
+	block.Grow(int(sizeBytes))
+	block.WriteByte(0)
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(block.String()), sizeBytes), unix.MADV_HUGEPAGE) // Fails if the kernel has no huge pages.
 	debug.FreeOSMemory()
 }
