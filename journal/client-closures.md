@@ -39,3 +39,21 @@ turns the error into success. The cost is that the ID cannot be used again.
 "Not committed" for a refused retry would hide an earlier unknown outcome of the same ID. So
 `ErrNotCommitted` needs a final status record or an ID that nobody else knows, and a refusal of a
 caller-supplied ID matches neither class, unless the session already holds that ID as unknown.
+
+## Turns for large closures and for API callers
+
+Two cases still starved. A closure learns one contended key per restart, so one that reads 1,000 keys met another changed key in each run. It
+now reserves every key from its fourth run on. And a caller of the coordinator API had no closure, so its update of a busy key retried on a version
+condition until it was lucky. That was the cause of the commits of 2 to 4 s at saturation: `boards` draws the card of an update uniformly, and sometimes
+gets a hot one. `Read` now takes `reserveForTransactionId`, which joins the same queue of turns.
+
+Three nodes on six busy cores, one run of 6 s each:
+
+| Workload | Version | Commits/s | Commit p50, ms | Slowest commit, ms |
+|---|---|---|---|---|
+| `hot-update --via grpc --max-outstanding 200` | before | 48 | 1,872 | 8,503 |
+| | after | 101 | 1,958 | 2,198 |
+| `boards --keys-per-transaction 1000 --value-bytes 10 --keys 50000 --max-outstanding 8` | before | 13 | 67 | 4,293, and one failure |
+| | after | 27 | 64 | 2,884 |
+
+Reserving every key from the first run was not tried: it would delay blind writes behind each uncontended closure.

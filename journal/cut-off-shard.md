@@ -69,3 +69,18 @@ writers retract, versions that wait for that shard delay their readers, which is
 
 Two runs with a 20 s cut were meant to separate the two. By then the VM served only 5,000 to 7,500 transactions/s even before the cut,
 with the same binary, so they show nothing. CPU steal was 36% a few minutes later; it was not sampled during the runs.
+
+## Profile of the tail
+
+Four runs with 10 s phases on a healthy VM, with the latency sampled every 100 ms, gave 1.11, 1.48 (home IDs), 0.91 and 0.47 (random IDs) times
+the normal commit p99. The last ratio is low because the VM was slow in the first second. Both suspects are real, and neither affects the steady state:
+
+- With home IDs the start of the cut is invisible. Each garbage collection of the load generator gives one interval with a p99 of 30 to 45 ms,
+  against 18 ms, as it scans the stacks of 5,000 waiting calls.
+- With random IDs, versions wait for the shard until their writers retract: p99 was 168 and 89 ms for two intervals. In the other run a hot key had a version
+  in doubt, and p99 fell linearly from 1.9 s until G9 overwrote it. Under 1% of that phase's transactions waited.
+
+So the 6 s phases had measured mostly the start of the cut, and the worst runs a slow VM.
+
+The errors that named a healthy shard were closures. Their read had waited for the cut-off shard until it returned, and the deadline then passed
+in the commit, which knew nothing of that. An error now names the shard that delayed the whole call longest.

@@ -59,3 +59,28 @@ A shorter election timeout would help those too. It was not tried: it would turn
 ## Not solved
 
 Moving the leaderships back raises the p99 of that 5 s phase by a factor of 2.1 to 2.6. Nothing fails or accumulates.
+
+## 5. The replay was faster than intended
+
+With a faster engine, a pause at 42,000/s raised the others' p99 by 2.3 to 7 times in phases of 5 s. Samples of latency and CPU time every 200 ms
+showed two separate effects in each of six runs:
+
+| Time after the pause | Effect | Cause |
+|---|---|---|
+| Until the election, 0.8 s | p99 of 0.2 to 0.9 s, p50 unchanged | A few hot keys have a version whose Commit was in flight. Only the new leader knows its outcome. |
+| 1.0 to 1.6 s | p50 up to 76 ms, p99 up to 190 ms | 13,000 to 17,000 waiting calls resumed within 0.9 s, and not within the intended 2.3 s |
+
+The exception for small backlogs multiplied the waiting requests by the mean latency. But it counted those of one stripe, a 64th of
+the total. It now allows 50 ms per request. Old and new alternated on an otherwise idle 32-core VM
+(`bench --workload boards --keys 400000 --scenario pause --rate 42000 --duration 30s`):
+
+| | Commit p99, during/before | Read p99 | Success | Worst p50 of 200 ms |
+|---|---|---|---|---|
+| old | 21.2, 1.75, 1.58 | 34.7, 2.16, 1.90 | 91.2%, 100%, 100% | 582, 15, 15 ms |
+| new | 1.98, 1.64, 1.70 | 2.63, 2.08, 2.04 | 100% | 20, 27, 16 ms |
+
+So the typical run is no better, and the gain is in the worst: the old replay overloaded the cluster in 2 of 9 runs, the new one in none of 3.
+That is weak evidence. What remained was a spike every 0.8 s, at each garbage collection of the load generator, which kept the stacks of all
+workers that the outage had added. It now ends idle workers beyond 2,048, as a server ends the goroutine of a request.
+
+The first effect stays. It lasts as long as the election timeout, and nobody may answer for the status key before that.

@@ -20,6 +20,8 @@ const (
 	maxResubmissionDelay = time.Second
 	// A session moves to another client after one transaction in handOffPeriod.
 	handOffPeriod = 500
+	// maxIdleWorkers ends the workers that an outage added. Every garbage collection would scan their stacks.
+	maxIdleWorkers = 2048
 )
 
 // job is one scheduled transaction.
@@ -43,7 +45,9 @@ type load struct {
 	deadlines deadlineCache
 	group     sync.WaitGroup
 
-	idleMutex sync.Mutex
+	workerMutex sync.Mutex
+	workerCount int
+	isEnded     bool
 	// idleWorkers is a stack, so that few goroutines and sessions carry the load.
 	idleWorkers []chan job
 }
@@ -55,7 +59,6 @@ func (r *runner) offerLoad(ctx context.Context, rate, share float64, meter *mete
 		r.generator.SetAbandonedFraction(*r.options.AbandonRate * share / rate)
 	}
 	l := &load{runner: r, meter: meter}
-	var workers []chan job
 	timer := time.NewTimer(0)
 	for next := time.Now(); next.Before(meter.end) && ctx.Err() == nil; {
 		now := time.Now()
@@ -73,7 +76,7 @@ func (r *runner) offerLoad(ctx context.Context, rate, share float64, meter *mete
 		}
 		if now.Sub(next) >= r.options.Timeout {
 			meter.addUnstarted(failureShed, 1, next)
-		} else if worker := l.takeWorker(&workers); worker == nil {
+		} else if worker := l.takeWorker(); worker == nil {
 			meter.addUnstarted(failureShed, 1, next)
 		} else {
 			scheduled := r.generateJob(next)
@@ -83,9 +86,7 @@ func (r *runner) offerLoad(ctx context.Context, rate, share float64, meter *mete
 		gap := r.random.ExpFloat64() * float64(stepCount) / currentRate
 		next = next.Add(time.Duration(min(gap, meter.end.Sub(next).Seconds()+1) * float64(time.Second)))
 	}
-	for _, worker := range workers {
-		close(worker)
-	}
+	l.endWorkers()
 	l.group.Wait()
 	return context.Cause(ctx)
 }
@@ -116,23 +117,45 @@ func drawCommitFault(random *rand.Rand, writeCount int, slowWriterDelay time.Dur
 	return commitfault.Fault{AbandonAt: steps[random.IntN(len(steps))], PrepareCount: random.IntN(writeCount)}
 }
 
-// takeWorker returns an idle worker or a new one, which it appends to workers. It returns nil at the bound.
-func (l *load) takeWorker(workers *[]chan job) chan job {
-	l.idleMutex.Lock()
-	defer l.idleMutex.Unlock()
+// takeWorker returns an idle worker or a new one. It returns nil at the bound.
+func (l *load) takeWorker() chan job {
+	l.workerMutex.Lock()
+	defer l.workerMutex.Unlock()
 	if last := len(l.idleWorkers) - 1; last >= 0 {
 		worker := l.idleWorkers[last]
 		l.idleWorkers = l.idleWorkers[:last]
 		return worker
 	}
-	workerIndex := len(*workers)
+	workerIndex := l.workerCount
 	if workerIndex == l.runner.options.MaxOutstanding {
 		return nil
 	}
+	l.workerCount++
 	worker := make(chan job, 1)
-	*workers = append(*workers, worker)
 	l.group.Go(func() { l.runWorker(workerIndex, worker) })
 	return worker
+}
+
+// releaseWorker makes worker idle, or ends it.
+func (l *load) releaseWorker(worker chan job) {
+	l.workerMutex.Lock()
+	defer l.workerMutex.Unlock()
+	if l.isEnded || len(l.idleWorkers) == maxIdleWorkers {
+		l.workerCount--
+		close(worker)
+		return
+	}
+	l.idleWorkers = append(l.idleWorkers, worker)
+}
+
+// endWorkers ends each worker once it is idle.
+func (l *load) endWorkers() {
+	l.workerMutex.Lock()
+	defer l.workerMutex.Unlock()
+	l.isEnded = true
+	for _, worker := range l.idleWorkers {
+		close(worker)
+	}
 }
 
 func (l *load) runWorker(workerIndex int, jobs chan job) {
@@ -143,9 +166,7 @@ func (l *load) runWorker(workerIndex int, jobs chan job) {
 	}
 	for scheduled := range jobs {
 		current = l.executeChain(current, scheduled)
-		l.idleMutex.Lock()
-		l.idleWorkers = append(l.idleWorkers, jobs)
-		l.idleMutex.Unlock()
+		l.releaseWorker(jobs)
 	}
 }
 
