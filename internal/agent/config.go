@@ -34,7 +34,7 @@ type Config struct {
 	HistoryRetention time.Duration
 	// CollectInterval is the period of settledTs and idHorizon updates.
 	CollectInterval time.Duration
-	// ScanInterval is the pause between two scans of the data records (G8).
+	// ScanInterval is the least pause between two scans of the data records (G8).
 	ScanInterval time.Duration
 	// ScanPageInterval is the pause between two pages of ScanPageSize data records.
 	ScanPageInterval time.Duration

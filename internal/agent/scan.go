@@ -8,6 +8,10 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
+// scanPausePerRecord limits the repeated scans of a shard to 1,000 records per second on average. With
+// ScanInterval alone, a shard of 10 GB would be read from disk half of the time.
+const scanPausePerRecord = time.Millisecond
+
 // scan visits a range of the store one page at a time (G8).
 type scan struct {
 	task
@@ -96,14 +100,19 @@ func (s *scan) deleteEntry(entry kv.Entry, onMismatch func()) {
 }
 
 // scanDataRecords loads every record that has versions or a tombstone, then collects chunks, and
-// repeats after ScanInterval.
+// repeats after ScanInterval, or later on a large shard.
 func (a *Agent) scanDataRecords() {
-	a.startScan(record.DataKeyPrefix, record.DataKeyEnd, a.config.ScanPageInterval, a.visitDataRecord, func() {
+	visitCount := 0
+	visit := func(s *scan, entry kv.Entry) bool {
+		visitCount++
+		return a.visitDataRecord(s, entry)
+	}
+	a.startScan(record.DataKeyPrefix, record.DataKeyEnd, a.config.ScanPageInterval, visit, func() {
 		a.countPath(pathScanCompleted)
 		a.isScanned = true
 		a.collectPreImages()
 		a.startScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, a.config.ScanPageInterval, a.visitChunk, func() {
-			a.scheduleAfter(a.config.ScanInterval, a.scanDataRecords)
+			a.scheduleAfter(max(a.config.ScanInterval, time.Duration(visitCount)*scanPausePerRecord), a.scanDataRecords)
 		})
 	})
 }

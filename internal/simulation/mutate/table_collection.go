@@ -85,7 +85,7 @@ var collectionMutations = []mutation{
 	newMutation("G7.onlyWrittenShards", "all", "agent/collector.go",
 		"for _, shard := range status.WrittenShards {", "for shard := range a.config.ShardCount {"),
 	newMutation("G8.data", "all", "agent/scan.go",
-		"a.scheduleAfter(a.config.ScanInterval, a.scanDataRecords)", ""),
+		"a.scheduleAfter(max(a.config.ScanInterval, time.Duration(visitCount)*scanPausePerRecord), a.scanDataRecords)", ""),
 	newMutation("G8.status", "all", "agent/collector.go",
 		"a.statusScanCount%fullStatusScanPeriod == 0", "a.statusScanCount == 0"),
 	newMutation("G8.cachedKey", "all", "agent/scan.go",
