@@ -209,6 +209,7 @@ func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) 
 			r.mutationCount++
 		}
 	}
+	r.keys.IsForWrite = r.mutationCount > 0
 	switch target := n.admitRequest(shard, r, batch.Validate()); {
 	case target == nil:
 	case isRelaxed || (r.mutationCount == 0 && target.hasLease()):

@@ -100,6 +100,8 @@ type LookupSet struct {
 	Lookups []Lookup
 	// IsBorrowed declares that the set belongs to the caller of Apply, and is not used after its next call.
 	IsBorrowed bool
+	// IsForWrite keeps the lookups from counting as reads. The read that preceded the write has counted.
+	IsForWrite bool
 	generation uint64
 }
 
@@ -118,7 +120,10 @@ func (s *Shard) FindCached(set *LookupSet) bool {
 		lookup := &set.Lookups[index]
 		switch found := s.table.findSlot(lookup.Key, lookup.hash); {
 		case found.record != nil:
-			lookup.Record, lookup.IsRecentWrite, found.isReferenced = found.record, s.table.isRecentWrite(found), true
+			lookup.Record, lookup.IsRecentWrite = found.record, s.table.isRecentWrite(found)
+			if !set.IsForWrite && found.readCount < maxReadCount {
+				found.readCount++
+			}
 			found.isPrivate = found.isPrivate && set.IsBorrowed
 		case lookup.Key > s.lastKeys[lookup.Key[0]]:
 			lookup.Record, lookup.IsRecentWrite = absentRecord, false

@@ -6,6 +6,7 @@ const (
 	// recordOverheadBytes approximates the slots and the allocation padding of one record.
 	recordOverheadBytes = 160
 	minSlotCount        = 16
+	maxReadCount        = 3
 	// clockStride is odd, so the clock hand visits every slot. A hand that moved to the adjacent slot
 	// would leave the slots ahead of it much fuller than the average, and make probes long.
 	clockStride = 0x9E3779B1
@@ -24,8 +25,9 @@ type slot struct {
 	sequence uint64
 	hash     uint32
 	// writeEpoch is the evictionEpoch in which the record was written.
-	writeEpoch   uint16
-	isReferenced bool
+	writeEpoch uint16
+	// readCount is the number of passes of the clock hand that the record survives.
+	readCount uint8
 	// isPrivate reports that only the table, a flush and the caller of Apply have had access to record.
 	isPrivate bool
 }
@@ -155,8 +157,8 @@ func (t *recordTable) enforceLimits() {
 		t.clockHand += clockStride
 		switch s := &t.slots[t.clockHand&t.getMask()]; {
 		case s.record == nil || s.sequence > t.cleanSequence:
-		case s.isReferenced:
-			s.isReferenced = false
+		case s.readCount > 0:
+			s.readCount--
 		default:
 			t.removeSlot(t.clockHand & t.getMask())
 			if t.epochEvictionCount++; t.epochEvictionCount > t.recordCount/8 {
