@@ -50,11 +50,12 @@ func newStoreClient(cluster *topology.Config) (*storeClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &storeClient{coalescer: transport.NewCoalescer(), placement: topology.NewPlacement(cluster), leaders: make([]atomic.Uint32, cluster.ShardCount)}
+	s := &storeClient{placement: topology.NewPlacement(cluster), leaders: make([]atomic.Uint32, cluster.ShardCount)}
 	for shard := range s.leaders {
 		s.leaders[shard].Store(s.placement.GetReplicas(shard)[0])
 	}
 	s.transport = transport.New(transport.Config{Cluster: cluster, Credentials: clientCredentials, Handler: s.handleFrames})
+	s.coalescer = transport.NewCoalescer(s.transport)
 	return s, nil
 }
 
@@ -94,7 +95,7 @@ func (s *storeClient) groupByShard(operations []*classicpb.Operation) (calls []*
 // sendCall queues a frame. The caller then submits it to the coalescer.
 func (s *storeClient) sendCall(call *shardCall) bool {
 	call.target = s.leaders[call.request.Shard].Load()
-	return s.transport.Send(call.target, transport.ChannelProtocol, &call.request, s.coalescer.GetBatch())
+	return s.transport.Send(call.target, transport.ChannelProtocol, &call.request, s.coalescer.GetBatch(false))
 }
 
 // sendOperations submits operations once, and asks for no reply.
