@@ -53,7 +53,6 @@ func New(config Config, environment Environment) *Agent {
 		environment:  environment,
 		now:          now,
 		clock:        hlc.NewClock(now),
-		storeQueue:   storeQueue{values: valueBuffers{isEnabled: config.DoesStoreCopyValues}},
 		requestTable: requestTable{requests: map[requestKey]*request{}},
 		keyCache:     keyCache{keys: map[string]*keyState{}},
 		attemptTable: attemptTable{attempts: map[record.Attempt]*attemptState{}},

@@ -8,10 +8,6 @@ type Config struct {
 	// Owner is a random non-zero number that no other Agent has.
 	Owner uint64
 
-	// DoesStoreCopyValues declares that the store refers to no value of a batch once it has delivered its
-	// results, which kv.Store does not promise. The agent then reuses their memory.
-	DoesStoreCopyValues bool
-
 	// IDRetention is how far idHorizon trails the cluster time (G7).
 	IDRetention time.Duration
 	// IDFutureTolerance is how far the time in an ID may exceed the cluster time.

@@ -75,7 +75,7 @@ func (a *Agent) writeKey(k *keyState) {
 	data := a.buildDataRecord(k)
 	var value []byte
 	if data.Exists || len(data.Versions) > 0 || !a.canDeleteTombstone(k) {
-		value = a.values.encodeRecord(data)
+		value = record.Encode(data)
 	}
 	if len(data.Versions) == 0 && k.storeVersion == 0 { // The key's versions ended before their first CAS.
 		a.completeWrite(k, k.markWrittenVersions())

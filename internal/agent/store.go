@@ -29,7 +29,6 @@ type storeOperation struct {
 type storeQueue struct {
 	queuedReads, queuedWrites []storeOperation
 	queuedChecks              []*task
-	values                    valueBuffers
 }
 
 // readRecord queues a relaxed Get. That suffices: it reflects the takeover and every completed
@@ -70,10 +69,6 @@ func (a *Agent) submitBatches() {
 func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
 	operations := slices.Clone(*queue)
 	*queue = resetSlice(*queue)
-	var buffer []byte
-	if isChecked {
-		buffer = a.values.takeBuffer()
-	}
 	for len(operations) > 0 {
 		count, sizeBytes := 0, 0
 		for count < min(len(operations), maxBatchOperations) && sizeBytes < targetBatchBytes {
@@ -81,11 +76,8 @@ func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
 			count++
 		}
 		submitted := operations[:count]
-		if operations = operations[count:]; len(operations) > 0 {
-			buffer = nil // Several batches refer to it.
-		}
+		operations = operations[count:]
 		a.submitBatch(submitted, isChecked, func(results []kv.Result) {
-			a.values.releaseBuffer(buffer)
 			for index, operation := range submitted {
 				if a.err == nil {
 					operation.done(results[index])

@@ -37,8 +37,6 @@ type Config struct {
 	Store       kv.Store
 	ShardCount  int
 	IDRetention time.Duration
-	// DoesStoreCopyValues is that field of agent.Config.
-	DoesStoreCopyValues bool
 	// NewOutbox is called once per event loop.
 	NewOutbox func() Outbox
 

@@ -45,7 +45,6 @@ func (s *slot) createAgent() {
 	s.createdAt, s.publishedVersion = s.loop.elapsed, SettledVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
-	agentConfig.DoesStoreCopyValues = config.DoesStoreCopyValues
 	s.agent = config.NewAgent(agentConfig, s)
 	s.markTouched()
 }

@@ -168,17 +168,16 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	})
 	n.routes = router.NewTable(placement, n.transport)
 	n.agents = agenthost.New(agenthost.Config{
-		Store:               n.getAgentStore(),
-		DoesStoreCopyValues: config.External.Store == nil,
-		ShardCount:          cluster.ShardCount,
-		IDRetention:         cluster.IDRetention,
-		NewOutbox:           func() agenthost.Outbox { return &outbox{node: n} },
-		ExpectedAgentCount:  max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
-		CacheBytes:          int(GetCacheSizes(config.CacheBytes).AgentBytes),
-		GetClusterTimeMs:    n.clusterTime.GetClusterTimeMs,
-		GetLeaderHint:       func(shard int) uint32 { return n.leaders[shard].Load() },
-		IsShardCutOff:       func(shard int) bool { return n.cutOffShards[shard].Load() },
-		Logger:              config.Logger,
+		Store:              n.getAgentStore(),
+		ShardCount:         cluster.ShardCount,
+		IDRetention:        cluster.IDRetention,
+		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n} },
+		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
+		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
+		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
+		GetLeaderHint:      func(shard int) uint32 { return n.leaders[shard].Load() },
+		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
+		Logger:             config.Logger,
 	})
 	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetSettledTable(), n.clusterTime)
 	n.initializeMembership(placement)

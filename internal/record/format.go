@@ -29,13 +29,8 @@ type Record interface {
 }
 
 // Encode returns the stored value of r.
-func Encode(r Record) []byte { return EncodeInto(make([]byte, GetEncodedBytes(r)), r) }
-
-// GetEncodedBytes returns the size of the stored value of r.
-func GetEncodedBytes(r Record) int { return 1 + r.SizeVT() }
-
-// EncodeInto overwrites and returns value, whose length must be GetEncodedBytes(r).
-func EncodeInto(value []byte, r Record) []byte {
+func Encode(r Record) []byte {
+	value := make([]byte, 1+r.SizeVT())
 	value[0] = FormatVersion
 	if _, err := r.MarshalToSizedBufferVT(value[1:]); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", r, err))

@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/agent"
@@ -173,10 +172,6 @@ func (h *agentHost) SendReply(to agent.Address, reply *message.Message) {
 
 // Submit implements agent.Environment.
 func (h *agentHost) Submit(batch kv.Batch, done func([]kv.Result, error)) {
-	batch.Operations = slices.Clone(batch.Operations)
-	for index := range batch.Operations { // As agent.Config.DoesStoreCopyValues requires.
-		batch.Operations[index].Value = slices.Clone(batch.Operations[index].Value)
-	}
 	if h.isTracing() {
 		done = h.traceBatch(batch, done)
 	}

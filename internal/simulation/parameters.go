@@ -116,7 +116,6 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)
 	config.ScanInterval = chooseMilliseconds(s, 20, 100)
 	config.ScanPageInterval = chooseMilliseconds(s, 0, 2)
-	config.DoesStoreCopyValues = true
 	config.ScanPageSize = choose(s, 1, 2, 3, 64)
 	config.MaxPendingRequests = choose(s, 3, unlimited, unlimited, unlimited, unlimited, unlimited)
 	config.MaxKeyVersions = choose(s, 2, 4, unlimited, unlimited)

@@ -196,7 +196,7 @@ func (n *Node) expireRequests() {
 	}
 }
 
-// Submit implements kv.Store. Once it has delivered results, it refers to no value of batch.
+// Submit implements kv.Store.
 func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
 	r := &request{operations: batch.Operations, onBatchDone: done, sizeBytes: operationOverheadBytes}
 	r.keys.Lookups = make([]engine.Lookup, 0, len(batch.Operations))
