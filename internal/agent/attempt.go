@@ -33,9 +33,9 @@ type attemptState struct {
 
 	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
 	// and will commit above it (R2). requiredTs is the value that waiting requests need.
-	undecidedAtTs, requiredTs                    hlc.Timestamp
-	isAbortRequested, isQueryDue, isQueryDelayed bool
-	query                                        *query // The query in flight.
+	undecidedAtTs, requiredTs    hlc.Timestamp
+	isAbortRequested, isQueryDue bool
+	query                        *query // The query in flight.
 }
 
 // guard holds off the writes that overlap a condition (C3).

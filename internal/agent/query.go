@@ -17,9 +17,6 @@ const (
 	maxRetryDoublings = 2
 )
 
-// resolveWait is how long after a Prepare reply the agent waits for Resolve before it asks.
-const resolveWait = 20 * time.Millisecond
-
 // query is a StatusRequest in flight. All requests that wait for one of its attempts share it.
 type query struct {
 	message                   *message.Message
@@ -45,13 +42,6 @@ func (a *Agent) requestRefresh(attempt *attemptState, timestamp hlc.Timestamp) {
 		return
 	}
 	attempt.requiredTs = max(attempt.requiredTs, timestamp)
-	if wait := attempt.repliedAt + resolveWait - a.now; attempt.hasReplied && wait > 0 {
-		if !attempt.isQueryDelayed {
-			attempt.isQueryDelayed = true
-			a.scheduleAfter(wait, func() { a.queueQuery(attempt) })
-		}
-		return
-	}
 	a.queueQuery(attempt)
 }
 
