@@ -16,7 +16,7 @@ type bufferedFS struct{ vfs.FS }
 
 func (f bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
+	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
 	return bufferedFile{File: file, writer: bufio.NewWriterSize(file, tableBufferBytes)}, nil

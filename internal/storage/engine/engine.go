@@ -18,8 +18,6 @@ import (
 // ErrCorrupt classifies a failure that reopening cannot repair: the stored bytes are invalid.
 var ErrCorrupt = errors.New("engine data is corrupt")
 
-var separateValues = true
-
 // Options configures an Engine.
 type Options struct {
 	FS vfs.FS
@@ -96,13 +94,6 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	// An ingestion that is queued behind the memtables would need the write-ahead log to be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	if separateValues {
-		options.FormatMajorVersion = pebble.FormatValueSeparation
-		options.MemTableStopWritesThreshold = 1 << 14
-		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: 1e9, TargetGarbageRatio: 0.4}
-		}
-	}
 	options.EnsureDefaults()
 	return options
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"context"
-	"github.com/cockroachdb/pebble/v2"
 	"slices"
 	"strings"
 )
@@ -31,30 +30,6 @@ func (s *Shard) Flush() error {
 	s.state, s.newKeys, s.flushingKeys = nil, &keySet{}, s.newKeys
 	s.mutex.Unlock()
 
-	if separateValues {
-		batch := s.engine.database.NewBatch()
-		batch.Set(appendKey(nil, s.number, stateTag, ""), state, nil)
-		var buffer []byte
-		for _, record := range sortRecords(records) {
-			key := record.GetKey()
-			if buffer = appendKey(buffer[:0], s.number, dataTag, key); record.GetVersion() == 0 {
-				batch.Delete(buffer, nil)
-			} else {
-				batch.Set(buffer, record.getStoredValue(), nil)
-			}
-			if key > lastKeys[key[0]] {
-				lastKeys[key[0]] = strings.Clone(key)
-			}
-		}
-		if err := batch.Commit(pebble.NoSync); err != nil {
-			return err
-		}
-		if err := s.engine.database.Flush(); err != nil {
-			return err
-		}
-		s.finishFlush(&lastKeys)
-		return nil
-	}
 	writer, err := s.newTableWriter(state, 0)
 	if err != nil {
 		return s.engine.recordFailure(err)
