@@ -63,7 +63,7 @@ Moving the leaderships back raises the p99 of that 5 s phase by a factor of 2.1 
 ## 5. The replay was faster than intended
 
 With a faster engine, a pause at 42,000/s raised the others' p99 by 2.3 to 7 times in phases of 5 s. Samples of latency and CPU time every 200 ms
-showed two separate effects in each of six runs:
+showed two separate effects in five of six runs; the sixth was overloaded throughout.
 
 | Time after the pause | Effect | Cause |
 |---|---|---|
@@ -80,7 +80,7 @@ the total. It now allows 50 ms per request. Old and new alternated on an otherwi
 | new | 1.98, 1.64, 1.70 | 2.63, 2.08, 2.04 | 100% | 20, 27, 16 ms |
 
 So the typical run is no better, and the gain is in the worst: the old replay overloaded the cluster in 2 of 9 runs, the new one in none of 3.
-That is weak evidence. What remained was a spike every 0.8 s, at each garbage collection of the load generator, which kept the stacks of all
+That is weak evidence, since both of those runs were the first on their VM. What remained was a spike every 0.8 s, at each garbage collection of the load generator, which kept the stacks of all
 workers that the outage had added. It now ends idle workers beyond 2,048, as a server ends the goroutine of a request.
 
 The first effect stays. It lasts as long as the election timeout, and nobody may answer for the status key before that.
