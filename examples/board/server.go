@@ -179,6 +179,9 @@ func createCard(v *visit) (response, error) {
 		return response{}, err
 	}
 	boardID := v.request.PathValue("board")
+	if err := observeAccessList(v.request.Context(), v.session, boardID); err != nil {
+		return response{}, err
+	}
 	return redirectToBoard(boardID), v.commit(buildCardCreation(v.user, boardID, text))
 }
 

@@ -118,6 +118,14 @@ func readBoardList(ctx context.Context, session *jubilee.Session, user string) (
 	return boards, err
 }
 
+// observeAccessList orders the session's next commit after every removal that is acknowledged. The token
+// cookie misses one that came from another browser, or whose HTTP reply was lost.
+func observeAccessList(ctx context.Context, session *jubilee.Session, boardID string) error {
+	page := jubilee.KeyRead{Key: getAccessListKey(boardID), FieldRange: &jubilee.FieldRange{Limit: 1}}
+	_, err := session.Read(ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{page}})
+	return err
+}
+
 // generateID returns an ID that sorts before older ones. The clock affects only the order on a page.
 func generateID() string {
 	return fmt.Sprintf("%016x%s", math.MaxInt64-time.Now().UnixNano(), rand.Text()[:12])
