@@ -87,3 +87,21 @@ In the fault suite, each failure was a lack of progress within the timeout, or l
 answer. The kernel used more CPU than the tests. No test was changed. `.ci/run` now runs the detector with 4 threads and 3 packages at a time. Those
 packages then passed, but steal had fallen to zero for the second half of that run, so the two effects are not separated. The suite's 100 ms
 election timeout is in real time, and can still starve on a slow enough machine; a simulated clock would remove that.
+
+**A cause, found later.** With the detector and six tests at a time on six cores, at a load average above 100 on 32 cores, ten tests failed alike: the final read never
+completed. It asked for all 200 cold keys in one batch. All miss the tiny cache, and under the detector Pebble records a stack trace for each table
+iterator, so the batch took longer than the 500 ms request timeout on every attempt. The read now takes 8 keys at a time, and still covers every key.
+The same run then had no failure, but I stopped it after 7 minutes with `TestCrashAtEachOperationOfStartup` unfinished. The election timeout was not the cause here, and is still in real time.
+
+## The largest records under the default election timeout
+
+`BenchmarkLargeRecords` creates 8 values on each of three shards at once, with three nodes in one process. One run each, on a machine with a load average above 100:
+
+| Value | 6 cores | 2 cores |
+|---|---|---|
+| 1 MiB | no election | no election |
+| 20 MiB | 1 election, 1 of 24 requests failed | no election |
+| 32 MiB | 2 elections, 1 of 24 failed | no election |
+
+So such records can cost an election on a contended machine, and the shard continues. The runs do not separate the Raft loop's own work from the contention.
+`TestLargestValueIsRebuilt` checks that a snapshot carries a 32 MiB value.

@@ -72,3 +72,43 @@ merely cut off, it cannot stand in for A or B until a leader has promoted it aga
 | Take the replica set from the table | Safety would depend on its freshness. |
 | Skip recovery after a clean shutdown | Unsafe. A copy of a cleanly closed directory is the usual kind of old copy, and carries the same mark. |
 | Remove `--lost-nodes` | It is no longer needed to replace a node. It remains for a restart between a voter's death and its demotion: only the operator can rule out that the silent node holds later writes. |
+
+## Rate limit
+
+The sender spaces its chunks, and the receiver returns a delay in each acknowledgment, because a new node receives from many senders. Delaying the
+acknowledgment itself would trigger resends. Raft would catch up a new replica from the log while that still starts at index 1, which bypasses the limit
+for up to `LogRetentionBytes`. So a log that has seen a configuration change reports index 0 as compacted.
+
+## Evidence
+
+Each rule was removed alone with `go test -overlay`. The tests are in `internal/storage/storagetest`.
+
+| Removed | Failing test | Symptom |
+|---|---|---|
+| R1 | `TestReplicaAcceptsNoEntriesFromALaterGeneration` | State |
+| R2 | `TestJointConfigurationNeedsBothMajorities` | A read without the old majority |
+| R3: equal generations | `TestRecoveryDiscardsTheReportsOfAnEarlierGeneration` | State |
+| R3: learning from peers | `TestStaleTrioDoesNotServe` | No progress |
+| The tombstone | `TestStaleTrioDoesNotServe` | The ghost answers |
+| The configuration in the log; in the engine | `TestConfigurationSurvivesInTheLogAndInTheEngine` | State |
+| R4 | `TestRecoveryWaitsForALearnerWhosePromotionIsProposed` | State |
+| R5 | `TestMovedShardWithoutAnyCopyDoesNotRestartEmpty` | An empty shard answers |
+| R6 | `TestFormerVoterGetsNoAnswerToItsCampaign` | Messages |
+| R7: old messages | `TestReplicaThatReturnsIgnoresTheMessagesOfItsPredecessor` | Raft panics |
+| R7: deletion first | `TestLostNodesUnblocksTheReplacementAfterASecondRestart` | The old replica is reused |
+| R8: a later configuration | `TestLeaderStepsDownOnHearingOfALaterConfiguration` | State |
+| R8: a restart | `TestRestartOfTheOnlyOtherVoterCommitsNothing` | A write is acknowledged from one disk |
+| R9: the caller; the table's nodes | `TestWipedInitialTrioDoesNotBootstrap` | The ghost answers |
+| R10: promotion; removal | `TestOldReplicaKeepsItsDataUntilThreeVotersAreCurrent` | State |
+| Demoting a silent voter | `TestDeadNodeBlocksNoRestartDuringOrAfterItsReplacement` | No progress |
+| The table version in the configuration | `TestLeaderWithAnOldTableDoesNotUndoAMove` | The move is undone |
+| Resuming a deletion | `TestCrashAtEachOperationOfDeletion` | Keys remain |
+
+"State" means that the test inspects the status, and does not stage the wrong answer that the rule prevents.
+
+Five removals survived at first. Three had no test yet. The test of R10 read the configuration of the removed node, which was stale and
+looked right. The fifth was a part of R4 that also consulted the replica's own log; the argument does not need it, and I deleted it.
+
+`TestRandomMoves -faults 40` passed 300 seeds from 100, and 200 seeds from 1000 with `-lease-reads`: 20,000 faults, of which 3,069 destroyed
+data; 28,000 configuration changes; 8,400 deleted replicas; 18 million checked operations. It found no bug. The single-voter design's flaw, and the
+quorum of one in R8, were found while writing the argument; each needs a conjunction that random faults are unlikely to produce.

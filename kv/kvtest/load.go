@@ -18,6 +18,8 @@ const (
 	retryInterval = 2 * time.Millisecond
 	// valueIDBytes is the length of the prefix that makes each written value unique.
 	valueIDBytes = 12
+	// finalReadKeyCount keeps each batch of the final read within a short request timeout on a slow machine.
+	finalReadKeyCount = 8
 )
 
 // LoadConfig configures StartLoad. A zero optional field selects its default.
@@ -154,6 +156,15 @@ func (l *Load) readFinalState(shard int) error {
 	for index := range reads {
 		reads[index] = newGet(l.formatKey(index))
 	}
+	for batch := range slices.Chunk(reads, finalReadKeyCount) {
+		if err := l.readUntilServed(shard, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Load) readUntilServed(shard int, reads []kv.Operation) error {
 	deadline := time.Now().Add(l.config.Timeout)
 	for attempt := 0; ; attempt++ {
 		err := l.submitAndRecord(storeShard{attempt % len(l.config.Stores), shard}, kv.Batch{Operations: reads})
