@@ -42,16 +42,10 @@ func requireRefusal(t *testing.T, config postgres.Config, expectedText string) {
 	require.NotContains(t, err.Error(), config.Servers[0].Password)
 }
 
-func executeOperation(store kv.Store, kind kv.OperationKind) (result kv.Result, err error) {
-	done := make(chan struct{})
-	store.Submit(0, kv.Batch{Operations: []kv.Operation{{Kind: kind, Key: "key"}}}, func(results []kv.Result, failure error) {
-		if err = failure; err == nil {
-			result = results[0]
-		}
-		close(done)
-	})
-	<-done
-	return result, err
+func executeOperation(store kv.Store, kind kv.OperationKind) error {
+	completion := make(chan error, 1)
+	store.Submit(0, kv.Batch{Operations: []kv.Operation{{Kind: kind, Key: "key"}}}, func(_ []kv.Result, err error) { completion <- err })
+	return <-completion
 }
 
 // changeSetting returns when new sessions have the value.
@@ -92,11 +86,11 @@ func TestUnsafeSettingsAreRefusedAtOpenAndAfterReload(t *testing.T) {
 		changeSetting(t, server, name, "off")
 		requireRefusal(t, newConfig(server), name+" is off")
 		require.EventuallyWithT(t, func(c *assert.CollectT) {
-			_, err := executeOperation(store, kv.Get)
+			err := executeOperation(store, kv.Get)
 			require.ErrorIs(c, err, kv.ErrMisconfigured)
 		}, waitTimeout, pollInterval)
 		changeSetting(t, server, name, "on")
-		_, err := executeOperation(store, kv.Get)
+		err := executeOperation(store, kv.Get)
 		require.NoError(t, err)
 	}
 	server.ExecuteSQL("ALTER TABLE jubilee SET UNLOGGED")
@@ -140,10 +134,10 @@ func TestStandbys(t *testing.T) {
 	requireRefusal(t, config, "synchronous_commit is local")
 
 	// A write that timed out must stay invisible until the standby has it.
-	_, err := executeOperation(store, kv.Get)
+	err := executeOperation(store, kv.Get)
 	require.NoError(t, err)
 	standby.Crash()
-	_, err = executeOperation(store, kv.CompareAndSwap)
+	err = executeOperation(store, kv.CompareAndSwap)
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 	time.Sleep(time.Second) // A cancellation would arrive in this time.
 	require.Equal(t, "0", primary.ExecuteSQL("SELECT count(*) FROM jubilee WHERE key = 'key'"))
@@ -151,11 +145,11 @@ func TestStandbys(t *testing.T) {
 	// A restart makes it visible, so the adapter must not read until the standby has caught up.
 	primary.Crash()
 	primary.Start()
-	_, err = executeOperation(store, kv.Get)
+	err = executeOperation(store, kv.Get)
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 	standby.Start()
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		_, err := executeOperation(store, kv.Get)
+		err := executeOperation(store, kv.Get)
 		require.NoError(c, err)
 	}, waitTimeout, pollInterval)
 }
