@@ -61,6 +61,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [placement.md](placement.md) | The initial placement: shard replicas in groups of nodes |
 | [membership.md](membership.md) | The placement table, its controller and the planner |
 | [credentials.md](credentials.md) | The identity and validity of certificates |
+| [monitoring.md](monitoring.md) | Metrics at scrape time, the cost of spans, and what the runbook's drills showed |
 | [local-cluster.md](local-cluster.md) | Ports and child processes of a cluster on one machine |
 
 ## Verification

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -73,7 +74,7 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return err
+		return fmt.Errorf("bind the address %q of --listen-address or cluster.yaml: %w", address, err)
 	}
 	monitor.SetProcess(server)
 	env.Logger.Info("coordinator started", "config", c.Config, "listen_address", listener.Addr().String(), "tls", options.Certificate != nil,

@@ -98,7 +98,7 @@ func formatNode(node NodeReport) string {
 // describeState names the most serious problem of a node.
 func describeState(status *NodeStatus) string {
 	if status.DiskError != "" {
-		return "disk error: " + status.DiskError
+		return "store error: " + status.DiskError
 	}
 	for _, replica := range status.Replicas {
 		switch {

@@ -49,7 +49,7 @@ func Parse(content []byte) (*Config, error) {
 	case errors.As(err, &typeError):
 		return nil, quoteSourceLine(typeError.Errors[0], content)
 	case err != nil:
-		return nil, err
+		return nil, quoteSourceLine(strings.TrimPrefix(err.Error(), "yaml: "), content)
 	case !errors.Is(decoder.Decode(&yaml.Node{}), io.EOF):
 		return nil, errors.New("the file has content after the first YAML document")
 	}
