@@ -70,6 +70,56 @@ cover the preceding minute; p99 is the median of the per-second values.
 | 1852 | 102 | 0 | 13228 | 0 | 0 | 2670868 | 1351-1620 | 594-595 |  | |  |
 | 1867 | 102 | 0 | 0 | 0 | 0 | 2670868 | 1366-1620 | 594-595 |  | |  |
 
+## With failed deletions repeated
+
+The run above could not tell growing live data from a leak. The bench now queues the writes of a failed deletion by shard, with one
+commit in progress per shard. Repeating the whole transaction would not do: one key on the cut shard keeps the others alive too.
+The same commands then ran on a4de8f6 with that change, with all processes on one 32-core VM. Other jobs took its load average to 550
+between about 900 and 1,300 s, which caused most of the failures beyond the cut's 83 a second.
+
+- No violation in 2,713,077 transactions; 12 outcomes stayed unknown. Every session token that moved had 36 bytes.
+- The three counts were level during the cut, apart from a backlog while the machine was starved. All were zero at most 66 s after the load.
+- **Cached keys and disk no longer grow**: about 65,000 keys, and 572 MiB before and after the cut, with a passing peak of 604 MiB.
+- **Resident memory still rose**, by about 150 MiB during the cut and 90 MiB after it. So live data explained only part of the earlier
+  rise. A node's live heap was 280 MB at 1,720 s.
+
+| Time (s) | Serving shards | Tentative versions | Status records | Tombstones | Blocked keys | Cached keys | Memory (MiB) | Disk (MiB) | Succeeded/s | Failed/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 121 | 102 | 2807 | 71630 | 7468 | 0 | 64947 | 587-596 | 250-250 | 1499 | 0 |
+| 242 | 102 | 3226 | 70226 | 5353 | 0 | 63127 | 714-720 | 454-455 | 1498 | 0 |
+| 363 | 102 | 3090 | 71913 | 7224 | 0 | 64873 | 785-794 | 571-571 | 1502 | 0 |
+| 484 | 101 | 2380 | 70518 | 5255 | 0 | 62606 | 823-832 | 572-572 | 1496 | 0 |
+| 605 | 101 | 2681 | 78778 | 7347 | 0 | 65477 | 850-856 | 572-572 | 1397 | 86 |
+| 727 | 101 | 2823 | 76833 | 6453 | 0 | 64546 | 856-862 | 585-586 | 1397 | 81 |
+| 848 | 101 | 2736 | 76121 | 4760 | 0 | 62777 | 865-889 | 599-601 | 1400 | 85 |
+| 969 | 101 | 17187 | 76608 | 3213 | 481 | 69306 | 872-896 | 602-604 | 1339 | 84 |
+| 1090 | 101 | 2739 | 74960 | 5704 | 0 | 65622 | 907-976 | 588-590 | 1189 | 167 |
+| 1213 | 101 | 3215 | 77482 | 6409 | 0 | 64649 | 917-980 | 572-574 | 1395 | 86 |
+| 1335 | 101 | 2837 | 78583 | 7570 | 0 | 65440 | 930-989 | 566-567 | 1406 | 80 |
+| 1457 | 102 | 2749 | 71874 | 7298 | 0 | 64734 | 960-1059 | 570-571 | 1494 | 0 |
+| 1579 | 102 | 3263 | 71596 | 7773 | 0 | 65469 | 977-1079 | 571-571 | 1497 | 0 |
+| 1702 | 102 | 3164 | 70490 | 5274 | 0 | 63107 | 977-1078 | 572-572 | 1502 | 0 |
+| 1793 | 102 | 3670 | 71670 | 7222 | 0 | 65025 | 1014-1076 | 572-573 | 1493 | 0 |
+| 1804 | 102 | 0 | 65911 | 0 | 0 | 94212 | 1021-1076 | 572-573 |  |  |
+| 1825 | 102 | 0 | 43538 | 0 | 0 | 55822 | 1097-1123 | 572-573 |  |  |
+| 1846 | 102 | 0 | 18833 | 0 | 0 | 55822 | 1102-1123 | 572-573 |  |  |
+| 1866 | 102 | 0 | 0 | 0 | 0 | 55822 | 1114-1123 | 572-573 |  |  |
+| 1908 | 102 | 0 | 0 | 0 | 0 | 55822 | 1114-1147 | 572-573 |  |  |
+
+To find that rise, a second run took a heap profile every 30 s: 3 nodes, 102 shards, 60,000 keys, 1,000/s, 17 minutes, cut from 300 to 990 s,
+at about commit 37a7b49. It had no violation in 1,067,602 transactions, and level counts and disk.
+
+| Time (s) | 244 | 366 | 489 | 611 | 733 | 854 | 915 | 1006 |
+|---|---|---|---|---|---|---|---|---|
+| Most resident memory (MiB) | 1005 | 1061 | 1089 | 1144 | 1177 | 1203 | 1207 | 1207 at 975 s |
+| Live heap of node 1 (MB) | 321 | 322 | 337 | 342 | 339 | 357 | 366 | 360 |
+| Of that, slots of the engine's record tables | 35 | 35 | 36 | 49 | 57 | 58 | 58 | 58 |
+| Of that, allocated by the Raft log's `applyUpdate` | 40 | 48 | 52 | 58 | 51 | 55 | 60 | 61 |
+
+Those two account for the growth, and the collector's target triples it. The tables doubled once and then stayed; the 30-minute run had the same
+60 MB at its end. Nothing of the agents grew. Resident memory was flat only for the last two minutes, so these runs suggest a plateau but do
+not prove one. That needs a run of some hours on an idle machine.
+
 ## Earlier runs
 
 | Build | What happened |
