@@ -10,6 +10,7 @@ shift
 item_count=${ITEMS:-1000000} directory=$(mktemp -d) up_pid=
 stop_cluster() { [ -z "$up_pid" ] || { kill "$up_pid"; wait "$up_pid" || true; }; up_pid=; rm -rf "$directory/data"; }
 trap 'stop_cluster; rm -rf "$directory"' EXIT
+unlimited=(--rate-per-shard 0 --concurrency 64 --batch-size "${BATCH_SIZE:-999}")
 export JUBILEE_CONFIG=$directory/data/cluster.yaml JUBILEE_JSON=true JUBILEE_LOG_LEVEL=warn
 
 start_cluster() {
@@ -51,12 +52,12 @@ for case in "$@"; do
           jq -r --arg name "$workload" --argjson width "$width" '"\($name) with \($width) keys: \(.closed_loops[0].commits_per_second * $width | round) keys/s"'
       done ;;
     rates)
-      print_rate import "$directory/items.jsonl" --rate-per-shard 0
-      print_rate export "$directory/output" --rate-per-shard 0
+      print_rate import "$directory/items.jsonl" "${unlimited[@]}"
+      print_rate export "$directory/output" "${unlimited[@]}"
       rm "$directory/output"
-      print_rate backup "$directory/output" --rate-per-shard 0
+      print_rate backup "$directory/output" "${unlimited[@]}"
       start_cluster 24
-      print_rate restore "$directory/output" --rate-per-shard 0 ;;
+      print_rate restore "$directory/output" "${unlimited[@]}" ;;
     none | import | export | backup) measure_latency "$case" ;;
     *) echo "case $case is unknown" >&2; exit 2 ;;
   esac

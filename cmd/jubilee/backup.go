@@ -9,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/backup"
+	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/history"
 )
 
@@ -81,6 +82,7 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
+	defer heap.ReserveHeadroom(loadHeadroomBytes)()
 	client, err := jubilee.Open(c.Config, jubilee.Options{})
 	if err != nil {
 		return withExitCode(exitUsage, err)

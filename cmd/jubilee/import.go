@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/backup"
+	"jubilee.example/jubilee/internal/heap"
 )
 
 func init() {
@@ -24,6 +25,7 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 	if c.File == "-" {
 		return withExitCode(exitUsage, errors.New("import reads its input twice, so it needs a file instead of standard input"))
 	}
+	defer heap.ReserveHeadroom(loadHeadroomBytes)()
 	client, err := jubilee.Open(c.Config, jubilee.Options{})
 	if err != nil {
 		return withExitCode(exitUsage, err)

@@ -10,7 +10,11 @@ import (
 	"jubilee.example/jubilee/internal/topology"
 )
 
-const maxLease = 7 * 24 * time.Hour
+const (
+	maxLease = 7 * 24 * time.Hour
+	// loadHeadroomBytes keeps the small heap of an import or restore from being collected constantly.
+	loadHeadroomBytes = 128 << 20
+)
 
 // transferFlags are the flags that import, export, backup and restore share.
 type transferFlags struct {

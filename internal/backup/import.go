@@ -13,15 +13,15 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/writer"
 )
 
 const (
 	// importPartitionCount is about the number of partitions of an import. It is part of the meaning
 	// of a stored progress item.
 	importPartitionCount = 64
-	// maxQueuedBytes bounds the parsed items that wait for their partition.
-	maxQueuedBytes = 2 * maxLineBytes
+	// maxQueuedBytes and queuedGroupCount bound the parsed items that wait for their partition.
+	maxQueuedBytes   = 2 * maxLineBytes
+	queuedGroupCount = 32
 )
 
 // importFile is an input of JSON Lines that has been validated.
@@ -50,25 +50,12 @@ func Import(ctx context.Context, client *jubilee.Client, path string, policy Con
 }
 
 // visitItems parses the file from its start, and returns its digest.
-func (f *importFile) visitItems(ctx context.Context, visit func(loadItem) error) (digest []byte, err error) {
+func (f *importFile) visitItems(ctx context.Context, visit func([]loadItem) error) (digest []byte, err error) {
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
 	hash := sha256.New()
-	err = readLines(io.TeeReader(f, hash), func(lineNumber int64, line []byte) error {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		write, err := parseLine(line)
-		item := loadItem{Write: write, position: lineNumber}
-		if err == nil {
-			item.byteCount, err = writer.ValidateWrite((*writer.Write)(&write))
-		}
-		if err != nil {
-			return fmt.Errorf("%w: line %d: %w", ErrInvalidInput, lineNumber, err)
-		}
-		return visit(item)
-	})
+	err = parseItems(ctx, io.TeeReader(f, hash), visit)
 	return hash.Sum(nil), err
 }
 
@@ -82,12 +69,10 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	}
 	meter := startMeter("validate", options)
 	meter.totalSteps.Store(info.Size())
-	f.digest, err = f.visitItems(ctx, func(item loadItem) error {
-		meter.countItems(1, item.byteCount)
-		if meter.itemCount.Load()%1024 == 0 {
-			offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
-			meter.completedSteps.Store(offset)
-		}
+	f.digest, err = f.visitItems(ctx, func(items []loadItem) error {
+		meter.countItems(len(items), int(sumBytes(items)))
+		offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
+		meter.completedSteps.Store(offset)
 		return nil
 	})
 	return meter.finishRun(), err
@@ -104,21 +89,32 @@ func getImportPartitionCount(shardCount int) int {
 // loadLines distributes the items over the partitions by key, so that the lines of one key apply in order.
 func (l *loader) loadLines(ctx context.Context, input *importFile) error {
 	shardCount := l.client.GetShardCount()
-	queues := make([]chan loadItem, getImportPartitionCount(shardCount))
+	queues := make([]chan []loadItem, getImportPartitionCount(shardCount))
 	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range queues {
-		queues[index] = make(chan loadItem, 2*l.options.BatchSize)
+		queues[index] = make(chan []loadItem, queuedGroupCount)
 		group.Go(func() error { return l.newPartition(index, "line").consumeItems(ctx, queues[index], queuedBytes) })
 	}
 	group.Go(func() error {
-		digest, err := input.visitItems(ctx, func(item loadItem) error {
-			if err := queuedBytes.Acquire(ctx, int64(item.byteCount)); err != nil {
+		digest, err := input.visitItems(ctx, func(items []loadItem) error {
+			shares := make([][]loadItem, len(queues))
+			for _, item := range items {
+				index := record.GetKeyShard(item.Key, max(shardCount, len(queues))) % len(queues)
+				shares[index] = append(shares[index], item)
+			}
+			if err := queuedBytes.Acquire(ctx, sumBytes(items)); err != nil {
 				return err
 			}
-			select {
-			case queues[record.GetKeyShard(item.Key, max(shardCount, len(queues)))%len(queues)] <- item:
-			case <-ctx.Done():
+			for index, share := range shares {
+				if len(share) == 0 {
+					continue
+				}
+				select {
+				case queues[index] <- share:
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
 			}
 			return nil
 		})
@@ -133,19 +129,28 @@ func (l *loader) loadLines(ctx context.Context, input *importFile) error {
 	return group.Wait()
 }
 
-func (p *partition) consumeItems(ctx context.Context, queue <-chan loadItem, queuedBytes *semaphore.Weighted) error {
+func (p *partition) consumeItems(ctx context.Context, queue <-chan []loadItem, queuedBytes *semaphore.Weighted) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case item, isOpen := <-queue:
+		case items, isOpen := <-queue:
 			if !isOpen {
 				return p.commitBatch(ctx)
 			}
-			err := p.addItem(ctx, item)
-			if queuedBytes.Release(int64(item.byteCount)); err != nil {
-				return err
+			for _, item := range items {
+				if err := p.addItem(ctx, item); err != nil {
+					return err
+				}
 			}
+			queuedBytes.Release(sumBytes(items))
 		}
 	}
+}
+
+func sumBytes(items []loadItem) (byteCount int64) {
+	for index := range items {
+		byteCount += int64(items[index].byteCount)
+	}
+	return byteCount
 }

@@ -81,6 +81,22 @@ func TestImportNamesTheInvalidLineAndWritesNothing(t *testing.T) {
 	require.Empty(t, c.listStoreKeys(record.DataKeyPrefix))
 }
 
+func TestParallelParserKeepsTheOrderOfLines(t *testing.T) {
+	t.Parallel()
+	const lineCount = 20_000
+	lines, expected := strings.Repeat(`{"key":"a","value":"`+strings.Repeat("v", 200)+`"}`+"\n", lineCount), int64(0)
+	err := parseItems(t.Context(), strings.NewReader(lines+"{\n"+lines+"{\n"), func(items []loadItem) error {
+		for _, item := range items {
+			if expected++; item.position != expected {
+				return fmt.Errorf("position is %d, expected %d", item.position, expected)
+			}
+		}
+		return nil
+	})
+	require.ErrorContains(t, err, "line 20001: ")
+	require.Greater(t, expected, int64(lineCount/2))
+}
+
 func TestImportOverwritesOnlyOnRequest(t *testing.T) {
 	t.Parallel()
 	for policy, expectedValue := range map[ConflictPolicy]string{ConflictSkip: "live", ConflictOverwrite: "value17"} {
