@@ -11,6 +11,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [agent-design.md](agent-design.md) | The shard agent as a state machine that runs ahead of the store |
 | [agent-cost.md](agent-cost.md) | The agent's CPU cost, caches and second read rounds |
 | [large-items.md](large-items.md) | Large items as a log of immutable chunks |
+| [backup.md](backup.md) | A consistent backup that outlasts failovers; imports that resume exactly once |
 | [hot-keys.md](hot-keys.md) | Backlogs, whole-list reads and reservations on a hot key |
 | [orphans.md](orphans.md) | The cost of abandoned commits |
 | [cut-off-shard.md](cut-off-shard.md) | Keys blocked by an unreachable status shard, and rule G9 |

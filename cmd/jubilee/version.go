@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime/debug"
 
+	"jubilee.example/jubilee/internal/backup"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/topology"
@@ -24,6 +25,7 @@ type versionResult struct {
 	StorageFormat int    `json:"storage_format"`
 	RecordFormat  int    `json:"record_format"`
 	ConfigFormat  int    `json:"config_format"`
+	BackupFormat  int    `json:"backup_format"`
 }
 
 func (*versionCommand) Run(_ context.Context, env *environment) error {
@@ -34,12 +36,13 @@ func (*versionCommand) Run(_ context.Context, env *environment) error {
 	result := versionResult{
 		Release: build.Main.Version, Commit: "unknown", GoVersion: build.GoVersion,
 		WireFormat: transport.WireVersion, StorageFormat: storage.FormatVersion, RecordFormat: record.FormatVersion, ConfigFormat: topology.FormatVersion,
+		BackupFormat: backup.FormatVersion,
 	}
 	for _, setting := range build.Settings {
 		if setting.Key == "vcs.revision" {
 			result.Commit = setting.Value
 		}
 	}
-	return env.printResult(result, fmt.Sprintf("jubilee %s (commit %s, %s)\nwire format %d, storage format %d, record format %d, configuration format %d",
-		result.Release, result.Commit, result.GoVersion, result.WireFormat, result.StorageFormat, result.RecordFormat, result.ConfigFormat))
+	return env.printResult(result, fmt.Sprintf("jubilee %s (commit %s, %s)\nwire format %d, storage format %d, record format %d, configuration format %d, backup format %d",
+		result.Release, result.Commit, result.GoVersion, result.WireFormat, result.StorageFormat, result.RecordFormat, result.ConfigFormat, result.BackupFormat))
 }

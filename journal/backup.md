@@ -1,0 +1,70 @@
+# Backup, restore, import and export
+
+## Problem
+
+An agent keeps old states for 0.5 to 2 s, in memory. A backup of 20 TB on 2,000 shards takes hours, and agents fail over meanwhile. The copy
+must still be one snapshot, cost nothing while no backup runs, depend on no clock, and leave nothing behind if its process dies.
+
+## Options for the snapshot
+
+Only the last was built. The others were rejected by analysis, so they have no measurements.
+
+| Option | Why not |
+|---|---|
+| Keep the undo log in memory for longer | It is lost in a failover, and grows with the write rate. |
+| Copy the stores' own snapshots | Needs more than Get, CAS and Scan, and the shards' cuts differ. |
+| Fuzzy scan, and a change log up to a cut | One log write per write instead of one per key: a list at 5,000 writes/s logs 54 million entries in three hours. Counter additions are not idempotent, so replay needs the exact set of folded versions. No shard can stop logging before the slowest is copied. |
+| Stop folding above the timestamp | A hot key reaches its 1,024 versions in 0.2 s. |
+| The pre-image inside the data record | Atomic with the fold, but every later CAS of the key carries it for hours, and its chunks must outlive the item's. |
+| **A pin in the shard record, and one pre-image record per written key** | Chosen: rules S1 to S7. |
+
+What made it small:
+
+- **Folding waits; requests do not.** A committed version is already readable unfolded, so the pre-image's CAS is on no request's path.
+- **A pre-image is the result of ReadAt(S).** It is the same for every agent, so duels and delayed CASes need no new argument.
+- **Safety by detection.** A deposed agent that never saw the pin can still fold once per key. Fencing it would need a completed scan of the
+  shard, about 400 s for 10 million keys, before a pin is accepted. Instead a base above S without a pre-image fails the scan. That needs
+  tombstones to stay (S4), or a lost deletion would look like a key that never existed. They are evictable while pinned, so churn does not
+  fill the agent's memory.
+- **The timestamp is in the future.** A shard accepts it only while its clock is below it, so one round suffices. The reader then waits
+  0.5 s, because moving the clocks there at once would abort the commits in progress. Only speed depends on that wait.
+- **The lease is in logical time**, in the shard record. A failover does not restart it, and it stands still while the cluster is down.
+- **The timestamp is the snapshot's name**, so processes share a snapshot by sharing one small file.
+
+Without a pin the cost is one length check per fold, and one empty scan per shard every 10 minutes.
+
+The trade-off is S6. A version that was undecided at S, and whose status shard is cut off, would stop its key from folding. The key wins and
+the backup starts again.
+
+## What the simulation found
+
+- Two readers that probed the same clocks chose the same timestamp, and one released the other's pin: 13 of 3,000 seeds. The timestamp
+  now has random low bits.
+- Four simulated readers that retried forever starved each other at the limit of four pins: 1 of 20,000 seeds. That was the test's reader; the
+  command reports the limit and stops. Now only the last reader retries after the faults.
+- Of the first 16 mutations, 15 were found within 131 seeds. A pre-image without the ceiling and the ownership check survived 10,000, and
+  has a scripted race.
+
+Found by reading: a renewal that could also create a pin would let `--resume` continue on an erased cluster with the same ID. It is now an
+action of its own. The first fault test killed a node before the previous one voted again, which stops a shard by design; it now waits.
+
+## Loading
+
+| Option | Result |
+|---|---|
+| One CAS per key that writes the base directly | Half the CASes and no read, but a delayed CAS can create the key after a reader has seen it absent, or after a deletion. Rejected: an import runs beside live traffic. It would be the next step for a cluster that is closed to clients. |
+| Batches as transactions, with a local checkpoint and IDs | A batch whose ID has expired before the resumption has no known outcome. |
+| **Batches as transactions that also move a field of one progress item** | Chosen. Exactly once after any delay, from any host, and with two processes at once. |
+
+A restore gives new versions instead of keeping the old ones, since it uses the same path. It first moves the clocks above the source's, and
+idHorizon to the present. Without the latter, a retry of a transaction that is in the backup would commit again.
+
+## Measurements
+
+[docs/backup.md](../docs/backup.md#performance) has the figures. The wrong guess was that the cluster would limit an import. At `8be1ee6` it
+reached 137,000 items/s, 1.5 times the rate of commits of one key, while a restore through the same loader reached 284,000: one goroutine
+parsed the file twice. `13cacd3` parses in parallel. Commits are a high bar here, because agents already batch their CASes, and a batch
+saves only the status record and the messages, not the key's read and two CASes.
+
+A backup under checked `boards` load was killed and resumed on three stores: the bundled one while a node was drained,
+and PostgreSQL 15 and etcd while an agent node was killed. `verify-backup --history-file` passed on each, with about 20,200 items.
