@@ -53,7 +53,7 @@ type Config struct {
 	OnLeaderChange func(shard int, leader NodeID, isReadyLeader bool)
 	// TakeRequestCount, if set, returns the number of requests that the user of the store has served on a shard
 	// since the last call. A node whose leaders get more than MinBalancedRate requests per second then moves
-	// leaders to less busy replicas. It must not block.
+	// leaders to less busy replicas, and so does a loaded node that is slower than its peers. It must not block.
 	TakeRequestCount func(shard int) uint64
 	MinBalancedRate  float64
 	// Logger defaults to discarding all records.

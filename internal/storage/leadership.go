@@ -29,7 +29,8 @@ type leadership struct {
 	configurationIndex uint64
 	progress           []ReplicaProgress
 	// requestRate is a moving average of Config.TakeRequestCount, per second.
-	requestRate float64
+	requestRate     float64
+	rateSampleCount int
 
 	// successor is the target of the handover in progress, or zero. No new requests are admitted during one.
 	successor         NodeID

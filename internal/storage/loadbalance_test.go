@@ -3,11 +3,14 @@ package storage
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/kv"
 )
 
 // simulateBalancing applies the rules to three nodes whose samples have up to 8% of noise. It returns the
@@ -104,6 +107,46 @@ func TestLeadersLeaveAHotNodeAndReturnWhenItIsIdle(t *testing.T) {
 		return time.Since(aloneSince) > 2*quietPeriod
 	})
 	c.requireKeys(3, "key", 3)
+	isLoaded.Store(false)
+	c.waitUntilBalanced()
+}
+
+func TestLeadersLeaveANodeThatStalls(t *testing.T) {
+	const shardCount, slowNode = 6, 2
+	var isLoaded atomic.Bool
+	c := startCluster(t, shardCount, func(config *Config) {
+		config.MinBalancedRate = 100
+		config.TakeRequestCount = func(int) uint64 {
+			if isLoaded.Load() {
+				return 100
+			}
+			return 0
+		}
+	})
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer isLoaded.Store(false)
+	isLoaded.Store(true)
+	for _, id := range testNodeIDs {
+		for shard := range shardCount {
+			workers.Go(func() { // Read rounds supply the frames whose round trips are measured.
+				for ; isLoaded.Load(); time.Sleep(time.Millisecond) {
+					c.nodes[id].Load().Submit(shard, kv.Batch{Operations: []kv.Operation{{Kind: kv.Get, Key: "key"}}}, func([]kv.Result, error) {})
+				}
+			})
+		}
+	}
+	workers.Go(func() { // Each stall is well below the election timeout.
+		for ; isLoaded.Load(); time.Sleep(6 * testTick) {
+			c.nodes[slowNode].Load().current.Load().events.pushItem(func() { time.Sleep(3 * testTick) })
+		}
+	})
+	c.waitUntil("the slow node has given up its shards and accepts none", func() bool {
+		hasMoved := make(chan bool, 1)
+		inc := c.nodes[slowNode].Load().current.Load()
+		inc.events.pushItem(func() { hasMoved <- inc.balancer.moveTick != 0 && !inc.balancer.acceptsLeaders })
+		return <-hasMoved && !slices.ContainsFunc(c.getStatus(slowNode).Shards, func(s ShardStatus) bool { return s.Role == RoleLeader })
+	})
 	isLoaded.Store(false)
 	c.waitUntilBalanced()
 }

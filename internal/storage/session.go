@@ -31,6 +31,7 @@ type session struct {
 	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
 	refusedIncarnation uint64
 	peerLoad           nodeLoad
+	roundTrips         roundTripMeter
 
 	// frame collects the output of the current loop iteration. It is nil if there is none.
 	frame      *storagepb.Frame
@@ -68,7 +69,7 @@ func (s *session) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoin
 	frame.Sender = &storagepb.Endpoint{Incarnation: s.incarnation.id, Epoch: s.epoch}
 	frame.Recipient = recipient
 	inc := s.incarnation
-	frame.RequestRate, frame.AcceptsLeaders = uint32(inc.balancer.requestRate), inc.balancer.acceptsLeaders
+	s.reportLoad(frame)
 	inc.frameBuffer = encodeFrame(inc.frameBuffer, frame)
 	inc.config.Network.Send(s.peer, inc.frameBuffer)
 }
@@ -134,7 +135,7 @@ func (inc *incarnation) admitMessage(s *session, shard uint32, generation uint64
 }
 
 func (inc *incarnation) dispatchFrame(s *session, frame *storagepb.Frame) {
-	s.peerLoad = nodeLoad{requestRate: float64(frame.RequestRate), acceptsLeaders: frame.AcceptsLeaders}
+	s.observeLoad(frame)
 	for _, notice := range frame.Notices {
 		if int(notice.Shard) < len(inc.node.shards) {
 			inc.handleNotice(s, inc.node.shards[notice.Shard], notice)

@@ -360,8 +360,12 @@ type Frame struct {
 	// The requests per second of the shards that the sender leads, and whether it is fit to lead more.
 	RequestRate    uint32 `protobuf:"varint,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	AcceptsLeaders bool   `protobuf:"varint,9,opt,name=accepts_leaders,json=acceptsLeaders,proto3" json:"accepts_leaders,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's queueing delay, which it estimates from the two timestamps. See roundtrip.go.
+	DelayUs       uint32 `protobuf:"varint,10,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	SendTimeUs    uint64 `protobuf:"varint,11,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
+	EchoTimeUs    uint64 `protobuf:"varint,12,opt,name=echo_time_us,json=echoTimeUs,proto3" json:"echo_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -455,6 +459,27 @@ func (x *Frame) GetAcceptsLeaders() bool {
 		return x.AcceptsLeaders
 	}
 	return false
+}
+
+func (x *Frame) GetDelayUs() uint32 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
+}
+
+func (x *Frame) GetSendTimeUs() uint64 {
+	if x != nil {
+		return x.SendTimeUs
+	}
+	return 0
+}
+
+func (x *Frame) GetEchoTimeUs() uint64 {
+	if x != nil {
+		return x.EchoTimeUs
+	}
+	return 0
 }
 
 // Endpoint is one side of a session between two nodes.
@@ -1142,7 +1167,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x9b\x04\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xfa\x04\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1152,7 +1177,13 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0fsnapshot_chunks\x18\x06 \x03(\v2!.jubilee.storage.v1.SnapshotChunkR\x0esnapshotChunks\x12D\n" +
 	"\rsnapshot_acks\x18\a \x03(\v2\x1f.jubilee.storage.v1.SnapshotAckR\fsnapshotAcks\x12!\n" +
 	"\frequest_rate\x18\b \x01(\rR\vrequestRate\x12'\n" +
-	"\x0faccepts_leaders\x18\t \x01(\bR\x0eacceptsLeaders\"B\n" +
+	"\x0faccepts_leaders\x18\t \x01(\bR\x0eacceptsLeaders\x12\x19\n" +
+	"\bdelay_us\x18\n" +
+	" \x01(\rR\adelayUs\x12 \n" +
+	"\fsend_time_us\x18\v \x01(\x04R\n" +
+	"sendTimeUs\x12 \n" +
+	"\fecho_time_us\x18\f \x01(\x04R\n" +
+	"echoTimeUs\"B\n" +
 	"\bEndpoint\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc0\x02\n" +

@@ -376,6 +376,21 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTimeUs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.SendTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeUs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.DelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayUs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.AcceptsLeaders {
 		i--
 		if m.AcceptsLeaders {
@@ -1206,6 +1221,15 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.AcceptsLeaders {
 		n += 2
+	}
+	if m.DelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayUs))
+	}
+	if m.SendTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeUs))
+	}
+	if m.EchoTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2578,6 +2602,63 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsLeaders = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayUs", wireType)
+			}
+			m.DelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeUs", wireType)
+			}
+			m.SendTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTimeUs", wireType)
+			}
+			m.EchoTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,57 @@
+package storage
+
+import (
+	"math"
+	"time"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+const (
+	// maxRoundTrip caps a sample, so that one long stall does not outweigh all others.
+	maxRoundTrip = 250 * time.Millisecond
+	// minRoundTripSamples is the number of samples below which there is no estimate.
+	minRoundTripSamples = 16
+)
+
+// roundTripMeter measures the round trips between two Raft loops, from the timestamps that each frame
+// carries and echoes. They include the wait for a processor on both nodes, but no disk. Times are
+// microseconds since the start of the incarnation that took them.
+type roundTripMeter struct {
+	// peerTime is the timestamp of the peer's last frame, or zero once that has been echoed.
+	peerTime, receiveTime uint64
+	// The remaining fields cover the samples since takeDelay, in seconds.
+	count, sum, squareSum, minimum float64
+}
+
+// stampFrame adds to the echo the time for which this node has held it.
+func (m *roundTripMeter) stampFrame(frame *storagepb.Frame, now uint64) {
+	if frame.SendTimeUs = now; m.peerTime != 0 {
+		frame.EchoTimeUs, m.peerTime = m.peerTime+now-m.receiveTime, 0
+	}
+}
+
+func (m *roundTripMeter) observeFrame(frame *storagepb.Frame, now uint64) {
+	if m.peerTime == 0 { // Of several frames, the first has waited longest.
+		m.peerTime, m.receiveTime = frame.SendTimeUs, now
+	}
+	if frame.EchoTimeUs == 0 || frame.EchoTimeUs > now {
+		return
+	}
+	sample := min(time.Duration(now-frame.EchoTimeUs)*time.Microsecond, maxRoundTrip).Seconds()
+	if m.count == 0 || sample < m.minimum {
+		m.minimum = sample
+	}
+	m.count, m.sum, m.squareSum = m.count+1, m.sum+sample, m.squareSum+sample*sample
+}
+
+// takeDelay returns the root mean square of the samples' excess over the least one, which weights stalls
+// and ignores distance. It discards the samples.
+func (m *roundTripMeter) takeDelay() (delay time.Duration, isKnown bool) {
+	if isKnown = m.count >= minRoundTripSamples; isKnown {
+		meanSquare := (m.squareSum-2*m.minimum*m.sum)/m.count + m.minimum*m.minimum
+		delay = time.Duration(math.Sqrt(max(meanSquare, 0)) * float64(time.Second))
+	}
+	m.count, m.sum, m.squareSum = 0, 0, 0
+	return delay, isKnown
+}
