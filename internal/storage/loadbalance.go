@@ -32,6 +32,8 @@ const (
 	minSlowSamples  = 4
 	slowDelayRatio  = 2
 	slowDelayMargin = 3 * time.Millisecond
+	// A slow node raises no peer's rate above maxEvacuationRatio times the mean of itself and its peers.
+	maxEvacuationRatio = 1.65
 )
 
 // nodeLoad is what a node tells its peers in each frame.
@@ -160,7 +162,7 @@ func (inc *incarnation) moveLeader() {
 		for _, peer := range r.peers {
 			s := peer.session
 			peakRate, isWorthwhile := getMovePeak(b.requestRate, s.peerLoad.requestRate, r.leadership.requestRate, inc.config.MinBalancedRate)
-			isWorthwhile = isWorthwhile || b.isSlow() && b.isSlowerThan(s.peerLoad) && !inc.isIdleWith(s.peerLoad)
+			isWorthwhile = isWorthwhile || inc.shouldEvacuateTo(s.peerLoad, r.leadership.requestRate)
 			isBest := bestReplica == nil || peakRate < bestPeakRate || peakRate == bestPeakRate && s.peerLoad.requestRate < bestSession.peerLoad.requestRate
 			if isWorthwhile && isBest && s.peerLoad.acceptsLeaders && r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
 				bestReplica, bestSession, bestPeakRate = r, s, peakRate
@@ -174,6 +176,17 @@ func (inc *incarnation) moveLeader() {
 		b.moveTick = inc.tickCount
 		bestReplica.startHandover(bestSession.peer)
 	}
+}
+
+// shouldEvacuateTo reports whether this node is slow, and peer has the capacity for a shard with shardRate.
+func (inc *incarnation) shouldEvacuateTo(peer nodeLoad, shardRate float64) bool {
+	b := &inc.balancer
+	totalRate := b.requestRate
+	for _, s := range inc.sessions {
+		totalRate += s.peerLoad.requestRate
+	}
+	return b.isSlow() && b.isSlowerThan(peer) && !inc.isIdleWith(peer) &&
+		peer.requestRate+shardRate <= maxEvacuationRatio*totalRate/float64(1+len(inc.sessions))
 }
 
 // isMovable reports whether this replica leads, has measured its shard, and is not moving replicas.

@@ -69,11 +69,8 @@ func (c *Coalescer) addConnection(connection *Connection) {
 // except those that the throttle holds.
 func (c *Coalescer) Submit(frameCount, callCount int) {
 	isBusy := callCount >= minCoalescedCalls
-	if c.transport.hasFewCalls.Load() == isBusy {
-		c.transport.hasFewCalls.Store(!isBusy)
-	}
 	if isBusy && c.transport.hasManyConnections() {
-		c.throttle.addSample(time.Now(), frameCount, callCount)
+		c.throttle.addSample(time.Now(), frameCount, callCount, int(c.transport.connectionCount.Load()))
 	} else {
 		c.throttle.deactivate()
 	}

@@ -43,6 +43,7 @@ type Connection struct {
 	wakeups   chan struct{}
 	// writeTime is the time of the last write. dueTime is zero unless a throttle holds the queue.
 	writeTime, dueTime time.Time
+	frameMeter         frameMeter
 
 	// See checkLiveness.
 	unansweredTicks, unacknowledgedTicks tickCounter

@@ -11,12 +11,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"jubilee.example/jubilee/internal/credentials"
 )
 
 const (
 	processorsPerPoller = 4
 	maxEventsPerPoll    = 256
-	// A poller that gets minPacedEvents within paceSamplePeriod starts a round only every roundInterval.
+	// A storage node's poller that gets minPacedEvents within paceSamplePeriod starts a round only every
+	// roundInterval. In a client that only added latency.
 	paceSamplePeriod = 50 * time.Millisecond
 	minPacedEvents   = 100
 	roundInterval    = 2 * time.Millisecond
@@ -176,6 +179,7 @@ func (p *poller) run(t *Transport) error {
 		return armErr != nil
 	}
 	var meter eventMeter
+	isNode := t.config.Credentials.Identity.Role == credentials.RoleStorage
 	for t.ctx.Err() == nil {
 		if events = pollEvents(sockets, buffer); len(events) == 0 {
 			if err := errors.Join(notifier.Read(pollOrArm), armErr); err != nil {
@@ -188,7 +192,7 @@ func (p *poller) run(t *Transport) error {
 				polled.(*polledConnection).readFrames(event.Events&unix.EPOLLRDHUP != 0)
 			}
 		}
-		if meter.addEvents(startTime, len(events)) && len(events) < len(buffer) && !t.hasFewCalls.Load() {
+		if isNode && meter.addEvents(startTime, len(events)) && len(events) < len(buffer) {
 			time.Sleep(roundInterval - time.Since(startTime))
 		}
 	}

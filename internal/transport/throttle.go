@@ -15,6 +15,12 @@ const (
 	framesPerInterval = 1.5
 	minWriteInterval  = time.Millisecond
 	maxWriteInterval  = 8 * time.Millisecond
+	// The interval of a connection is the write interval times its frame rate relative to the mean, less
+	// coldShare, up to maxHotFactor. Only a hot node gains more from fewer packets than its calls lose by waiting.
+	coldShare    = 0.75
+	maxHotFactor = 2.5
+	// frameGapSmoothing is the number of frames over which the rate of a connection is averaged.
+	frameGapSmoothing = 64
 	// A deferred frame waits for up to deferralIntervals write intervals, and at most maxDeferral.
 	deferralIntervals = 10
 	maxDeferral       = 50 * time.Millisecond
@@ -23,12 +29,14 @@ const (
 )
 
 // throttle saves packets in a busy client of a large cluster, whose concurrent calls rarely share a
-// node. It writes to each connection at most once per write interval, which delays mostly the frames
-// for hot nodes, and it holds a deferred frame until another one goes to the same node.
+// node. It spaces the writes to each
+// connection, the more so the hotter its node is, and it holds a deferred frame until another one goes to the same node.
 type throttle struct {
 	// writeInterval is a time.Duration. It is 0 while the throttle is inactive.
 	writeInterval atomic.Int64
-	timer         *time.Timer
+	// meanFrameGap is the time.Duration between two frames on the average connection.
+	meanFrameGap atomic.Int64
+	timer        *time.Timer
 
 	mutex sync.Mutex
 	held  []heldQueue
@@ -43,6 +51,22 @@ type heldQueue struct {
 	dueTime    time.Time
 }
 
+// frameMeter keeps a moving average of the time between the frames of a connection.
+type frameMeter struct {
+	frameTime time.Time
+	gap       time.Duration
+}
+
+// addFrame returns the factor on the write interval of the connection.
+func (m *frameMeter) addFrame(now time.Time, meanGap time.Duration) (hotFactor float64) {
+	if m.frameTime.IsZero() {
+		m.gap = meanGap
+	}
+	m.gap += (min(now.Sub(m.frameTime), 8*meanGap) - m.gap) / frameGapSmoothing
+	m.frameTime = now
+	return min(max(float64(meanGap)/float64(max(m.gap, 1))-coldShare, 0), maxHotFactor)
+}
+
 func newThrottle() *throttle {
 	t := &throttle{}
 	t.timer = time.AfterFunc(time.Hour, func() { t.flushDue(time.Now()) })
@@ -51,7 +75,7 @@ func newThrottle() *throttle {
 }
 
 // addSample records frameCount frames that were sent with callCount calls in progress.
-func (t *throttle) addSample(now time.Time, frameCount, callCount int) {
+func (t *throttle) addSample(now time.Time, frameCount, callCount, connectionCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sampleCount, t.frameSum, t.callSum = t.sampleCount+1, t.frameSum+frameCount, t.callSum+callCount
@@ -64,6 +88,7 @@ func (t *throttle) addSample(now time.Time, frameCount, callCount int) {
 	if interval < minWriteInterval || elapsed > 2*throttleSamplePeriod {
 		interval = 0
 	}
+	t.meanFrameGap.Store(int64(elapsed) * int64(connectionCount) / int64(max(t.frameSum, 1)))
 	t.writeInterval.Store(int64(interval))
 	t.sampleTime, t.sampleCount, t.frameSum, t.callSum = now, 0, 0, 0
 }
@@ -82,7 +107,9 @@ func (t *throttle) holdQueue(connection *Connection, isDeferred bool) bool {
 	if interval == 0 {
 		return false
 	}
-	now, dueTime := time.Now(), connection.writeTime.Add(interval)
+	now := time.Now()
+	hotFactor := connection.frameMeter.addFrame(now, time.Duration(t.meanFrameGap.Load()))
+	dueTime := connection.writeTime.Add(time.Duration(hotFactor * float64(interval)))
 	if isDeferred {
 		dueTime = now.Add(min(deferralIntervals*interval, maxDeferral))
 	}

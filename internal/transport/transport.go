@@ -76,9 +76,7 @@ type Transport struct {
 	connectionCount      atomic.Int64
 	lastConnectionID     atomic.Uint64
 	pollers              pollerSet
-	// hasFewCalls is set by the Coalescer of a client whose replies must not wait for a round.
-	hasFewCalls atomic.Bool
-	faults      atomic.Pointer[faultInjector] // nil if there are no faults.
+	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
