@@ -156,16 +156,16 @@ func (l *Load) readFinalState(shard int) error {
 	for index := range reads {
 		reads[index] = newGet(l.formatKey(index))
 	}
+	deadline := time.Now().Add(l.config.Timeout)
 	for batch := range slices.Chunk(reads, finalReadKeyCount) {
-		if err := l.readUntilServed(shard, batch); err != nil {
+		if err := l.readUntilServed(shard, batch, deadline); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *Load) readUntilServed(shard int, reads []kv.Operation) error {
-	deadline := time.Now().Add(l.config.Timeout)
+func (l *Load) readUntilServed(shard int, reads []kv.Operation, deadline time.Time) error {
 	for attempt := 0; ; attempt++ {
 		err := l.submitAndRecord(storeShard{attempt % len(l.config.Stores), shard}, kv.Batch{Operations: reads})
 		if err == nil {
