@@ -136,8 +136,17 @@ func TestPeersFindEveryPlantedViolation(t *testing.T) {
 	require.Len(t, promises, 6)
 }
 
+func countSharedVersions(report *Report) int { return strings.Count(report.String(), sharedVersionSummary) }
+
+func listPromises(report *Report) (promises []Promise) {
+	for _, violation := range report.Violations {
+		promises = append(promises, violation.Promise)
+	}
+	return promises
+}
+
 func TestPeersAgreeWithOneProcess(t *testing.T) {
-	violatingCount := 0
+	violatingCount, sharedVersionCount := 0, 0
 	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		options := modelOptions{callCount: 30, keyCount: 1 + random.IntN(5), sessionCount: 8, hasFaults: seed%2 == 0, staleFraction: float64(seed%3) / 10}
@@ -151,15 +160,19 @@ func TestPeersAgreeWithOneProcess(t *testing.T) {
 		expected := checkEvents(t, events...)
 		actual, err := checkOnPeers(t, options.callCount/2, spreadEvents(events, 2+random.IntN(3)))
 		require.NoError(t, err)
-		if strings.Contains(expected.String(), sharedVersionSummary) { // The order of the replay is then arbitrary.
-			require.Contains(t, actual.String(), sharedVersionSummary, "seed %d", seed)
-			continue
+		require.Equal(t, countSharedVersions(expected), countSharedVersions(actual), "seed %d", seed)
+		if countSharedVersions(expected) > 0 { // The order of the replay, and so what it finds, is then arbitrary.
+			sharedVersionCount++
+			actual.ViolationCount, actual.SkippedCount = expected.ViolationCount, expected.SkippedCount
+		} else {
+			require.ElementsMatch(t, listPromises(expected), listPromises(actual), "seed %d", seed)
+			violatingCount += min(1, actual.ViolationCount)
 		}
-		require.Len(t, actual.Violations, len(expected.Violations), "seed %d", seed)
 		actual.Violations, actual.MovedSessionCount = expected.Violations, 0
 		require.Equal(t, expected, actual, "seed %d", seed)
-		violatingCount += min(1, actual.ViolationCount)
 	}
+	require.Positive(t, sharedVersionCount)
+	require.Less(t, sharedVersionCount, 30)
 	require.Greater(t, violatingCount, 100)
 	require.Less(t, violatingCount, 500)
 }
