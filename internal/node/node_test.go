@@ -107,14 +107,15 @@ func (c *testCluster) sendOnce(request *message.Message, isRetry bool) *message.
 	}
 }
 
-// sendUntilAnswered retransmits request, as a writer does, until the reply is not a failure.
+// sendUntilAnswered retransmits request, as a writer does, until it has a result or its attempt is decided.
 func (c *testCluster) sendUntilAnswered(request *message.Message) *message.Message {
 	c.t.Helper()
 	request.RequestId = rand.Uint64()
 	for isRetry := false; ; time.Sleep(redirectDelay) {
 		require.NoError(c.t, c.ctx.Err())
 		reply := c.sendOnce(request, isRetry)
-		if isRetry = reply == nil; !isRetry && reply.GetFailure() == nil {
+		failure := reply.GetFailure()
+		if isRetry = reply == nil; !isRetry && (failure == nil || failure.Reason == message.Failure_ATTEMPT_DECIDED) {
 			return reply
 		}
 	}
@@ -136,9 +137,9 @@ func (c *testCluster) commitValue(key, value string) {
 			Begin: &message.BeginRequest{Attempt: attempt, WrittenShards: []uint32{keyShard}},
 		}})
 		write := &message.KeyPrepare{Key: key, Operations: []*record.Operation{{Kind: record.Operation_PUT, Value: []byte(value)}}}
-		prepared := c.sendOnce(&message.Message{Shard: keyShard, RequestId: rand.Uint64(), Body: &message.Message_Prepare{
+		prepared := c.sendUntilAnswered(&message.Message{Shard: keyShard, Body: &message.Message_Prepare{
 			Prepare: &message.PrepareRequest{Attempt: attempt, Keys: []*message.KeyPrepare{write}},
-		}}, true).GetPrepareReply()
+		}}).GetPrepareReply()
 		return prepared != nil && c.sendUntilAnswered(&message.Message{Shard: statusShard, Body: &message.Message_Commit{
 			Commit: &message.CommitRequest{Attempt: attempt, MinCommitTs: prepared.MinCommitTs},
 		}}).GetOutcome().State == message.Outcome_COMMITTED
