@@ -300,22 +300,31 @@ func keepInitialReplicas(shard *topologypb.Shard) {
 	}
 }
 
+func (p *planner) hasFailed(node *nodeState) bool {
+	return node.IsDead || !node.IsInService && node.Duration >= p.stabilityPeriod
+}
+
 // redirectMoves undoes each move whose target has failed or is to be emptied, or else finds another target.
+// A move cannot end either while a replica that stays is out of service, so one that is not retained is replaced.
 func (p *planner) redirectMoves() {
 	for index, shard := range p.table.Shards {
 		if shard.Move == nil {
 			continue
 		}
 		source, target := p.nodesByID[shard.Move.Source], p.nodesByID[shard.Move.Target]
-		hasFailed := target.IsDead || !target.IsInService && target.Duration >= p.stabilityPeriod
-		if !hasFailed && (target.isRetained() || target == source && target.IsInService) {
-			continue
+		position := slices.IndexFunc(p.replicas[index][:], func(node *nodeState) bool { return !node.isRetained() && !node.IsInService && p.hasFailed(node) })
+		isUrgent := position >= 0
+		if !isUrgent {
+			if !p.hasFailed(target) && (target.isRetained() || target == source && target.IsInService) {
+				continue
+			}
+			position = slices.Index(shard.Replicas, target.Id)
 		}
-		move := candidateMove{shard: index, position: slices.Index(shard.Replicas, target.Id), target: source}
-		if source == target || !source.IsInService || source.IsDead {
-			move.target = p.chooseTarget(index, move.position)
+		move := candidateMove{shard: index, position: position, target: source}
+		if slices.Contains(shard.Replicas, source.Id) || !source.IsInService || source.IsDead {
+			move.target = p.chooseTarget(index, position)
 		}
-		if move.target != nil && (move.target == source || move.target.incomingCount < maxIncomingMoves) {
+		if move.target != nil && (move.target == source || isUrgent || move.target.incomingCount < maxIncomingMoves) {
 			p.applyMove(move)
 		}
 	}
