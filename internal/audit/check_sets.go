@@ -97,7 +97,7 @@ func (k *checker) orderStates(set *setHistory) []*setState {
 			return nil
 		}
 		isNewState := states == nil || len(read.Members) > len(previous.Members)
-		if states != nil && isNewState == (read.Version == previous.Version) {
+		if states != nil && !read.IsUnversioned && !previous.IsUnversioned && isNewState == (read.Version == previous.Version) {
 			k.addViolation("wrong-version", "calls %d and %d see versions of %q that contradict its content", previous.call.Number, read.call.Number, read.Key)
 		}
 		if isNewState {
@@ -125,7 +125,7 @@ func (k *checker) checkRegister(state *setState, read observation) {
 			continue
 		}
 		version, isVersionKnown := k.versionsByID[t.ID]
-		isLast := (!isVersionKnown || version == read.Version) &&
+		isLast := (!isVersionKnown || read.IsUnversioned || version == read.Version) &&
 			!slices.ContainsFunc(state.newMembers, func(other sequence) bool { return other > k.knownCommitted[member] })
 		isValid = isValid || isLast && (t.DeletesRegister && writer == 0 || !t.DeletesRegister && writer == member && read.Register.Version == read.Version)
 		if state.register == nil && writer != 0 && member != writer {
@@ -160,6 +160,9 @@ func (k *checker) addWriteEdges(set *setHistory, states []*setState) {
 	for _, validator := range set.validators {
 		number, index := validator.transaction.Number, indexesBySize[validator.memberCount]
 		k.graph.addEdge(states[index].entryNode, number)
+		if index+1 == len(states) && slices.Contains(set.writers, validator.transaction) {
+			continue // No read follows its write, since the run has ended before the final reads.
+		}
 		if index+1 == len(states) || !slices.Contains(states[index+1].newMembers, number) {
 			k.graph.addEdge(number, states[index].exitNode)
 			continue

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"syscall"
@@ -25,7 +26,9 @@ type node struct {
 	DataDirectory string   `json:"data_dir"`
 	LogPath       string   `json:"log"`
 	Command       []string `json:"command"`
-	process       *os.Process
+	// IsAdded is set for a node that cluster.yaml does not list.
+	IsAdded bool `json:"-"`
+	process *os.Process
 }
 
 type cluster struct {
@@ -33,8 +36,16 @@ type cluster struct {
 	APIToken     string  `json:"api_token"`
 	Coordinators []*node `json:"coordinators"`
 	StorageNodes []*node `json:"storage_nodes"`
-	up           *exec.Cmd
-	shardCount   int
+	// retiredNodes are dead or removed.
+	retiredNodes []*node
+	// up is nil for a cluster that the audit did not start.
+	up              *exec.Cmd
+	binary          string
+	coordinatorURLs []string
+	shardCount      int
+	// voterCount is the voting_replica_count of a healthy shard.
+	voterCount        int
+	rotationStepCount int
 }
 
 // clusterStatus is part of the output of `jubilee status --json`.
@@ -52,9 +63,13 @@ type shardStatus struct {
 }
 
 func startCluster(flags options, directory string) (*cluster, error) {
-	c := &cluster{shardCount: flags.Shards}
+	c := &cluster{shardCount: flags.Shards, binary: flags.Binary, voterCount: 3}
 	c.up = exec.Command(flags.Binary, "up", "--json", "--log-level=error", "--enable-fault-hooks", "--base-port=0", "--data-dir", directory,
 		fmt.Sprint("--storage-nodes=", flags.StorageNodes), fmt.Sprint("--shards=", flags.Shards), fmt.Sprint("--id-retention=", flags.IDRetention))
+	if flags.Store != "" {
+		c.up.Args = append(c.up.Args, "--store", flags.Store)
+		c.voterCount = 0
+	}
 	var stderr bytes.Buffer
 	c.up.Stderr = &stderr
 	stdout, err := c.up.StdoutPipe()
@@ -71,13 +86,41 @@ func startCluster(flags options, directory string) (*cluster, error) {
 	for _, n := range c.getNodes() {
 		n.process, _ = os.FindProcess(n.PID) // It always succeeds on Unix.
 	}
+	c.coordinatorURLs = convertSlice(c.Coordinators, func(n *node) string { return n.URL })
 	return c, nil
 }
 
 func (c *cluster) getNodes() []*node { return slices.Concat(c.StorageNodes, c.Coordinators) }
 
+// runCommand runs jubilee on this cluster, and returns its standard output.
+func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, c.binary, append(slices.Clip(arguments), "--log-level=error", "--config", c.ConfigPath)...)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("jubilee %v: %w: %s", arguments, err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return output, nil
+}
+
+// getExitCode returns 0 if err is not from a command that has exited.
+func getExitCode(err error) int {
+	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		return exitError.ExitCode()
+	}
+	return 0
+}
+
+func (c *cluster) readCredential(name string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(filepath.Dir(c.ConfigPath), "credentials", name))
+}
+
 func (c *cluster) stopProcesses() {
-	for _, n := range c.getNodes() {
+	if c.up == nil {
+		return
+	}
+	for _, n := range slices.Concat(c.getNodes(), c.retiredNodes) {
 		_ = n.process.Kill()
 	}
 	_ = c.up.Process.Signal(syscall.SIGTERM)
@@ -103,7 +146,7 @@ func waitUntil(ctx context.Context, check func(context.Context) error) error {
 
 func (c *cluster) waitForStatus(ctx context.Context, flag string, isExpected func(clusterStatus) bool) error {
 	return waitUntil(ctx, func(ctx context.Context) error {
-		text, err := exec.CommandContext(ctx, c.up.Path, "status", "--json", "--timeout=5s", "--config", c.ConfigPath, flag).Output()
+		text, err := c.runCommand(ctx, "status", "--json", "--timeout=5s", flag)
 		var status clusterStatus
 		if err == nil {
 			err = json.Unmarshal(text, &status)
@@ -122,7 +165,7 @@ func (c *cluster) waitForRecovery(ctx context.Context) error {
 			return fmt.Errorf("a node exited by itself; see %s", n.LogPath)
 		}
 	}
-	expected := slices.Repeat([]shardStatus{{IsServing: true, VotingReplicaCount: 3}}, c.shardCount)
+	expected := slices.Repeat([]shardStatus{{IsServing: true, VotingReplicaCount: c.voterCount}}, c.shardCount)
 	return c.waitForStatus(ctx, "--no-status-records", func(status clusterStatus) bool { return slices.Equal(status.Shards, expected) })
 }
 
@@ -143,7 +186,7 @@ var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA
 // checkLogs looks for stored values, the API token and crashes.
 func (c *cluster) checkLogs() ([]violation, error) {
 	var violations []violation
-	for _, n := range c.getNodes() {
+	for _, n := range slices.Concat(c.getNodes(), c.retiredNodes) {
 		text, err := os.ReadFile(n.LogPath)
 		if err != nil {
 			return violations, err
@@ -168,7 +211,7 @@ func (n *node) sendSignal(signal syscall.Signal) error {
 }
 
 func (n *node) startProcess() error {
-	logFile, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_APPEND, 0)
+	logFile, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

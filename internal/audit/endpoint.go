@@ -30,6 +30,8 @@ const (
 	resultExpired         result = "expired"
 	resultUndecided       result = "undecided"
 	resultUnknown         result = "unknown"
+	// resultDiscarded is a backup that succeeded, but whose content was not checked.
+	resultDiscarded result = "discarded"
 	// resultInvalid is a refusal of a valid request, or a reply that contradicts the API.
 	resultInvalid result = "invalid"
 )
@@ -42,6 +44,7 @@ type request struct {
 	Conditions          []condition   `json:"conditions,omitempty"`
 	Writes              []write       `json:"writes,omitempty"`
 	Keys                []keySelector `json:"keys,omitempty"`
+	ReserveFor          string        `json:"reserveForTransactionId,omitempty"`
 	// session, if it is not nil, is the library session to use instead of a new one.
 	session *jubilee.Session
 }
@@ -117,9 +120,9 @@ type endpoint interface {
 }
 
 type httpEndpoint struct {
-	client   *http.Client
-	url      string
-	apiToken string
+	client  *http.Client
+	url     string
+	cluster *cluster
 }
 
 var resultsByCode = map[string]result{
@@ -134,7 +137,11 @@ func (e *httpEndpoint) sendRequest(ctx context.Context, method string, body requ
 	if err != nil {
 		return reply{result: resultInvalid, Message: err.Error()}
 	}
-	httpRequest.Header.Set("Authorization", "Bearer "+e.apiToken)
+	apiToken, err := e.cluster.readCredential("api-token") // A rotation replaces it.
+	if err != nil {
+		return reply{result: resultInvalid, Message: err.Error()}
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(apiToken)))
 	httpRequest.Header.Set("Content-Type", "application/json")
 	response, err := e.client.Do(httpRequest)
 	if err != nil {

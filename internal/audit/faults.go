@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -104,6 +105,8 @@ type injector struct {
 	logger      *log.Logger
 	faultCtx    context.Context
 	err         error
+	// memberIDs are the storage nodes at the start of a round.
+	memberIDs []uint32
 }
 
 // injectFaults runs shuffled passes over names until trafficContext ends.
@@ -118,9 +121,14 @@ func (i *injector) injectFaults(ctx, trafficContext context.Context, names []str
 	}
 }
 
-func (i *injector) runFault(ctx context.Context, name string) error {
+func (i *injector) shuffleNodes() []*node {
 	nodes := slices.Clone(i.cluster.StorageNodes)
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes
+}
+
+func (i *injector) runFault(ctx context.Context, name string) error {
+	nodes := i.shuffleNodes()
 	i.logger.Printf("fault %s, first storage node %d", name, nodes[0].ID)
 	i.faultCtx = ctx
 	faultDefinitions[name](i, nodes)
@@ -200,7 +208,9 @@ func (i *injector) restoreOldCopies(nodes []*node) {
 	i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
 }
 
-func saveCopy(n *node) error { return os.CopyFS(n.DataDirectory+".copy", os.DirFS(n.DataDirectory)) }
+func saveCopy(n *node) error {
+	return errors.Join(os.RemoveAll(n.DataDirectory+".copy"), os.CopyFS(n.DataDirectory+".copy", os.DirFS(n.DataDirectory)))
+}
 
 func restoreCopy(n *node) error {
 	return errors.Join(os.RemoveAll(n.DataDirectory), os.Rename(n.DataDirectory+".copy", n.DataDirectory))
@@ -261,7 +271,16 @@ func (i *injector) setMessageFaults(nodes []*node, faults *admin.Faults) {
 			return err
 		}
 		defer client.Close()
-		return waitUntil(i.faultCtx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, faults) })
+		// A removed node that still runs can answer with an old table, so the error must persist.
+		skipTime := time.Now().Add(2 * time.Second)
+		return waitUntil(i.faultCtx, func(ctx context.Context) error {
+			err := client.SetFaults(ctx, n.ID, faults)
+			if err != nil && time.Now().After(skipTime) && strings.Contains(err.Error(), "has no node with id") {
+				i.logger.Printf("skipped, since a node was removed meanwhile: %v", err)
+				return nil
+			}
+			return err
+		})
 	})
 }
 

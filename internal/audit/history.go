@@ -53,6 +53,8 @@ type call struct {
 	Sets               []setRead  `json:",omitempty"`
 	Accounts           []account  `json:",omitempty"`
 	Board              *boardRead `json:",omitempty"`
+	// firstResult is Result at the end of the call, and never changes.
+	firstResult result
 }
 
 type history struct {
@@ -67,7 +69,7 @@ func (h *history) getNextSequence() sequence { return h.counter.Add(1) }
 // addCall ends the call. The caller may fill in its observations until the clients have stopped.
 func (h *history) addCall(c *call) *call {
 	c.End, c.EndTime = h.getNextSequence(), time.Now()
-	c.Number = c.End
+	c.Number, c.firstResult = c.End, c.Result
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.calls = append(h.calls, c)
@@ -80,6 +82,20 @@ func (h *history) addTransaction(id string, parents []sequence) *transaction {
 	defer h.mutex.Unlock()
 	h.transactions = append(h.transactions, t)
 	return t
+}
+
+// countRecentResults counts the calls that have ended within period. It may run while clients do.
+func (h *history) countRecentResults(period time.Duration) map[result]int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	counts := map[result]int{}
+	for _, c := range slices.Backward(h.calls) {
+		if time.Since(c.EndTime) > period {
+			break
+		}
+		counts[c.firstResult]++
+	}
+	return counts
 }
 
 func (h *history) printSummary(output io.Writer) {

@@ -30,7 +30,8 @@ func (e libraryEndpoint) sendRequest(ctx context.Context, method string, body re
 	return e.runInSession(method, body, func(session *jubilee.Session, output *reply) error {
 		conditions := convertSlice(body.Conditions, convertCondition)
 		if method == methodRead {
-			read, err := session.Read(ctx, jubilee.ReadRequest{Keys: convertSlice(body.Keys, convertSelector), Conditions: conditions})
+			reserveFor, _ := uuid.Parse(body.ReserveFor) // The empty string gives the zero ID.
+			read, err := session.Read(ctx, jubilee.ReadRequest{Keys: convertSlice(body.Keys, convertSelector), Conditions: conditions, ReserveFor: reserveFor})
 			output.Items = convertSlice(read.Items, convertItem)
 			return err
 		}

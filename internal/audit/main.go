@@ -1,5 +1,6 @@
 // Command audit checks the guarantees of docs/guarantees.md from outside. It starts a cluster with
 // `jubilee up`, records the calls of concurrent clients while nodes fail, and checks that history.
+// With --config it uses a running cluster, whose faults the caller injects.
 //
 // It shares no code with the benchmark or with `jubilee check`, and it compares no timestamps or
 // versions for order: a key's content names the transactions that wrote it.
@@ -16,8 +17,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -27,15 +26,22 @@ import (
 const maxPrintedViolations = 20
 
 type options struct {
-	Seed         uint64        `default:"1" help:"Seed of the traffic and of the fault schedule. Timing is not reproduced."`
-	Duration     time.Duration `default:"2m" help:"Duration of the traffic."`
-	Clients      int           `default:"32" help:"Number of concurrent clients, at least 8."`
-	StorageNodes int           `default:"3" help:"Number of storage nodes."`
-	Shards       int           `default:"15" help:"Number of shards."`
-	IDRetention  time.Duration `name:"id-retention" default:"5s" help:"ID retention of the cluster."`
-	Faults       []string      `help:"Faults to draw from; all tolerated ones by default. 'restore-all' is not tolerated, and must cause violations."`
-	FaultTime    time.Duration `default:"3s" help:"Longest duration of one step of a fault."`
-	Binary       string        `help:"The jubilee executable. By default it is built from this module."`
+	Seed            uint64        `default:"1" help:"Seed of the traffic and of the fault schedule. Timing is not reproduced."`
+	Duration        time.Duration `default:"2m" help:"Duration of the traffic."`
+	Clients         int           `default:"32" help:"Number of concurrent clients, at least 8."`
+	StorageNodes    int           `default:"3" help:"Number of storage nodes."`
+	Shards          int           `default:"15" help:"Number of shards."`
+	IDRetention     time.Duration `name:"id-retention" default:"5s" help:"ID retention of the cluster."`
+	Faults          []string      `help:"Faults to draw from; all tolerated ones by default. 'restore-all' is not tolerated, and must cause violations."`
+	FaultTime       time.Duration `default:"3s" help:"Longest duration of one step of a fault."`
+	Binary          string        `help:"The jubilee executable. By default it is built from this module."`
+	BulkPercent     int           `default:"14" help:"Percentage of the steps on sets that use the family with 672 KB values."`
+	Overlap         bool          `xor:"faults" help:"Run rounds of concurrent faults and membership changes in place of --faults. Needs 6 storage nodes."`
+	Snapshots       bool          `help:"Also take exports and backups, restore the newest backups, and check each as a read of every key."`
+	Rotate          bool          `help:"Also rotate the credentials. The nodes must share the audit's credentials directory."`
+	Store           string        `xor:"faults" help:"URL of an empty outside store, as for 'jubilee up'. Select --faults that need no data directory."`
+	Config          string        `xor:"faults" help:"cluster.yaml of a running, empty cluster, beside its credentials directory. The audit then injects no faults. Set --shards and --id-retention to the cluster's."`
+	CoordinatorURLs []string      `name:"coordinator-url" help:"Coordinators of the cluster of --config."`
 }
 
 func main() {
@@ -72,6 +78,9 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 	if flags.Clients < minClientCount {
 		return nil, fmt.Errorf("--clients %d is below the minimum %d", flags.Clients, minClientCount)
 	}
+	if flags.Overlap && flags.StorageNodes <= minMemberCount {
+		return nil, fmt.Errorf("--storage-nodes %d is below the minimum %d of --overlap", flags.StorageNodes, minMemberCount+1)
+	}
 	faultNames, err := selectFaults(flags.Faults)
 	if err != nil {
 		return nil, err
@@ -83,21 +92,25 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 			return nil, fmt.Errorf("build jubilee: %w: %s", err, text)
 		}
 	}
-	cluster, err := startCluster(flags, filepath.Join(directory, "cluster"))
+	cluster, err := openCluster(flags, filepath.Join(directory, "cluster"))
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.stopProcesses()
-	load, err := newTraffic(ctx, cluster, flags.Seed)
+	load, err := newTraffic(ctx, cluster, flags)
 	if err != nil {
 		return nil, err
 	}
 	defer load.closeEndpoints()
-	injector := &injector{
+	run := &auditRun{flags: flags, directory: directory, load: load, faultNames: faultNames, injector: &injector{
 		cluster: cluster, random: rand.New(rand.NewPCG(flags.Seed, 0)), maxStepTime: flags.FaultTime,
 		logger: log.New(output, "", log.Ltime|log.Lmicroseconds),
+	}}
+	runErr := run.runPhases(ctx)
+	if runErr != nil {
+		status, _ := cluster.runCommand(ctx, "status", "--no-status-records") // runErr is the error to report.
+		fmt.Fprintf(output, "%s", status)
 	}
-	runErr := runPhases(ctx, flags, load, injector, faultNames)
 
 	violations := checkHistory(load.history, flags.IDRetention)
 	logViolations, err := cluster.checkLogs()
@@ -109,33 +122,13 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 	return violations, errors.Join(runErr, err)
 }
 
-// runPhases runs the traffic under faults, then idle trials after restarts of one and of all nodes, and reads every key.
-func runPhases(ctx context.Context, flags options, load *traffic, injector *injector, faultNames []string) error {
-	trafficContext, cancel := context.WithTimeout(ctx, flags.Duration)
-	defer cancel()
-	var clients sync.WaitGroup
-	for index := range flags.Clients {
-		clients.Go(func() { load.runClient(trafficContext, index) })
+// openCluster starts a cluster in directory, unless --config names one.
+func openCluster(flags options, directory string) (*cluster, error) {
+	if flags.Config == "" {
+		return startCluster(flags, directory)
 	}
-	err := injector.injectFaults(ctx, trafficContext, faultNames)
-	cancel()
-	clients.Wait()
-	if err != nil {
-		return err
+	if len(flags.CoordinatorURLs) == 0 {
+		return nil, errors.New("--config needs at least one --coordinator-url")
 	}
-	idleClient := load.newClient(flags.Clients)
-	for _, name := range append(slices.Repeat([]string{"kill"}, int(flags.Duration/idleRoundPeriod)), "kill-all") {
-		if err := injector.runFault(ctx, name); err != nil {
-			return err
-		}
-		for range idleTrialCount {
-			if err := idleClient.runIdleTrial(ctx, injector.cluster.ConfigPath); err != nil {
-				return err
-			}
-		}
-	}
-	if err := load.readFinalState(ctx); err != nil {
-		return err
-	}
-	return injector.cluster.waitForCollection(ctx, flags.IDRetention < recoveryTimeout/2)
+	return &cluster{ConfigPath: flags.Config, coordinatorURLs: flags.CoordinatorURLs, binary: flags.Binary, shardCount: flags.Shards, voterCount: 3}, nil
 }

@@ -11,7 +11,7 @@ func runShortAudit(t *testing.T, faults ...string) []violation {
 	t.Helper()
 	flags := options{
 		Seed: 1, Duration: 6 * time.Second, Clients: minClientCount, StorageNodes: 3, Shards: 3,
-		IDRetention: 10 * time.Minute, Faults: faults, FaultTime: 700 * time.Millisecond,
+		IDRetention: 10 * time.Minute, Faults: faults, FaultTime: 700 * time.Millisecond, BulkPercent: 14,
 	}
 	violations, err := runAudit(t.Context(), flags, t.TempDir(), t.Output())
 	require.NoError(t, err)

@@ -34,8 +34,10 @@ type setRead struct {
 	Count   int64
 	Version string
 	// IsScan marks the union of pages from different snapshots.
-	IsScan   bool          `json:",omitempty"`
-	Register *registerRead `json:",omitempty"`
+	IsScan bool `json:",omitempty"`
+	// IsUnversioned marks a state from an export.
+	IsUnversioned bool          `json:",omitempty"`
+	Register      *registerRead `json:",omitempty"`
 }
 
 type registerRead struct {
@@ -92,9 +94,11 @@ func (c *client) runSetStep(ctx context.Context) {
 	c.changeSession()
 	family := c.setFamilies[0]
 	switch draw := c.random.IntN(100); {
-	case draw < 28:
-		family = c.setFamilies[1+draw%2]
-	case draw < 42:
+	case draw < c.bulkPercent:
+		family = c.setFamilies[2]
+	case draw < c.bulkPercent+14:
+		family = c.setFamilies[1]
+	case draw < c.bulkPercent+28:
 		family = selectElement(c.random, c.setFamilies)
 	}
 	generation := family.getGeneration()

@@ -3,9 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,11 +30,12 @@ const (
 
 // traffic is the state that all clients share.
 type traffic struct {
-	seed      uint64
-	history   *history
-	endpoints []endpoint
-	libraries []libraryEndpoint
-	transport *http.Transport
+	seed        uint64
+	bulkPercent int
+	history     *history
+	endpoints   []endpoint
+	libraries   []libraryEndpoint
+	transport   *http.Transport
 	// sharedSession is the newest session of any client, for others to merge.
 	sharedSession atomic.Pointer[session]
 	// sharedCommit is the newest commit that a client is about to send.
@@ -62,10 +66,11 @@ type client struct {
 	oldCommits []submission
 }
 
-func newTraffic(ctx context.Context, cluster *cluster, seed uint64) (*traffic, error) {
-	t := &traffic{seed: seed, history: &history{}, setFamilies: newSetFamilies(), transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+func newTraffic(ctx context.Context, cluster *cluster, flags options) (*traffic, error) {
+	t := &traffic{seed: flags.Seed, bulkPercent: flags.BulkPercent, history: &history{}, setFamilies: newSetFamilies()}
+	t.transport = &http.Transport{MaxIdleConnsPerHost: 256, DialTLSContext: cluster.dialCoordinator}
 	t.sharedSession.Store(&session{})
-	for _, coordinator := range cluster.Coordinators {
+	for _, url := range cluster.coordinatorURLs {
 		library, err := jubilee.Open(cluster.ConfigPath, jubilee.Options{})
 		if err != nil {
 			t.closeEndpoints()
@@ -73,13 +78,24 @@ func newTraffic(ctx context.Context, cluster *cluster, seed uint64) (*traffic, e
 		}
 		t.libraries = append(t.libraries, libraryEndpoint{library})
 		t.endpoints = append(t.endpoints, libraryEndpoint{library},
-			&httpEndpoint{client: &http.Client{Transport: t.transport}, url: coordinator.URL, apiToken: cluster.APIToken})
+			&httpEndpoint{client: &http.Client{Transport: t.transport}, url: url, cluster: cluster})
 	}
 	if err := waitUntil(ctx, t.newClient(-1).createAccounts); err != nil {
 		t.closeEndpoints()
 		return nil, err
 	}
 	return t, nil
+}
+
+// dialCoordinator trusts the current ca.crt, which a rotation replaces.
+func (c *cluster) dialCoordinator(ctx context.Context, network, address string) (net.Conn, error) {
+	authorities, err := c.readCredential("ca.crt")
+	if err != nil {
+		return nil, err
+	}
+	dialer := tls.Dialer{Config: &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}}
+	dialer.Config.RootCAs.AppendCertsFromPEM(authorities)
+	return dialer.DialContext(ctx, network, address)
 }
 
 func (t *traffic) closeEndpoints() {
@@ -214,7 +230,8 @@ func (c *client) runReadModifyWrite(ctx context.Context, s submission, keys []ke
 		c.adoptToken(c.recordCommit(ctx, target, c.selectTimeout(), s))
 		return
 	}
-	recorded, output := c.sendInSession(ctx, c.selectEndpoint(), methodRead, request{Keys: keys})
+	reserveFor := selectElement(c.random, []string{"", s.transaction.ID})
+	recorded, output := c.sendInSession(ctx, c.selectEndpoint(), methodRead, request{Keys: keys, ReserveFor: reserveFor})
 	if output.result != resultRead {
 		return
 	}
@@ -269,13 +286,22 @@ func (t *traffic) readFinalState(ctx context.Context) error {
 // checkProgress refuses a history in which a workload observed nothing, since it could not fail.
 func (t *traffic) checkProgress() error {
 	var hasSet, hasAccount, hasBoard bool
+	hasCommit := map[string]bool{}
 	for _, c := range t.history.calls {
+		if c.Method == methodCommit {
+			hasCommit[c.Endpoint] = hasCommit[c.Endpoint] || c.Result == resultCommitted
+		}
 		hasSet = hasSet || len(c.Sets) > 0 && len(c.Sets[0].Members) > 0
 		hasAccount = hasAccount || len(c.Accounts) > 0
 		hasBoard = hasBoard || c.Board != nil
 	}
 	if !hasSet || !hasAccount || !hasBoard {
 		return errors.New("a workload completed no read; increase --duration")
+	}
+	for name, hasSucceeded := range hasCommit {
+		if !hasSucceeded {
+			return fmt.Errorf("no commit through %s succeeded", name)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"time"
+)
+
+// rotateCredentials repeats the rotations of the certificates and of the API token until trafficContext ends.
+// It also replaces the session token key once, but does not retire the old one, whose tokens the clients keep.
+func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
+	// Every process reloads its credentials within a second.
+	const stepInterval = 3 * time.Second
+	steps := [][]string{{"session-token-key", "begin"}, {"session-token-key", "switch"}}
+	for ; sleepFor(trafficContext, stepInterval); steps = steps[1:] {
+		if len(steps) == 0 {
+			for _, kind := range []string{"certificates", "api-token"} {
+				steps = append(steps, []string{kind, "begin"}, []string{kind, "switch"}, []string{kind, "finish"})
+			}
+		}
+		// A step waits for nodes that are down, so it can need several attempts.
+		for {
+			_, err := c.runCommand(ctx, "rotate", steps[0][0], steps[0][1], "--timeout=5s")
+			if err == nil {
+				c.rotationStepCount++
+				break
+			}
+			if getExitCode(err) != 1 {
+				return err
+			}
+			if !sleepFor(trafficContext, time.Second) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// sleepFor reports whether ctx outlasted duration.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// An export, and a backup after its restore, are each recorded as one read of every key. The checker
+// then requires of them what it requires of any read.
+const (
+	snapshotInterval = 5 * time.Second
+	// maxBackupCount bounds the disk space, and the time for the restores.
+	maxBackupCount = 3
+)
+
+type backup struct {
+	directory string
+	call      *call
+}
+
+// exportedItem is a line of `jubilee export`. The workloads write only UTF-8.
+type exportedItem struct {
+	Key, Value       string
+	Fields, Counters map[string]string
+}
+
+// runSnapshots alternates exports and backups until trafficContext ends, and returns the newest backups.
+// Faults may make either fail.
+func (t *traffic) runSnapshots(ctx, trafficContext context.Context, c *cluster, directory string) (backups []backup) {
+	for index := 0; sleepFor(trafficContext, snapshotInterval); index++ {
+		recorded := &call{Start: t.history.getNextSequence(), Method: "Export", Result: resultRead}
+		path := filepath.Join(directory, fmt.Sprint("backup-", index))
+		arguments := []string{"export", "-"}
+		if index%2 == 1 {
+			recorded.Method, arguments = "Backup", []string{"backup", path}
+		}
+		// Small pages make a snapshot overlap many commits and faults.
+		output, err := c.runCommand(ctx, append(arguments, "--rate-per-shard=0", "--batch-size=10", "--concurrency=4", "--lease=20s", "--timeout=20s")...)
+		switch t.history.addCall(recorded); {
+		case err != nil:
+			recorded.Result, recorded.Message = resultUnknown, err.Error()
+			_ = os.RemoveAll(path) // The whole directory is deleted at the end.
+		case index%2 == 0:
+			t.observeExport(recorded, output)
+		default:
+			if backups = append(backups, backup{path, recorded}); len(backups) > maxBackupCount {
+				_ = os.RemoveAll(backups[0].directory)
+				backups[0].call.Result, backups = resultDiscarded, backups[1:]
+			}
+		}
+	}
+	return backups
+}
+
+// observeBackup restores b into a new cluster with another shard count, and records that cluster's content.
+func (t *traffic) observeBackup(ctx context.Context, binary string, b backup) error {
+	directory := b.directory + "-restored"
+	defer os.RemoveAll(directory)
+	target, err := startCluster(options{Binary: binary, StorageNodes: 3, Shards: 7, IDRetention: time.Minute}, directory)
+	if err != nil {
+		return err
+	}
+	defer target.stopProcesses()
+	if _, err := target.runCommand(ctx, "restore", b.directory, "--rate-per-shard=0"); err != nil {
+		return err
+	}
+	output, err := target.runCommand(ctx, "export", "-", "--rate-per-shard=0")
+	if err == nil {
+		t.observeExport(b.call, output)
+	}
+	return err
+}
+
+func decodeExport(output []byte) (map[string]item, error) {
+	items := map[string]item{}
+	for decoder := json.NewDecoder(bytes.NewReader(output)); ; {
+		var line exportedItem
+		if err := decoder.Decode(&line); errors.Is(err, io.EOF) {
+			return items, nil
+		} else if err != nil {
+			return nil, err
+		} else if items[line.Key].Exists {
+			return nil, fmt.Errorf("the key %q occurs twice", line.Key)
+		}
+		fields := map[string][]byte{}
+		for name, value := range line.Fields {
+			fields[name] = []byte(value)
+		}
+		items[line.Key] = item{Exists: true, Value: []byte(line.Value), Fields: fields, Counters: line.Counters}
+	}
+}
+
+func (t *traffic) observeExport(recorded *call, output []byte) {
+	items, err := decodeExport(output)
+	if err != nil {
+		recorded.Result, recorded.Message = resultInvalid, err.Error()
+		return
+	}
+	getItem := func(selector keySelector) item {
+		read := items[selector.Key]
+		read.Key = selector.Key
+		return read
+	}
+	for _, family := range t.setFamilies {
+		for generation := range family.getGeneration() + 1 {
+			observeSets(recorded, convertSlice(selectSets(family.getKeys(generation), nil), getItem))
+		}
+	}
+	for index := range recorded.Sets {
+		recorded.Sets[index].IsUnversioned = true
+	}
+	var indexes []int
+	for index := range accountCount {
+		indexes = append(indexes, index)
+	}
+	observeAccounts(recorded, convertSlice(selectAccounts(indexes), getItem))
+}
