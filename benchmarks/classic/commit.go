@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/commitfault"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/internal/workload"
 	"jubilee.example/jubilee/kv"
 )
@@ -57,7 +58,7 @@ func (c *caller) commitTransaction(ctx context.Context, transaction *workload.Tr
 		if !errors.Is(err, jubilee.ErrConflict) {
 			return result, err
 		}
-		if backoff = min(backoff, c.options.MaxBackoff); sleepContext(ctx, rand.N(backoff)) != nil {
+		if backoff = min(backoff, c.options.MaxBackoff); wait.ForDuration(ctx, rand.N(backoff)) != nil {
 			return result, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const storeRetryDelay = 10 * time.Millisecond
@@ -127,7 +128,7 @@ func (s *storeClient) executeOperations(ctx context.Context, operations ...*clas
 			s.changeLeader(call)
 		}
 		if len(calls) > 0 {
-			if err := sleepContext(ctx, storeRetryDelay); err != nil {
+			if err := wait.ForDuration(ctx, storeRetryDelay); err != nil {
 				return nil, fmt.Errorf("%s: %w", calls[0].reply.Error, err)
 			}
 		}
@@ -167,13 +168,4 @@ func (s *storeClient) changeLeader(call *shardCall) {
 		leader = replicas[(slices.Index(replicas[:], call.target)+1)%len(replicas)]
 	}
 	s.leaders[call.request.Shard].CompareAndSwap(call.target, leader)
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

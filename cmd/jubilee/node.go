@@ -132,7 +132,7 @@ type nodeIDArguments struct {
 	IDs []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes."`
 }
 
-func (a nodeIDArguments) setStates(ctx context.Context, env *environment, flags changeFlags, state topologypb.Node_State, wait time.Duration) error {
+func (a nodeIDArguments) setStates(ctx context.Context, env *environment, flags changeFlags, state topologypb.Node_State, waitTimeout time.Duration) error {
 	err := flags.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
 		for _, id := range a.IDs {
 			if err := client.SetNodeState(ctx, id, state); err != nil {
@@ -142,8 +142,8 @@ func (a nodeIDArguments) setStates(ctx context.Context, env *environment, flags 
 		return nil
 	})
 	stateName := strings.ToLower(state.String())
-	if err == nil && wait > 0 {
-		flags.Timeout = wait
+	if err == nil && waitTimeout > 0 {
+		flags.Timeout = waitTimeout
 		if err = flags.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error { return client.WaitUntilEmpty(ctx, a.IDs) }); err != nil {
 			return fmt.Errorf("nodes %v are still %s: %w", a.IDs, stateName, err)
 		}

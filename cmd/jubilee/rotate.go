@@ -10,6 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const rotationPollInterval = 500 * time.Millisecond
@@ -75,22 +76,15 @@ func (c *rotateCommand) waitForNodes(ctx context.Context, cluster *topology.Conf
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	for {
-		status := client.GetClusterStatus(ctx, nil)
-		problem := status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish)
-		if problem == nil {
-			for _, node := range status.Nodes {
-				nodes = append(nodes, node.ID)
-			}
-			return nodes, nil
-		}
-		if err == nil || ctx.Err() == nil { // A query that ctx interrupted explains nothing.
-			err = problem
-		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("step %s changed nothing within --timeout %s (--force skips this check): %w", c.Step, c.Timeout, err)
-		case <-time.After(rotationPollInterval):
-		}
+	var status *admin.ClusterStatus
+	if err := wait.ForSuccess(ctx, rotationPollInterval, func() error {
+		status = client.GetClusterStatus(ctx, nil)
+		return status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish)
+	}); err != nil {
+		return nil, fmt.Errorf("step %s changed nothing within --timeout %s (--force skips this check): %w", c.Step, c.Timeout, err)
 	}
+	for _, node := range status.Nodes {
+		nodes = append(nodes, node.ID)
+	}
+	return nodes, nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -178,21 +179,10 @@ func (c *Client) CheckReady(ctx context.Context) error {
 
 // WaitUntilReady repeats CheckReady until it succeeds or ctx ends.
 func (c *Client) WaitUntilReady(ctx context.Context) error {
-	var lastErr error
-	for {
-		err := c.CheckReady(ctx)
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil { // A check that ctx interrupted explains nothing.
-			lastErr = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait until every shard serves: %w: %w", ctx.Err(), lastErr)
-		case <-time.After(readyPollInterval):
-		}
+	if err := wait.ForSuccess(ctx, readyPollInterval, func() error { return c.CheckReady(ctx) }); err != nil {
+		return fmt.Errorf("wait until every shard serves: %w", err)
 	}
+	return nil
 }
 
 func summarizeNodes(clusterID string, placement *topology.Placement, nodes []NodeReport, options *StatusOptions) *ClusterStatus {

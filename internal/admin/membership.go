@@ -12,6 +12,7 @@ import (
 	"jubilee.example/jubilee/internal/placement"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/topology/topologypb"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -25,21 +26,7 @@ var ErrRefused = errors.New("refused")
 
 // repeatUntilSuccess calls attempt until it returns nil or ErrRefused, or ctx ends.
 func repeatUntilSuccess(ctx context.Context, attempt func() error) error {
-	var lastErr error
-	for {
-		err := attempt()
-		if err == nil || errors.Is(err, ErrRefused) {
-			return err
-		}
-		if lastErr == nil || ctx.Err() == nil { // An attempt that ctx interrupted explains nothing.
-			lastErr = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
-		case <-time.After(membershipPollInterval):
-		}
-	}
+	return wait.ForSuccess(ctx, membershipPollInterval, attempt, ErrRefused)
 }
 
 // askController sends request to each holder of the table's shard, until isAnswer accepts a reply.

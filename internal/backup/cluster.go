@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard in
 		case message.Failure_INVALID:
 			return nil, fmt.Errorf("shard %d refused the request: %s", shard, failure.Detail)
 		}
-		if err := sleepContext(ctx, retryDelay); err != nil {
+		if err := wait.ForDuration(ctx, retryDelay); err != nil {
 			return nil, err
 		}
 	}

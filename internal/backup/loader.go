@@ -15,6 +15,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -84,7 +85,7 @@ func (l *loader) retryCall(ctx context.Context, call func(context.Context, *jubi
 		if err == nil || errors.Is(err, jubilee.ErrConditionFailed) || errors.Is(err, jubilee.ErrInvalidArgument) {
 			return err
 		}
-		if sleepContext(timeoutCtx, retryDelay) != nil {
+		if wait.ForDuration(timeoutCtx, retryDelay) != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
 	}

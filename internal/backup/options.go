@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -77,7 +79,7 @@ func startMeter(operation string, options Options) *meter {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		for sleepContext(ctx, progressInterval) == nil {
+		for wait.ForDuration(ctx, progressInterval) == nil {
 			options.Logger.Info("progress", "operation", operation, "item_count", m.itemCount.Load(), "byte_count", m.byteCount.Load(),
 				"percent", 100*m.completedSteps.Load()/max(m.totalSteps.Load(), 1))
 		}
@@ -110,14 +112,5 @@ func (m *meter) finishRun() Result {
 	return Result{
 		ItemCount: m.itemCount.Load(), ByteCount: m.byteCount.Load(), UnchangedCount: m.unchangedCount.Load(),
 		SkippedCount: m.skippedCount.Load(), ElapsedSeconds: time.Since(m.startTime).Seconds(),
-	}
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -90,7 +91,7 @@ func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout 
 		if time.Now().After(deadline) {
 			return errors.New("the cluster has not agreed on a time")
 		}
-		if err = sleepContext(ctx, retryDelay); err == nil {
+		if err = wait.ForDuration(ctx, retryDelay); err == nil {
 			highest, err = c.callAllShards(ctx, timeout, 0, probe)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -70,7 +71,7 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 		}
 		if _, err = r.callAllShards(ctx, r.options.Timeout, 0, r.newLeaseRequest(message.SnapshotRequest_PIN, lead)); err == nil {
 			// An earlier scan would make the clocks jump, which aborts the commits in progress.
-			err = sleepContext(ctx, time.Until(probeTime.Add(lead+lead/16)))
+			err = wait.ForDuration(ctx, time.Until(probeTime.Add(lead+lead/16)))
 		}
 		if err == nil {
 			return nil
@@ -165,7 +166,7 @@ func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(
 			onLoss(err)
 		}
 		interval := min(r.options.Lease/4, maxRenewalInterval)
-		_ = sleepContext(ctx, interval/2+rand.N(interval/2+1))
+		_ = wait.ForDuration(ctx, interval/2+rand.N(interval/2+1))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -148,27 +149,16 @@ func (in *injector) drawDuration(random *rand.Rand) time.Duration {
 	return time.Duration((0.25 + 1.5*random.Float64()) * float64(in.options.Interval))
 }
 
-// retryCall repeats call until it succeeds. When ctx ends, it returns the last error.
+// retryCall repeats call until it succeeds or ctx ends.
 func retryCall(ctx context.Context, call func(context.Context) error) error {
-	for {
+	return wait.ForSuccess(ctx, retryInterval, func() error {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := call(callContext)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(retryInterval):
-		}
-	}
+		defer cancel()
+		return call(callContext)
+	})
 }
 
 // sleep waits for duration, or until the schedule ends.
 func (in *injector) sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-in.scheduleContext.Done():
-	}
+	_ = wait.ForDuration(in.scheduleContext, duration)
 }

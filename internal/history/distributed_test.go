@@ -136,7 +136,9 @@ func TestPeersFindEveryPlantedViolation(t *testing.T) {
 	require.Len(t, promises, 6)
 }
 
-func countSharedVersions(report *Report) int { return strings.Count(report.String(), sharedVersionSummary) }
+func countSharedVersions(report *Report) int {
+	return strings.Count(report.String(), sharedVersionSummary)
+}
 
 func listPromises(report *Report) (promises []Promise) {
 	for _, violation := range report.Violations {

@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -70,21 +71,16 @@ func decodeRecord(cluster *topology.Config, shard int, result kv.Result) (decode
 
 // executeOperation waits for the result of one operation.
 func executeOperation(ctx context.Context, store kv.Store, shard int, operation kv.Operation) (kv.Result, error) {
-	var results []kv.Result
-	completion := make(chan error, 1)
-	store.Submit(shard, kv.Batch{Operations: []kv.Operation{operation}}, func(delivered []kv.Result, err error) {
-		results = delivered
-		completion <- err
+	results, err := wait.ForCallback(ctx, func(done func([]kv.Result, error)) {
+		store.Submit(shard, kv.Batch{Operations: []kv.Operation{operation}}, done)
 	})
-	select {
-	case err := <-completion:
-		if err != nil {
-			return kv.Result{}, err
-		}
+	switch {
+	case err == nil:
 		return results[0], nil
-	case <-ctx.Done():
-		return kv.Result{}, fmt.Errorf("%w: no reply from the store: %w", kv.ErrUnavailable, ctx.Err())
+	case errors.Is(err, ctx.Err()) && !errors.Is(err, kv.ErrUnavailable):
+		return kv.Result{}, fmt.Errorf("%w: no reply from the store: %w", kv.ErrUnavailable, err)
 	}
+	return kv.Result{}, err
 }
 
 func readRecord(ctx context.Context, store kv.Store, cluster *topology.Config, shard int) (leaseRecord, kv.Version, error) {

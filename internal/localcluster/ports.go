@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 // Free ports are chosen below the ephemeral range. Within it, an outgoing connection could take the
@@ -58,7 +59,7 @@ func waitUntilPortsFree(ctx context.Context, config *topology.Config) error {
 		if !topology.IsLoopback(address) {
 			return fmt.Errorf("%w: listen address %s of a local cluster is not on loopback", ErrInvalidOptions, address)
 		}
-		if err := pollUntilSuccess(ctx, func(context.Context) error { return checkAddressFree(address) }); err != nil {
+		if err := wait.ForSuccess(ctx, pollInterval, func() error { return checkAddressFree(address) }); err != nil {
 			return fmt.Errorf("port is not available: %w", err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // cluster time, and every running coordinator is ready. It fails if a node has exited unexpectedly.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	var exitErr error
-	err := pollUntilSuccess(ctx, func(ctx context.Context) error {
+	err := wait.ForSuccess(ctx, pollInterval, func() error {
 		for _, node := range c.GetNodes() {
 			if exitErr = node.GetExitError(); exitErr != nil {
 				return nil
@@ -35,7 +36,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		return c.checkCoordinators(ctx)
 	})
 	if err != nil {
-		return fmt.Errorf("cluster in %s is not ready: %w: %w", c.Directory, ctx.Err(), err)
+		return fmt.Errorf("cluster in %s is not ready: %w", c.Directory, err)
 	}
 	return exitErr
 }
@@ -45,7 +46,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 func (c *Cluster) waitForAllReplicas(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	return pollUntilSuccess(ctx, func(ctx context.Context) error {
+	return wait.ForSuccess(ctx, pollInterval, func() error {
 		for _, shard := range c.getStatus(ctx).Shards {
 			if shard.VotingReplicaCount < topology.ReplicaCount {
 				return fmt.Errorf("shard %d has %d of %d voting replicas", shard.Shard, shard.VotingReplicaCount, topology.ReplicaCount)
@@ -96,23 +97,4 @@ func (c *Cluster) checkCoordinators(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// pollUntilSuccess repeats check until it returns nil. When ctx ends, it returns the error of the
-// last check that ctx did not interrupt, if there is one.
-func pollUntilSuccess(ctx context.Context, check func(context.Context) error) (lastErr error) {
-	for {
-		err := check(ctx)
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		select {
-		case <-ctx.Done():
-			return lastErr
-		case <-time.After(pollInterval):
-		}
-	}
 }

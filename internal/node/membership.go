@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/topology/topologypb"
 	"jubilee.example/jubilee/internal/transport"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -146,9 +147,7 @@ func (n *Node) compareVersions(ctx context.Context) {
 		for _, neighbor := range n.gossiper.GetNeighbors() {
 			n.transport.Send(neighbor, transport.ChannelPlacement, m.follower.NewRequest(), nil)
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if wait.ForDuration(ctx, interval) != nil {
 			return
 		}
 	}

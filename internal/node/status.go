@@ -11,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/agenthost"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -108,13 +109,8 @@ func countStatusRecords(ctx context.Context, store kv.Store, shard int) *uint32 
 	request := kv.ScanRequest{Start: record.StatusKeyPrefix, End: record.StatusKeyEnd, Limit: countPageSize}
 	var count uint32
 	for ctx.Err() == nil {
-		var page kv.ScanResult
-		pageErr := make(chan error, 1)
-		store.Scan(shard, request, func(result kv.ScanResult, err error) {
-			page = result
-			pageErr <- err
-		})
-		if <-pageErr != nil {
+		page, err := wait.ForCallback(ctx, func(done func(kv.ScanResult, error)) { store.Scan(shard, request, done) })
+		if err != nil {
 			break
 		}
 		count += uint32(len(page.Entries))

@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/topology/topologypb"
 	"jubilee.example/jubilee/internal/transport"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -194,7 +195,7 @@ func (c *Controller) updateTable(ctx context.Context, edit func(*topology.Placem
 	defer c.updateMutex.Unlock()
 	follower := c.config.Follower
 	knownVersion := follower.GetPlacement().GetVersion()
-	read, err := c.execute(ctx, kv.Operation{Kind: kv.Get, Key: TableKey})
+	read, err := c.executeOperation(ctx, kv.Operation{Kind: kv.Get, Key: TableKey})
 	if err != nil {
 		return nil, err
 	}
@@ -226,7 +227,7 @@ func (c *Controller) updateTable(ctx context.Context, edit func(*topology.Placem
 	if next == current {
 		return current, nil
 	}
-	if _, err := c.execute(ctx, kv.Operation{Kind: kv.CompareAndSwap, Key: TableKey, ExpectedVersion: read.Version, Value: next.Encode()}); err != nil {
+	if _, err := c.executeOperation(ctx, kv.Operation{Kind: kv.CompareAndSwap, Key: TableKey, ExpectedVersion: read.Version, Value: next.Encode()}); err != nil {
 		c.isStoreUncertain.Store(true)
 		return nil, err
 	}
@@ -239,26 +240,17 @@ func (c *Controller) updateTable(ctx context.Context, edit func(*topology.Placem
 	return next, follower.Install(next)
 }
 
-func (c *Controller) execute(ctx context.Context, operation kv.Operation) (kv.Result, error) {
-	var result kv.Result
-	errs := make(chan error, 1)
-	c.config.Store.Submit(TableShard, kv.Batch{Operations: []kv.Operation{operation}}, func(results []kv.Result, err error) {
-		if err == nil {
-			if result = results[0]; result.Mismatch {
-				err = errors.New("another controller has changed it")
-			}
-		}
-		errs <- err
+func (c *Controller) executeOperation(ctx context.Context, operation kv.Operation) (kv.Result, error) {
+	results, err := wait.ForCallback(ctx, func(done func([]kv.Result, error)) {
+		c.config.Store.Submit(TableShard, kv.Batch{Operations: []kv.Operation{operation}}, done)
 	})
-	select {
-	case err := <-errs:
-		if err != nil {
-			return kv.Result{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
-		return result, nil
-	case <-ctx.Done():
-		return kv.Result{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	if err == nil && results[0].Mismatch {
+		err = errors.New("another controller has changed it")
 	}
+	if err != nil {
+		return kv.Result{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return results[0], nil
 }
 
 func logChanges(logger *slog.Logger, previous, next *topologypb.Table) {

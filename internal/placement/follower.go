@@ -18,6 +18,7 @@ import (
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/topology/topologypb"
 	"jubilee.example/jubilee/internal/transport"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -242,9 +243,7 @@ func (f *Follower) runPoller(ctx context.Context) {
 			f.unansweredPollCount.Store(0)
 			_ = f.fetchFromAddresses(ctx, f.config.Cluster.Seeds) // GetError reports a failure.
 		}
-		select {
-		case <-time.After(minPollInterval):
-		case <-ctx.Done():
+		if wait.ForDuration(ctx, minPollInterval) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 )
@@ -151,7 +152,7 @@ func (c *cluster) collectGroup(ctx context.Context, head []byte, group groupID, 
 
 // runSweeper collects the fragments of values that a small write replaced, and of writers that crashed.
 func (c *cluster) runSweeper(ctx context.Context) {
-	for sleepContext(ctx, sweepInterval) {
+	for wait.ForDuration(ctx, sweepInterval) == nil {
 		sweepContext, cancel := context.WithTimeout(ctx, 10*sweepInterval)
 		err := errors.Join(c.collectFragments(sweepContext, c.keys.getFragmentPrefix(), true), c.checkCompaction(sweepContext))
 		if cancel(); err != nil && ctx.Err() == nil {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -81,21 +82,11 @@ func newMember(owner *cluster, config clientv3.Config) *member {
 }
 
 func (m *member) runMonitor(ctx context.Context) {
-	for sleepContext(ctx, probeInterval) {
+	for wait.ForDuration(ctx, probeInterval) == nil {
 		_ = m.probeMember(ctx) // The state has the error.
 	}
 	if m.client != nil {
 		m.client.Close()
-	}
-}
-
-// sleepContext reports whether duration passed before ctx ended.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -152,7 +143,7 @@ func (m *member) verifyMember(ctx context.Context) error {
 	if err := m.sendProbeWrite(ctx); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(probeTimeout); metricsErr == nil; sleepContext(ctx, probeInterval/10) {
+	for deadline := time.Now().Add(probeTimeout); metricsErr == nil; _ = wait.ForDuration(ctx, probeInterval/10) {
 		var syncCount, writtenBytes float64
 		syncCount, writtenBytes, metricsErr = m.readLogMetrics(ctx)
 		switch {

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -105,12 +106,7 @@ func (s *server) prepareSession(ctx context.Context, connection *pgx.Conn) error
 
 // monitorSettings closes every connection when a setting becomes unsafe. No new one passes verifySettings.
 func (s *server) monitorSettings(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(monitorInterval):
-		case <-ctx.Done():
-			return
-		}
+	for wait.ForDuration(ctx, monitorInterval) == nil {
 		checkContext, cancel := context.WithTimeout(markConnectable(ctx), connectTimeout)
 		err := s.pool.AcquireFunc(checkContext, func(connection *pgxpool.Conn) error {
 			return s.verifySettings(checkContext, connection.Conn().PgConn())
