@@ -6,51 +6,29 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/testbinary"
 )
 
 // processTimeout bounds every wait for a process. Only a failing test reaches it.
 const processTimeout = 90 * time.Second
 
-var binaryDirectory string
-
-func TestMain(m *testing.M) {
-	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "jubilee-binary-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(binaryDirectory)
-	m.Run()
-}
-
-var buildBinary = sync.OnceValues(func() ([]byte, error) {
-	return exec.Command("go", "build", "-buildvcs=false", "-o", filepath.Join(binaryDirectory, "jubilee"), ".").CombinedOutput()
-})
-
-// getBinaryPath builds the jubilee executable on its first call.
-func getBinaryPath(t *testing.T) string {
-	t.Helper()
-	output, err := buildBinary()
-	require.NoError(t, err, "%s", output)
-	return filepath.Join(binaryDirectory, "jubilee")
-}
+func TestMain(m *testing.M) { testbinary.RunTests(m) }
 
 type processOutput struct{ stdout, stderr string }
 
 // runBinary runs the executable until it exits, and checks its exit code.
 func runBinary(t *testing.T, expectedExitCode int, stdin string, arguments ...string) processOutput {
 	t.Helper()
-	binaryPath := getBinaryPath(t)
+	binaryPath := testbinary.GetPath(t)
 	ctx, cancel := context.WithTimeout(t.Context(), processTimeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
@@ -96,7 +74,7 @@ type upProcess struct {
 func startUp(t *testing.T, directory string, flags ...string) *upProcess {
 	t.Helper()
 	arguments := append([]string{"up", "--json", "--data-dir", directory, "--base-port=0", "--start-timeout", processTimeout.String()}, flags...)
-	up := &upProcess{process: exec.Command(getBinaryPath(t), arguments...)}
+	up := &upProcess{process: exec.Command(testbinary.GetPath(t), arguments...)}
 	up.process.Stderr = t.Output()
 	stdout, err := up.process.StdoutPipe()
 	require.NoError(t, err)

@@ -10,13 +10,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/testbinary"
 )
 
 // runDemo runs the demo, and sends SIGINT to its process group at the first line that starts with linePrefix,
 // unless that is empty. It requires that the demo leaves no file, and returns its output.
 func runDemo(t *testing.T, expectedExitCode int, linePrefix string) string {
 	directory := t.TempDir()
-	process := exec.Command(getBinaryPath(t), "demo")
+	process := exec.Command(testbinary.GetPath(t), "demo")
 	process.Env, process.Stderr = append(os.Environ(), "TMPDIR="+directory), t.Output()
 	stdout, err := process.StdoutPipe()
 	require.NoError(t, err)

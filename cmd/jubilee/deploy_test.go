@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/testbinary"
 )
 
 // runInstalledTool returns the output of a program, and skips the test if it is not installed.
@@ -33,7 +35,7 @@ func TestSystemdUnits(t *testing.T) {
 	for _, kind := range []string{"storage", "agent", "coordinator"} {
 		t.Run(kind, func(t *testing.T) {
 			directory := t.TempDir()
-			unit := strings.NewReplacer("/usr/local/bin/jubilee", getBinaryPath(t), "/etc/jubilee", directory).Replace(
+			unit := strings.NewReplacer("/usr/local/bin/jubilee", testbinary.GetPath(t), "/etc/jubilee", directory).Replace(
 				readTextFile(t, "../../deploy/systemd/jubilee-"+kind+"@.service"))
 			command := strings.ReplaceAll(regexp.MustCompile(`(?m)^ExecStart=(.*)`).FindStringSubmatch(unit)[1], "%i", "1")
 			require.Contains(t, runBinary(t, exitUsage, "", strings.Fields(command)[1:]...).stderr, "cluster.yaml: no such file", "the flags are valid")

@@ -20,6 +20,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/coordinator"
 	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -144,7 +145,7 @@ func TestUpWithAPortInUseCreatesNoCluster(t *testing.T) {
 
 func TestTemporaryClusterKeepsDataThroughNodeFaults(t *testing.T) {
 	t.Parallel()
-	binaryPath := getBinaryPath(t)
+	binaryPath := testbinary.GetPath(t)
 	ctx, cancel := context.WithTimeout(t.Context(), processTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{BinaryPath: binaryPath, StorageNodeCount: 4, ShardCount: 4, CoordinatorCount: 1})

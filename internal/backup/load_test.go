@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -19,15 +18,15 @@ import (
 	"jubilee.example/jubilee/internal/localcluster"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/workload"
 )
 
+func TestMain(m *testing.M) { testbinary.RunTests(m) }
+
 func startProcessCluster(t *testing.T) *localcluster.Cluster {
-	binaryPath := filepath.Join(t.TempDir(), "jubilee")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../../cmd/jubilee").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	local, err := localcluster.Start(t.Context(), localcluster.Options{BinaryPath: binaryPath, ShardCount: 6})
+	local, err := localcluster.Start(t.Context(), localcluster.Options{BinaryPath: testbinary.GetPath(t), ShardCount: 6})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, local.Close()) })
 	return local

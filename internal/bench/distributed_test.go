@@ -18,6 +18,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/testbinary"
 )
 
 const processCount = 3
@@ -50,7 +51,7 @@ func (g *processGroup) newCommand(index int, arguments ...string) *exec.Cmd {
 		require.NoError(g.t, err)
 		arguments = append(arguments, paths...)
 	}
-	command := exec.CommandContext(g.t.Context(), binaryPath, append(arguments, "--json", "--config", g.configPath, "--peers", strings.Join(g.addresses, ","),
+	command := exec.CommandContext(g.t.Context(), testbinary.GetPath(g.t), append(arguments, "--json", "--config", g.configPath, "--peers", strings.Join(g.addresses, ","),
 		"--process-index", fmt.Sprint(index), "--process-count", fmt.Sprint(processCount))...)
 	command.Stdout = &bytes.Buffer{}
 	return command

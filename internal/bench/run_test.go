@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -23,27 +22,14 @@ import (
 	"jubilee.example/jubilee/internal/faults"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/workload"
 )
 
-// binaryPath is the jubilee executable that TestMain builds.
-var binaryPath string
-
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "jubilee-bench-test-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	binaryPath = filepath.Join(directory, "jubilee")
-	if output, err := exec.Command("go", "build", "-o", binaryPath, "jubilee.example/jubilee/cmd/jubilee").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build jubilee: %v\n%s", err, output))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { testbinary.RunTests(m) }
 
 func startCluster(t *testing.T) *localcluster.Cluster {
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{BinaryPath: binaryPath, CoordinatorCount: 1, ShardCount: 6})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{BinaryPath: testbinary.GetPath(t), CoordinatorCount: 1, ShardCount: 6})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Close()) })
 	return cluster
@@ -104,7 +90,7 @@ func TestAbandonedAndSlowCommitsAreSettled(t *testing.T) {
 func TestAllFaults(t *testing.T) {
 	t.Parallel()
 	options := newShortOptions(t, "boards")
-	options.Cluster = localcluster.Options{BinaryPath: binaryPath, Directory: t.TempDir(), StorageNodeCount: 3, CoordinatorCount: 1, ShardCount: 6}
+	options.Cluster = localcluster.Options{BinaryPath: testbinary.GetPath(t), Directory: t.TempDir(), StorageNodeCount: 3, CoordinatorCount: 1, ShardCount: 6}
 	options.Faults, options.FaultInterval, options.Duration = faults.ListKinds(), 600*time.Millisecond, 15*time.Second
 	options.Workload.KeyCount, options.AbandonRate, options.Timeout = 2000, new(5.0), 2*time.Second
 	result, err := bench.Run(t.Context(), options)
@@ -163,7 +149,7 @@ func TestCancellationDeletesTheCluster(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	options := newShortOptions(t, "boards")
-	options.Cluster = localcluster.Options{BinaryPath: binaryPath, Directory: t.TempDir(), StorageNodeCount: 3}
+	options.Cluster = localcluster.Options{BinaryPath: testbinary.GetPath(t), Directory: t.TempDir(), StorageNodeCount: 3}
 	options.Duration, options.OnTimedRunStart = time.Hour, cancel
 	_, err := bench.Run(ctx, options)
 	assert.ErrorIs(t, err, context.Canceled)
@@ -173,7 +159,7 @@ func TestCancellationDeletesTheCluster(t *testing.T) {
 func TestCommandPrintsTheResultAsJSON(t *testing.T) {
 	t.Parallel()
 	dataDirectory, profilePath := t.TempDir(), filepath.Join(t.TempDir(), "profile")
-	command := exec.CommandContext(t.Context(), binaryPath, "bench", "--workload=boards", "--json", "--via=grpc", "--seed=7", "--keys=500",
+	command := exec.CommandContext(t.Context(), testbinary.GetPath(t), "bench", "--workload=boards", "--json", "--via=grpc", "--seed=7", "--keys=500",
 		"--storage-nodes=3", "--rate=100", "--duration=2s", "--warmup=0", "--timeout=1m", "--data-dir", dataDirectory, "--cpu-profile", profilePath)
 	command.Stderr = t.Output()
 	output, err := command.Output()
@@ -207,7 +193,7 @@ func TestCommandExitsWithCode4OnAViolation(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	dataDirectory := t.TempDir()
-	command := exec.CommandContext(t.Context(), binaryPath, "bench", "--workload=peer-uniform", "--config", cluster.ConfigPath,
+	command := exec.CommandContext(t.Context(), testbinary.GetPath(t), "bench", "--workload=peer-uniform", "--config", cluster.ConfigPath,
 		"--keys=1000", "--rate=5", "--duration=2s", "--warmup=0", "--data-dir", dataDirectory)
 	var stdout bytes.Buffer
 	command.Stdout = &stdout
@@ -263,7 +249,7 @@ func TestCommandRefusesInvalidFlags(t *testing.T) {
 		"--log-dir=" + existingPath:            "file exists",
 	} {
 		dataDirectory := t.TempDir()
-		command := exec.Command(binaryPath, append([]string{"bench", "--workload=boards", "--data-dir", dataDirectory}, strings.Fields(flags)...)...)
+		command := exec.Command(testbinary.GetPath(t), append([]string{"bench", "--workload=boards", "--data-dir", dataDirectory}, strings.Fields(flags)...)...)
 		output, _ := command.CombinedOutput()
 		assert.Equal(t, 2, command.ProcessState.ExitCode(), flags)
 		assert.Contains(t, string(output), expected, flags)

@@ -9,11 +9,12 @@ import (
 
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/testbinary"
 )
 
 func runScenario(t *testing.T, name string, configure func(*bench.Options)) *bench.ScenarioResult {
 	options := newShortOptions(t, "boards")
-	options.Cluster = localcluster.Options{BinaryPath: binaryPath, Directory: t.TempDir(), StorageNodeCount: 3, ShardCount: 12}
+	options.Cluster = localcluster.Options{BinaryPath: testbinary.GetPath(t), Directory: t.TempDir(), StorageNodeCount: 3, ShardCount: 12}
 	options.Scenario, options.Duration, options.Workload.Seed = name, 6*time.Second, 1
 	configure(&options)
 	result, err := bench.Run(t.Context(), options)

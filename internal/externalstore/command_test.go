@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/externalstore"
 	"jubilee.example/jubilee/internal/localcluster"
 	"jubilee.example/jubilee/internal/storeserver"
+	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
@@ -26,7 +27,7 @@ func runCommand(t *testing.T, expectedExitCode int, arguments ...string) string 
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, getBinaryPath(t), arguments...)
+	command := exec.CommandContext(ctx, testbinary.GetPath(t), arguments...)
 	output, _ := command.CombinedOutput()
 	require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "%s", output)
 	return string(output)

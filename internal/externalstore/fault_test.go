@@ -3,11 +3,8 @@ package externalstore_test
 import (
 	"context"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/externalstore"
 	"jubilee.example/jubilee/internal/localcluster"
 	"jubilee.example/jubilee/internal/storeserver"
+	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/workload"
 )
@@ -28,26 +26,7 @@ const (
 	shardCount  = 6
 )
 
-var binaryDirectory string
-
-func TestMain(m *testing.M) {
-	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "jubilee-binary-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(binaryDirectory)
-	m.Run()
-}
-
-var buildBinary = sync.OnceValues(func() ([]byte, error) {
-	return exec.Command("go", "build", "-buildvcs=false", "-o", filepath.Join(binaryDirectory, "jubilee"), "../../cmd/jubilee").CombinedOutput()
-})
-
-func getBinaryPath(t *testing.T) string {
-	output, err := buildBinary()
-	require.NoError(t, err, "%s", output)
-	return filepath.Join(binaryDirectory, "jubilee")
-}
+func TestMain(m *testing.M) { testbinary.RunTests(m) }
 
 // runOnEachStore runs test with two real servers of each kind, and their URLs with passwords.
 func runOnEachStore(t *testing.T, test func(t *testing.T, servers []*storeserver.Server, urls []string)) {
@@ -71,7 +50,7 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, options localcluster.Options, storeServers ...string) testCluster {
-	options.BinaryPath, options.ShardCount, options.IDRetention, options.EnableFaultHooks = getBinaryPath(t), shardCount, topology.MinIDRetention, true
+	options.BinaryPath, options.ShardCount, options.IDRetention, options.EnableFaultHooks = testbinary.GetPath(t), shardCount, topology.MinIDRetention, true
 	if len(storeServers) > 0 {
 		definition, err := externalstore.ParseDefinition(storeServers, "jubilee")
 		require.NoError(t, err)
