@@ -63,7 +63,8 @@ idHorizon to the present. Without the latter, a retry of a transaction that is i
 
 [docs/backup.md](../docs/backup.md#performance) has the figures. The wrong guess was that the cluster would limit an import. At `8be1ee6` it
 reached 137,000 items/s, 1.5 times the rate of commits of one key, while a restore through the same loader reached 284,000: one goroutine
-parsed the file twice. `13cacd3` parses in parallel. Commits are a high bar here, because agents already batch their CASes, and a batch
+parsed the file twice. `13cacd3` parses in parallel. That has not been timed on an idle machine; one run on a busy one gave 131,000 items/s
+for the import and 175,000 for the restore. If the import reaches the restore's rate, it is about 3 times that of commits, still short of 5. Commits are a high bar here, because agents already batch their CASes, and a batch
 saves only the status record and the messages, not the key's read and two CASes.
 
 A backup under checked `boards` load was killed and resumed on three stores: the bundled one while a node was drained,
