@@ -102,13 +102,6 @@ func (c *benchCommand) parseFaultKinds() ([]faults.Kind, error) {
 	return kinds, nil
 }
 
-func requirePositive[T int | float64 | time.Duration](flagName string, value T) error {
-	if value <= 0 {
-		return fmt.Errorf("--%s %v is not positive", flagName, value)
-	}
-	return nil
-}
-
 // buildDistribution returns nil for a run of one process.
 func (c *benchCommand) buildDistribution() (*bench.Distribution, error) {
 	if len(c.Peers) == 0 {

@@ -34,11 +34,10 @@ type storageCommand struct {
 }
 
 func (c *storageCommand) Run(ctx context.Context, env *environment) error {
-	if c.CacheMiB < 0 || c.CacheMiB > maxCacheMiB {
-		return withExitCode(exitUsage, fmt.Errorf("--cache-mib is %d, expected 1 to %d", c.CacheMiB, maxCacheMiB))
-	}
-	if c.RebuildMiBPerSecond < 1 || c.RebuildMiBPerSecond > maxRebuildMiBPerSecond {
-		return withExitCode(exitUsage, fmt.Errorf("--rebuild-mib-per-second is %d, expected 1 to %d", c.RebuildMiBPerSecond, maxRebuildMiBPerSecond))
+	if err := errors.Join(
+		checkFlagRange("cache-mib", c.CacheMiB, 0, maxCacheMiB), checkFlagRange("rebuild-mib-per-second", c.RebuildMiBPerSecond, 1, maxRebuildMiBPerSecond),
+	); err != nil {
+		return withExitCode(exitUsage, err)
 	}
 	cluster, err := c.loadConfig()
 	if err != nil {

@@ -51,13 +51,6 @@ func (f *snapshotFlags) getSnapshotOptions(env *environment, shardCount int) (ba
 	return backup.SnapshotOptions{Options: options, Lease: f.Lease}, err
 }
 
-func checkFlagRange[T int | time.Duration](name string, value, minimum, maximum T) error {
-	if value < minimum || value > maximum {
-		return fmt.Errorf("--%s %v is outside %v to %v", name, value, minimum, maximum)
-	}
-	return nil
-}
-
 // connectAsAdmin loads --config and the admin certificate. The caller closes the Cluster.
 func (f *transferFlags) connectAsAdmin() (*backup.Cluster, *topology.Config, error) {
 	config, err := f.loadConfig()

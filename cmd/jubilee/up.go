@@ -87,13 +87,6 @@ func (c *upCommand) Run(ctx context.Context, env *environment) error {
 	return errors.Join(err, cluster.Close())
 }
 
-func getFlagValue[T any](flag *T, defaultValue T) T {
-	if flag == nil {
-		return defaultValue
-	}
-	return *flag
-}
-
 // checkFlags refuses the zero values that localcluster would replace by defaults, and explicit flags
 // that differ from the cluster in DataDir.
 func (c *upCommand) checkFlags() error {
@@ -122,13 +115,6 @@ func (c *upCommand) checkFlags() error {
 	}
 	if err != nil {
 		return fmt.Errorf("reopen the cluster in %s: %w", c.DataDir, err)
-	}
-	return nil
-}
-
-func checkFlagMinimum[T int | int64 | time.Duration](name string, flag *T, minimum T) error {
-	if flag != nil && *flag < minimum {
-		return fmt.Errorf("--%s %v is below the minimum %v", name, *flag, minimum)
 	}
 	return nil
 }

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"time"
+)
+
+func getFlagValue[T any](flag *T, defaultValue T) T {
+	if flag == nil {
+		return defaultValue
+	}
+	return *flag
+}
+
+func requirePositive[T int | float64 | time.Duration](flagName string, value T) error {
+	if value <= 0 {
+		return fmt.Errorf("--%s %v is not positive", flagName, value)
+	}
+	return nil
+}
+
+func checkFlagMinimum[T int | int64 | time.Duration](name string, flag *T, minimum T) error {
+	if flag != nil && *flag < minimum {
+		return fmt.Errorf("--%s %v is below the minimum %v", name, *flag, minimum)
+	}
+	return nil
+}
+
+func checkFlagRange[T int | int64 | time.Duration](name string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("--%s %v is outside %v to %v", name, value, minimum, maximum)
+	}
+	return nil
+}
