@@ -37,10 +37,9 @@ const (
 	ChannelAdmin
 	// ChannelPlacement carries topologypb.Message. Every role may use it.
 	ChannelPlacement
+	// ChannelStore carries Get, CAS and Scan from agent nodes to storage nodes, and their replies.
+	ChannelStore
 )
-
-// ChannelStore carries Get, CAS and Scan from agent nodes to storage nodes, and their replies.
-const ChannelStore Channel = 6
 
 // lane selects one of the connections to a node.
 type lane uint8

@@ -25,8 +25,6 @@ func (t *Transport) SetNodes(nodes []topology.Node) {
 	var previous map[NodeID]*destination
 	if loaded := t.nodes.Load(); loaded != nil {
 		previous = *loaded
-	} else { // New makes the first call.
-		t.goroutines.Go(t.monitorCredentials)
 	}
 	configuredAddresses := map[NodeID]string{}
 	for _, node := range t.config.Cluster.StorageNodes {

@@ -102,6 +102,7 @@ func New(config Config) *Transport {
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.SetNodes(config.Placement.GetNodes())
 	t.goroutines.Go(t.monitorLiveness)
+	t.goroutines.Go(t.monitorCredentials)
 	return t
 }
 
