@@ -74,8 +74,8 @@ func getSortedNames[Value any](entries map[string]Value) []string {
 	return names
 }
 
-// validate returns the number of bytes that w adds to a request.
-func (w *Write) validate() (byteCount int, err error) {
+// ValidateWrite checks w against the limits of one write, and returns the number of bytes that it adds to a request.
+func ValidateWrite(w *Write) (byteCount int, err error) {
 	if err = validateName("key", w.Key); err != nil {
 		return 0, err
 	}

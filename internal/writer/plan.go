@@ -64,7 +64,7 @@ func newPlan(shardCount int, request *CommitRequest, needsDigest bool) (plan, er
 	operationCount := 0
 	for index := range request.Writes {
 		write := &request.Writes[index]
-		writeBytes, err := write.validate()
+		writeBytes, err := ValidateWrite(write)
 		if err != nil {
 			return plan{}, fmt.Errorf("writes[%d]: %w", index, err)
 		}

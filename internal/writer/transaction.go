@@ -157,7 +157,7 @@ func (t *Transaction) AddWrite(write Write) {
 	if t.err != nil {
 		return
 	}
-	byteCount, err := write.validate()
+	byteCount, err := ValidateWrite(&write)
 	if t.writeBytes += byteCount; err == nil {
 		err = checkRequestLimits(0, t.writeBytes)
 	}

@@ -84,6 +84,13 @@ func (w *Writer) Cancel(operation Operation, cause error) {
 	}
 }
 
+// CancelRequest cancels the operation that awaits the reply to requestID, if there is one.
+func (w *Writer) CancelRequest(requestID uint64, cause error) {
+	if r := w.requests[requestID]; r != nil {
+		w.Cancel(r.task.operation, cause)
+	}
+}
+
 // CancelAll cancels every running operation.
 func (w *Writer) CancelAll(cause error) {
 	for _, t := range slices.Clone(w.tasks) {
