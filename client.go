@@ -35,7 +35,8 @@ type Options struct {
 type Client writerhost.Host
 
 // Open returns a client of the cluster that the cluster.yaml at configPath describes. It reads the
-// client credentials that the file refers to, follows their rotation, and does not wait for any connection.
+// client credentials that the file refers to, and follows their rotation. It waits for a connection, for at
+// most 3 s, only if the file lists seeds and no storage nodes.
 func Open(configPath string, options Options) (*Client, error) {
 	config, err := topology.Load(configPath)
 	if err != nil {

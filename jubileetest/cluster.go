@@ -130,9 +130,9 @@ func (c *Cluster) Close() error {
 // affects one transaction, of any client.
 func (c *Cluster) InjectUnknownOutcome(shouldCommit bool) {
 	if shouldCommit {
-		c.faults.lostReply.arm()
+		c.faults.lostReply.scheduleLoss()
 	} else {
-		c.faults.lostRequest.arm()
+		c.faults.lostRequest.scheduleLoss()
 	}
 }
 

@@ -14,20 +14,20 @@ import (
 // outcomeFaults loses Commit messages, or the replies that report success, of all clients.
 type outcomeFaults struct{ lostRequest, lostReply messageLoss }
 
-// messageLoss loses, for each call of arm, every copy of one message.
+// messageLoss loses, for each call of scheduleLoss, every copy of one message.
 type messageLoss struct {
-	armedCount atomic.Int64
-	requestIDs sync.Map
+	scheduledCount atomic.Int64
+	requestIDs     sync.Map
 }
 
-func (l *messageLoss) arm() { l.armedCount.Add(1) }
+func (l *messageLoss) scheduleLoss() { l.scheduledCount.Add(1) }
 
 func (l *messageLoss) shouldDrop(m *message.Message) bool {
 	if _, isLost := l.requestIDs.Load(m.RequestId); isLost {
 		return true
 	}
-	for count := l.armedCount.Load(); count > 0; count = l.armedCount.Load() {
-		if l.armedCount.CompareAndSwap(count, count-1) {
+	for count := l.scheduledCount.Load(); count > 0; count = l.scheduledCount.Load() {
+		if l.scheduledCount.CompareAndSwap(count, count-1) {
 			l.requestIDs.Store(m.RequestId, true)
 			return true
 		}

@@ -31,7 +31,7 @@ type response struct {
 	data         any
 }
 
-type action func(*visit) (response, error)
+type action func(*requestScope) (response, error)
 
 func newHandler(client *jubilee.Client) http.Handler {
 	mux := http.NewServeMux()
@@ -47,7 +47,7 @@ func newHandler(client *jubilee.Client) http.Handler {
 		"POST /boards/{board}/cards/{card}/delete": requireUser(deleteCard),
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			serveAction(&visit{writer: writer, request: request, session: client.NewSession()}, run)
+			serveAction(&requestScope{writer: writer, request: request, session: client.NewSession()}, run)
 		})
 	}
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
@@ -69,26 +69,26 @@ func isLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-func serveAction(v *visit, run action) {
-	result, err := response{}, v.session.MergeToken(v.getToken())
-	if v.request.ParseForm() != nil {
+func serveAction(scope *requestScope, run action) {
+	result, err := response{}, scope.session.MergeToken(scope.getToken())
+	if scope.request.ParseForm() != nil {
 		err = fmt.Errorf("%w: the form is malformed or exceeds %d bytes", errInvalidInput, maxFormBytes)
 	}
 	if err == nil {
-		result, err = run(v)
+		result, err = run(scope)
 	}
-	v.saveToken() // A failed call extends the token too.
+	scope.saveToken() // A failed call extends the token too.
 	if result.redirectPath != "" && err == nil {
-		http.Redirect(v.writer, v.request, result.redirectPath, http.StatusSeeOther)
+		http.Redirect(scope.writer, scope.request, result.redirectPath, http.StatusSeeOther)
 		return
 	}
-	v.writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	scope.writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	if err != nil {
 		status, message := describeError(err)
-		v.writer.WriteHeader(status)
+		scope.writer.WriteHeader(status)
 		result = response{templateName: "error", data: message}
 	}
-	if err := templates.ExecuteTemplate(v.writer, result.templateName, map[string]any{"User": v.user, "Data": result.data}); err != nil {
+	if err := templates.ExecuteTemplate(scope.writer, result.templateName, map[string]any{"User": scope.user, "Data": result.data}); err != nil {
 		slog.Warn("page not sent", "template", result.templateName, "error", err)
 	}
 }
@@ -112,80 +112,80 @@ func describeError(err error) (status int, message string) {
 
 // requireUser also validates the IDs in the path, which become parts of keys.
 func requireUser(run action) action {
-	return func(v *visit) (response, error) {
-		user := v.getCookie(userCookie)
+	return func(scope *requestScope) (response, error) {
+		user := scope.getCookie(userCookie)
 		if !userPattern.MatchString(user) {
 			return response{templateName: "sign-in"}, nil
 		}
-		v.user = user
+		scope.user = user
 		for _, name := range []string{"board", "card"} {
-			if id := v.request.PathValue(name); id != "" && !idPattern.MatchString(id) {
+			if id := scope.request.PathValue(name); id != "" && !idPattern.MatchString(id) {
 				return response{}, fmt.Errorf("%w: the %s ID in the address is malformed", errInvalidInput, name)
 			}
 		}
-		return run(v)
+		return run(scope)
 	}
 }
 
-func signIn(v *visit) (response, error) {
-	user, err := v.getUserName("name")
-	v.setCookie(userCookie, user)
+func signIn(scope *requestScope) (response, error) {
+	user, err := scope.getUserName("name")
+	scope.setCookie(userCookie, user)
 	return response{redirectPath: "/"}, err
 }
 
-func signOut(v *visit) (response, error) {
-	v.setCookie(userCookie, "")
+func signOut(scope *requestScope) (response, error) {
+	scope.setCookie(userCookie, "")
 	return response{redirectPath: "/"}, nil
 }
 
-func showBoardList(v *visit) (response, error) {
-	boards, err := readBoardList(v.request.Context(), v.session, v.user)
+func showBoardList(scope *requestScope) (response, error) {
+	boards, err := readBoardList(scope.request.Context(), scope.session, scope.user)
 	return response{templateName: "boards", data: boards}, err
 }
 
-func showBoard(v *visit) (response, error) {
-	result, err := readBoard(v.request.Context(), v.session, v.user, v.request.PathValue("board"))
+func showBoard(scope *requestScope) (response, error) {
+	result, err := readBoard(scope.request.Context(), scope.session, scope.user, scope.request.PathValue("board"))
 	return response{templateName: "board", data: result}, err
 }
 
 func redirectToBoard(boardID string) response { return response{redirectPath: "/boards/" + boardID} }
 
-func createBoard(v *visit) (response, error) {
-	title, err := v.getText("title", maxTitleLength)
+func createBoard(scope *requestScope) (response, error) {
+	title, err := scope.getText("title", maxTitleLength)
 	if err != nil {
 		return response{}, err
 	}
 	boardID := generateID()
-	return redirectToBoard(boardID), v.commit(buildBoardCreation(v.user, boardID, title))
+	return redirectToBoard(boardID), scope.commitRequest(buildBoardCreation(scope.user, boardID, title))
 }
 
 func changeMember(buildRequest func(user, boardID, member string) jubilee.CommitRequest) action {
-	return func(v *visit) (response, error) {
-		member, err := v.getUserName("member")
+	return func(scope *requestScope) (response, error) {
+		member, err := scope.getUserName("member")
 		if err != nil {
 			return response{}, err
 		}
-		if member == v.user {
+		if member == scope.user {
 			return response{}, fmt.Errorf("%w: you cannot change your own membership", errInvalidInput)
 		}
-		boardID := v.request.PathValue("board")
-		return redirectToBoard(boardID), v.commit(buildRequest(v.user, boardID, member))
+		boardID := scope.request.PathValue("board")
+		return redirectToBoard(boardID), scope.commitRequest(buildRequest(scope.user, boardID, member))
 	}
 }
 
-func createCard(v *visit) (response, error) {
-	text, err := v.getText("text", maxCardLength)
+func createCard(scope *requestScope) (response, error) {
+	text, err := scope.getText("text", maxCardLength)
 	if err != nil {
 		return response{}, err
 	}
-	boardID := v.request.PathValue("board")
-	if err := observeAccessList(v.request.Context(), v.session, boardID); err != nil {
+	boardID := scope.request.PathValue("board")
+	if err := observeAccessList(scope.request.Context(), scope.session, boardID); err != nil {
 		return response{}, err
 	}
-	return redirectToBoard(boardID), v.commit(buildCardCreation(v.user, boardID, text))
+	return redirectToBoard(boardID), scope.commitRequest(buildCardCreation(scope.user, boardID, text))
 }
 
-func deleteCard(v *visit) (response, error) {
-	boardID := v.request.PathValue("board")
-	return redirectToBoard(boardID), v.commit(buildCardDeletion(v.user, boardID, v.request.PathValue("card")))
+func deleteCard(scope *requestScope) (response, error) {
+	boardID := scope.request.PathValue("board")
+	return redirectToBoard(boardID), scope.commitRequest(buildCardDeletion(scope.user, boardID, scope.request.PathValue("card")))
 }

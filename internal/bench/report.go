@@ -59,8 +59,8 @@ func listPlots() []plot {
 	}
 }
 
-// render leaves SVG empty if no second has a figure of p.
-func (p *plot) render(timeline []Second) error {
+// renderSVG leaves SVG empty if no second has a figure of p.
+func (p *plot) renderSVG(timeline []Second) error {
 	var series charts.LineSeriesList
 	var maxValue float64
 	for _, line := range p.lines {
@@ -110,7 +110,7 @@ func (r *Result) WriteReport(output io.Writer) error {
 	for _, phase := range phases {
 		plots := listPlots()
 		for index := range plots {
-			if err := plots[index].render(phase.Timeline); err != nil {
+			if err := plots[index].renderSVG(phase.Timeline); err != nil {
 				return fmt.Errorf("plot %q: %w", plots[index].Title, err)
 			}
 		}

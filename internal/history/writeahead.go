@@ -109,23 +109,23 @@ func (r *Recorder) syncFile() (err error) {
 // settlements belong in another file of the same checker.
 func ListUnsettledIDs(file File) (ids []uuid.UUID, err error) {
 	parsed, err := parseFile(file)
-	ledgers := map[uuid.UUID]callLedger{}
+	summaries := map[uuid.UUID]callSummary{}
 	for index := 0; err == nil && index < len(parsed.frames); index++ {
-		err = updateLedgers(ledgers, parsed.frames[index])
+		err = updateSummaries(summaries, parsed.frames[index])
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read history %q: %w", file.Name, err)
 	}
-	for id, ledger := range ledgers {
-		if ledger.wasUnknown && !ledger.isFinal {
+	for id, summary := range summaries {
+		if summary.wasUnknown && !summary.isFinal {
 			ids = append(ids, id)
 		}
 	}
 	return ids, nil
 }
 
-// callLedger counts the calls of one ID in a file.
-type callLedger struct {
+// callSummary counts the calls of one ID in a file.
+type callSummary struct {
 	// unreturnedCount is the number of intents minus that of the submissions recorded after the first.
 	unreturnedCount     int
 	firstIntent         []byte
@@ -138,13 +138,13 @@ func (f *parsedFile) recoverFrames(frames []frame) ([]frame, error) {
 	if index := slices.IndexFunc(frames, func(each frame) bool { return !each.isIntact() }); index >= 0 {
 		frames = frames[:index]
 	}
-	isWriteAhead, ledgers := false, map[uuid.UUID]callLedger{}
+	isWriteAhead, summaries := false, map[uuid.UUID]callSummary{}
 	for _, each := range frames {
 		switch each.getType() {
 		case frameWriteAhead:
 			isWriteAhead = each.data[len(each.data)-1] != 0
 		case frameEvents, frameIntents:
-			if err := updateLedgers(ledgers, each); err != nil {
+			if err := updateSummaries(summaries, each); err != nil {
 				return nil, err
 			}
 		}
@@ -153,16 +153,16 @@ func (f *parsedFile) recoverFrames(frames []frame) ([]frame, error) {
 		return nil, errors.New("its process was not in write-ahead mode, so writes may be missing")
 	}
 	recovered := eventBuffer{frame: startFrame(nil, frameEvents)}
-	maps.DeleteFunc(ledgers, func(_ uuid.UUID, ledger callLedger) bool { return ledger.unreturnedCount <= 0 })
-	for _, id := range slices.SortedFunc(maps.Keys(ledgers), func(a, b uuid.UUID) int { return slices.Compare(a[:], b[:]) }) {
-		recovered.frame = append(recovered.frame, ledgers[id].firstIntent...)
+	maps.DeleteFunc(summaries, func(_ uuid.UUID, summary callSummary) bool { return summary.unreturnedCount <= 0 })
+	for _, id := range slices.SortedFunc(maps.Keys(summaries), func(a, b uuid.UUID) int { return slices.Compare(a[:], b[:]) }) {
+		recovered.frame = append(recovered.frame, summaries[id].firstIntent...)
 		recovered.eventCount++
 	}
 	f.isRecovered, f.recoveredCount = true, int(recovered.eventCount)
 	return append(frames, frame{data: recovered.sealEvents()}), nil
 }
 
-func updateLedgers(ledgers map[uuid.UUID]callLedger, source frame) error {
+func updateSummaries(summaries map[uuid.UUID]callSummary, source frame) error {
 	input := decoder{data: source.getEvents()}
 	var event Event
 	for range source.getEventCount() {
@@ -173,17 +173,17 @@ func updateLedgers(ledgers map[uuid.UUID]callLedger, source frame) error {
 		if event.ID == uuid.Nil {
 			continue
 		}
-		ledger := ledgers[event.ID]
+		summary := summaries[event.ID]
 		if source.getType() == frameIntents {
-			if ledger.unreturnedCount++; ledger.firstIntent == nil {
-				ledger.firstIntent = input.data[offset:input.offset]
+			if summary.unreturnedCount++; summary.firstIntent == nil {
+				summary.firstIntent = input.data[offset:input.offset]
 			}
-		} else if event.isSubmission() && ledger.firstIntent != nil {
-			ledger.unreturnedCount--
+		} else if event.isSubmission() && summary.firstIntent != nil {
+			summary.unreturnedCount--
 		}
-		ledger.wasUnknown = ledger.wasUnknown || event.isSubmission() && event.Outcome == OutcomeUnknown
-		ledger.isFinal = ledger.isFinal || event.Outcome != OutcomeUnknown && event.Outcome != OutcomeRefused
-		ledgers[event.ID] = ledger
+		summary.wasUnknown = summary.wasUnknown || event.isSubmission() && event.Outcome == OutcomeUnknown
+		summary.isFinal = summary.isFinal || event.Outcome != OutcomeUnknown && event.Outcome != OutcomeRefused
+		summaries[event.ID] = summary
 	}
 	return nil
 }

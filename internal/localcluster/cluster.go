@@ -52,7 +52,7 @@ type Options struct {
 	BasePort int
 
 	// Initialize, if set, replaces credentials.InitializeCluster for a new cluster. If it adds a
-	// topology.Store, agent nodes take the place of the storage nodes.
+	// topology.Store, agent nodes replace the storage nodes.
 	Initialize func(ctx context.Context, directory string, config *topology.Config) error
 
 	// EnableFaultHooks starts the storage nodes with --enable-fault-hooks.

@@ -61,14 +61,14 @@ func (m *monitoredNode) Collect(metrics chan<- prometheus.Metric) {
 	collectAgentMetrics(sink, status.Replicas)
 	m.accumulatePathCounts(status.Replicas)
 	for path, total := range m.pathTotals {
-		sink.emit("agent_events_total", "Executions of each branch of the protocol, named by its rule.", float64(total), "event", path)
+		sink.emitMetric("agent_events_total", "Executions of each branch of the protocol, named by its rule.", float64(total), "event", path)
 	}
 }
 
 type metricSink chan<- prometheus.Metric
 
-// emit sends a counter if name ends in _total, and otherwise a gauge. label is empty, or a name and a value.
-func (s metricSink) emit(name, help string, value float64, label ...string) {
+// emitMetric sends a counter if name ends in _total, and otherwise a gauge. label is empty, or a name and a value.
+func (s metricSink) emitMetric(name, help string, value float64, label ...string) {
 	kind, half := prometheus.GaugeValue, len(label)/2
 	if strings.HasSuffix(name, "_total") {
 		kind = prometheus.CounterValue
@@ -78,29 +78,29 @@ func (s metricSink) emit(name, help string, value float64, label ...string) {
 
 func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *admin.NodeStatus) {
 	config := &m.node.config
-	sink.emit("node_id", "ID of this node.", float64(config.NodeID))
-	sink.emit("cluster_shards", "Shards of the cluster.", float64(config.Cluster.ShardCount))
-	sink.emit("cluster_nodes", "Nodes in this node's placement table.", float64(len(m.node.GetPlacement().GetNodes())))
-	sink.emit("cluster_placement_version", "Version of this node's placement table.", float64(status.PlacementVersion))
-	sink.emit("node_clock_offset_seconds", "System clock minus cluster time.", status.ClockOffsetSeconds)
-	sink.emit("node_trusted_authorities", "CAs that this node trusts: 2 during a rotation.", float64(len(status.Certificates.TrustedAuthorities)))
-	sink.emit("transport_connections", "Open connections.", float64(status.ConnectionCount))
-	sink.emit("transport_received_frames_total", "Received frames.", float64(status.ReceivedFrameCount))
-	sink.emit("transport_dropped_frames_total", "Frames dropped because their peer was unreachable or its queue full.", float64(status.DroppedFrameCount))
-	sink.emit("transport_writes_total", "Batches of frames written.", float64(status.WriteCount))
-	sink.emit("storage_failed", "1 while the disk, or a shard of the outside store, fails.", monitoring.ConvertBool(status.DiskError != ""))
+	sink.emitMetric("node_id", "ID of this node.", float64(config.NodeID))
+	sink.emitMetric("cluster_shards", "Shards of the cluster.", float64(config.Cluster.ShardCount))
+	sink.emitMetric("cluster_nodes", "Nodes in this node's placement table.", float64(len(m.node.GetPlacement().GetNodes())))
+	sink.emitMetric("cluster_placement_version", "Version of this node's placement table.", float64(status.PlacementVersion))
+	sink.emitMetric("node_clock_offset_seconds", "System clock minus cluster time.", status.ClockOffsetSeconds)
+	sink.emitMetric("node_trusted_authorities", "CAs that this node trusts: 2 during a rotation.", float64(len(status.Certificates.TrustedAuthorities)))
+	sink.emitMetric("transport_connections", "Open connections.", float64(status.ConnectionCount))
+	sink.emitMetric("transport_received_frames_total", "Received frames.", float64(status.ReceivedFrameCount))
+	sink.emitMetric("transport_dropped_frames_total", "Frames dropped because their peer was unreachable or its queue full.", float64(status.DroppedFrameCount))
+	sink.emitMetric("transport_writes_total", "Batches of frames written.", float64(status.WriteCount))
+	sink.emitMetric("storage_failed", "1 while the disk, or a shard of the outside store, fails.", monitoring.ConvertBool(status.DiskError != ""))
 	if config.External.Store != nil {
 		return
 	}
 	const usedHelp = "Disk space in use."
-	sink.emit("storage_used_bytes", usedHelp, float64(status.LogBytes), "component", "log")
-	sink.emit("storage_used_bytes", usedHelp, float64(status.EngineBytes), "component", "engine")
-	sink.emit("storage_disk_failures_total", "Disk failures that closed the store.", float64(status.DiskFailureCount))
-	sink.emit("storage_installed_snapshots_total", "Replicas rebuilt from a snapshot.", float64(status.InstalledSnapshotCount))
+	sink.emitMetric("storage_used_bytes", usedHelp, float64(status.LogBytes), "component", "log")
+	sink.emitMetric("storage_used_bytes", usedHelp, float64(status.EngineBytes), "component", "engine")
+	sink.emitMetric("storage_disk_failures_total", "Disk failures that closed the store.", float64(status.DiskFailureCount))
+	sink.emitMetric("storage_installed_snapshots_total", "Replicas rebuilt from a snapshot.", float64(status.InstalledSnapshotCount))
 	var filesystem syscall.Statfs_t
 	if syscall.Statfs(config.DataDirectory, &filesystem) == nil {
-		sink.emit("storage_filesystem_size_bytes", "Size of the data directory's file system.", float64(filesystem.Blocks)*float64(filesystem.Bsize))
-		sink.emit("storage_filesystem_available_bytes", "Free space of the data directory's file system.", float64(filesystem.Bavail)*float64(filesystem.Bsize))
+		sink.emitMetric("storage_filesystem_size_bytes", "Size of the data directory's file system.", float64(filesystem.Blocks)*float64(filesystem.Bsize))
+		sink.emitMetric("storage_filesystem_available_bytes", "Free space of the data directory's file system.", float64(filesystem.Bavail)*float64(filesystem.Bsize))
 	}
 }
 
@@ -114,11 +114,11 @@ func collectReplicaMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
 		unappliedCount += float64(replica.CommitIndex - min(replica.AppliedIndex, replica.CommitIndex))
 	}
 	for role, count := range roleCounts {
-		sink.emit("storage_replicas", "Replicas, or leases of an agent node, by role.", count, "role", string(role))
+		sink.emitMetric("storage_replicas", "Replicas, or leases of an agent node, by role.", count, "role", string(role))
 	}
-	sink.emit("node_serving_shards", "Shards whose requests this node serves.", servingCount)
-	sink.emit("storage_degraded_shards", "Shards led by this node with a replica that is unreachable or far behind.", degradedCount)
-	sink.emit("storage_unapplied_entries", "Committed log entries that are not yet applied.", unappliedCount)
+	sink.emitMetric("node_serving_shards", "Shards whose requests this node serves.", servingCount)
+	sink.emitMetric("storage_degraded_shards", "Shards led by this node with a replica that is unreachable or far behind.", degradedCount)
+	sink.emitMetric("storage_unapplied_entries", "Committed log entries that are not yet applied.", unappliedCount)
 }
 
 func collectAgentMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
@@ -137,7 +137,7 @@ func collectAgentMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
 		for _, replica := range replicas {
 			sum += float64(gauge.getValue(replica.Agent))
 		}
-		sink.emit(gauge.name, gauge.help, sum)
+		sink.emitMetric(gauge.name, gauge.help, sum)
 	}
 	var oldestSeconds, highestRate float64
 	for _, replica := range replicas {
@@ -146,8 +146,8 @@ func collectAgentMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
 			highestRate = max(highestRate, float64(hotKey.WritesPerSecond))
 		}
 	}
-	sink.emit("agent_oldest_undecided_seconds", "Age of the oldest undecided attempt.", oldestSeconds)
-	sink.emit("agent_hottest_key_writes_per_second", "Write rate of the most often written key; 0 if no key is hot.", highestRate)
+	sink.emitMetric("agent_oldest_undecided_seconds", "Age of the oldest undecided attempt.", oldestSeconds)
+	sink.emitMetric("agent_hottest_key_writes_per_second", "Write rate of the most often written key; 0 if no key is hot.", highestRate)
 }
 
 // accumulatePathCounts adds what each agent has counted since the previous scrape. An epoch identifies an agent.

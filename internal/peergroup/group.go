@@ -115,7 +115,7 @@ func (g *Group) GetIndex() int { return g.options.Index }
 // GetCount returns the number of processes.
 func (g *Group) GetCount() int { return len(g.links) }
 
-func (g *Group) connect(ctx context.Context, peer int) (*rpc.Client, error) {
+func (g *Group) connectToPeer(ctx context.Context, peer int) (*rpc.Client, error) {
 	link := &g.links[peer]
 	link.Lock()
 	defer link.Unlock()
@@ -135,7 +135,7 @@ func (g *Group) connect(ctx context.Context, peer int) (*rpc.Client, error) {
 
 // Call calls a method of a service of peer. After an error, reply must not be used.
 func (g *Group) Call(ctx context.Context, peer int, method string, arguments, reply any) error {
-	client, err := g.connect(ctx, peer)
+	client, err := g.connectToPeer(ctx, peer)
 	if err == nil {
 		select {
 		case call := <-client.Go(method, arguments, reply, nil).Done:

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// redirectDelay separates the tries of a call while its shard has no known leader.
+	// redirectDelay separates the attempts of a call while its shard has no known leader.
 	redirectDelay = 20 * time.Millisecond
 	// maxScanLimit keeps a limit within its field. The store ends a page earlier anyway.
 	maxScanLimit = 1 << 20
@@ -177,7 +177,7 @@ func (s *shardClient) callLeader(ctx context.Context, request *Request) (*Reply,
 // Execute implements adapter.Server.
 func (s *shardClient) Execute(ctx context.Context, operations, finalGets []adapter.Operation) ([]kv.Result, error) {
 	if len(finalGets) > 1 && len(operations) > 0 {
-		return s.executeInTurn(ctx, operations, finalGets)
+		return s.executeSequentially(ctx, operations, finalGets)
 	}
 	all := slices.Concat(operations, finalGets)
 	reply, err := s.callLeader(ctx, &Request{HasFinalGet: len(finalGets) == 1, Operations: encodeItems(all, func(operation adapter.Operation, item *Item) {
@@ -187,7 +187,7 @@ func (s *shardClient) Execute(ctx context.Context, operations, finalGets []adapt
 		return nil, err
 	}
 	if reply.IsTooLarge && len(all) > 1 {
-		return s.executeInTurn(ctx, all[:len(all)/2], all[len(all)/2:len(all)-1], all[len(all)-1:])
+		return s.executeSequentially(ctx, all[:len(all)/2], all[len(all)/2:len(all)-1], all[len(all)-1:])
 	}
 	results := make([]kv.Result, len(reply.Items))
 	for index, item := range reply.Items {
@@ -196,7 +196,7 @@ func (s *shardClient) Execute(ctx context.Context, operations, finalGets []adapt
 	return results, nil
 }
 
-func (s *shardClient) executeInTurn(ctx context.Context, parts ...[]adapter.Operation) (results []kv.Result, err error) {
+func (s *shardClient) executeSequentially(ctx context.Context, parts ...[]adapter.Operation) (results []kv.Result, err error) {
 	for _, part := range parts {
 		if len(part) == 0 {
 			continue

@@ -96,7 +96,7 @@ func (r *replica) getSuccessorMatch(peer *replicaPeer) uint64 {
 	return progress.Match
 }
 
-// findSuccessor returns the follower that is best placed to take over, or zero. That is the preferred
+// findSuccessor returns the follower that is best suited to take over, or zero. That is the preferred
 // leader, if it is fit.
 func (r *replica) findSuccessor() (successor NodeID) {
 	var bestMatch uint64

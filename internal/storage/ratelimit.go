@@ -9,7 +9,7 @@ import (
 // allowance, and admits a chunk of any size. It is safe for concurrent use.
 type byteLimiter struct {
 	mutex sync.Mutex
-	// endTime is the time at which the rate has paid for all reservations.
+	// endTime is the time at which the interval of the last reservation ends.
 	endTime time.Time
 }
 

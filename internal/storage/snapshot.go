@@ -146,7 +146,7 @@ func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer 
 }
 
 // handleSnapshotChunk stages a chunk on the applier. A snapshot is committed state, so the engine
-// installs it whether or not Raft still wants it, and Raft learns of it afterwards.
+// installs it whether or not Raft still needs it, and Raft learns of it afterwards.
 func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.SnapshotChunk) {
 	if r.raft == nil || r.hasQueuedChunk || chunk.Term < r.log.term {
 		return

@@ -29,16 +29,16 @@ var (
 	errEarlierCommitLost = errors.New("earlier commit is not committed")
 )
 
-// visit is one HTTP request, with the Jubilee session that its cookies resume.
-type visit struct {
+// requestScope is one HTTP request, with the Jubilee session that its cookies resume.
+type requestScope struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	user    string
 	session *jubilee.Session
 }
 
-func (v *visit) getCookie(name string) string {
-	cookie, err := v.request.Cookie(name)
+func (scope *requestScope) getCookie(name string) string {
+	cookie, err := scope.request.Cookie(name)
 	if err != nil {
 		return ""
 	}
@@ -46,18 +46,18 @@ func (v *visit) getCookie(name string) string {
 }
 
 // setCookie deletes the cookie if value is empty.
-func (v *visit) setCookie(name, value string) {
+func (scope *requestScope) setCookie(name, value string) {
 	cookie := &http.Cookie{Name: name, Value: value, Path: "/", HttpOnly: true, Secure: true, SameSite: http.SameSiteLaxMode}
 	if value == "" {
 		cookie.MaxAge = -1
 	}
-	http.SetCookie(v.writer, cookie)
+	http.SetCookie(scope.writer, cookie)
 }
 
 // getToken returns the tokens of all cookies. There is one, except after overlapping requests.
-func (v *visit) getToken() jubilee.Token {
+func (scope *requestScope) getToken() jubilee.Token {
 	var tokens []string
-	for _, cookie := range v.request.Cookies() {
+	for _, cookie := range scope.request.Cookies() {
 		if strings.HasPrefix(cookie.Name, tokenCookiePrefix) {
 			tokens = append(tokens, cookie.Value)
 		}
@@ -67,47 +67,47 @@ func (v *visit) getToken() jubilee.Token {
 
 // saveToken replaces the token cookies of the request by one with a new name. With a fixed name, the
 // reply to a slow page load would overwrite the newer token of a removal in another tab.
-func (v *visit) saveToken() {
-	for _, cookie := range v.request.Cookies() {
+func (scope *requestScope) saveToken() {
+	for _, cookie := range scope.request.Cookies() {
 		if strings.HasPrefix(cookie.Name, tokenCookiePrefix) {
-			v.setCookie(cookie.Name, "")
+			scope.setCookie(cookie.Name, "")
 		}
 	}
-	v.setCookie(tokenCookiePrefix+rand.Text()[:8], string(v.session.GetToken()))
+	scope.setCookie(tokenCookiePrefix+rand.Text()[:8], string(scope.session.GetToken()))
 }
 
-// commit applies request after everything that the user has seen or done, on any application server.
-func (v *visit) commit(request jubilee.CommitRequest) error {
-	if id, err := jubilee.ParseTransactionID(v.getCookie(unknownCommitCookie)); err == nil {
+// commitRequest applies request after everything that the user has seen or done, on any application server.
+func (scope *requestScope) commitRequest(request jubilee.CommitRequest) error {
+	if id, err := jubilee.ParseTransactionID(scope.getCookie(unknownCommitCookie)); err == nil {
 		// A post must not commit if the removal before it, whose reply was lost, did not.
 		request.AfterTransactionIDs = []jubilee.TransactionID{id}
 	}
-	result, err := v.session.Commit(v.request.Context(), request)
+	result, err := scope.session.Commit(scope.request.Context(), request)
 	condition, isConditionError := errors.AsType[*jubilee.ConditionError](err)
 	switch {
 	case errors.Is(err, jubilee.ErrOutcomeUnknown):
-		v.setCookie(unknownCommitCookie, result.ID.String())
+		scope.setCookie(unknownCommitCookie, result.ID.String())
 	case isConditionError && condition.AfterID != (jubilee.TransactionID{}):
-		v.setCookie(unknownCommitCookie, "")
+		scope.setCookie(unknownCommitCookie, "")
 		return errEarlierCommitLost
 	case isConditionError:
 		return errAccessDenied
 	case err == nil && request.AfterTransactionIDs != nil:
-		v.setCookie(unknownCommitCookie, "")
+		scope.setCookie(unknownCommitCookie, "")
 	}
 	return err
 }
 
-func (v *visit) getUserName(field string) (string, error) {
-	name := strings.ToLower(strings.TrimSpace(v.request.PostFormValue(field)))
+func (scope *requestScope) getUserName(field string) (string, error) {
+	name := strings.ToLower(strings.TrimSpace(scope.request.PostFormValue(field)))
 	if !userPattern.MatchString(name) {
 		return "", fmt.Errorf("%w: %s must be 1 to 32 letters (a-z), digits, hyphens or underscores", errInvalidInput, field)
 	}
 	return name, nil
 }
 
-func (v *visit) getText(field string, maxLength int) (string, error) {
-	text := strings.TrimSpace(strings.ReplaceAll(v.request.PostFormValue(field), "\r\n", "\n"))
+func (scope *requestScope) getText(field string, maxLength int) (string, error) {
+	text := strings.TrimSpace(strings.ReplaceAll(scope.request.PostFormValue(field), "\r\n", "\n"))
 	if length := utf8.RuneCountInString(text); length == 0 || length > maxLength || !utf8.ValidString(text) {
 		return "", fmt.Errorf("%w: %s must be 1 to %d characters of UTF-8, and has %d", errInvalidInput, field, maxLength, length)
 	}
