@@ -22,7 +22,7 @@ export class Coordinator {
   constructor(url: string, apiToken: string, caCertificate: string | Buffer | undefined) {
     const parsed = URL.canParse(url) ? new URL(url) : undefined;
     if (parsed?.protocol !== "https:" && !(parsed?.protocol === "http:" && loopbackPattern.test(parsed.hostname))) {
-      throw new JubileeError("invalid_argument", `coordinator URL "${url}" is neither https:// nor http:// on loopback`);
+      throw new JubileeError("invalid_argument", `coordinator URL with host "${parsed?.host ?? ""}" is neither https:// nor http:// on loopback`);
     }
     this.#url = parsed.origin;
     this.#headers = new Headers({ Authorization: `Bearer ${apiToken}` });

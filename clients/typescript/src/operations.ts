@@ -47,6 +47,11 @@ export function convertKeyRead(read: KeyRead): MessageInitShape<typeof api.KeySe
     return { key: checkName(read.key), fields: read.fields.map(checkName) };
   }
   checkProperties("key read", read, ["key", "fieldRange"]);
+  if (typeof read.fieldRange !== "object" || read.fieldRange === null) {
+    throw new JubileeError("invalid_argument", "key read has neither fields nor fieldRange; a string selects the whole item");
+  }
+  checkProperties("fieldRange", read.fieldRange, ["startAfter", "limit"]);
+  checkName(read.fieldRange.startAfter ?? "");
   return { key: checkName(read.key), fieldRange: read.fieldRange };
 }
 

@@ -151,6 +151,18 @@ test("bad input is refused, and is not committed", async () => {
   assert.equal((await session.read({ keys: ["refused"] }))[0].exists, false);
 });
 
+test("a mistake in fieldRange is refused, and does not select another page", async () => {
+  for (const fieldRange of [{ startafter: "m" }, { startAfter: "\ud800" }, undefined]) {
+    await assert.rejects(client.newSession().read({ keys: [{ key: "k", fieldRange } as jubilee.KeyRead] }), { code: "invalid_argument" });
+  }
+});
+
+test("an error quotes no credentials of a URL", () => {
+  for (const url of ["http://user:hunter2@coordinator.invalid", "https://user:hunter2@"]) {
+    assert.throws(() => new jubilee.Client({ ...options, urls: [url] }), (error: Error) => /URL/.test(error.message) && !error.message.includes("hunter2"));
+  }
+});
+
 test("calls beyond maxInFlight are refused", async () => {
   const session = new jubilee.Client({ ...options, maxInFlight: 1 }).newSession();
   const first = session.read({ keys: ["k"] });
