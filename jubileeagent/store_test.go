@@ -2,6 +2,8 @@ package jubileeagent_test
 
 import (
 	"context"
+	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -90,4 +92,28 @@ func TestWrongArgumentsAreRefused(t *testing.T) {
 	require.ErrorIs(t, err, jubileeagent.ErrWrongStore)
 	_, err = jubileeagent.Start(store, jubileeagent.Options{ConfigPath: configPath, NodeID: 4})
 	require.ErrorContains(t, err, "id 4")
+}
+
+func TestMonitoringHandlerFollowsTheNode(t *testing.T) {
+	store := adapter.NewSingleKey(newMapStore(), 4)
+	defer store.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	// The other two nodes have listeners that never accept.
+	addresses := []string{listener.Addr().String()}
+	for range 2 {
+		unused, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer unused.Close()
+		addresses = append(addresses, unused.Addr().String())
+	}
+	configPath, err := jubileeagent.CreateCluster(t.Context(), store, jubileeagent.ClusterOptions{Directory: t.TempDir(), ShardCount: 4, AgentAddresses: addresses})
+	require.NoError(t, err)
+	node, err := jubileeagent.Start(store, jubileeagent.Options{ConfigPath: configPath, NodeID: 1, Listener: listener})
+	require.NoError(t, err)
+	handler := node.GetMonitoringHandler().ServeHTTP
+	require.HTTPSuccess(t, handler, http.MethodGet, "/readyz", nil)
+	require.HTTPBodyContains(t, handler, http.MethodGet, "/metrics", nil, "jubilee_node_serving_shards")
+	require.NoError(t, node.Close())
+	require.HTTPStatusCode(t, handler, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable)
 }
