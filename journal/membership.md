@@ -82,4 +82,8 @@ the checker found no violation. This is one run. The worst second had a commit p
 
 - Empty disks cannot distinguish a new cluster from a forgotten one. The comparison with seeds and neighbors narrows that, and a file with only seeds closes it. A delay at
   every first start would have made a guarantee depend on a clock. An explicit bootstrap command would close it too, but would break the documented start.
-- With a load average of 560 on 32 cores, one commit in the rolling restart test took 16 s. It did not recur at lower load, and its cause is unknown.
+- With a load average of 560 on 32 cores, one commit in the rolling restart test took 16 s. With servers built with `-race`, on the same machine, six of the
+  process tests failed (no data race and no violation was reported), five of them on timeouts. The probable cause is contention, not membership: with no change at all, that build
+  has a commit p99 of 10.5 s at 300 transactions/s on the tests' 500 keys, against 82 ms for the plain build.
+- The sixth, the partition test, cut off its three nodes one request at a time, seconds apart on that build, and the first was rightly marked dead. The test now
+  cuts the controller off from all three at once. A real partition that grows more slowly than the dead node timeout also starts a few rebuilds before the guard holds.

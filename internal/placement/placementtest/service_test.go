@@ -130,15 +130,17 @@ func TestPartitionOfManyNodesMovesNothing(t *testing.T) {
 	c := startCluster(t, 9, "a", "a", "a", "b", "b", "b", "c", "c", "c")
 	c.runNodeCommand("configure", "--dead-node-timeout=5s")
 	c.waitUntilFinal()
-	version, isolatedNodes := c.admin.GetPlacement().GetVersion(), []topology.NodeID{7, 8, 9}
+	version, controller := c.admin.GetPlacement().GetVersion(), c.admin.GetPlacement().GetReplicas(placement.TableShard)[0]
+	isolatedNodes := []topology.NodeID{7, 8, 9}
+	require.NotContains(t, isolatedNodes, controller)
+	// The controller comes first, so that it loses all isolated nodes at the same instant.
 	setFaults := func(faults *admin.Faults) {
-		for _, id := range isolatedNodes {
+		for _, id := range []topology.NodeID{controller, 1, 2, 3, 4, 5, 6} {
 			require.NoError(t, c.admin.SetFaults(c.ctx, id, faults))
 		}
 	}
 	c.runUnderLoad(crashTransactionTimeout, func() {
-		otherNodes := []topology.NodeID{1, 2, 3, 4, 5, 6}
-		setFaults(&admin.Faults{BlockedSources: otherNodes, BlockedDestinations: otherNodes})
+		setFaults(&admin.Faults{BlockedSources: isolatedNodes, BlockedDestinations: isolatedNodes})
 		status := c.waitForStatus("the controller has decided", func(status *admin.ClusterStatus) bool {
 			return strings.Contains(status.Membership.PendingWork, "suspended") || status.Membership.Version != version
 		})
