@@ -85,5 +85,8 @@ the checker found no violation. This is one run. The worst second had a commit p
 - With a load average of 560 on 32 cores, one commit in the rolling restart test took 16 s. With servers built with `-race`, on the same machine, six of the
   process tests failed (no data race and no violation was reported), five of them on timeouts. The probable cause is contention, not membership: with no change at all, that build
   has a commit p99 of 10.5 s at 300 transactions/s on the tests' 500 keys, against 82 ms for the plain build.
-- The sixth, the partition test, cut off its three nodes one request at a time, seconds apart on that build, and the first was rightly marked dead. The test now
+- The sixth failure, the partition test, cut off its three nodes one request at a time, seconds apart on that build, and the first was rightly marked dead. The test now
   cuts the controller off from all three at once. A real partition that grows more slowly than the dead node timeout also starts a few rebuilds before the guard holds.
+- The tests' load was an open loop with no bound, which asserted a speed: on two shared cores under `go test -race`, with five clusters at a time, four tests timed out.
+  It now keeps at most 16 transactions in progress per interface.
+- The crash tests at first had 0.75 MiB per shard, which is one snapshot chunk and escapes the rate limit. A move took 0.4 s, and 3 of 15 kills came after its end. They now have 2.25 MiB.

@@ -3,7 +3,6 @@ package placementtest
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -29,10 +28,11 @@ import (
 
 const (
 	// testTimeout bounds a whole test. Only a failing test reaches it.
-	testTimeout = 4 * time.Minute
-	// With this much data per shard and a limit of 1 MiB/s, a move lasts long enough to interrupt it.
+	testTimeout     = 4 * time.Minute
 	markersPerShard = 24
 	markerBytes     = 32 << 10
+	// maxOutstanding adapts the load to a slow machine: the benchmark does not send what exceeds it.
+	maxOutstanding = 16
 )
 
 var binaryPath string
@@ -47,10 +47,6 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "jubilee.example/jubilee/cmd/jubilee").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build jubilee: %v\n%s", err, output))
 	}
-	// The tests mostly wait for rate-limited moves, so several fit on one core.
-	if err := flag.Set("test.parallel", "5"); err != nil {
-		panic(err)
-	}
 	m.Run()
 }
 
@@ -61,7 +57,8 @@ type testCluster struct {
 	ctx   context.Context
 	admin *admin.Client
 	// client was opened before any change.
-	client *jubilee.Client
+	client      *jubilee.Client
+	markerCount int
 }
 
 // startCluster starts one storage node per element of zones.
@@ -86,15 +83,21 @@ func startCluster(t *testing.T, shardCount int, zones ...string) *testCluster {
 	c.admin, err = admin.NewClient(cluster.Config)
 	require.NoError(t, err)
 	c.client = c.openClient(cluster.ConfigPath)
-	for firstIndex := 0; firstIndex < shardCount*markersPerShard; firstIndex += markersPerShard {
-		var request jubilee.CommitRequest
-		for offset := range markersPerShard {
-			request.Writes = append(request.Writes, jubilee.PutValue(getMarker(firstIndex+offset)))
-		}
-		_, err := c.client.NewSession().Commit(ctx, request)
-		require.NoError(t, err)
-	}
+	c.addMarkers()
 	return c
+}
+
+// addMarkers adds 0.75 MiB per shard.
+func (c *testCluster) addMarkers() {
+	for range c.Config.ShardCount {
+		var request jubilee.CommitRequest
+		for range markersPerShard {
+			request.Writes = append(request.Writes, jubilee.PutValue(getMarker(c.markerCount)))
+			c.markerCount++
+		}
+		_, err := c.client.NewSession().Commit(c.ctx, request)
+		require.NoError(c.t, err)
+	}
 }
 
 func (c *testCluster) close() {
@@ -129,7 +132,7 @@ func getMarker(index int) (key string, value []byte) {
 
 func (c *testCluster) checkMarkers(client *jubilee.Client) {
 	c.t.Helper()
-	for index := range c.Config.ShardCount * markersPerShard {
+	for index := range c.markerCount {
 		key, expected := getMarker(index)
 		result, err := client.NewSession().Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}})
 		require.NoError(c.t, err)
@@ -138,7 +141,7 @@ func (c *testCluster) checkMarkers(client *jubilee.Client) {
 }
 
 // runUnderLoad calls scenario while the benchmark runs through the library and a coordinator, and checks
-// every answer and the markers. It returns the failure classes of the transactions.
+// every answer and the markers. It describes the failures of the transactions that were sent.
 func (c *testCluster) runUnderLoad(transactionTimeout time.Duration, scenario func()) (failures []string) {
 	var isDone atomic.Bool
 	var loads, starts sync.WaitGroup
@@ -151,15 +154,17 @@ func (c *testCluster) runUnderLoad(transactionTimeout time.Duration, scenario fu
 			for isFirst := true; isFirst || !isDone.Load(); isFirst = false {
 				result, err := bench.Run(c.ctx, bench.Options{
 					Workload: workload.Config{Name: "boards", KeyCount: 500, MemberCount: 100}, ConfigPath: c.ConfigPath, Via: via,
-					Rate: 150, Duration: 5 * time.Second, Timeout: transactionTimeout, OnTimedRunStart: reportStart,
+					Rate: 150, Duration: 5 * time.Second, Timeout: transactionTimeout, MaxOutstanding: maxOutstanding, OnTimedRunStart: reportStart,
 				})
 				if !assert.NoError(c.t, err, via) || !assert.Positive(c.t, result.SucceededCount) {
 					return
 				}
-				c.t.Logf("%s: %d transactions succeeded, %d failed; slowest commit %.0f ms", via, result.SucceededCount, result.FailedCount, result.CommitMaxMs)
+				c.t.Logf("%s: %d transactions succeeded, %d failed or were not sent; slowest commit %.0f ms", via, result.SucceededCount, result.FailedCount, result.CommitMaxMs)
 				mutex.Lock()
-				for _, example := range result.FailureExamples {
-					failures = append(failures, example)
+				for class, count := range result.Failures {
+					if class != "shed" && count > 0 {
+						failures = append(failures, fmt.Sprintf("%d %s: %s", count, class, result.FailureExamples[class]))
+					}
 				}
 				mutex.Unlock()
 			}

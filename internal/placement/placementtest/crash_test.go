@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/localcluster"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/topology/topologypb"
 )
@@ -31,17 +32,31 @@ const (
 
 var allRoles = []role{roleSource, roleTarget, roleLeader, roleController}
 
+// startSlowlyMovingCluster gives each shard 2.25 MiB. The first chunk of a snapshot is sent at once, so at
+// 1 MiB/s a move then lasts about 2 s, which is long enough to interrupt it.
+func startSlowlyMovingCluster(t *testing.T, shardCount int, zones ...string) *testCluster {
+	c := startCluster(t, shardCount, zones...)
+	c.addMarkers()
+	c.addMarkers()
+	return c
+}
+
 func (c *testCluster) setMaxMoves(count uint32) {
 	require.NoError(c.t, c.admin.Configure(c.ctx, &topologypb.Change_SetSettings{MaxMoves: &count}))
+}
+
+// selectNode returns the node with the given role in move, or 0.
+func selectNode(status *admin.ClusterStatus, move admin.Move, nodeRole role) topology.NodeID {
+	return map[role]topology.NodeID{
+		roleSource: move.Source, roleTarget: move.Target, roleLeader: status.Shards[move.Shard].Leader, roleController: status.Membership.Controller,
+	}[nodeRole]
 }
 
 // findNodeInMove waits for a move, and returns the node with the given role in it.
 func (c *testCluster) findNodeInMove(victimRole role) (victim topology.NodeID) {
 	c.waitForStatus("a move is in progress", func(status *admin.ClusterStatus) bool {
 		for _, move := range status.Membership.Moves {
-			victim = map[role]topology.NodeID{
-				roleSource: move.Source, roleTarget: move.Target, roleLeader: status.Shards[move.Shard].Leader, roleController: status.Membership.Controller,
-			}[victimRole]
+			victim = selectNode(status, move, victimRole)
 			c.t.Logf("the %s of move %+v is node %d", victimRole, move, victim)
 		}
 		return victim != 0
@@ -49,14 +64,33 @@ func (c *testCluster) findNodeInMove(victimRole role) (victim topology.NodeID) {
 	return victim
 }
 
+// startOneMove permits moves only briefly, so that a slow test process does not miss many of them.
+func (c *testCluster) startOneMove() (shard int) {
+	for shard = -1; shard < 0; {
+		c.setMaxMoves(1)
+		time.Sleep(250 * time.Millisecond)
+		c.setMaxMoves(0)
+		shard = slices.IndexFunc(c.admin.GetPlacement().GetTable().Shards, func(shard *topologypb.Shard) bool { return shard.Move != nil })
+	}
+	return shard
+}
+
 // crashDuringMoves kills and restarts the node of each role during a move of its own. The caller has
 // paused the moves.
 func (c *testCluster) crashDuringMoves(roles []role) {
 	for _, victimRole := range roles {
-		c.setMaxMoves(1)
-		victim := c.getNode(c.findNodeInMove(victimRole))
+		shard := c.startOneMove()
+		move := c.admin.GetPlacement().GetTable().Shards[shard].Move
+		var victim *localcluster.Node
+		c.waitForStatus("a node has the role", func(status *admin.ClusterStatus) bool {
+			id := selectNode(status, admin.Move{Shard: shard, Source: move.Source, Target: move.Target}, victimRole)
+			if id != 0 {
+				victim = c.getNode(id)
+				c.t.Logf("killing node %d, the %s of the move of shard %d; moves in progress: %+v", id, victimRole, shard, status.Membership.Moves)
+			}
+			return id != 0
+		})
 		require.NoError(c.t, victim.Kill())
-		c.setMaxMoves(0)
 		time.Sleep(500 * time.Millisecond)
 		require.NoError(c.t, victim.Start())
 		c.waitForStatus("the move has ended and every replica votes", func(status *admin.ClusterStatus) bool {
@@ -69,7 +103,7 @@ func (c *testCluster) crashDuringMoves(roles []role) {
 }
 
 func TestCrashesDuringAdd(t *testing.T) {
-	c := startCluster(t, crashShardCount, "", "", "", "")
+	c := startSlowlyMovingCluster(t, crashShardCount, "", "", "", "")
 	c.runUnderLoad(crashTransactionTimeout, func() {
 		c.setMaxMoves(0)
 		c.addNode("", 0)
@@ -79,7 +113,7 @@ func TestCrashesDuringAdd(t *testing.T) {
 }
 
 func TestCrashesDuringDrain(t *testing.T) {
-	c := startCluster(t, crashShardCount, "", "", "", "")
+	c := startSlowlyMovingCluster(t, crashShardCount, "", "", "", "")
 	c.runUnderLoad(crashTransactionTimeout, func() {
 		c.setMaxMoves(0)
 		c.runNodeCommand("drain", 2)
@@ -90,7 +124,7 @@ func TestCrashesDuringDrain(t *testing.T) {
 
 // Node 1 is the first controller.
 func TestCrashesDuringRemove(t *testing.T) {
-	c := startCluster(t, crashShardCount, "", "", "", "")
+	c := startSlowlyMovingCluster(t, crashShardCount, "", "", "", "")
 	c.runUnderLoad(crashTransactionTimeout, func() {
 		c.setMaxMoves(0)
 		c.runNodeCommand("remove", 1)
@@ -102,7 +136,7 @@ func TestCrashesDuringRemove(t *testing.T) {
 }
 
 func TestCrashesDuringReplace(t *testing.T) {
-	c := startCluster(t, 6, "a", "b", "c")
+	c := startSlowlyMovingCluster(t, 6, "a", "b", "c")
 	c.runUnderLoad(crashTransactionTimeout, func() {
 		c.setMaxMoves(0)
 		c.addNode("", 2)
