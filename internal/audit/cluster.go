@@ -39,12 +39,10 @@ type cluster struct {
 	// retiredNodes are dead or removed.
 	retiredNodes []*node
 	// up is nil for a cluster that the audit did not start.
-	up              *exec.Cmd
-	binary          string
-	coordinatorURLs []string
-	shardCount      int
-	// voterCount is the voting_replica_count of a healthy shard.
-	voterCount        int
+	up                *exec.Cmd
+	binary            string
+	coordinatorURLs   []string
+	shardCount        int
 	rotationStepCount int
 }
 
@@ -63,12 +61,11 @@ type shardStatus struct {
 }
 
 func startCluster(flags options, directory string) (*cluster, error) {
-	c := &cluster{shardCount: flags.Shards, binary: flags.Binary, voterCount: 3}
+	c := &cluster{shardCount: flags.Shards, binary: flags.Binary}
 	c.up = exec.Command(flags.Binary, "up", "--json", "--log-level=error", "--enable-fault-hooks", "--base-port=0", "--data-dir", directory,
 		fmt.Sprint("--storage-nodes=", flags.StorageNodes), fmt.Sprint("--shards=", flags.Shards), fmt.Sprint("--id-retention=", flags.IDRetention))
 	if flags.Store != "" {
 		c.up.Args = append(c.up.Args, "--store", flags.Store)
-		c.voterCount = 0
 	}
 	var stderr bytes.Buffer
 	c.up.Stderr = &stderr
@@ -165,7 +162,7 @@ func (c *cluster) waitForRecovery(ctx context.Context) error {
 			return fmt.Errorf("a node exited by itself; see %s", n.LogPath)
 		}
 	}
-	expected := slices.Repeat([]shardStatus{{IsServing: true, VotingReplicaCount: c.voterCount}}, c.shardCount)
+	expected := slices.Repeat([]shardStatus{{IsServing: true, VotingReplicaCount: 3}}, c.shardCount)
 	return c.waitForStatus(ctx, "--no-status-records", func(status clusterStatus) bool { return slices.Equal(status.Shards, expected) })
 }
 

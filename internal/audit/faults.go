@@ -172,6 +172,10 @@ func (i *injector) sendSignals(signal syscall.Signal, nodes []*node) {
 
 func (i *injector) stopNodes(signal syscall.Signal, nodes []*node) {
 	i.sendSignals(signal, nodes)
+	i.waitForExit(nodes)
+}
+
+func (i *injector) waitForExit(nodes []*node) {
 	i.applyToNodes(nodes, func(n *node) error {
 		return waitUntil(i.faultCtx, func(context.Context) error {
 			if n.isRunning() {

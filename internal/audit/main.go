@@ -130,5 +130,5 @@ func openCluster(flags options, directory string) (*cluster, error) {
 	if len(flags.CoordinatorURLs) == 0 {
 		return nil, errors.New("--config needs at least one --coordinator-url")
 	}
-	return &cluster{ConfigPath: flags.Config, coordinatorURLs: flags.CoordinatorURLs, binary: flags.Binary, shardCount: flags.Shards, voterCount: 3}, nil
+	return &cluster{ConfigPath: flags.Config, coordinatorURLs: flags.CoordinatorURLs, binary: flags.Binary, shardCount: flags.Shards}, nil
 }

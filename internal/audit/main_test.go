@@ -26,3 +26,13 @@ func TestAuditFailsWhenEveryDiskIsAnOldCopy(t *testing.T) {
 	kinds := convertSlice(runShortAudit(t, untoleratedFault), func(v violation) string { return v.Kind })
 	require.Contains(t, kinds, "stale-read")
 }
+
+func TestAuditPassesUnderOverlappingFaults(t *testing.T) {
+	flags := options{
+		Seed: 1, Duration: 2*snapshotInterval + 2*time.Second, Clients: minClientCount, StorageNodes: minMemberCount + 1, Shards: 4,
+		IDRetention: 10 * time.Minute, FaultTime: 700 * time.Millisecond, Overlap: true, Snapshots: true,
+	}
+	violations, err := runAudit(t.Context(), flags, t.TempDir(), t.Output())
+	require.NoError(t, err)
+	require.Empty(t, violations)
+}

@@ -113,7 +113,7 @@ func (i *injector) runRound() {
 			i.err = os.RemoveAll(diskVictim.DataDirectory + ".copy")
 		}
 	}
-	for index := range 1 + i.random.IntN(3) {
+	for index := range selectElement(i.random, []int{1, 2, 2, 3, 3, len(nodes) - 1}) {
 		victim, fault := nodes[1+index:2+index], selectElement(i.random, nodeFaults)
 		// A replica that restarts before the move from a dead node has started waits for that node, as documented.
 		for isDeath && fault.hasRestart {
@@ -121,6 +121,7 @@ func (i *injector) runRound() {
 		}
 		r.startStep(fmt.Sprint(fault.name, " of ", victim[0].ID), func(i *injector) { fault.applyToNode(i, victim) })
 	}
+	r.startStep("retired nodes", (*injector).restartRetiredNodes)
 	var drainedNode, removedNode *node
 	r.startStep("membership", func(i *injector) { drainedNode, removedNode = i.changeMembership(deadNode) })
 	i.err = errors.Join(i.err, r.steps.Wait())
@@ -134,11 +135,13 @@ func (i *injector) runRound() {
 		i.runCommand("node", "activate", fmt.Sprint(drainedNode.ID))
 	}
 	if deadNode != nil {
+		// No replica waits for the dead node any more.
+		i.restartNodes(syscall.SIGKILL, i.shuffleNodes()[:3], nil)
+		i.waitForRecovery()
 		i.runCommand("node", "remove", fmt.Sprint(deadNode.ID), "--wait=20s")
 		// It returns with the data that it had, and must not serve it.
 		i.startNodes(nodes[:1])
 	}
-	i.stopOldestRetiredNode()
 }
 
 // loseDisk replaces the node's directory by its copy from an earlier round, or by nothing.
@@ -213,13 +216,16 @@ func (c *cluster) retireNodes(nodes ...*node) {
 	}
 }
 
-// stopOldestRetiredNode leaves the two newest retired nodes running.
-func (i *injector) stopOldestRetiredNode() {
+// restartRetiredNodes starts the three newest retired nodes with old or empty directories, and stops the others.
+// They can be the former replicas of one shard.
+func (i *injector) restartRetiredNodes() {
 	retired := i.cluster.retiredNodes
-	i.applyToNodes(retired[:max(0, len(retired)-2)], func(n *node) error {
+	for _, n := range retired {
 		_ = n.process.Kill() // A removed node may have exited.
-		return os.RemoveAll(n.DataDirectory + ".copy")
-	})
+	}
+	i.waitForExit(retired)
+	i.applyToNodes(retired, loseDisk)
+	i.startNodes(retired[max(0, len(retired)-3):])
 }
 
 // runCommand repeats a jubilee command until it succeeds, and returns its output.
