@@ -229,3 +229,20 @@ func FuzzParseLines(f *testing.F) {
 		})
 	})
 }
+
+func TestImportSkipsExistingItemsThatExceedOneReply(t *testing.T) {
+	t.Parallel()
+	c, value, options := startCluster(t, 1), make([]byte, record.MaxValueBytes), newOptions().Options
+	const itemCount = record.MaxReplyBytes/record.MaxValueBytes + 1
+	var lines []string
+	for index := 0; len(lines) < itemCount; index++ {
+		if key := fmt.Sprint("key", index); record.GetKeyShard(key, importPartitionCount) == 0 {
+			c.commitWrites(jubilee.PutValue(key, value))
+			lines = append(lines, fmt.Sprintf(`{"key":%q,"value":"small"}`, key))
+		}
+	}
+	options.BatchSize = itemCount
+	result, err := Import(t.Context(), c.client, writeTemporaryFile(t, strings.Join(lines, "\n")), ConflictSkip, options)
+	require.NoError(t, err)
+	require.EqualValues(t, itemCount, result.SkippedCount)
+}

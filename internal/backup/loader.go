@@ -91,13 +91,21 @@ func (l *loader) retryCall(ctx context.Context, call func(context.Context, *jubi
 	}
 }
 
+// readItems reads keys in order, in several snapshots if their items exceed one reply.
 func (l *loader) readItems(ctx context.Context, keys []jubilee.KeyRead) (items []jubilee.Item, err error) {
 	err = l.retryCall(ctx, func(ctx context.Context, session *jubilee.Session) error {
 		result, err := session.Read(ctx, jubilee.ReadRequest{Keys: keys})
 		items = result.Items
 		return err
 	})
-	return items, err
+	if !errors.Is(err, jubilee.ErrInvalidArgument) || len(keys) == 1 {
+		return items, err
+	}
+	if items, err = l.readItems(ctx, keys[:len(keys)/2]); err != nil {
+		return nil, err
+	}
+	rest, err := l.readItems(ctx, keys[len(keys)/2:])
+	return append(items, rest...), err
 }
 
 // commitRequest may commit request twice, so it must be idempotent or have a condition that prevents it.
