@@ -14,9 +14,10 @@ import (
 )
 
 // runInstalledTool returns the output of a program, and skips the test if it is not installed.
+// With REQUIRE_DEPLOY_TOOLS, as in .ci/deploy, the test fails instead.
 func runInstalledTool(t *testing.T, name string, arguments ...string) string {
 	t.Helper()
-	if _, err := exec.LookPath(name); err != nil {
+	if _, err := exec.LookPath(name); err != nil && os.Getenv("REQUIRE_DEPLOY_TOOLS") == "" {
 		t.Skip(err)
 	}
 	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
