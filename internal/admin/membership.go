@@ -119,7 +119,7 @@ func (c *Client) checkController(ctx context.Context, isDone func(*ControllerSta
 	return nil
 }
 
-// WaitUntilBalanced waits until the controller has nothing left to do, and every node with replicas answers.
+// WaitUntilBalanced waits until the controller has nothing left to do, and every replica votes.
 func (c *Client) WaitUntilBalanced(ctx context.Context) error {
 	return repeatUntilSuccess(ctx, func() error {
 		if err := c.checkController(ctx, func(status *ControllerStatus, _ *topology.Placement) bool { return status.PendingWork == "" }); err != nil {
@@ -131,6 +131,11 @@ func (c *Client) WaitUntilBalanced(ctx context.Context) error {
 		for _, report := range c.querySomeNodes(ctx, holders, nil, func(*NodeStatus) {}) {
 			if report.Error != "" {
 				return errors.New(report.Error)
+			}
+			for _, shard := range current.GetShards(report.ID) {
+				if !slices.ContainsFunc(report.Status.Replicas, func(replica *ReplicaStatus) bool { return int(replica.Shard) == shard && replica.IsVoting() }) {
+					return fmt.Errorf("the replica of shard %d on node %d does not vote", shard, report.ID)
+				}
 			}
 		}
 		return c.checkUnchanged(current)
