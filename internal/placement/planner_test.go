@@ -192,7 +192,7 @@ func (m *model) checkFinal() {
 
 func TestRandomHistoriesEndInABalancedPlacement(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100) {
+	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			zoneCount := 1 + random.IntN(4)
