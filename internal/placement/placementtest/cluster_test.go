@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/workload"
 )
@@ -35,20 +35,7 @@ const (
 	maxOutstanding = 16
 )
 
-var binaryPath string
-
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "jubilee-placement-test-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	binaryPath = filepath.Join(directory, "jubilee")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "jubilee.example/jubilee/cmd/jubilee").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build jubilee: %v\n%s", err, output))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { testbinary.RunTests(m) }
 
 // testCluster holds markers: keys that were written before any change, and must survive all.
 type testCluster struct {
@@ -64,6 +51,7 @@ type testCluster struct {
 // startCluster starts one storage node per element of zones.
 func startCluster(t *testing.T, shardCount int, zones ...string) *testCluster {
 	t.Parallel()
+	binaryPath := testbinary.GetPath(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
@@ -183,7 +171,7 @@ func (c *testCluster) runUnderLoad(transactionTimeout time.Duration, scenario fu
 // runNodeCommand runs `jubilee node`, which must succeed, and returns its standard output.
 func (c *testCluster) runNodeCommand(arguments ...any) string {
 	c.t.Helper()
-	command := exec.CommandContext(c.ctx, binaryPath, "node")
+	command := exec.CommandContext(c.ctx, testbinary.GetPath(c.t), "node")
 	for _, argument := range arguments {
 		command.Args = append(command.Args, fmt.Sprint(argument))
 	}
