@@ -74,6 +74,18 @@ func TestRaceVersionAboveCeilingMovesNextOwnersClock(t *testing.T) {
 	})
 }
 
+func TestRaceBaseAboveCeilingMovesNextOwnersClock(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.holdShardRecord(0)
+		s.advanceClock(2, time.Minute)
+		s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{putCounter(s.keys[0], 5)}})().Err)
+		s.runFor(40 * time.Millisecond) // The agent folds the version and rewrites the record.
+		s.restartAgent(0)
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 7))
+		s.requireCounters(7)
+	})
+}
+
 func TestRaceReadWaitsForCeiling(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.holdShardRecord(0)

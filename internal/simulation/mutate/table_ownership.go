@@ -1,7 +1,7 @@
 package main
 
 var timestampMutations = []mutation{
-	newMutation("T1.store", "all", "agent/keyload.go",
+	newMutation("T1.store", "TestRaceBaseAboveCeilingMovesNextOwnersClock", "agent/keyload.go",
 		"a.clock.Observe(data.BaseTs)", "").
 		addEdit("agent/keyload.go", "a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))", ""),
 	newMutation("T1.outcome", "all", "agent/attempt.go",
