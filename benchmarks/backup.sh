@@ -28,7 +28,7 @@ print_rate() {
 
 measure_latency() {
   : >"$directory/bench.log"
-  "$binary" bench --workload boards --keys 200000 --rate "${RATE:-25000}" --warmup 2s --duration 10s >"$directory/bench.json" 2>"$directory/bench.log" &
+  "$binary" bench --config "$JUBILEE_CONFIG" --workload boards --keys 200000 --rate "${RATE:-25000}" --warmup 2s --duration 10s >"$directory/bench.json" 2>"$directory/bench.log" &
   local bench_pid=$!
   until grep -q offering "$directory/bench.log"; do kill -0 "$bench_pid"; sleep 0.1; done
   sleep 2
@@ -48,7 +48,7 @@ for case in "$@"; do
     commits)
       for shape in commits:1 commits:5 peer-write:1; do
         workload=${shape%:*} width=${shape#*:}
-        "$binary" bench --workload "$workload" --keys 100000 --keys-per-transaction "$width" --value-bytes 100 --rate 1 --warmup 0s --duration 3s --closed-loop 1024 2>/dev/null |
+        "$binary" bench --config "$JUBILEE_CONFIG" --workload "$workload" --keys 100000 --keys-per-transaction "$width" --value-bytes 100 --rate 1 --warmup 0s --duration 3s --closed-loop 1024 2>/dev/null |
           jq -r --arg name "$workload" --argjson width "$width" '"\($name) with \($width) keys: \(.closed_loops[0].commits_per_second * $width | round) keys/s"'
       done ;;
     rates)

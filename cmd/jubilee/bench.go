@@ -43,7 +43,8 @@ type benchCommand struct {
 	ClosedLoop     []int         `group:"Load" placeholder:"N" help:"After the timed run, keep N transactions in progress for --duration; repeatable."`
 	Clients        int           `group:"Load" default:"2" help:"Number of library clients, or of connection pools per coordinator."`
 
-	Config       string        `group:"Cluster" placeholder:"FILE" help:"cluster.yaml of a running cluster (default: start a temporary cluster)."`
+	// Config ignores JUBILEE_CONFIG, which usually names a production cluster, because a run leaves its keys there.
+	Config       string        `group:"Cluster" env:"-" placeholder:"FILE" help:"cluster.yaml of a running cluster, in which the keys of the run remain (default: start a temporary cluster)."`
 	StorageNodes int           `group:"Cluster" default:"6" help:"Storage nodes of the temporary cluster."`
 	Coordinators int           `group:"Cluster" default:"2" help:"Coordinators of the temporary cluster."`
 	Shards       int           `group:"Cluster" placeholder:"N" help:"Shards of the temporary cluster (default: 5 per storage node)."`

@@ -69,6 +69,8 @@ func TestFlagsOverrideEnvironmentVariables(t *testing.T) {
 	require.Contains(t, runInProcess(t, exitUsage, "get", "key").stderr, "variable.yaml")
 	require.Contains(t, runInProcess(t, exitUsage, "get", "key", "--config=flag.yaml").stderr, "flag.yaml")
 
+	require.NotContains(t, runInProcess(t, exitSuccess, "bench", "--help").stdout, "JUBILEE_CONFIG", "bench loads a running cluster only with the flag")
+
 	t.Setenv("JUBILEE_JSON", "true")
 	t.Setenv("JUBILEE_CONFG", "secret")
 	output := runInProcess(t, exitSuccess, "version", "--log-format=json")
