@@ -488,8 +488,10 @@ type NodeStatus struct {
 	// The node's system clock minus the cluster time.
 	ClockOffsetSeconds float64 `protobuf:"fixed64,6,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
 	HasFaultHooks      bool    `protobuf:"varint,7,opt,name=has_fault_hooks,json=hasFaultHooks,proto3" json:"has_fault_hooks,omitempty"`
-	// The failure that keeps the store out of service, if any.
-	DiskError              string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// The disk failure that keeps a storage node out of service, if any.
+	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// Why the outside store of an agent node does not serve one of its shards, if it does not.
+	StoreError             string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	LogBytes               uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	EngineBytes            uint64 `protobuf:"varint,10,opt,name=engine_bytes,json=engineBytes,proto3" json:"engine_bytes,omitempty"`
 	DiskFailureCount       uint64 `protobuf:"varint,11,opt,name=disk_failure_count,json=diskFailureCount,proto3" json:"disk_failure_count,omitempty"`
@@ -591,6 +593,13 @@ func (x *NodeStatus) GetHasFaultHooks() bool {
 func (x *NodeStatus) GetDiskError() string {
 	if x != nil {
 		return x.DiskError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetStoreError() string {
+	if x != nil {
+		return x.StoreError
 	}
 	return ""
 }
@@ -1338,7 +1347,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xb7\a\n" +
+	"durationMs\"\xd8\a\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1351,7 +1360,9 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x14clock_offset_seconds\x18\x06 \x01(\x01R\x12clockOffsetSeconds\x12&\n" +
 	"\x0fhas_fault_hooks\x18\a \x01(\bR\rhasFaultHooks\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\b \x01(\tR\tdiskError\x12\x1b\n" +
+	"disk_error\x18\b \x01(\tR\tdiskError\x12\x1f\n" +
+	"\vstore_error\x18* \x01(\tR\n" +
+	"storeError\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12!\n" +
 	"\fengine_bytes\x18\n" +
 	" \x01(\x04R\vengineBytes\x12,\n" +

@@ -98,7 +98,10 @@ func formatNode(node NodeReport) string {
 // describeState names the most serious problem of a node.
 func describeState(status *NodeStatus) string {
 	if status.DiskError != "" {
-		return "store error: " + status.DiskError
+		return "disk error: " + status.DiskError
+	}
+	if status.StoreError != "" {
+		return "store error: " + status.StoreError
 	}
 	for _, replica := range status.Replicas {
 		switch {

@@ -45,6 +45,9 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 		DroppedFrameCount:      statistics.DroppedFrameCount,
 		WriteCount:             statistics.WriteCount,
 	}
+	if n.config.External.Store != nil {
+		status.DiskError, status.StoreError = "", status.DiskError
+	}
 	n.addMembershipStatus(status)
 	status.Certificates, status.Key = n.getCertificateStatus(), n.getKeyStatus(ctx, options.GetKey())
 	if status.ClusterTimeMs != 0 {
