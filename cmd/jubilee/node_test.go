@@ -55,14 +55,15 @@ func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
 	runNode(exitSuccess, "wait-balanced")
 	require.Contains(t, runNode(exitUsage, "activate", "1").stderr, "node 1 was removed")
 
-	// Node 4 moves to another address with its data.
-	killUpNode(t, up.StorageNodes[3])
-	listener, err = net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	runNode(exitSuccess, "set-address", "4", listener.Addr().String())
-	command := up.StorageNodes[3].Command
-	startProcessGroup(t, exec.Command(command[0], append(command[1:], "--listen-address", listener.Addr().String())...))
-	runNode(exitSuccess, "wait-stoppable", "2")
-	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "hello")
+	// Nodes 4 and 3 move to other addresses with their data. cluster.yaml keeps the former address of node 3.
+	for _, node := range []upNode{up.StorageNodes[3], up.StorageNodes[2]} {
+		killUpNode(t, node)
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
+		runNode(exitSuccess, "set-address", fmt.Sprint(node.ID), listener.Addr().String())
+		startProcessGroup(t, exec.Command(node.Command[0], append(node.Command[1:], "--listen-address", listener.Addr().String())...))
+		runNode(exitSuccess, "wait-stoppable", "2")
+		require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "hello")
+	}
 }

@@ -23,8 +23,7 @@ func ApplyChange(current *topology.Placement, change *topologypb.Change) (*topol
 		err = setState(table, body.SetState.GetId(), body.SetState.GetState())
 	case *topologypb.Change_SetAddress_:
 		if _, err = current.GetNode(body.SetAddress.GetId()); err == nil {
-			node := topology.FindNode(table, body.SetAddress.GetId())
-			node.Address, node.ListenAddress = body.SetAddress.Address, body.SetAddress.ListenAddress
+			setAddress(topology.FindNode(table, body.SetAddress.GetId()), body.SetAddress)
 		}
 	case *topologypb.Change_SetSettings_:
 		table.Settings = &topologypb.Settings{
@@ -70,6 +69,13 @@ func addNode(table *topologypb.Table, request *topologypb.Change_AddNode) error 
 		replaced.Successor = added.Id
 	}
 	return nil
+}
+
+func setAddress(node *topologypb.Node, request *topologypb.Change_SetAddress) {
+	const maxFormerAddresses = 16
+	former := slices.DeleteFunc(append(node.FormerAddresses, node.Address), func(address string) bool { return address == request.Address })
+	node.FormerAddresses = former[max(0, len(former)-maxFormerAddresses):]
+	node.Address, node.ListenAddress = request.Address, request.ListenAddress
 }
 
 func setState(table *topologypb.Table, id topology.NodeID, state topologypb.Node_State) error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/topology/topologypb"
 )
 
@@ -53,5 +54,21 @@ func TestRepeatedChangesHaveNoEffect(t *testing.T) {
 		settled := m.current
 		require.NoError(t, m.tryChange(change))
 		require.Same(t, settled, m.current)
+	}
+}
+
+func TestChangedAddressOverridesAnOutdatedConfig(t *testing.T) {
+	m := newModel(t, 1, 3, 3, 1)
+	requireDialAddress := func(configured, expected string) {
+		t.Helper()
+		config := &topology.Config{StorageNodes: []topology.Node{{ID: 1, Address: configured}}}
+		require.Equal(t, map[topology.NodeID]string{1: expected, 2: "node2:1", 3: "node3:1"}, m.current.ListDialAddresses(config))
+	}
+	requireDialAddress("edited:1", "edited:1")
+	for _, address := range []string{"second:1", "node1:1", "third:1"} {
+		require.NoError(t, m.tryChange(newAddressChange(1, address)))
+		requireDialAddress("node1:1", address)
+		requireDialAddress("second:1", address)
+		requireDialAddress("edited:1", "edited:1")
 	}
 }

@@ -114,7 +114,7 @@ func (f *Follower) Install(next *topology.Placement) error {
 	if err := CheckCompatible(current, next); err != nil || next.GetVersion() <= current.GetVersion() {
 		return err
 	}
-	f.config.Transport.SetNodes(next.GetNodes())
+	f.config.Transport.SetNodes(next)
 	if f.config.OnChange != nil {
 		f.config.OnChange(next)
 	}

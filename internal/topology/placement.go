@@ -123,6 +123,21 @@ func (p *Placement) GetTable() *topologypb.Table { return p.table }
 // not modify the result.
 func (p *Placement) GetNodes() []Node { return p.nodes }
 
+// ListDialAddresses returns the address at which a process with config reaches each node. An address in config
+// overrides the table's, unless the table has replaced it.
+func (p *Placement) ListDialAddresses(config *Config) map[NodeID]string {
+	addresses := make(map[NodeID]string, len(p.nodes))
+	for _, node := range p.nodes {
+		addresses[node.ID] = node.Address
+	}
+	for _, node := range config.StorageNodes {
+		if addresses[node.ID] != "" && !slices.Contains(FindNode(p.table, node.ID).FormerAddresses, node.Address) {
+			addresses[node.ID] = node.Address
+		}
+	}
+	return addresses
+}
+
 // GetNode returns the storage node with the given ID, unless it is unknown or removed.
 func (p *Placement) GetNode(id NodeID) (Node, error) {
 	switch node := FindNode(p.table, id); {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -19,28 +18,25 @@ type destination struct {
 
 func (t *Transport) getDestination(node NodeID) *destination { return (*t.nodes.Load())[node] }
 
-// SetNodes replaces the storage nodes to which the Transport sends. An address in the configuration
-// file overrides the one in nodes. A new address applies to the next dial. Calls must be sequential.
-func (t *Transport) SetNodes(nodes []topology.Node) {
+// SetNodes replaces the storage nodes to which the Transport sends. A new address applies to the
+// next dial. Calls must be sequential.
+func (t *Transport) SetNodes(placement *topology.Placement) {
 	var previous map[NodeID]*destination
 	if loaded := t.nodes.Load(); loaded != nil {
 		previous = *loaded
 	}
-	configuredAddresses := map[NodeID]string{}
-	for _, node := range t.config.Cluster.StorageNodes {
-		configuredAddresses[node.ID] = node.Address
-	}
-	next := make(map[NodeID]*destination, len(nodes))
-	for _, node := range nodes {
-		entry := previous[node.ID]
+	addresses := placement.ListDialAddresses(t.config.Cluster)
+	next := make(map[NodeID]*destination, len(addresses))
+	for node, address := range addresses {
+		entry := previous[node]
 		if entry == nil {
 			entry = &destination{}
 			for lane := range laneCount {
-				entry.links[lane] = link{transport: t, node: node.ID, lane: lane}
+				entry.links[lane] = link{transport: t, node: node, lane: lane}
 			}
 		}
-		entry.address.Store(new(cmp.Or(configuredAddresses[node.ID], node.Address)))
-		next[node.ID] = entry
+		entry.address.Store(&address)
+		next[node] = entry
 	}
 	t.nodes.Store(&next)
 }

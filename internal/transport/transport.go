@@ -100,7 +100,7 @@ func New(config Config) *Transport {
 	}
 	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	t.SetNodes(config.Placement.GetNodes())
+	t.SetNodes(config.Placement)
 	t.goroutines.Go(t.monitorLiveness)
 	t.goroutines.Go(t.monitorCredentials)
 	return t

@@ -168,9 +168,11 @@ type Node struct {
 	// It was out of service for dead_node_timeout_ms. Its replicas move to other nodes.
 	IsDead bool `protobuf:"varint,6,opt,name=is_dead,json=isDead,proto3" json:"is_dead,omitempty"`
 	// 0, or the node that receives the replicas of this LEAVING node.
-	Successor     uint32 `protobuf:"varint,7,opt,name=successor,proto3" json:"successor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Successor uint32 `protobuf:"varint,7,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The latest addresses that Change.SetAddress replaced. A cluster.yaml that has one of them is outdated.
+	FormerAddresses []string `protobuf:"bytes,8,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -250,6 +252,13 @@ func (x *Node) GetSuccessor() uint32 {
 		return x.Successor
 	}
 	return 0
+}
+
+func (x *Node) GetFormerAddresses() []string {
+	if x != nil {
+		return x.FormerAddresses
+	}
+	return nil
 }
 
 type Shard struct {
@@ -940,7 +949,7 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12/\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x19.jubilee.topology.v1.NodeR\x05nodes\x122\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.jubilee.topology.v1.ShardR\x06shards\x129\n" +
-	"\bsettings\x18\x05 \x01(\v2\x1d.jubilee.topology.v1.SettingsR\bsettings\"\x96\x02\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1d.jubilee.topology.v1.SettingsR\bsettings\"\xc1\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -948,7 +957,8 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x125\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1f.jubilee.topology.v1.Node.StateR\x05state\x12\x17\n" +
 	"\ais_dead\x18\x06 \x01(\bR\x06isDead\x12\x1c\n" +
-	"\tsuccessor\x18\a \x01(\rR\tsuccessor\";\n" +
+	"\tsuccessor\x18\a \x01(\rR\tsuccessor\x12)\n" +
+	"\x10former_addresses\x18\b \x03(\tR\x0fformerAddresses\";\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

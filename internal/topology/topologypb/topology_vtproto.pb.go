@@ -127,6 +127,15 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerAddresses) > 0 {
+		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerAddresses[iNdEx])
+			copy(dAtA[i:], m.FormerAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.Successor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Successor))
 		i--
@@ -914,6 +923,12 @@ func (m *Node) SizeVT() (n int) {
 	if m.Successor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Successor))
 	}
+	if len(m.FormerAddresses) > 0 {
+		for _, s := range m.FormerAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1573,6 +1588,38 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
