@@ -7,11 +7,17 @@ import (
 )
 
 // The pause after a round is pausePerRate for each operation per second, within these bounds. Below
-// minPause there is none.
+// minPause there is none. One below busyPause is also at most shortPausePerLatency times the latency of a
+// round, so that a few dozen callers that wait for their results do not spend most of their time in it.
+// journal/cpu-per-transaction.md has the measurements.
 const (
-	pausePerRate = 125 * time.Nanosecond
-	minPause     = 500 * time.Microsecond
-	maxPause     = 2 * time.Millisecond
+	pausePerRate         = 125 * time.Nanosecond
+	minPause             = 500 * time.Microsecond
+	busyPause            = 2 * time.Millisecond
+	maxPause             = 3 * time.Millisecond
+	shortPausePerLatency = 2
+	// initialRoundLatency applies until reads have measured the latency.
+	initialRoundLatency = 600 * time.Microsecond
 )
 
 // On a machine of at most maxSmallCores, packets and syncs take most of the processor time, and a longer
@@ -58,6 +64,7 @@ type pacer struct {
 
 func (p *pacer) start() {
 	p.timer, p.isSmallMachine = time.NewTimer(0), runtime.GOMAXPROCS(0) <= maxSmallCores
+	p.roundLatency = initialRoundLatency
 }
 
 // waitForNextSync runs on the log writer, after a sync that began at startTime.
@@ -81,10 +88,12 @@ func (p *pacer) updatePause(now time.Time) {
 		p.operationRate = (p.operationRate + float64(p.operationCount)/elapsed.Seconds()) / 2
 		p.operationCount, p.sampleTime = 0, now
 	}
-	p.pause = min(time.Duration(p.operationRate)*pausePerRate, maxPause)
+	if p.pause = min(time.Duration(p.operationRate)*pausePerRate, maxPause); p.pause < busyPause {
+		p.pause = min(p.pause, shortPausePerLatency*p.roundLatency)
+	}
 	longPause := min(pausePerLatency*p.roundLatency, time.Duration(p.operationRate)*longPausePerRate, maxLongPause)
-	if p.isSmallMachine && longPause > maxPause {
-		p.pause = longPause
+	if p.isSmallMachine && longPause > busyPause {
+		p.pause = max(p.pause, longPause)
 	} else if p.pause < minPause {
 		p.pause = 0
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestPauseFollowsTheOperationRate(t *testing.T) {
-	var p pacer
+	p := pacer{roundLatency: initialRoundLatency}
 	now := time.Unix(0, 0)
 	runOneSecond := func(requestRate, operationCount int) time.Duration {
 		for range 20 {
@@ -53,6 +53,8 @@ func TestLongPauseNeedsASmallMachineSlowRoundsAndLoad(t *testing.T) {
 	require.Equal(t, maxLongPause, getPause(true, 3*time.Millisecond, 8000))
 	require.Equal(t, 4*time.Millisecond, getPause(true, 3*time.Millisecond, 2000))
 	require.Zero(t, getPause(true, 3*time.Millisecond, 1000))
-	require.Equal(t, time.Millisecond, getPause(true, 300*time.Microsecond, 8000))
+	require.InEpsilon(t, 600*time.Microsecond, getPause(true, 300*time.Microsecond, 8000), 0.01)
+	require.Zero(t, getPause(false, 200*time.Microsecond, 8000))
+	require.Equal(t, maxPause, getPause(false, 200*time.Microsecond, 30000))
 	require.Equal(t, time.Millisecond, getPause(false, 3*time.Millisecond, 8000))
 }
