@@ -44,7 +44,7 @@ type Config struct {
 	ExpectedAgentCount int
 	// CacheBytes bounds the key caches of ExpectedAgentCount agents together. The default is 384 MiB.
 	CacheBytes int
-	// LoopCount is the number of event loops, at most 64. The default is one per 4 of GOMAXPROCS,
+	// LoopCount is the number of event loops, at most 64. The default is one plus one per 4 of GOMAXPROCS,
 	// and at most ExpectedAgentCount.
 	LoopCount int
 	// MaxInboxMessages and MaxInboxBytes bound the queue of one loop; the defaults are 16384 and
@@ -73,7 +73,7 @@ const (
 func (c *Config) applyDefaults() {
 	c.ExpectedAgentCount = cmp.Or(c.ExpectedAgentCount, c.ShardCount)
 	c.CacheBytes = cmp.Or(c.CacheBytes, defaultCacheBytes)
-	defaultLoopCount := min((runtime.GOMAXPROCS(0)+processorsPerLoop-1)/processorsPerLoop, c.ExpectedAgentCount)
+	defaultLoopCount := min(1+runtime.GOMAXPROCS(0)/processorsPerLoop, c.ExpectedAgentCount)
 	c.LoopCount = min(cmp.Or(c.LoopCount, defaultLoopCount), maxLoopCount)
 	c.MaxInboxMessages = cmp.Or(c.MaxInboxMessages, 16384)
 	c.MaxInboxBytes = cmp.Or(c.MaxInboxBytes, 128<<20)
