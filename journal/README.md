@@ -13,6 +13,9 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [large-items.md](large-items.md) | Large items as a log of immutable chunks |
 | [backup.md](backup.md) | A consistent backup that outlasts failovers; imports that resume exactly once |
 | [hot-keys.md](hot-keys.md) | Backlogs, whole-list reads and reservations on a hot key |
+| [hot-key-refresh.md](hot-key-refresh.md) | Shared refreshes of undecided versions, and rule O6 |
+| [status-query-or-resolve.md](status-query-or-resolve.md) | Asking a status key against waiting for Resolve |
+| [cpu-per-transaction.md](cpu-per-transaction.md) | Allocation, profile-guided optimization, pauses and loops once the profile is flat |
 | [orphans.md](orphans.md) | The cost of abandoned commits |
 | [cut-off-shard.md](cut-off-shard.md) | Keys blocked by an unreachable status shard, and rule G9 |
 
@@ -39,6 +42,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [storage-engine.md](storage-engine.md) | Evaluation on the leader, deltas and the write-back table |
 | [storage-pacing.md](storage-pacing.md) | Pauses between Raft rounds, and idle ticks |
 | [storage-heap.md](storage-heap.md) | Garbage collection and huge pages on a storage node |
+| [data-beyond-cache.md](data-beyond-cache.md) | Data ten times the caches: point reads, compaction and value separation |
 | [storage-recovery.md](storage-recovery.md) | How a replica with an empty, old or corrupt disk rejoins safely |
 | [storage-membership.md](storage-membership.md) | Moving replicas: configurations, ghost groups and dead voters |
 | [storage-disk-failures.md](storage-disk-failures.md) | Disk errors with Pebble inside the process |
