@@ -67,3 +67,12 @@ at 300 transactions/s, one leader paused and the next killed, one run each (the 
 |---|---|---|
 | Timeout only | 4 to 5 | 725 |
 | End with the term | about 2 | 0 |
+
+## Against the stores' own transactions
+
+[comparisons.md](../docs/comparisons.md#jubilee-on-postgresql-and-etcd) has the figures. The VM's cores waited 53 to 149 s for the host in
+each 55 s run, so the ranges are wide.
+
+All three `boards` runs of etcd's own transactions failed the checker, and their histories were lost with the VM. A local run failed too,
+because two commits had one version: a `Txn` that only deletes absent keys creates no revision. That is a defect of the benchmark's driver,
+not of etcd or the adapter. Such a commit now also puts a marker key. The published runs were not repeated.

@@ -181,6 +181,9 @@ func (s etcdStore) updateRows(ctx context.Context, rows []row) ([]row, jubilee.V
 }
 
 func (s etcdStore) writeConditionally(ctx context.Context, rows []row, deletedKeys []string, conditions ...*etcdserverpb.Compare) (jubilee.Version, error) {
+	if len(rows) == 0 { // Deleting only absent keys creates no revision, and the checker needs one per commit.
+		rows = []row{{key: "revision"}}
+	}
 	operations := make([]*etcdserverpb.RequestOp, 0, len(rows)+len(deletedKeys))
 	for _, written := range rows {
 		request := &etcdserverpb.PutRequest{Key: []byte(written.key), Value: written.value}
