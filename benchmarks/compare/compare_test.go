@@ -32,7 +32,7 @@ func TestComparisonPrintsATableAndJSON(t *testing.T) {
 	directory := t.TempDir()
 	var c command
 	_, err := newParser(&c).Parse([]string{
-		"--workloads=boards", "--systems=jubilee,classic", "--server-cores=0", "--storage-nodes=3", "--keys=1000", "--rate=100", "--duration=1s", "--concurrencies=4", "--data-dir", directory,
+		"--workloads=boards", "--systems=jubilee,classic", "--server-cores=0", "--storage-nodes=3", "--keys=1000", "--rate=100", "--duration=1s", "--closed-loop-duration=500ms", "--concurrencies=4", "--data-dir", directory,
 	})
 	require.NoError(t, err)
 	var output bytes.Buffer

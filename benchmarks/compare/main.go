@@ -23,10 +23,11 @@ type command struct {
 	ServerCores int      `default:"12" help:"Cores of the servers. The load generator gets the others. 0 lets both use all."`
 	JSONOutput  string   `name:"json-output" type:"path" placeholder:"FILE" help:"Write the JSON to this file instead of the standard output."`
 
-	Rate          float64       `group:"Load" placeholder:"R" help:"Transactions offered per second in the open loop (default: search for the highest rate within the limits)."`
-	Duration      time.Duration `group:"Load" default:"8s" help:"Length of the timed open loop. The search takes at most 4 times this, and each closed loop half of it."`
-	Concurrencies []int         `group:"Load" default:"32,256,2048" help:"Transactions in progress in each closed loop."`
-	Keys          int           `group:"Load" placeholder:"N" help:"Number of keys (default: that of jubilee bench)."`
+	Rate               float64       `group:"Load" placeholder:"R" help:"Transactions offered per second in the open loop (default: search for the highest rate within the limits)."`
+	Duration           time.Duration `group:"Load" default:"8s" help:"Length of the timed open loop. The search takes at most 4 times this."`
+	ClosedLoopDuration time.Duration `group:"Load" default:"4s" help:"Length of each closed loop."`
+	Concurrencies      []int         `group:"Load" default:"32,256,2048" help:"Transactions in progress in each closed loop."`
+	Keys               int           `group:"Load" placeholder:"N" help:"Number of keys (default: that of jubilee bench)."`
 
 	StorageNodes  int    `group:"Servers" default:"6" help:"Storage nodes of Jubilee and of the classic design."`
 	AgentNodes    int    `group:"Servers" default:"3" help:"Agent nodes in front of PostgreSQL or etcd. The bundled store gets one per storage node."`
@@ -48,9 +49,9 @@ type command struct {
 
 // Validate is called by kong.
 func (c *command) Validate() error {
-	if c.Repeats < 1 || c.Duration <= 0 || c.StorageNodes < 1 || len(c.Concurrencies) == 0 {
-		return fmt.Errorf("--repeats %d, --duration %s, --storage-nodes %d and --concurrencies %v must be positive",
-			c.Repeats, c.Duration, c.StorageNodes, c.Concurrencies)
+	if c.Repeats < 1 || c.Duration <= 0 || c.ClosedLoopDuration <= 0 || c.StorageNodes < 1 || len(c.Concurrencies) == 0 {
+		return fmt.Errorf("--repeats %d, --duration %s, --closed-loop-duration %s, --storage-nodes %d and --concurrencies %v must be positive",
+			c.Repeats, c.Duration, c.ClosedLoopDuration, c.StorageNodes, c.Concurrencies)
 	}
 	if len(c.listRuns()) == 0 {
 		return fmt.Errorf("none of --systems %v is compared on --workloads %v", c.Systems, c.Workloads)

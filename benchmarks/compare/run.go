@@ -156,7 +156,7 @@ func (c *command) executeRun(ctx context.Context, current *run, binaryPaths map[
 		Workload:   workload.Config{Name: current.scenario.workload, Seed: current.seed, KeyCount: c.Keys},
 		ConfigPath: system.configPath, System: system.client, GetServerCPUTime: getDescendantCPUTime,
 		Rate: c.Rate, SearchDuration: 4 * c.Duration, Warmup: c.Duration / 8, Duration: c.Duration,
-		ClosedLoopConcurrencies: c.Concurrencies, ClosedLoopDuration: c.Duration / 2,
+		ClosedLoopConcurrencies: c.Concurrencies, ClosedLoopDuration: c.ClosedLoopDuration,
 		AbandonRate: &current.scenario.abandonRate, Log: log,
 	}
 	options.Cluster.Directory, options.Cluster.StorageNodeCount = c.DataDir, c.StorageNodes
