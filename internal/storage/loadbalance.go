@@ -107,8 +107,9 @@ func (inc *incarnation) balanceLoad() {
 	inc.sampleDelay()
 	inc.sampleRates(time.Now())
 	b := &inc.balancer
-	if b.isSlow() || inc.tickCount >= b.moveTick+moveCooldownTicks {
-		inc.moveLeader()
+	// A slow node delays every transaction that it serves, so it starts all its moves at once.
+	for isDue := inc.tickCount >= b.moveTick+moveCooldownTicks; isDue; {
+		isDue = inc.moveLeader() && b.isSlow()
 	}
 	b.acceptsLeaders = inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks &&
 		!b.isSlow() && (b.moveTick == 0 || inc.tickCount >= b.moveTick+holdDownTicks)
@@ -149,8 +150,8 @@ func (inc *incarnation) sampleRates(now time.Time) {
 	}
 }
 
-// moveLeader starts the worthwhile handover that leaves the lowest peak, if there is one.
-func (inc *incarnation) moveLeader() {
+// moveLeader starts the worthwhile handover that leaves the lowest peak, and reports whether there is one.
+func (inc *incarnation) moveLeader() bool {
 	b := &inc.balancer
 	var bestReplica *replica
 	var bestSession *session
@@ -174,8 +175,11 @@ func (inc *incarnation) moveLeader() {
 			"shard_request_rate", int(bestReplica.leadership.requestRate), "request_rate", int(b.requestRate), "peer_request_rate", int(bestSession.peerLoad.requestRate),
 			"delay", b.delay, "peer_delay", bestSession.peerLoad.delay)
 		b.moveTick = inc.tickCount
+		b.requestRate = max(b.requestRate-bestReplica.leadership.requestRate, 0)
+		bestSession.peerLoad.requestRate += bestReplica.leadership.requestRate
 		bestReplica.startHandover(bestSession.peer)
 	}
+	return bestReplica != nil
 }
 
 // shouldEvacuateTo reports whether this node is slow, and peer has the capacity for a shard with shardRate.

@@ -1,0 +1,53 @@
+# Moving leaders away from hot and slow nodes
+
+## Problem
+
+At the scale target, the leader of the hot list gets 5,000 commits/s, each a Begin, a Prepare, a Commit and a Resolve. That is three times
+the messages of an average node, on top of its four other shards.
+
+The first run on 50 VMs showed a second case. A host took 1.13 of one node's two cores, and that node's five shards failed the whole run at 25,000/s.
+At any time 3 to 5 of the 50 nodes lost more than 0.45 cores, and which ones changed within minutes.
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| The placement controller reorders replicas | Not built. It probes a node every 20 s, and every move would be a new table for all clients. |
+| Each leader, from figures in the Raft frames | Chosen. It costs no message, and clients follow the usual redirect. |
+
+## Signals
+
+| Signal | Verdict |
+|---|---|
+| Store operations | Wrong for a hot key: the agent merges thousands of writes into a hundred CASes. |
+| Processor time | Useless: the process used 0.57 to 0.62 cores at 200 and at 570 transactions/s, because rounds fill what is free. |
+| Messages that the shard's agent receives | Chosen for load. |
+| Latency of read rounds | A node that leads nothing has none, so it could not tell that it has recovered. |
+| Round trips of frames | Chosen for slowness: the root mean square of their excess over the least one, per second, and the least of that over a node's links. |
+
+At 400 transactions/s per node, healthy nodes had a delay of 1 to 4 ms, and nodes that lost 0.6 to 1.0 cores had 6 to 15 ms.
+
+## Results on 50 nodes
+
+One run each, at 20,000/s. Figures are medians of the per-second p99 of commits.
+
+| Version | Result |
+|---|---|
+| Load only | 262 ms, then 666 ms. The preceding ramp into overload had made about 90 moves, 9 of them by one node. |
+| With slowness, averaging over 4 s, and a hold-down of 2 minutes | Three slow nodes gave up all 15 shards, and 6 other shards moved. p99 fell from 198 ms to 97 ms within 45 s. |
+| The same, with keys as hot as at 160,000/s on 400 nodes | **Failed.** Two slow nodes moved all their shards to the third, which got 16,800 messages/s. |
+| With a bound on the recipient's rate, and keys as hot as at 128,000/s | The busiest node gave up four shards, and kept one with 11,800 messages/s. The median node had about 3,000. |
+
+In that last run the hot node took 2,130 list commits/s and 14,000 packets/s, and was saturated: 1.4 busy cores, and a delay of 7 to 9 ms.
+**A two-core VM of this kind does not hold 5,000 list commits/s from 66 clients.**
+
+## Oscillation
+
+A move needs the recipient to end below 75% of the sender, and a return allows 115%. `TestLoadBalancingDoesNotOscillate` runs both rules on noisy rates.
+Slowness has no such gap, since a node recovers once it leads nothing. The hold-down bounds that cycle to one in two minutes.
+
+## What remains
+
+- A slow node keeps a hot shard, since no peer has room for it.
+- Two hot shards in one group of three leave only one node for the other thirteen. Replicas do not move by load.
+- A slow client machine delays its own calls, and the readers of its undecided versions.
