@@ -129,7 +129,7 @@ func (inc *incarnation) sampleDelay() {
 		}
 	}
 	for _, s := range inc.sessions {
-		if b.isSlowerThan(s.peerLoad) {
+		if b.isSlowerThan(s.peerLoad) && !inc.isIdleWith(s.peerLoad) { // A bulk load has few requests and long delays.
 			b.slowSamples |= 1
 		}
 	}
