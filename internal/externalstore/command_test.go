@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,6 +96,34 @@ func TestBundledStoreConformanceThroughTheNetwork(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	kvtest.Run(t, kvtest.Config{Store: store, ShardCount: shardCount})
+}
+
+func TestBundledStoreClientFollowsTheReplacementOfEveryNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{StorageNodeCount: 3, StorageArguments: []string{"--external-agents"}})
+	store, err := externalstore.Open(t.Context(), &topology.Config{
+		ShardCount: shardCount, Store: &topology.Store{Kind: topology.StoreBundled, Servers: []string{c.ConfigPath}},
+	}, nil)
+	require.NoError(t, err)
+	defer store.Close()
+	load := kvtest.StartLoad(kvtest.LoadConfig{Stores: []kv.Store{store}, ShardCount: shardCount, Interval: 5 * time.Millisecond, MayDuplicateRequests: true})
+	defer load.Stop()
+	require.NoError(t, load.WaitForWrites(20))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	replacedIDs := []topology.NodeID{1, 2, 3}
+	for _, id := range replacedIDs {
+		_, err := c.AddStorageNode(ctx, "", id)
+		require.NoError(t, err)
+	}
+	require.NoError(t, c.administrator.WaitUntilEmpty(ctx, replacedIDs))
+	require.NoError(t, load.WaitForWrites(20))
+	for _, node := range c.StorageNodes[:len(replacedIDs)] {
+		require.NoError(t, node.Kill())
+	}
+	require.NoError(t, load.WaitForWrites(20))
+	_, err = load.StopAndCheck()
+	require.NoError(t, err)
 }
 
 func TestStorageNodesWithAgentsRefuseRawOperations(t *testing.T) {
