@@ -134,12 +134,7 @@ type nodeIDArguments struct {
 
 func (a nodeIDArguments) setStates(ctx context.Context, env *environment, flags changeFlags, state topologypb.Node_State, waitTimeout time.Duration) error {
 	err := flags.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
-		for _, id := range a.IDs {
-			if err := client.SetNodeState(ctx, id, state); err != nil {
-				return fmt.Errorf("change state of node %d: %w", id, err)
-			}
-		}
-		return nil
+		return client.SetNodeState(ctx, state, a.IDs...)
 	})
 	stateName := strings.ToLower(state.String())
 	if err == nil && waitTimeout > 0 {

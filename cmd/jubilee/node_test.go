@@ -44,6 +44,7 @@ func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
 	for range 2 {
 		require.JSONEq(t, fmt.Sprintf(`{"nodes": [{"id": 4, "address": %q, "zone": "b"}]}`, address), runNode(exitSuccess, "replace", "1", address+"@b", "--json").stdout)
 	}
+	require.Contains(t, runNode(exitUsage, "activate", "1", "9").stderr, "has no node with id 9") // Node 1 must stay leaving.
 	require.Contains(t, runNode(exitFailure, "wait-balanced", "--timeout=1ms").stderr, "deadline exceeded")
 	require.Contains(t, up.runClient(t, exitSuccess, "", "status").stdout, "leaving")
 

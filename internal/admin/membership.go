@@ -73,9 +73,26 @@ func (c *Client) Configure(ctx context.Context, settings *topologypb.Change_SetS
 	return c.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_SetSettings_{SetSettings: settings}})
 }
 
-// SetNodeState drains or removes a node, or makes it active again.
-func (c *Client) SetNodeState(ctx context.Context, id topology.NodeID, state topologypb.Node_State) error {
-	return c.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_SetState_{SetState: &topologypb.Change_SetState{Id: id, State: state}}})
+// SetNodeState drains or removes nodes, or makes them active again. It changes none if the current
+// table refuses the change of any.
+func (c *Client) SetNodeState(ctx context.Context, state topologypb.Node_State, ids ...topology.NodeID) error {
+	if err := c.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
+		return err
+	}
+	expected, changes := c.GetPlacement(), make([]*topologypb.Change, len(ids))
+	for index, id := range ids {
+		changes[index] = &topologypb.Change{Body: &topologypb.Change_SetState_{SetState: &topologypb.Change_SetState{Id: id, State: state}}}
+		var err error
+		if expected, err = placement.ApplyChange(expected, changes[index]); err != nil {
+			return fmt.Errorf("%w, and no node was changed: %w", ErrRefused, err)
+		}
+	}
+	for index, change := range changes {
+		if err := c.ChangeMembership(ctx, change); err != nil {
+			return fmt.Errorf("change state of node %d, after nodes %v: %w", ids[index], ids[:index], err)
+		}
+	}
+	return nil
 }
 
 // AddNode issues the certificate of a new storage node and adds it to the table. If replacedID is not 0,

@@ -50,7 +50,7 @@ func (c *testCluster) applyRandomChange(random *rand.Rand) {
 	var err error
 	switch {
 	case choice <= int(topologypb.Node_LEAVING):
-		err = c.admin.SetNodeState(c.ctx, id, topologypb.Node_State(choice))
+		err = c.admin.SetNodeState(c.ctx, topologypb.Node_State(choice), id)
 	case len(c.StorageNodes) == maxRandomNodeCount:
 	case choice == 3:
 		_, err = c.AddStorageNode(c.ctx, zone, 0)
