@@ -79,3 +79,66 @@ None had a failure.
 A 70 s run of `jubilee bench --workload boards --via grpc --faults all` on three real nodes checked 82,825 transactions
 and found no violation. The review covers the commits through 85eac32. Commit b018436 was reviewed separately, from its
 source and the failing run's log, without running the tests.
+
+# Second review: the changes since a4de8f6
+
+This is also a model's review, made independently of the writing. It read the non-test Go and TypeScript that changed up to
+13cacd3, and the later changes to placement and leader balancing. It did not read the simulator's mutation tables,
+`internal/audit` or the changes in `benchmarks/`. Reading found no defect in the Raft membership rules or the snapshot rules; that
+is weaker evidence than their fault tests.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| `kvtest` reads the final state 8 keys at a time | The same keys are read, and each key's history is checked alone. **Each batch had its own timeout; restored** to one per shard. |
+| `TestPeersAgreeWithOneProcess` compares only the shared-version finding | **Weaker than necessary; tightened.** The exception applies to 9 of 600 seeds. It now compares the number of those findings and all counts that the replay order cannot affect, and bounds the number of such seeds. The other seeds also compare the violated promises. |
+| The planner's random histories went from 150 to 100 seeds | **Less strict; restored.** |
+| The store's tests wait with `waitUntilSettled` and `hasRecovered` | Stricter: every assigned node must vote, and also have the latest configuration. |
+| The store's test cluster uses `faultfs.Disk` | As strict: a crash still keeps only synced data. |
+| The comparison test names two systems, and refuses another workload on etcd | As strict: `boards` now runs on etcd and PostgreSQL, and `peers` tests that. |
+| The credentials test counts 18 files instead of 16 | As strict: the two are `agent.crt` and `agent.key`, whose modes are checked too. |
+| The membership tests send at most 16 calls at a time, and ignore those not sent | The assertion is as strict: such calls were not counted before either. The load during a stall is lighter. With two replicas paused for 35 s, `TestRollingRestartFailsNoTransaction` fails. Its timeout is 30 s, so it says nothing about shorter stalls. |
+| Their load runs in rounds of 5 s instead of 8 s; the crash tests have three times the data | As strict, and stricter: rounds repeat until the scenario ends, and moves last longer. |
+| Their partition begins on the controller's node | As strict: the same links are blocked in both directions. |
+| The test of a dead target no longer waits for `IsDead` | As strict: `wait-balanced` cannot succeed before that. |
+| Only the last simulated snapshot reader retries after the faults | Accepted. A shard has at most four pins, so progress of all readers is not promised. Every page is still checked. |
+| The backup test across kills waits for votes, and skips a lost snapshot | Waiting is right. **Skipping is looser:** S6 permits the loss, but the test passes if a single backup outlasts a kill. `TestShardRangesShareOneSnapshotAcrossTakeovers` permits no loss. The test also needs one such backup within 12 s of load, which is a speed assumption. |
+| The audit's test sets `BulkPercent`; the gossip test adds 2,000 shards; the simulator requires pins to vanish | The same mix; stricter; stricter. |
+
+All other edits follow a renamed function or a changed message, or only add cases. The first versions of the simulated readers, the
+kill test and the peers test were never committed, so I judged the committed ones.
+
+Two tests of `internal/node` had timed out on an overloaded machine. Their Prepare got one reply timeout of 200 ms, and a late reply
+was discarded. With 0.1 ms both failed as reported. Prepare is now retransmitted, and the package passes with 0.1 ms.
+`TestAbandonedBackupExpiresAndLeavesNothing` still assumes that ten commits fit in a lease of 8 s.
+
+## Defects, each with a test that failed first
+
+1. `node remove 1 2` on four nodes ended with exit code 2, after it had started to remove node 1. All IDs are now checked first.
+2. An import could not skip a batch whose existing items exceeded 64 MiB, and `--resume` failed in the same way. The read is now halved.
+3. The TypeScript client ignored a misspelled `startAfter`, so a loop got the first page forever. Without `fieldRange` it read the whole item.
+4. It also quoted the password of a refused URL.
+
+The remote store across moves and the monitoring handler of `jubileeagent` had no test. Both passed their new one.
+
+Wrong guesses: that a stream which ends for a retired API token would make the TypeScript client report a started commit as not
+committed (the coordinator sends every started call's result first), and that the largest item could not be restored. An item of
+8 MiB with 100,000 names, each a field and a counter, was restored and imported. That test took 36 s under `-race`, so I did not keep it.
+
+## Design
+
+| Question | Result |
+|---|---|
+| Imports | Only the store and the protocol had `depguard` rules. Four more now cover the library's dependencies, the adapters, the servers and the checker. Each rule reported a planted import. |
+| Logic that stood several times | A sleep, a retry loop and a blocking store call are now `internal/wait`. Five builds of the executable are `internal/testbinary`. The checks of flags are in one file. |
+| Dead code | `deadcode -test ./...` reported only the untested handler above. |
+| Size | No function exceeds 65 lines. One test file has 523 lines; no other source file exceeds 500. |
+| Files | Three files of one function were merged. `transport.SetNodes` no longer starts a goroutine on its first call. |
+
+Left as they are:
+
+- `internal/backup` imports the checker, for `verify-backup --history-file`. It is one file, and the executable links both anyway.
+- Three packages replace a file atomically in their own way: with a lock and resumption, as a staged set, and without a directory sync.
+- `node add` accepts control characters in a zone, which break the table of `status`.
+- Some methods have a name of one word, such as `advance` and `validate`. Most implement an interface of the protocol's state machines.
