@@ -113,12 +113,13 @@ Two tests of `internal/node` had timed out on an overloaded machine. Their Prepa
 was discarded. With 0.1 ms both failed as reported. Prepare is now retransmitted, and the package passes with 0.1 ms.
 `TestAbandonedBackupExpiresAndLeavesNothing` still assumes that ten commits fit in a lease of 8 s.
 
-## Defects, each with a test that failed first
+## Defects, each with a regression test
 
 1. `node remove 1 2` on four nodes ended with exit code 2, after it had started to remove node 1. All IDs are now checked first.
 2. An import could not skip a batch whose existing items exceeded 64 MiB, and `--resume` failed in the same way. The read is now halved.
 3. The TypeScript client ignored a misspelled `startAfter`, so a loop got the first page forever. Without `fieldRange` it read the whole item.
 4. It also quoted the password of a refused URL.
+5. `node add` accepted control characters in a zone, which broke the table of `status`. I saw this on a running cluster.
 
 The remote store across moves and the monitoring handler of `jubileeagent` had no test. Both passed their new one.
 
@@ -140,5 +141,4 @@ Left as they are:
 
 - `internal/backup` imports the checker, for `verify-backup --history-file`. It is one file, and the executable links both anyway.
 - Three packages replace a file atomically in their own way: with a lock and resumption, as a staged set, and without a directory sync.
-- `node add` accepts control characters in a zone, which break the table of `status`.
 - Some methods have a name of one word, such as `advance` and `validate`. Most implement an interface of the protocol's state machines.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,6 +53,8 @@ func addNode(table *topologypb.Table, request *topologypb.Change_AddNode) error 
 	switch existing := topology.FindNode(table, added.Id); {
 	case replacedID == added.Id && replacedID != 0:
 		return fmt.Errorf("node %d cannot replace itself: to replace its disk, restart it with an empty directory", replacedID)
+	case strings.ContainsFunc(requested.GetZone(), unicode.IsControl):
+		return fmt.Errorf("zone %.300q has a control character", added.Zone)
 	case existing == nil:
 		table.Nodes = append(table.Nodes, added)
 		slices.SortFunc(table.Nodes, func(a, b *topologypb.Node) int { return cmp.Compare(a.Id, b.Id) })

@@ -25,6 +25,7 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 		"node 4 was removed":                       newStateChange(4, topologypb.Node_ACTIVE),
 		"id 4 belongs to a removed node":           newAddition(4, "", 0),
 		`node 1 exists, with address "node1:1"`:    newAddition(1, "other", 0),
+		`zone "a\n" has a control character`:       newAddition(5, "a\n", 0),
 		"node 1 cannot replace itself":             newAddition(1, "", 1),
 		"has no node with id 8":                    newAddition(5, "", 8),
 		"node id 65536 is outside the range":       newAddition(1<<16, "", 0),
