@@ -1,32 +1,46 @@
 #!/usr/bin/env bash
 # Measures import, export, backup and restore, each case on a new cluster of 6 nodes and 30 shards.
 # Usage: benchmarks/backup.sh JUBILEE_BINARY CASE... It needs jq.
-#   commits                        the closed-loop rate of commits of one key, and of 5 keys
-#   rates                          the rates of the four commands without a limit
-#   none, import, export, backup   the latency of boards while that command runs with its default flags
+#   commits                                 the closed-loop rate of commits of one key, and of 5 keys
+#   rates                                   the rates of the four commands on a cluster with no other load
+#   none, import, export, backup, restore   the latency of boards while that command runs
+# Every command has its default flags. The restore goes into a second cluster, on the last quarter of the cores.
 set -euo pipefail
 binary=$1
 shift
-item_count=${ITEMS:-1000000} directory=$(mktemp -d) up_pid=
-stop_cluster() { [ -z "$up_pid" ] || { kill "$up_pid"; wait "$up_pid" || true; }; up_pid=; rm -rf "$directory/data"; }
-trap 'stop_cluster; rm -rf "$directory"' EXIT
-unlimited=(--rate-per-shard 0 --concurrency 64 --batch-size "${BATCH_SIZE:-999}")
+item_count=${ITEMS:-3000000} directory=$(mktemp -d) up_pids=()
+stop_clusters() {
+  [ ${#up_pids[@]} = 0 ] || { kill "${up_pids[@]}"; wait "${up_pids[@]}" || true; }
+  up_pids=()
+  rm -rf "$directory/data" "$directory/target"
+}
+trap 'stop_clusters; rm -rf "$directory"' EXIT
+target_cores=$(($(nproc) * 3 / 4))-$(($(nproc) - 1))
 export JUBILEE_CONFIG=$directory/data/cluster.yaml JUBILEE_JSON=true JUBILEE_LOG_LEVEL=warn
 
+# start_cluster NAME SHARD_COUNT [WRAPPER...]
 start_cluster() {
-  stop_cluster
   : >"$directory/up.json"
-  "$binary" up --data-dir "$directory/data" --storage-nodes 6 --shards "$1" --coordinators 0 --base-port 0 >"$directory/up.json" &
-  up_pid=$!
-  until [ -s "$directory/up.json" ]; do kill -0 "$up_pid"; sleep 0.1; done
+  "${@:3}" "$binary" up --data-dir "$directory/$1" --storage-nodes 6 --shards "$2" --coordinators 0 --base-port 0 >"$directory/up.json" &
+  up_pids+=($!)
+  until [ -s "$directory/up.json" ]; do kill -0 "${up_pids[-1]}"; sleep 0.1; done
 }
 
-# print_rate COMMAND PATH [FLAG...]
+# print_rate COMMAND PATH [WRAPPER...]
 print_rate() {
-  "$binary" "$@" | jq -r --arg name "$1" '"\($name): \(.item_count / .elapsed_seconds | round) items/s for \(.elapsed_seconds * 10 | round / 10) s"'
+  "${@:3}" "$binary" "$1" "$2" | jq -r --arg name "$1" '"\($name): \(.item_count / .elapsed_seconds | round) items/s for \(.elapsed_seconds * 10 | round / 10) s"'
 }
 
 measure_latency() {
+  if [ "$1" = restore ]; then
+    head -n 1000000 "$directory/items.jsonl" >"$directory/restored.jsonl"
+    start_cluster target 24
+    "$binary" import --config "$directory/target/cluster.yaml" "$directory/restored.jsonl" >/dev/null
+    "$binary" backup --config "$directory/target/cluster.yaml" "$directory/output" >/dev/null
+    stop_clusters
+    start_cluster data 30
+    start_cluster target 24 taskset -c "$target_cores"
+  fi
   : >"$directory/bench.log"
   "$binary" bench --config "$JUBILEE_CONFIG" --workload boards --keys 200000 --rate "${RATE:-25000}" --warmup 2s --duration 10s >"$directory/bench.json" 2>"$directory/bench.log" &
   local bench_pid=$!
@@ -35,6 +49,7 @@ measure_latency() {
   case $1 in
     import) head -n 270000 "$directory/items.jsonl" >"$directory/output" && print_rate import "$directory/output" ;;
     export | backup) print_rate "$1" "$directory/output" ;;
+    restore) JUBILEE_CONFIG=$directory/target/cluster.yaml print_rate restore "$directory/output" taskset -c "$target_cores" ;;
   esac
   wait "$bench_pid"
   jq -r --arg name "$1" '"boards with \($name): commit p99 \(.commit_p99_ms) ms, read p99 \(.read_p99_ms) ms, failed \(.failed)"' "$directory/bench.json"
@@ -43,7 +58,8 @@ measure_latency() {
 awk -v count="$item_count" 'BEGIN { for (i = 0; i < count; i++) printf "{\"key\":\"item/%d\",\"value\":\"%0100d\"}\n", i, i }' >"$directory/items.jsonl"
 for case in "$@"; do
   rm -rf "$directory/output"
-  start_cluster 30
+  stop_clusters
+  start_cluster data 30
   case $case in
     commits)
       for shape in commits:1 commits:5 peer-write:1; do
@@ -52,13 +68,14 @@ for case in "$@"; do
           jq -r --arg name "$workload" --argjson width "$width" '"\($name) with \($width) keys: \(.closed_loops[0].commits_per_second * $width | round) keys/s"'
       done ;;
     rates)
-      print_rate import "$directory/items.jsonl" "${unlimited[@]}"
-      print_rate export "$directory/output" "${unlimited[@]}"
+      print_rate import "$directory/items.jsonl"
+      print_rate export "$directory/output"
       rm "$directory/output"
-      print_rate backup "$directory/output" "${unlimited[@]}"
-      start_cluster 24
-      print_rate restore "$directory/output" "${unlimited[@]}" ;;
-    none | import | export | backup) measure_latency "$case" ;;
+      print_rate backup "$directory/output"
+      stop_clusters
+      start_cluster data 24
+      print_rate restore "$directory/output" ;;
+    none | import | export | backup | restore) measure_latency "$case" ;;
     *) echo "case $case is unknown" >&2; exit 2 ;;
   esac
 done

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/backup"
 	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/history"
@@ -48,7 +47,7 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	options, err := c.getSnapshotOptions(env, shards.Last-shards.First+1)
+	options, err := c.getSnapshotOptions(env, config, shards.Last-shards.First+1)
 	if err != nil {
 		return err
 	}
@@ -73,19 +72,20 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return classifyTransferError(err)
 	}
+	c.traffic.IsRestore = true
 	cluster, config, err := c.connectAsAdmin()
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	options, err := c.getOptions(env, config.ShardCount)
+	options, err := c.getOptions(env, config, config.ShardCount)
 	if err != nil {
 		return err
 	}
 	defer heap.ReserveHeadroom(loadHeadroomBytes)()
-	client, err := jubilee.Open(c.Config, jubilee.Options{})
+	client, err := c.connectAsClient(config)
 	if err != nil {
-		return withExitCode(exitUsage, err)
+		return err
 	}
 	defer client.Close()
 	result, err := cluster.Restore(ctx, client, source, options)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/backup"
 	"jubilee.example/jubilee/internal/heap"
 )
@@ -26,12 +25,16 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, errors.New("import reads its input twice, so it needs a file instead of standard input"))
 	}
 	defer heap.ReserveHeadroom(loadHeadroomBytes)()
-	client, err := jubilee.Open(c.Config, jubilee.Options{})
+	config, err := c.loadConfig()
 	if err != nil {
-		return withExitCode(exitUsage, err)
+		return err
+	}
+	client, err := c.connectAsClient(config)
+	if err != nil {
+		return err
 	}
 	defer client.Close()
-	options, err := c.getOptions(env, client.GetShardCount())
+	options, err := c.getOptions(env, config, config.ShardCount)
 	if err != nil {
 		return err
 	}
@@ -59,7 +62,7 @@ func (c *exportCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	defer cluster.Close()
-	options, err := c.getSnapshotOptions(env, config.ShardCount)
+	options, err := c.getSnapshotOptions(env, config, config.ShardCount)
 	if err != nil {
 		return err
 	}

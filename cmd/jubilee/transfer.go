@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"time"
 
+	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/backup"
 	"jubilee.example/jubilee/internal/router"
 	"jubilee.example/jubilee/internal/topology"
 )
 
 const (
-	maxLease = 7 * 24 * time.Hour
+	defaultRatePerShard = 1000
+	maxLease            = 7 * 24 * time.Hour
 	// loadHeadroomBytes keeps the small heap of an import or restore from being collected constantly.
 	loadHeadroomBytes = 128 << 20
 )
@@ -20,20 +22,30 @@ const (
 type transferFlags struct {
 	configFlag
 	Resume       bool          `help:"Continue an interrupted run."`
-	RatePerShard int           `default:"1000" placeholder:"N" help:"Items per second and shard, counting each KiB of larger items as one. 0 removes the limit (default: ${default})."`
-	Concurrency  int           `default:"32" help:"Pages or batches in progress."`
-	BatchSize    int           `default:"250" help:"Items in a page or batch, at most 999."`
+	RatePerShard *int          `placeholder:"N" help:"Items per second and shard, counting each KiB of larger items as one. 0 removes the limit (default: 1000, but no limit while no other client uses the bundled store)."`
+	Concurrency  int           `default:"64" help:"Pages or batches in progress."`
+	BatchSize    int           `default:"999" help:"Most items in a page or batch, up to 999."`
 	Timeout      time.Duration `default:"2m" help:"Longest wait for one shard."`
+
+	traffic backup.Traffic
 }
 
-// getOptions returns the options of a run on shardCount shards.
-func (f *transferFlags) getOptions(env *environment, shardCount int) (backup.Options, error) {
+// getOptions returns the options of a run on shardCount of the shards of config.
+func (f *transferFlags) getOptions(env *environment, config *topology.Config, shardCount int) (backup.Options, error) {
+	ratePerShard := defaultRatePerShard
+	var isClusterIdle func() bool
+	if f.RatePerShard != nil {
+		ratePerShard = *f.RatePerShard
+	} else if config.Store == nil { // Agents do not see the other users of an external store.
+		isClusterIdle = f.traffic.IsClusterIdle
+	}
 	err := errors.Join(
-		checkFlagRange("rate-per-shard", f.RatePerShard, 0, 10_000_000), checkFlagRange("concurrency", f.Concurrency, 1, 1024),
+		checkFlagRange("rate-per-shard", ratePerShard, 0, 10_000_000), checkFlagRange("concurrency", f.Concurrency, 1, 1024),
 		checkFlagRange("batch-size", f.BatchSize, 1, backup.MaxBatchSize), checkFlagMinimum("timeout", &f.Timeout, time.Millisecond),
 	)
 	return backup.Options{
-		Resume: f.Resume, Rate: f.RatePerShard * shardCount, Concurrency: f.Concurrency, BatchSize: f.BatchSize, Timeout: f.Timeout, Logger: env.Logger,
+		Resume: f.Resume, Rate: ratePerShard * shardCount, IsClusterIdle: isClusterIdle,
+		Concurrency: f.Concurrency, BatchSize: f.BatchSize, Timeout: f.Timeout, Logger: env.Logger,
 	}, withExitCode(exitUsage, err)
 }
 
@@ -43,8 +55,8 @@ type snapshotFlags struct {
 	Lease time.Duration `default:"10m" help:"How long the cluster keeps the snapshot of an interrupted run for --resume."`
 }
 
-func (f *snapshotFlags) getSnapshotOptions(env *environment, shardCount int) (backup.SnapshotOptions, error) {
-	options, err := f.getOptions(env, shardCount)
+func (f *snapshotFlags) getSnapshotOptions(env *environment, config *topology.Config, shardCount int) (backup.SnapshotOptions, error) {
+	options, err := f.getOptions(env, config, shardCount)
 	if err == nil {
 		err = withExitCode(exitUsage, checkFlagRange("lease", f.Lease, 10*time.Second, maxLease))
 	}
@@ -57,10 +69,18 @@ func (f *transferFlags) connectAsAdmin() (*backup.Cluster, *topology.Config, err
 	if err != nil {
 		return nil, nil, err
 	}
-	cluster, err := backup.Connect(config.ClusterID, config.ShardCount, func(receiver router.Receiver) (router.Router, error) {
+	cluster, err := backup.Connect(config.ClusterID, config.ShardCount, f.traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) {
 		return router.NewAdminClient(config, receiver, nil)
-	})
+	}))
 	return cluster, config, withExitCode(exitUsage, err)
+}
+
+// connectAsClient loads the client certificate. The caller closes the Client.
+func (f *transferFlags) connectAsClient(config *topology.Config) (*jubilee.Client, error) {
+	client, err := backup.OpenClient(config.ShardCount, f.traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) {
+		return router.NewClient(config, receiver, nil)
+	}))
+	return client, withExitCode(exitUsage, err)
 }
 
 // classifyTransferError gives err its exit code, and says what to do next.

@@ -56,7 +56,10 @@ func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 
 // copyShard returns a copy that shares the immutable Settled and SnapshotPins.
 func copyShard(shard *record.Shard) *record.Shard {
-	return &record.Shard{Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, Settled: shard.Settled, SnapshotPins: shard.SnapshotPins}
+	return &record.Shard{
+		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, Settled: shard.Settled,
+		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring,
+	}
 }
 
 func (a *Agent) getEpoch() uint64 { return a.storedShard.GetEpoch() }

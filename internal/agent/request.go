@@ -33,14 +33,20 @@ type request struct {
 	blockingKey   string
 	blockingShard int
 	// hasWaited reports that the request waited for a conflicting transaction.
-	hasWaited bool
+	hasWaited    bool
+	isBackground bool
 }
+
+// foregroundWindow is how long after a foreground request the replies to background requests report it.
+const foregroundWindow = time.Second
 
 type requestTable struct {
 	requests      map[requestKey]*request
 	requestsByAge linkedList[request]
 	pendingBytes  int
 	lastRequestAt time.Duration
+	// foregroundEndsAt is foregroundWindow after the last foreground Read or Prepare.
+	foregroundEndsAt time.Duration
 }
 
 // acceptRequest validates m and makes it runnable, or refuses it.
@@ -58,6 +64,11 @@ func (a *Agent) acceptRequest(from Address, m *message.Message) {
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_INVALID, Detail: err.Error()})
 		return
 	}
+	isDataAccess := m.GetRead() != nil || m.GetPrepare() != nil
+	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil) { // S8
+		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
+		return
+	}
 	sizeBytes := m.SizeVT()
 	if failure := a.checkCapacity(m); failure != nil {
 		a.countPath(pathOverloaded)
@@ -67,6 +78,9 @@ func (a *Agent) acceptRequest(from Address, m *message.Message) {
 	r := a.createRequest(m)
 	r.requestKey, r.agent, r.runner = key, a, r.handler
 	r.arrivedAt, r.sizeBytes, r.blockingShard = a.now, sizeBytes, a.config.Shard
+	if r.isBackground = m.TrafficClass != message.TrafficClass_FOREGROUND; isDataAccess && !r.isBackground {
+		a.foregroundEndsAt = a.now + foregroundWindow
+	}
 	a.requestsByAge.pushBack(&r.node, r)
 	a.requests[key] = r
 	a.pendingBytes += sizeBytes
@@ -128,7 +142,7 @@ func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
 // finish sends reply, which has only its body set, and ends the request.
 func (r *request) finish(reply *message.Message) {
 	a := r.agent
-	reply.HasWaited = r.hasWaited
+	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true
 	delete(a.requests, r.requestKey)

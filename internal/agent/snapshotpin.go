@@ -14,7 +14,7 @@ import (
 // maxSnapshotPins bounds the pins of a shard. Each costs one pre-image per key that is written.
 const maxSnapshotPins = 4
 
-// pinRequest implements the actions PROBE (S7), PIN (S1), RENEW and RELEASE (S6).
+// pinRequest implements the actions PROBE (S7), PIN (S1), RENEW and RELEASE (S6), BEGIN_RESTORE and END_RESTORE (S8).
 type pinRequest struct {
 	request
 	body       *message.SnapshotRequest
@@ -34,7 +34,7 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 
 func validateSnapshot(body *message.SnapshotRequest) error {
 	switch action := body.GetAction(); {
-	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_RENEW:
+	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_END_RESTORE:
 		return fmt.Errorf("snapshot action %d is unknown", action)
 	case action == message.SnapshotRequest_SCAN && (body.Limit == 0 || body.Limit > record.MaxRequestKeys):
 		return fmt.Errorf("limit %d is outside 1 to MaxRequestKeys %d", body.Limit, record.MaxRequestKeys)
@@ -57,6 +57,10 @@ func (r *pinRequest) advance() {
 	switch r.body.Action {
 	case message.SnapshotRequest_PROBE:
 		isStored = a.storedShard.IdHorizonMs >= r.body.IdHorizonMs
+	case message.SnapshotRequest_BEGIN_RESTORE:
+		isStored = a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs
+	case message.SnapshotRequest_END_RESTORE:
+		isStored = !a.storedShard.IsRestoring
 	case message.SnapshotRequest_PIN, message.SnapshotRequest_RENEW:
 		if !r.requirePin(a.proposedShard, snapshotTs) {
 			return
@@ -78,6 +82,13 @@ func (r *pinRequest) proposeChange() bool {
 	switch {
 	case body.Action == message.SnapshotRequest_RELEASE:
 		a.releasePin(body.SnapshotTs)
+	case body.Action == message.SnapshotRequest_END_RESTORE:
+		a.proposedShard.IsRestoring, a.isShardDirty = false, true
+	case body.Action == message.SnapshotRequest_BEGIN_RESTORE:
+		if body.IdHorizonMs > a.proposedShard.RestoreTimeMs { // A late duplicate must not close the shard again.
+			a.proposedShard.RestoreTimeMs, a.proposedShard.IsRestoring, a.isShardDirty = body.IdHorizonMs, true, true
+		}
+		fallthrough
 	case body.Action == message.SnapshotRequest_PROBE:
 		if body.IdHorizonMs > a.proposedShard.IdHorizonMs {
 			a.proposedShard.IdHorizonMs, a.isShardDirty = body.IdHorizonMs, true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,14 +88,51 @@ func TestRestoreSupersedesVersionsAndIDs(t *testing.T) {
 	require.Greater(t, target.commitWrites(increment.Writes...).Version, read.Items[0].Version)
 }
 
+func (c *testCluster) requireClosed() {
+	for index := range 10 {
+		key := fmt.Sprintf("key%04d", index)
+		_, err := c.client.NewSession().Read(c.t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
+		require.ErrorIs(c.t, err, jubilee.ErrShardUnavailable)
+		require.ErrorContains(c.t, err, "until `jubilee restore` completes")
+		_, err = c.client.NewSession().Commit(c.t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.DeleteKey(key)}})
+		require.ErrorIs(c.t, err, jubilee.ErrNotCommitted)
+		require.ErrorContains(c.t, err, "until `jubilee restore` completes")
+	}
+	_, err := c.ExportToStream(c.t.Context(), io.Discard, newOptions())
+	require.ErrorContains(c.t, err, "until `jubilee restore` completes")
+}
+
+func TestLateDuplicateDoesNotCloseARestoredShard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	cluster, _ := c.connectTraffic(&Traffic{IsRestore: true})
+	sendAction := func(action message.SnapshotRequest_Action) {
+		_, err := cluster.callAllShards(t.Context(), testTimeout, 0, &message.SnapshotRequest{Action: action, IdHorizonMs: 1})
+		require.NoError(t, err)
+	}
+	sendAction(message.SnapshotRequest_BEGIN_RESTORE)
+	c.requireClosed()
+	sendAction(message.SnapshotRequest_END_RESTORE)
+	sendAction(message.SnapshotRequest_BEGIN_RESTORE)
+	require.Empty(t, c.exportLines())
+}
+
 func TestResumedRestoreCompletes(t *testing.T) {
 	t.Parallel()
 	source, target, lines := startCluster(t, 3), startCluster(t, 2), generateLines(600)
 	source.importLines(lines)
 	path := source.writeBackup()
-	interruptWhen(t, func() bool { return len(target.listExistingKeys()) > 0 }, func(ctx context.Context) error {
-		return target.restoreBackup(ctx, path, newSlowOptions())
-	})
+	// A partition sends its second batch only after its first has committed.
+	isAnyCommitted := func() bool {
+		return len(target.listStoreKeys(record.DataKeyPrefix+"key")) > source.shardCount*newOptions().BatchSize
+	}
+	interruptWhen(t, isAnyCommitted, func(ctx context.Context) error { return target.restoreBackup(ctx, path, newSlowOptions()) })
+	target.requireClosed()
+	for shard := range target.shardCount {
+		target.agents.StopAgent(shard)
+		target.agents.StartAgent(shard)
+	}
+	target.requireClosed()
 	require.ErrorContains(t, target.restoreBackup(t.Context(), path, newOptions()), "--resume")
 	require.ErrorContains(t, target.restoreBackup(t.Context(), source.writeBackup(), newResumeOptions()), "no unfinished restore")
 	require.NoError(t, target.restoreBackup(t.Context(), path, newResumeOptions()))

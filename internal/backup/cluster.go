@@ -33,7 +33,7 @@ type Cluster struct {
 }
 
 // Connect returns the Cluster of the Router that connect creates, which needs the admin role.
-func Connect(clusterID string, shardCount int, connect func(router.Receiver) (router.Router, error)) (*Cluster, error) {
+func Connect(clusterID string, shardCount int, connect Connector) (*Cluster, error) {
 	c := &Cluster{id: clusterID, shardCount: shardCount}
 	var err error
 	c.router, err = connect(c)
@@ -87,6 +87,8 @@ func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard in
 		switch failure.GetReason() {
 		case message.Failure_SNAPSHOT_TOO_OLD:
 			return nil, fmt.Errorf("%w on shard %d: %s", ErrSnapshotLost, shard, failure.Detail)
+		case message.Failure_RESTORING:
+			return nil, fmt.Errorf("%w: shard %d is closed until `jubilee restore` completes", ErrInvalidInput, shard)
 		case message.Failure_INVALID:
 			return nil, fmt.Errorf("shard %d refused the request: %s", shard, failure.Detail)
 		}
@@ -102,7 +104,11 @@ func (c *Cluster) explainTimeout(shard int, timeout time.Duration, lastFailure *
 	if lastFailure.GetKey() != "" {
 		return fmt.Errorf("%w: key %q waits for shard %d", err, lastFailure.Key, lastFailure.BlockingShard)
 	}
-	if client, isClient := c.router.(*router.Client); isClient {
+	unmarked := c.router
+	if marked, isMarked := unmarked.(*markedRouter); isMarked {
+		unmarked = marked.Router
+	}
+	if client, isClient := unmarked.(*router.Client); isClient {
 		return errors.Join(err, client.GetConnectionError(shard))
 	}
 	return err

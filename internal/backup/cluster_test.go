@@ -123,9 +123,20 @@ func (c *testCluster) writeBackup() string {
 func (c *testCluster) restoreBackup(ctx context.Context, path string, options SnapshotOptions) error {
 	source, err := OpenDirectory(path)
 	if err == nil {
-		_, err = c.Restore(ctx, c.client, source, options.Options)
+		cluster, client := c.connectTraffic(&Traffic{IsRestore: true})
+		_, err = cluster.Restore(ctx, client, source, options.Options)
 	}
 	return err
+}
+
+func (c *testCluster) connectTraffic(traffic *Traffic) (*Cluster, *jubilee.Client) {
+	connect := traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) { return c.agents.Connect(receiver), nil })
+	cluster, err := Connect("test", c.shardCount, connect)
+	require.NoError(c.t, err)
+	client, err := OpenClient(c.shardCount, connect)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, client.Close()) })
+	return cluster, client
 }
 
 // listStoreKeys returns the store keys of all shards that begin with prefix, without it.

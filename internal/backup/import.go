@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -50,13 +49,11 @@ func Import(ctx context.Context, client *jubilee.Client, path string, policy Con
 }
 
 // visitItems parses the file from its start, and returns its digest.
-func (f *importFile) visitItems(ctx context.Context, visit func([]loadItem) error) (digest []byte, err error) {
+func (f *importFile) visitItems(ctx context.Context, partitioning partitioning, visit func(*lineGroup) error) (digest []byte, err error) {
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	hash := sha256.New()
-	err = parseItems(ctx, io.TeeReader(f, hash), visit)
-	return hash.Sum(nil), err
+	return parseItems(ctx, f, partitioning, visit)
 }
 
 func (f *importFile) validateLines(ctx context.Context, options Options) (Result, error) {
@@ -67,10 +64,10 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	if !info.Mode().IsRegular() {
 		return Result{}, fmt.Errorf("%w: %s is not a regular file; an import reads its input twice", ErrInvalidInput, f.Name())
 	}
-	meter := startMeter("validate", options)
+	meter := startMeter("validate", Options{Logger: options.Logger})
 	meter.totalSteps.Store(info.Size())
-	f.digest, err = f.visitItems(ctx, func(items []loadItem) error {
-		meter.countItems(len(items), int(sumBytes(items)))
+	f.digest, err = f.visitItems(ctx, partitioning{}, func(group *lineGroup) error {
+		meter.countItems(group.itemCount, int(group.byteCount))
 		offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
 		meter.completedSteps.Store(offset)
 		return nil
@@ -78,35 +75,36 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	return meter.finishRun(), err
 }
 
-// getImportPartitionCount returns a count with which the keys of a partition are on one shard, or on few.
-func getImportPartitionCount(shardCount int) int {
+// partitioning assigns keys to partitions, so that those of a partition are on one shard, or on few.
+type partitioning struct{ shardCount, partitionCount int }
+
+func newPartitioning(shardCount int) partitioning {
 	if shardCount > importPartitionCount {
-		return importPartitionCount
+		return partitioning{shardCount, importPartitionCount}
 	}
-	return importPartitionCount / shardCount * shardCount
+	return partitioning{shardCount, importPartitionCount / shardCount * shardCount}
+}
+
+func (p partitioning) getPartition(key string) int {
+	return record.GetKeyShard(key, max(p.shardCount, p.partitionCount)) % p.partitionCount
 }
 
 // loadLines distributes the items over the partitions by key, so that the lines of one key apply in order.
 func (l *loader) loadLines(ctx context.Context, input *importFile) error {
-	shardCount := l.client.GetShardCount()
-	queues := make([]chan []loadItem, getImportPartitionCount(shardCount))
+	partitioning := newPartitioning(l.client.GetShardCount())
+	queues := make([]chan []*loadItem, partitioning.partitionCount)
 	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range queues {
-		queues[index] = make(chan []loadItem, queuedGroupCount)
+		queues[index] = make(chan []*loadItem, queuedGroupCount)
 		group.Go(func() error { return l.newPartition(index, "line").consumeItems(ctx, queues[index], queuedBytes) })
 	}
 	group.Go(func() error {
-		digest, err := input.visitItems(ctx, func(items []loadItem) error {
-			shares := make([][]loadItem, len(queues))
-			for _, item := range items {
-				index := record.GetKeyShard(item.Key, max(shardCount, len(queues))) % len(queues)
-				shares[index] = append(shares[index], item)
-			}
-			if err := queuedBytes.Acquire(ctx, sumBytes(items)); err != nil {
+		digest, err := input.visitItems(ctx, partitioning, func(lines *lineGroup) error {
+			if err := queuedBytes.Acquire(ctx, lines.byteCount); err != nil {
 				return err
 			}
-			for index, share := range shares {
+			for index, share := range lines.shares {
 				if len(share) == 0 {
 					continue
 				}
@@ -129,7 +127,7 @@ func (l *loader) loadLines(ctx context.Context, input *importFile) error {
 	return group.Wait()
 }
 
-func (p *partition) consumeItems(ctx context.Context, queue <-chan []loadItem, queuedBytes *semaphore.Weighted) error {
+func (p *partition) consumeItems(ctx context.Context, queue <-chan []*loadItem, queuedBytes *semaphore.Weighted) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -148,7 +146,7 @@ func (p *partition) consumeItems(ctx context.Context, queue <-chan []loadItem, q
 	}
 }
 
-func sumBytes(items []loadItem) (byteCount int64) {
+func sumBytes(items []*loadItem) (byteCount int64) {
 	for index := range items {
 		byteCount += int64(items[index].byteCount)
 	}

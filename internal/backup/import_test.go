@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
@@ -85,8 +86,8 @@ func TestParallelParserKeepsTheOrderOfLines(t *testing.T) {
 	t.Parallel()
 	const lineCount = 20_000
 	lines, expected := strings.Repeat(`{"key":"a","value":"`+strings.Repeat("v", 200)+`"}`+"\n", lineCount), int64(0)
-	err := parseItems(t.Context(), strings.NewReader(lines+"{\n"+lines+"{\n"), func(items []loadItem) error {
-		for _, item := range items {
+	_, err := parseItems(t.Context(), strings.NewReader(lines+"{\n"+lines+"{\n"), partitioning{1, 1}, func(group *lineGroup) error {
+		for _, item := range group.shares[0] {
 			if expected++; item.position != expected {
 				return fmt.Errorf("position is %d, expected %d", item.position, expected)
 			}
@@ -95,6 +96,27 @@ func TestParallelParserKeepsTheOrderOfLines(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "line 20001: ")
 	require.Greater(t, expected, int64(lineCount/2))
+}
+
+func TestParserHandlesLinesAtGroupBoundaries(t *testing.T) {
+	t.Parallel()
+	const frame = `{"key":"a","value":"b"}`
+	for _, lineBytes := range []int{groupBytes - 2, groupBytes - 1, groupBytes, 3 * groupBytes, maxLineBytes} {
+		var positions []int64
+		content := "\n" + frame + strings.Repeat(" ", lineBytes-len(frame)) + "\n\n" + frame
+		_, err := parseItems(t.Context(), strings.NewReader(content), partitioning{1, 1}, func(group *lineGroup) error {
+			for _, item := range group.shares[0] {
+				positions = append(positions, item.position)
+			}
+			return nil
+		})
+		if lineBytes == maxLineBytes {
+			require.ErrorContains(t, err, "line 2 exceeds the limit")
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, []int64{2, 4}, positions, "lineBytes %d", lineBytes)
+	}
 }
 
 func TestImportOverwritesOnlyOnRequest(t *testing.T) {
@@ -221,9 +243,9 @@ func TestLinesRoundTripAnyBytes(t *testing.T) {
 func FuzzParseLines(f *testing.F) {
 	f.Add(sampleLines)
 	f.Fuzz(func(t *testing.T, content string) {
-		_ = readLines(strings.NewReader(content), func(_ int64, line []byte) error {
-			if write, err := parseLine(line); err == nil {
-				require.Equal(t, record.Operation_PUT, write.Kind)
+		_, _ = parseItems(t.Context(), strings.NewReader(content), partitioning{1, 1}, func(group *lineGroup) error {
+			for _, item := range group.shares[0] {
+				assert.Equal(t, record.Operation_PUT, item.Kind)
 			}
 			return nil
 		})

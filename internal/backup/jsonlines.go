@@ -1,21 +1,16 @@
 package backup
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/record"
@@ -105,25 +100,6 @@ func setElement[Value any](elements *map[string]Value, name string, value Value)
 	(*elements)[name] = value
 }
 
-// readLines passes each line that is not blank to visit, which must not retain it. A byte order
-// mark selects UTF-16.
-func readLines(input io.Reader, visit func(lineNumber int64, line []byte) error) error {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(make([]byte, 1<<20), maxLineBytes)
-	lineNumber := int64(1)
-	for ; scanner.Scan(); lineNumber++ {
-		if line := bytes.TrimSpace(scanner.Bytes()); len(line) > 0 {
-			if err := visit(lineNumber, line); err != nil {
-				return err
-			}
-		}
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("%w: line %d exceeds the limit of %d bytes", ErrInvalidInput, lineNumber, maxLineBytes)
-	}
-	return scanner.Err()
-}
-
 // parseLine returns the put of one line. Its errors contain no value.
 func parseLine(line []byte) (jubilee.Write, error) {
 	if line[0] != '{' {
@@ -145,8 +121,8 @@ func parseLine(line []byte) (jubilee.Write, error) {
 	case value == nil && item.Fields == nil && fields == nil && item.Counters == nil:
 		return jubilee.Write{}, errors.New(`the item has no value, fields or counters; an empty item has "value":""`)
 	}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if _, isText := item.Fields[name]; isText || fields[name] == nil {
+	for name, field := range fields {
+		if _, isText := item.Fields[name]; isText || field == nil {
 			return jubilee.Write{}, fmt.Errorf("field %.100q of fields_base64 is null, or is also in fields", name)
 		}
 	}

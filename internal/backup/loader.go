@@ -54,6 +54,7 @@ type loader struct {
 	progressKey string
 	// commitSlots bounds the batches in progress.
 	commitSlots *semaphore.Weighted
+	batchSizer  *batchSizer
 	// startPositions holds the fields of the progress item when the run began.
 	startPositions map[string][]byte
 }
@@ -67,7 +68,7 @@ type loadItem struct {
 // newLoader returns the loader of the input that has digest.
 func newLoader(client *jubilee.Client, operation string, digest []byte, policy ConflictPolicy, options Options) *loader {
 	return &loader{
-		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options),
+		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options), batchSizer: newBatchSizer(options.BatchSize),
 		progressKey: fmt.Sprintf("%s%s/%x", progressKeyPrefix, operation, digest), commitSlots: semaphore.NewWeighted(int64(options.Concurrency)),
 	}
 }
@@ -166,9 +167,11 @@ type partition struct {
 	positionName string
 	// position is that of the last item that is known to be applied, or 0.
 	position  int64
-	batch     []loadItem
+	batch     []*loadItem
 	batchKeys map[string]bool
 	byteCount int
+	// batchSize is the number of items at which batch is full.
+	batchSize int
 }
 
 func (l *loader) newPartition(index int, positionName string) *partition {
@@ -184,16 +187,21 @@ func parsePosition(field []byte) int64 {
 }
 
 // addItem first commits the batch if item does not fit. It ignores an item that is already applied.
-func (p *partition) addItem(ctx context.Context, item loadItem) error {
-	if len(p.batch) == p.options.BatchSize || p.byteCount+item.byteCount > maxBatchBytes || p.batchKeys[item.Key] {
+func (p *partition) addItem(ctx context.Context, item *loadItem) error {
+	if len(p.batch) == p.batchSize || p.byteCount+item.byteCount > maxBatchBytes || p.batchKeys[item.Key] {
 		if err := p.commitBatch(ctx); err != nil {
 			return err
 		}
 	}
-	if p.meter.completedSteps.Add(1); item.position > p.position {
-		p.batch, p.batchKeys[item.Key] = append(p.batch, item), true
-		p.byteCount += item.byteCount
+	if item.position <= p.position {
+		p.meter.completedSteps.Add(1)
+		return nil
 	}
+	if len(p.batch) == 0 {
+		p.batchSize = min(p.meter.getBatchSize(), p.batchSizer.getSize())
+	}
+	p.batch, p.batchKeys[item.Key] = append(p.batch, item), true
+	p.byteCount += item.byteCount
 	return nil
 }
 
@@ -209,10 +217,12 @@ func (p *partition) commitBatch(ctx context.Context) error {
 	}
 	defer p.commitSlots.Release(1)
 	for firstPosition, endPosition := p.batch[0].position, p.batch[len(p.batch)-1].position; p.position < endPosition; {
+		startTime := time.Now()
 		err := p.commitRequest(ctx, p.buildRequest(endPosition))
 		switch {
 		case err == nil:
 			p.position = endPosition
+			p.batchSizer.addLatency(time.Since(startTime))
 		case errors.Is(err, jubilee.ErrConditionFailed):
 			err = p.reconcileBatch(ctx)
 		default:
@@ -223,16 +233,17 @@ func (p *partition) commitBatch(ctx context.Context) error {
 		}
 	}
 	p.meter.countItems(len(p.batchKeys), p.byteCount)
+	p.meter.completedSteps.Add(int64(len(p.batchKeys)))
 	p.batch, p.byteCount = nil, 0
 	clear(p.batchKeys)
 	return nil
 }
 
 func (p *partition) buildRequest(endPosition int64) jubilee.CommitRequest {
-	request := jubilee.CommitRequest{Conditions: []jubilee.Condition{
+	request := jubilee.CommitRequest{Conditions: make([]jubilee.Condition, 0, len(p.batch)+2), Writes: make([]jubilee.Write, 0, len(p.batch)+1)}
+	request.Conditions = append(request.Conditions,
 		jubilee.RequireFieldExists(p.progressKey, startedField),
-		jubilee.RequireFieldEquals(p.progressKey, p.field, strconv.AppendInt(nil, p.position, 10)),
-	}}
+		jubilee.RequireFieldEquals(p.progressKey, p.field, strconv.AppendInt(nil, p.position, 10)))
 	if p.position == 0 {
 		request.Conditions[1] = jubilee.RequireFieldAbsent(p.progressKey, p.field)
 	}
@@ -260,7 +271,7 @@ func (p *partition) reconcileBatch(ctx context.Context) error {
 		return errors.New("another process has finished loading this input")
 	}
 	p.position = parsePosition(stored[0].Fields[p.field])
-	var remaining []loadItem
+	var remaining []*loadItem
 	for index, item := range p.batch {
 		switch existing := stored[index+1]; {
 		case item.position <= p.position:

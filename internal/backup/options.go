@@ -16,7 +16,9 @@ import (
 
 const (
 	// rateUnitBytes is the size that counts as one item in Options.Rate.
-	rateUnitBytes    = 1 << 10
+	rateUnitBytes = 1 << 10
+	// limitedBatchSize caps a page or batch while Options.Rate applies, since other requests queue behind it.
+	limitedBatchSize = 128
 	progressInterval = 2 * time.Second
 )
 
@@ -35,13 +37,15 @@ func markInterrupted(err error) error {
 	return fmt.Errorf("%w: %w", ErrInterrupted, err)
 }
 
-// Options holds what all four operations share. Every field except Resume and Rate must be positive.
+// Options holds what all four operations share. Every field except Resume, Rate and IsClusterIdle must be positive.
 type Options struct {
 	// Resume continues an interrupted operation, and fails if there is none.
 	Resume bool
 	// Rate limits the items per second, where each KiB of larger items counts as one. 0 means no limit.
 	Rate int
-	// Concurrency is the number of pages or batches in progress, and BatchSize their number of items.
+	// IsClusterIdle, if set, suspends Rate while it returns true.
+	IsClusterIdle func() bool
+	// Concurrency is the number of pages or batches in progress, and BatchSize their largest number of items.
 	Concurrency, BatchSize int
 	// Timeout is the longest wait for one shard or one batch.
 	Timeout time.Duration
@@ -62,6 +66,7 @@ type Result struct {
 
 // meter throttles a run and reports its progress. It is safe for concurrent use.
 type meter struct {
+	options                      Options
 	limiter                      *rate.Limiter
 	startTime                    time.Time
 	itemCount, byteCount         atomic.Int64
@@ -72,16 +77,13 @@ type meter struct {
 }
 
 func startMeter(operation string, options Options) *meter {
-	m := &meter{limiter: rate.NewLimiter(rate.Inf, options.BatchSize), startTime: time.Now()}
-	if options.Rate > 0 {
-		m.limiter.SetLimit(rate.Limit(options.Rate))
-	}
+	m := &meter{options: options, limiter: rate.NewLimiter(rate.Limit(options.Rate), min(options.BatchSize, limitedBatchSize)), startTime: time.Now()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
 		for wait.ForDuration(ctx, progressInterval) == nil {
 			options.Logger.Info("progress", "operation", operation, "item_count", m.itemCount.Load(), "byte_count", m.byteCount.Load(),
-				"percent", 100*m.completedSteps.Load()/max(m.totalSteps.Load(), 1))
+				"percent", 100*m.completedSteps.Load()/max(m.totalSteps.Load(), 1), "is_rate_limited", m.isRateLimited())
 		}
 	})
 	m.stopLogging = func() {
@@ -91,9 +93,21 @@ func startMeter(operation string, options Options) *meter {
 	return m
 }
 
+func (m *meter) isRateLimited() bool {
+	return m.options.Rate > 0 && (m.options.IsClusterIdle == nil || !m.options.IsClusterIdle())
+}
+
+// getBatchSize returns the largest number of items for the next page or batch.
+func (m *meter) getBatchSize() int {
+	if m.isRateLimited() {
+		return m.limiter.Burst()
+	}
+	return m.options.BatchSize
+}
+
 // waitForRate blocks until Options.Rate permits itemCount items of byteCount bytes.
 func (m *meter) waitForRate(ctx context.Context, itemCount, byteCount int) error {
-	for units := max(itemCount, byteCount/rateUnitBytes); units > 0; units -= m.limiter.Burst() {
+	for units := max(itemCount, byteCount/rateUnitBytes); units > 0 && m.isRateLimited(); units -= m.limiter.Burst() {
 		if err := m.limiter.WaitN(ctx, min(units, m.limiter.Burst())); err != nil {
 			return err
 		}

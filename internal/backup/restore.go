@@ -23,7 +23,8 @@ const (
 )
 
 // Restore verifies the whole of source, and then commits its items through client, which belongs to
-// the same cluster. That cluster must be empty, unless options.Resume is set.
+// the same cluster. That cluster must be empty, unless options.Resume is set. c and client need the
+// Traffic of a restore, because the cluster serves no other until the last item is committed (S8).
 func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *Directory, options Options) (Result, error) {
 	verification, err := source.Verify(ctx, options.Concurrency, options.Logger)
 	if err != nil {
@@ -37,18 +38,26 @@ func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *D
 		}
 		return c.supersedeSource(ctx, source.Snapshot, options.Timeout)
 	}, func() error {
-		return visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
-			p, position := l.newPartition(shard, getShardPath(source.path, shard)+": item"), int64(0)
-			err := source.VisitShard(ctx, shard, func(item *record.Item) error {
-				position++
-				return p.addItem(ctx, loadItem{Write: newPut(item), position: position, byteCount: item.SizeVT()})
-			})
-			if err != nil {
-				return err
-			}
-			return p.commitBatch(ctx)
+		err := visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
+			return l.loadShard(ctx, source, shard)
 		})
+		if err == nil { // Before the progress item is deleted, so that a resumption can repeat it.
+			_, err = c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE})
+		}
+		return err
 	})
+}
+
+func (l *loader) loadShard(ctx context.Context, source *Directory, shard int) error {
+	p, position := l.newPartition(shard, getShardPath(source.path, shard)+": item"), int64(0)
+	err := source.VisitShard(ctx, shard, func(item *record.Item) error {
+		position++
+		return p.addItem(ctx, &loadItem{Write: newPut(item), position: position, byteCount: item.SizeVT()})
+	})
+	if err != nil {
+		return err
+	}
+	return p.commitBatch(ctx)
 }
 
 func newPut(item *record.Item) jubilee.Write {
@@ -84,6 +93,7 @@ func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
 }
 
 // supersedeSource implements S7: no version and no transaction ID of the source is valid afterwards.
+// It also closes the shards (S8).
 func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout time.Duration) error {
 	probe := &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE}
 	highest, err := c.callAllShards(ctx, timeout, 0, probe)
@@ -103,6 +113,6 @@ func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout 
 	if clockTs > hlc.MaxValid-hlc.ConvertDuration(maxBackupAge) {
 		return fmt.Errorf("%w: timestamp %d of the backup is within two years of the limit %d", ErrInvalidInput, source.Timestamp, hlc.MaxValid)
 	}
-	_, err = c.callAllShards(ctx, timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE, IdHorizonMs: highest.ClusterTimeMs})
+	_, err = c.callAllShards(ctx, timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: highest.ClusterTimeMs})
 	return err
 }

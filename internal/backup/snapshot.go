@@ -174,7 +174,7 @@ func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(
 func (r *snapshotReader) scanShard(ctx context.Context, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
 	for hasMore := true; hasMore; {
 		page, err := r.callShard(ctx, r.options.Timeout, shard, 0, &message.SnapshotRequest{
-			Action: message.SnapshotRequest_SCAN, SnapshotTs: r.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(r.options.BatchSize),
+			Action: message.SnapshotRequest_SCAN, SnapshotTs: r.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(r.meter.getBatchSize()),
 		})
 		if err != nil {
 			return err

@@ -25,6 +25,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// TrafficClass says on whose behalf a request is sent. It is no access control.
+type TrafficClass int32
+
+const (
+	TrafficClass_FOREGROUND TrafficClass = 0
+	// An import, export or backup.
+	TrafficClass_BACKGROUND TrafficClass = 1
+	// A restore. A shard that is being restored serves no other class (S8).
+	TrafficClass_RESTORE TrafficClass = 2
+)
+
+// Enum value maps for TrafficClass.
+var (
+	TrafficClass_name = map[int32]string{
+		0: "FOREGROUND",
+		1: "BACKGROUND",
+		2: "RESTORE",
+	}
+	TrafficClass_value = map[string]int32{
+		"FOREGROUND": 0,
+		"BACKGROUND": 1,
+		"RESTORE":    2,
+	}
+)
+
+func (x TrafficClass) Enum() *TrafficClass {
+	p := new(TrafficClass)
+	*p = x
+	return p
+}
+
+func (x TrafficClass) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TrafficClass) Descriptor() protoreflect.EnumDescriptor {
+	return file_jubilee_message_v1_message_proto_enumTypes[0].Descriptor()
+}
+
+func (TrafficClass) Type() protoreflect.EnumType {
+	return &file_jubilee_message_v1_message_proto_enumTypes[0]
+}
+
+func (x TrafficClass) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TrafficClass.Descriptor instead.
+func (TrafficClass) EnumDescriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{0}
+}
+
 type KeyRead_Selection int32
 
 const (
@@ -65,11 +117,11 @@ func (x KeyRead_Selection) String() string {
 }
 
 func (KeyRead_Selection) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[0].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[1].Descriptor()
 }
 
 func (KeyRead_Selection) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[0]
+	return &file_jubilee_message_v1_message_proto_enumTypes[1]
 }
 
 func (x KeyRead_Selection) Number() protoreflect.EnumNumber {
@@ -118,11 +170,11 @@ func (x Outcome_State) String() string {
 }
 
 func (Outcome_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[1].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
 }
 
 func (Outcome_State) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[1]
+	return &file_jubilee_message_v1_message_proto_enumTypes[2]
 }
 
 func (x Outcome_State) Number() protoreflect.EnumNumber {
@@ -146,6 +198,10 @@ const (
 	SnapshotRequest_RELEASE SnapshotRequest_Action = 3
 	// PIN, but only of a snapshot that is pinned.
 	SnapshotRequest_RENEW SnapshotRequest_Action = 4
+	// PROBE, and closes the shard unless a restore with that id_horizon_ms or a later one has closed it before (S8).
+	SnapshotRequest_BEGIN_RESTORE SnapshotRequest_Action = 5
+	// Opens the shard.
+	SnapshotRequest_END_RESTORE SnapshotRequest_Action = 6
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -156,13 +212,17 @@ var (
 		2: "SCAN",
 		3: "RELEASE",
 		4: "RENEW",
+		5: "BEGIN_RESTORE",
+		6: "END_RESTORE",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
-		"PROBE":   0,
-		"PIN":     1,
-		"SCAN":    2,
-		"RELEASE": 3,
-		"RENEW":   4,
+		"PROBE":         0,
+		"PIN":           1,
+		"SCAN":          2,
+		"RELEASE":       3,
+		"RENEW":         4,
+		"BEGIN_RESTORE": 5,
+		"END_RESTORE":   6,
 	}
 )
 
@@ -177,11 +237,11 @@ func (x SnapshotRequest_Action) String() string {
 }
 
 func (SnapshotRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[3].Descriptor()
 }
 
 func (SnapshotRequest_Action) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[2]
+	return &file_jubilee_message_v1_message_proto_enumTypes[3]
 }
 
 func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
@@ -214,6 +274,8 @@ const (
 	Failure_ID_FROM_FUTURE Failure_Reason = 7
 	// Prepare: the agent learned, while it was waiting, that the attempt is decided.
 	Failure_ATTEMPT_DECIDED Failure_Reason = 8
+	// The shard is closed until a restore completes (S8). Nothing was executed.
+	Failure_RESTORING Failure_Reason = 9
 )
 
 // Enum value maps for Failure_Reason.
@@ -228,6 +290,7 @@ var (
 		6: "INVALID",
 		7: "ID_FROM_FUTURE",
 		8: "ATTEMPT_DECIDED",
+		9: "RESTORING",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -239,6 +302,7 @@ var (
 		"INVALID":            6,
 		"ID_FROM_FUTURE":     7,
 		"ATTEMPT_DECIDED":    8,
+		"RESTORING":          9,
 	}
 )
 
@@ -253,11 +317,11 @@ func (x Failure_Reason) String() string {
 }
 
 func (Failure_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[3].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[4].Descriptor()
 }
 
 func (Failure_Reason) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[3]
+	return &file_jubilee_message_v1_message_proto_enumTypes[4]
 }
 
 func (x Failure_Reason) Number() protoreflect.EnumNumber {
@@ -282,6 +346,10 @@ type Message struct {
 	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// In a reply: the request waited for a conflicting transaction, so its latency is no sign of overload.
 	HasWaited bool `protobuf:"varint,15,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
+	// In a request.
+	TrafficClass TrafficClass `protobuf:"varint,40,opt,name=traffic_class,json=trafficClass,proto3,enum=jubilee.message.v1.TrafficClass" json:"traffic_class,omitempty"`
+	// In the reply to a request that is not FOREGROUND: a FOREGROUND Read or Prepare arrived within the last second.
+	HasForegroundLoad bool `protobuf:"varint,41,opt,name=has_foreground_load,json=hasForegroundLoad,proto3" json:"has_foreground_load,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -356,6 +424,20 @@ func (x *Message) GetClock() uint64 {
 func (x *Message) GetHasWaited() bool {
 	if x != nil {
 		return x.HasWaited
+	}
+	return false
+}
+
+func (x *Message) GetTrafficClass() TrafficClass {
+	if x != nil {
+		return x.TrafficClass
+	}
+	return TrafficClass_FOREGROUND
+}
+
+func (x *Message) GetHasForegroundLoad() bool {
+	if x != nil {
+		return x.HasForegroundLoad
 	}
 	return false
 }
@@ -1783,14 +1865,16 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xaf\a\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa6\b\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"has_waited\x18\x0f \x01(\bR\thasWaited\x125\n" +
+	"has_waited\x18\x0f \x01(\bR\thasWaited\x12E\n" +
+	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12.\n" +
+	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +
@@ -1888,7 +1972,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"_\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xac\x02\n" +
+	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xd0\x02\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -1897,18 +1981,20 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vstart_after\x18\x04 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\"\n" +
-	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\">\n" +
+	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\"b\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
 	"\x04SCAN\x10\x02\x12\v\n" +
 	"\aRELEASE\x10\x03\x12\t\n" +
-	"\x05RENEW\x10\x04\"\xab\x01\n" +
+	"\x05RENEW\x10\x04\x12\x11\n" +
+	"\rBEGIN_RESTORE\x10\x05\x12\x0f\n" +
+	"\vEND_RESTORE\x10\x06\"\xab\x01\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
 	"\x05items\x18\x03 \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12(\n" +
-	"\x10next_start_after\x18\x04 \x01(\tR\x0enextStartAfter\"\x89\x03\n" +
+	"\x10next_start_after\x18\x04 \x01(\tR\x0enextStartAfter\"\x98\x03\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -1916,7 +2002,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"owner_node\x18\x03 \x01(\rR\townerNode\x12%\n" +
 	"\x0eblocking_shard\x18\x04 \x01(\rR\rblockingShard\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12&\n" +
-	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\"\xa9\x01\n" +
+	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\"\xb8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -1927,7 +2013,14 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x10SNAPSHOT_TOO_OLD\x10\x05\x12\v\n" +
 	"\aINVALID\x10\x06\x12\x12\n" +
 	"\x0eID_FROM_FUTURE\x10\a\x12\x13\n" +
-	"\x0fATTEMPT_DECIDED\x10\bB*Z(jubilee.example/jubilee/internal/messageb\x06proto3"
+	"\x0fATTEMPT_DECIDED\x10\b\x12\r\n" +
+	"\tRESTORING\x10\t*;\n" +
+	"\fTrafficClass\x12\x0e\n" +
+	"\n" +
+	"FOREGROUND\x10\x00\x12\x0e\n" +
+	"\n" +
+	"BACKGROUND\x10\x01\x12\v\n" +
+	"\aRESTORE\x10\x02B*Z(jubilee.example/jubilee/internal/messageb\x06proto3"
 
 var (
 	file_jubilee_message_v1_message_proto_rawDescOnce sync.Once
@@ -1941,77 +2034,79 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 	return file_jubilee_message_v1_message_proto_rawDescData
 }
 
-var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
-	(KeyRead_Selection)(0),      // 0: jubilee.message.v1.KeyRead.Selection
-	(Outcome_State)(0),          // 1: jubilee.message.v1.Outcome.State
-	(SnapshotRequest_Action)(0), // 2: jubilee.message.v1.SnapshotRequest.Action
-	(Failure_Reason)(0),         // 3: jubilee.message.v1.Failure.Reason
-	(*Message)(nil),             // 4: jubilee.message.v1.Message
-	(*KeyRead)(nil),             // 5: jubilee.message.v1.KeyRead
-	(*ReadRequest)(nil),         // 6: jubilee.message.v1.ReadRequest
-	(*KeyState)(nil),            // 7: jubilee.message.v1.KeyState
-	(*ReadReply)(nil),           // 8: jubilee.message.v1.ReadReply
-	(*KeyPrepare)(nil),          // 9: jubilee.message.v1.KeyPrepare
-	(*PrepareRequest)(nil),      // 10: jubilee.message.v1.PrepareRequest
-	(*FailedCondition)(nil),     // 11: jubilee.message.v1.FailedCondition
-	(*PrepareReply)(nil),        // 12: jubilee.message.v1.PrepareReply
-	(*BeginRequest)(nil),        // 13: jubilee.message.v1.BeginRequest
-	(*CommitRequest)(nil),       // 14: jubilee.message.v1.CommitRequest
-	(*StatusQuery)(nil),         // 15: jubilee.message.v1.StatusQuery
-	(*StatusRequest)(nil),       // 16: jubilee.message.v1.StatusRequest
-	(*Outcome)(nil),             // 17: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),         // 18: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),             // 19: jubilee.message.v1.Resolve
-	(*SnapshotRequest)(nil),     // 20: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 21: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 22: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 23: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 24: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 25: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 26: jubilee.record.v1.Operation
-	(*record.Item)(nil),         // 27: jubilee.record.v1.Item
+	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
+	(KeyRead_Selection)(0),      // 1: jubilee.message.v1.KeyRead.Selection
+	(Outcome_State)(0),          // 2: jubilee.message.v1.Outcome.State
+	(SnapshotRequest_Action)(0), // 3: jubilee.message.v1.SnapshotRequest.Action
+	(Failure_Reason)(0),         // 4: jubilee.message.v1.Failure.Reason
+	(*Message)(nil),             // 5: jubilee.message.v1.Message
+	(*KeyRead)(nil),             // 6: jubilee.message.v1.KeyRead
+	(*ReadRequest)(nil),         // 7: jubilee.message.v1.ReadRequest
+	(*KeyState)(nil),            // 8: jubilee.message.v1.KeyState
+	(*ReadReply)(nil),           // 9: jubilee.message.v1.ReadReply
+	(*KeyPrepare)(nil),          // 10: jubilee.message.v1.KeyPrepare
+	(*PrepareRequest)(nil),      // 11: jubilee.message.v1.PrepareRequest
+	(*FailedCondition)(nil),     // 12: jubilee.message.v1.FailedCondition
+	(*PrepareReply)(nil),        // 13: jubilee.message.v1.PrepareReply
+	(*BeginRequest)(nil),        // 14: jubilee.message.v1.BeginRequest
+	(*CommitRequest)(nil),       // 15: jubilee.message.v1.CommitRequest
+	(*StatusQuery)(nil),         // 16: jubilee.message.v1.StatusQuery
+	(*StatusRequest)(nil),       // 17: jubilee.message.v1.StatusRequest
+	(*Outcome)(nil),             // 18: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),         // 19: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),             // 20: jubilee.message.v1.Resolve
+	(*SnapshotRequest)(nil),     // 21: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 22: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 23: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 24: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 25: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 26: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 27: jubilee.record.v1.Operation
+	(*record.Item)(nil),         // 28: jubilee.record.v1.Item
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
-	6,  // 0: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
-	10, // 1: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
-	13, // 2: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
-	14, // 3: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
-	16, // 4: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
-	19, // 5: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
-	8,  // 6: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
-	12, // 7: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
-	17, // 8: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
-	18, // 9: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	22, // 10: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	20, // 11: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	21, // 12: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
-	0,  // 13: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	5,  // 14: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	23, // 15: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.record.v1.AttemptRef
-	24, // 16: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	7,  // 17: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	25, // 18: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	26, // 19: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	23, // 20: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	9,  // 21: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	11, // 22: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	23, // 23: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	23, // 24: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	23, // 25: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	15, // 26: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	1,  // 27: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	17, // 28: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	23, // 29: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	2,  // 30: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	27, // 31: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	3,  // 32: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
+	7,  // 1: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
+	11, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
+	14, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
+	15, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
+	17, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
+	20, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
+	9,  // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
+	13, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
+	18, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
+	19, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
+	23, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	21, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	22, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	1,  // 14: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	6,  // 15: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	24, // 16: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.record.v1.AttemptRef
+	25, // 17: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	8,  // 18: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	26, // 19: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	27, // 20: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	24, // 21: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	10, // 22: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	12, // 23: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	24, // 24: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	24, // 25: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	24, // 26: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 27: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	2,  // 28: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	18, // 29: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	24, // 30: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	3,  // 31: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	28, // 32: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	4,  // 33: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -2039,7 +2134,7 @@ func file_jubilee_message_v1_message_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,

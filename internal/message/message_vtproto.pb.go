@@ -60,6 +60,25 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.HasForegroundLoad {
+		i--
+		if m.HasForegroundLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.TrafficClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrafficClass))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasWaited {
 		i--
 		if m.HasWaited {
@@ -1653,6 +1672,12 @@ func (m *Message) SizeVT() (n int) {
 	if m.HasWaited {
 		n += 2
 	}
+	if m.TrafficClass != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrafficClass))
+	}
+	if m.HasForegroundLoad {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2950,6 +2975,45 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Message_SnapshotReply{SnapshotReply: v}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrafficClass", wireType)
+			}
+			m.TrafficClass = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrafficClass |= TrafficClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasForegroundLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasForegroundLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

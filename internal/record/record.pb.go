@@ -994,7 +994,10 @@ type Shard struct {
 	IdHorizonMs int64    `protobuf:"varint,4,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
 	Settled     *Settled `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	// In ascending order of snapshot_ts.
-	SnapshotPins  []*SnapshotPin `protobuf:"bytes,10,rep,name=snapshot_pins,json=snapshotPins,proto3" json:"snapshot_pins,omitempty"`
+	SnapshotPins []*SnapshotPin `protobuf:"bytes,10,rep,name=snapshot_pins,json=snapshotPins,proto3" json:"snapshot_pins,omitempty"`
+	// The id_horizon_ms of the latest restore, and whether it is incomplete (S8).
+	RestoreTimeMs int64 `protobuf:"varint,11,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
+	IsRestoring   bool  `protobuf:"varint,12,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1072,20 @@ func (x *Shard) GetSnapshotPins() []*SnapshotPin {
 		return x.SnapshotPins
 	}
 	return nil
+}
+
+func (x *Shard) GetRestoreTimeMs() int64 {
+	if x != nil {
+		return x.RestoreTimeMs
+	}
+	return 0
+}
+
+func (x *Shard) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
+	}
+	return false
 }
 
 // SnapshotPin keeps the state of every key at snapshot_ts until the clock passes expiry_ts (S1, S6).
@@ -1337,7 +1354,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"settled_ts\x18\x01 \x01(\x06R\tsettledTs\x12<\n" +
 	"\n" +
 	"exceptions\x18\x02 \x03(\v2\x1c.jubilee.record.v1.ExceptionR\n" +
-	"exceptions\"\xf1\x01\n" +
+	"exceptions\"\xbc\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -1346,7 +1363,9 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rid_horizon_ms\x18\x04 \x01(\x03R\vidHorizonMs\x124\n" +
 	"\asettled\x18\x05 \x01(\v2\x1a.jubilee.record.v1.SettledR\asettled\x12C\n" +
 	"\rsnapshot_pins\x18\n" +
-	" \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\fsnapshotPins\"K\n" +
+	" \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\fsnapshotPins\x12&\n" +
+	"\x0frestore_time_ms\x18\v \x01(\x03R\rrestoreTimeMs\x12!\n" +
+	"\fis_restoring\x18\f \x01(\bR\visRestoring\"K\n" +
 	"\vSnapshotPin\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x06R\n" +
 	"snapshotTs\x12\x1b\n" +

@@ -192,6 +192,8 @@ func (r *request) convertRefusal(failure *message.Failure) error {
 	switch failure.Reason {
 	case message.Failure_OVERLOADED:
 		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
+	case message.Failure_RESTORING:
+		return fmt.Errorf("%w: shard %d is closed until `jubilee restore` completes", ErrShardUnavailable, r.getShard())
 	case message.Failure_INVALID:
 		return newInvalidError("shard %d refused the request: %s", r.getShard(), failure.Detail)
 	}
