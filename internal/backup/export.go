@@ -34,6 +34,8 @@ type exporter struct {
 	file           *partialFile // nil if the output is a stream.
 	position       checkpoint
 	checkpointTime time.Time
+	// savedShardCount is the length of StartAfter in the last checkpoint.
+	savedShardCount int
 	// writeErr ends all writing, since the output may then hold a part of a page.
 	writeErr error
 }
@@ -126,11 +128,13 @@ func (e *exporter) copyRemainingShards(ctx context.Context) error {
 		_, isRemaining := e.position.StartAfter[shard]
 		return !isRemaining
 	})
+	e.savedShardCount = len(shards)
 	return e.copyShards(ctx, shards, func(ctx context.Context, shard int) error {
 		e.mutex.Lock()
 		startAfter := e.position.StartAfter[shard]
 		e.mutex.Unlock()
-		return e.scanShard(ctx, shard, startAfter, func(page *message.SnapshotReply) error {
+		remainingCount := 0
+		err := e.scanShard(ctx, shard, startAfter, func(page *message.SnapshotReply) error {
 			lines, err := formatLines(page.Items)
 			if err != nil {
 				return err
@@ -140,12 +144,27 @@ func (e *exporter) copyRemainingShards(ctx context.Context) error {
 			if e.writeErr == nil {
 				e.writeErr = e.writePage(shard, lines, page.NextStartAfter)
 			}
+			remainingCount = len(e.position.StartAfter)
 			return e.writeErr
 		})
+		if err != nil {
+			return err
+		}
+		return e.saveCompletedShards(remainingCount)
 	})
 }
 
-// writePage saves a checkpoint after the last page of a shard, because the shard is released next.
+// saveCompletedShards makes the checkpoint list at most remainingCount shards, which must precede the release
+// of a shard. Shards that end while a checkpoint is being saved share the next one.
+func (e *exporter) saveCompletedShards(remainingCount int) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.writeErr == nil && e.savedShardCount > remainingCount {
+		e.writeErr = e.saveCheckpoint()
+	}
+	return e.writeErr
+}
+
 func (e *exporter) writePage(shard int, lines []byte, nextStartAfter string) error {
 	if _, err := e.output.Write(lines); err != nil {
 		return err
@@ -153,7 +172,8 @@ func (e *exporter) writePage(shard int, lines []byte, nextStartAfter string) err
 	e.position.Offset += int64(len(lines))
 	if e.position.StartAfter[shard] = nextStartAfter; nextStartAfter == "" {
 		delete(e.position.StartAfter, shard)
-	} else if time.Since(e.checkpointTime) < checkpointInterval {
+	}
+	if time.Since(e.checkpointTime) < checkpointInterval {
 		return nil
 	}
 	return e.saveCheckpoint()
@@ -166,6 +186,6 @@ func (e *exporter) saveCheckpoint() error {
 	if err := e.file.Sync(); err != nil {
 		return err
 	}
-	e.checkpointTime = time.Now()
+	e.checkpointTime, e.savedShardCount = time.Now(), len(e.position.StartAfter)
 	return writeJSONFile(e.file.path+checkpointSuffix, e.position)
 }
