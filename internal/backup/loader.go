@@ -261,7 +261,9 @@ func (p *partition) buildRequest(endPosition int64) jubilee.CommitRequest {
 func (p *partition) reconcileBatch(ctx context.Context) error {
 	keys := []jubilee.KeyRead{{Key: p.progressKey, Fields: []string{p.field}}}
 	for _, item := range p.batch {
-		keys = append(keys, jubilee.KeyRead{Key: item.Key})
+		if p.policy != ConflictOverwrite {
+			keys = append(keys, jubilee.KeyRead{Key: item.Key})
+		}
 	}
 	stored, err := p.readItems(ctx, keys)
 	if err != nil {
@@ -273,9 +275,13 @@ func (p *partition) reconcileBatch(ctx context.Context) error {
 	p.position = parsePosition(stored[0].Fields[p.field])
 	var remaining []*loadItem
 	for index, item := range p.batch {
-		switch existing := stored[index+1]; {
+		var existing jubilee.Item
+		if p.policy != ConflictOverwrite {
+			existing = stored[index+1]
+		}
+		switch {
 		case item.position <= p.position:
-		case !existing.Exists || p.policy == ConflictOverwrite:
+		case !existing.Exists:
 			remaining = append(remaining, item)
 		case bytes.Equal(existing.Value, item.Value) && maps.EqualFunc(existing.Fields, item.Fields, bytes.Equal) && maps.Equal(existing.Counters, item.Counters):
 			p.meter.unchangedCount.Add(1)
