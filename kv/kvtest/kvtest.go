@@ -98,19 +98,19 @@ func (s *session) submitOperations(operations ...kv.Operation) []kv.Result {
 // mustSwap performs a CompareAndSwap that is expected to apply, and returns the new version.
 func (s *session) mustSwap(key string, expectedVersion kv.Version, value string) kv.Version {
 	result := s.submitOperations(newSwap(key, expectedVersion, value))[0]
-	s.False(result.Mismatch, "CompareAndSwap of key %q with its current version %d", key, expectedVersion)
-	s.NotZero(result.Version, "version of key %q after CompareAndSwap", key)
+	s.False(result.Mismatch, "CompareAndSwap of key %.80q with its current version %d", key, expectedVersion)
+	s.NotZero(result.Version, "version of key %.80q after CompareAndSwap", key)
 	return result.Version
 }
 
 func (s *session) mustDelete(key string, expectedVersion kv.Version) {
 	result := s.submitOperations(newDelete(key, expectedVersion))[0]
-	s.False(result.Mismatch, "CompareAndDelete of key %q with its current version %d", key, expectedVersion)
-	s.Zero(result.Version, "version of key %q after CompareAndDelete", key)
+	s.False(result.Mismatch, "CompareAndDelete of key %.80q with its current version %d", key, expectedVersion)
+	s.Zero(result.Version, "version of key %.80q after CompareAndDelete", key)
 }
 
 func (s *session) requireMismatch(operation kv.Operation) {
-	s.True(s.submitOperations(operation)[0].Mismatch, "Mismatch for key %q with wrong version %d", operation.Key, operation.ExpectedVersion)
+	s.True(s.submitOperations(operation)[0].Mismatch, "Mismatch for key %.80q with wrong version %d", operation.Key, operation.ExpectedVersion)
 }
 
 func (s *session) requireState(key string, expectedVersion kv.Version, expectedValue string) {
@@ -118,9 +118,9 @@ func (s *session) requireState(key string, expectedVersion kv.Version, expectedV
 }
 
 func (s *session) requireRead(actual kv.Result, key string, expectedVersion kv.Version, expectedValue string) {
-	s.False(actual.Mismatch, "Mismatch in a read of key %q", key)
-	s.Equal(expectedVersion, actual.Version, "version of key %q", key)
-	s.True(expectedValue == string(actual.Value), "value of key %q: expected %.64q, actual %.64q", key, expectedValue, actual.Value)
+	s.False(actual.Mismatch, "Mismatch in a read of key %.80q", key)
+	s.Equal(expectedVersion, actual.Version, "version of key %.80q", key)
+	s.True(expectedValue == string(actual.Value), "value of key %.80q: expected %.64q, actual %.64q", key, expectedValue, actual.Value)
 }
 
 func newGet(key string) kv.Operation {

@@ -32,7 +32,12 @@ func checkLargestRequests(s *session) {
 		read := s.submitOperations(newGet(operation.Key))[0]
 		s.True(bytes.Equal(operation.Value, read.Value), "Get of a value of %d bytes", len(operation.Value))
 		s.True(bytes.Equal(operation.Value, entries[index].Value), "Scan of a value of %d bytes", len(operation.Value))
-		s.mustDelete(operation.Key, results[index].Version)
+		// A batch of this size can cause an election on a slow machine. A store that then repeats it
+		// reports a mismatch although the value is stored, as kv.Result permits.
+		if !results[index].Mismatch {
+			s.Equal(results[index].Version, read.Version, "version of a value of %d bytes", len(operation.Value))
+		}
+		s.mustDelete(operation.Key, read.Version)
 	}
 
 	expected := s.createKeys(kv.MaxBatchOperations)
