@@ -65,6 +65,7 @@ func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
 		runNode(exitSuccess, "set-address", fmt.Sprint(node.ID), listener.Addr().String())
 		startProcessGroup(t, exec.Command(node.Command[0], append(node.Command[1:], "--listen-address", listener.Addr().String())...))
 		runNode(exitSuccess, "wait-stoppable", "2")
+		require.Contains(t, up.runClient(t, exitSuccess, "", "status").stdout, "3 of 3 reachable")
 		require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "hello")
 	}
 }

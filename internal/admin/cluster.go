@@ -107,16 +107,16 @@ func (c *Client) queryNodes(ctx context.Context, options *StatusOptions, onStatu
 			return c.GetPlacement(), []NodeReport{{Error: err.Error()}}
 		}
 	}
-	reportsByID := map[topology.NodeID]NodeReport{}
+	reportsByID, queriedAddresses := map[topology.NodeID]NodeReport{}, map[topology.NodeID]string{}
 	for {
 		current := c.GetPlacement()
 		var reports []NodeReport
 		var missingNodes []topology.Node
 		for _, node := range current.GetNodes() {
-			if report, isQueried := reportsByID[node.ID]; isQueried {
+			if report, isQueried := reportsByID[node.ID]; isQueried && queriedAddresses[node.ID] == node.Address {
 				reports = append(reports, report)
 			} else {
-				missingNodes = append(missingNodes, node)
+				missingNodes, queriedAddresses[node.ID] = append(missingNodes, node), node.Address
 			}
 		}
 		if len(missingNodes) == 0 {
