@@ -34,6 +34,7 @@ func runBinary(t *testing.T, expectedExitCode int, stdin string, arguments ...st
 	var stdout, stderr bytes.Buffer
 	process := exec.CommandContext(ctx, binaryPath, arguments...)
 	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	process.Env = append(process.Environ(), "XDG_CACHE_HOME="+binaryPath+"-cache") // For the session files.
 	process.Stdin, process.Stdout, process.Stderr = strings.NewReader(stdin), &stdout, &stderr
 	err := process.Run()
 	require.Equal(t, expectedExitCode, process.ProcessState.ExitCode(), "%q: %v\n%s%s", arguments, err, &stdout, &stderr)

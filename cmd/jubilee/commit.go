@@ -46,7 +46,7 @@ func (f *writeFlags) commitWrites(ctx context.Context, env *environment, writes 
 			return withExitCode(exitUsage, fmt.Errorf("--transaction-id: %w", err))
 		}
 	}
-	return f.runInSession(ctx, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
+	return f.runInSession(ctx, env, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
 		return commitAndPrint(ctx, env, session, request)
 	})
 }
@@ -108,7 +108,7 @@ func (c *commitCommand) Run(ctx context.Context, env *environment) error {
 	if err := coordinator.DecodeJSON(content, message); err != nil {
 		return withExitCode(exitUsage, fmt.Errorf("parse commit request: %w", err))
 	}
-	return c.runInSession(ctx, func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error {
+	return c.runInSession(ctx, env, func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error {
 		if message.GetTransactionId() == "" && c.GenerateID {
 			id, err := client.NewTransactionID(ctx, "")
 			if err != nil {

@@ -11,7 +11,10 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/token"
+	"jubilee.example/jubilee/internal/topology"
 )
 
 func newUUIDv7() string { return uuid.Must(uuid.NewV7()).String() }
@@ -21,6 +24,7 @@ func TestClientCommands(t *testing.T) {
 	up := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0")
 	t.Run("put get delete", func(t *testing.T) { checkPutGetDelete(t, up) })
 	t.Run("commit settle", func(t *testing.T) { checkCommitAndSettle(t, up) })
+	t.Run("one session", func(t *testing.T) { checkCommandsShareASession(t, up) })
 }
 
 func checkPutGetDelete(t *testing.T, up *upProcess) {
@@ -86,4 +90,19 @@ func checkCommitAndSettle(t *testing.T, up *upProcess) {
 		require.Empty(t, output.stdout)
 	}
 	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "count").stdout, `counter "n" = 2`)
+}
+
+// checkCommandsShareASession advances the clock of one shard by many hours. A later command on another shard must commit above it.
+func checkCommandsShareASession(t *testing.T, up *upProcess) {
+	config, err := topology.Load(up.Config)
+	require.NoError(t, err)
+	secrets, err := credentials.LoadSessionTokenKeys(config)
+	require.NoError(t, err)
+	futureToken := token.NewCodec((*secrets.GetCurrent())[0], config.ClusterID).Format(1 << 50)
+	previous := decodeObject(t, up.runClient(t, exitSuccess, "", "put", "acl", "revoked", "--json", "--session-token", futureToken).stdout)
+	for index := range 6 {
+		next := decodeObject(t, up.runClient(t, exitSuccess, "", "put", fmt.Sprint("post/", index), "confidential", "--json").stdout)
+		require.Greater(t, next["version"], previous["version"])
+		previous = next
+	}
 }

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/rogpeppe/go-internal/lockedfile"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/coordinator"
@@ -15,16 +20,20 @@ import (
 // sessionFlags are the flags of the commands that run one library call.
 type sessionFlags struct {
 	configFlag
-	SessionToken string        `placeholder:"TOKEN" help:"Session token of an earlier result, to order this call after it."`
+	SessionToken string        `placeholder:"TOKEN" help:"Session token of a result of another user or host, to order this call after it."`
 	Timeout      time.Duration `default:"10s" help:"Deadline of the call, retries included."`
 }
 
 type sessionOperation func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error
 
 // runInSession runs operation, and gives a library error its exit code and API error code.
-func (f *sessionFlags) runInSession(ctx context.Context, operation sessionOperation) error {
+func (f *sessionFlags) runInSession(ctx context.Context, env *environment, operation sessionOperation) error {
 	if err := checkFlagMinimum("timeout", &f.Timeout, time.Millisecond); err != nil {
 		return withExitCode(exitUsage, err)
+	}
+	config, err := f.loadConfig()
+	if err != nil {
+		return err
 	}
 	client, err := jubilee.Open(f.Config, jubilee.Options{})
 	if err != nil {
@@ -37,7 +46,31 @@ func (f *sessionFlags) runInSession(ctx context.Context, operation sessionOperat
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
+	readErr := mergeSessionFile(config.ClusterID, session)
+	defer func() {
+		if err := cmp.Or(readErr, mergeSessionFile(config.ClusterID, session)); err != nil {
+			env.Logger.Warn("session file unavailable: order commands with --session-token, or set XDG_CACHE_HOME", "error", err)
+		}
+	}()
 	return classifyLibraryError(operation(ctx, client, session))
+}
+
+// mergeSessionFile merges the token in the user's cache directory into session, and stores the result.
+// Successive commands thus form one session, in which a post is ordered after a revocation.
+func mergeSessionFile(clusterID string, session *jubilee.Session) error {
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(cacheDirectory, "jubilee", url.PathEscape(clusterID)+".session")
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return lockedfile.Transform(path, func(token []byte) ([]byte, error) {
+		// A token of a retired key is invalid and is replaced.
+		_ = session.MergeToken(jubilee.Token(token))
+		return []byte(session.GetToken()), nil
+	})
 }
 
 func classifyLibraryError(err error) error {

@@ -29,7 +29,7 @@ func (c *settleCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	return c.runInSession(ctx, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
+	return c.runInSession(ctx, env, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
 		queryOutcome := session.Settle
 		if c.NoAbort {
 			queryOutcome = session.GetOutcome
