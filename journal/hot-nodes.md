@@ -38,8 +38,13 @@ One run each, at 20,000/s. Figures are medians of the per-second p99 of commits.
 | The same, with keys as hot as at 160,000/s on 400 nodes | **Failed.** Two slow nodes moved all their shards to the third, which got 16,800 messages/s. |
 | With a bound on the recipient's rate, and keys as hot as at 128,000/s | The busiest node gave up four shards, and kept one with 11,800 messages/s. The median node had about 3,000. |
 
-In that last run the hot node took 2,130 list commits/s and 14,000 packets/s, and was saturated: 1.4 busy cores, and a delay of 7 to 9 ms.
-**A two-core VM of this kind does not hold 5,000 list commits/s from 66 clients.**
+In that last run the hot node was offered 2,130 list commits/s. It had 14,000 packets/s, 1.4 busy cores and a delay of 7 to 9 ms. In a
+[later ramp](scaling.md#50-nodes-with-the-fan-in-and-hot-keys-of-400), 2,500 list commits/s passed without failures, and the cluster saturated near 3,400.
+**We never reached 5,000 list commits/s on one of these VMs.**
+
+Two corrections followed. With one move per second, a stalled node stayed in the path for 9 s, so a slow node now starts all its moves at once.
+And about ten nodes gave up their leaders just after a preload, so delay now counts only under load. The next run had 18 moves instead of 54.
+Three single moves in a steady run left the per-second p99 at 100 ms.
 
 ## Oscillation
 
@@ -50,4 +55,5 @@ Slowness has no such gap, since a node recovers once it leads nothing. The hold-
 
 - A slow node keeps a hot shard, since no peer has room for it.
 - Two hot shards in one group of three leave only one node for the other thirteen. Replicas do not move by load.
+- Not tried for the hot node: status keys on other shards, which would spare it Begin and Commit; a write interval that the node requests; and relieving it of its follower replicas.
 - A slow client machine delays its own calls, and the readers of its undecided versions.

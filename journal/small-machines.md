@@ -46,11 +46,11 @@ The storage process's profile is flat: agents 30%, the Raft loop 26%, reading 17
 | Nice 10 | 550 | 42/83; 45/83 | 42/79; 43/82 | No |
 
 With the long pause, spaced syncs, the poller and deferred Resolves, both clusters held 550 transactions/s per node at 42/83 and 45/83.
-With none of them, 750/s gave 149/558. [scaling.md](scaling.md) has the runs of the released code.
+At 750/s, the code without them gave 149/558, and an early version with them 80/205. [scaling.md](scaling.md) has the runs of the released code.
 
 I expected pauses to trade latency for processor time. They lower the latency too, because the tunnel competes for the same cores.
 
-The long pause needs at most four cores and rounds above 0.67 ms. The rest needs 32 connections. So a six-node cluster on a 32-core machine runs the same code as before, by construction; that was not timed again.
+The long pause needs at most four cores and rounds above 0.67 ms. The rest needs 32 connections. So neither applies to a six-node cluster on a 32-core machine; that was not timed again.
 
 ## Acknowledgments
 
@@ -66,4 +66,4 @@ whatever `TCP_QUICKACK` says. The poller therefore reads with `MSG_PEEK`, and di
 ## What bounds the rate
 
 A transaction needs about 12 packets whatever the code does, since its keys are on different nodes. With Raft that is over 11,000 packets/s at 750 transactions/s,
-which on these VMs takes more than a core. The node of the hot list needs about three times the requests. So the target needs a cheaper network or more cores on the hot nodes.
+which on these VMs takes more than a core. The node of the hot list needs about three times the requests. So we expect the target to need a cheaper network, or less work on the hot nodes.

@@ -185,12 +185,14 @@ func (inc *incarnation) moveLeader() bool {
 // shouldEvacuateTo reports whether this node is slow, and peer has the capacity for a shard with shardRate.
 func (inc *incarnation) shouldEvacuateTo(peer nodeLoad, shardRate float64) bool {
 	b := &inc.balancer
-	totalRate := b.requestRate
+	totalRate, nodeCount := b.requestRate, 1.0
 	for _, s := range inc.sessions {
-		totalRate += s.peerLoad.requestRate
+		if s.peerLoad.delay > 0 { // Otherwise the peer is down, or no longer shares a shard.
+			totalRate, nodeCount = totalRate+s.peerLoad.requestRate, nodeCount+1
+		}
 	}
 	return b.isSlow() && b.isSlowerThan(peer) && !inc.isIdleWith(peer) &&
-		peer.requestRate+shardRate <= maxEvacuationRatio*totalRate/float64(1+len(inc.sessions))
+		peer.requestRate+shardRate <= maxEvacuationRatio*totalRate/nodeCount
 }
 
 // isMovable reports whether this replica leads, has measured its shard, and is not moving replicas.

@@ -150,3 +150,14 @@ func TestLeadersLeaveANodeThatStalls(t *testing.T) {
 	isLoaded.Store(false)
 	c.waitUntilBalanced()
 }
+
+func TestEvacuationIsBoundedByTheRatesOfLivePeers(t *testing.T) {
+	healthy := nodeLoad{requestRate: 5000, delay: time.Millisecond}
+	inc := &incarnation{
+		config:   &Config{MinBalancedRate: 4000},
+		balancer: loadBalancer{nodeLoad: nodeLoad{requestRate: 5000, delay: 20 * time.Millisecond}, slowSamples: 0xff},
+		sessions: map[NodeID]*session{2: {peerLoad: healthy}, 3: {peerLoad: healthy}, 4: {peerLoad: nodeLoad{requestRate: 90_000}}},
+	}
+	require.True(t, inc.shouldEvacuateTo(healthy, 3000))
+	require.False(t, inc.shouldEvacuateTo(healthy, 4000))
+}
