@@ -43,7 +43,7 @@ In that last run the hot node was offered 2,130 list commits/s. It had 14,000 pa
 **We never reached 5,000 list commits/s on one of these VMs.**
 
 Two corrections followed. With one move per second, a stalled node stayed in the path for 9 s, so a slow node now starts all its moves at once.
-And about ten nodes gave up their leaders just after a preload, so delay now counts only under load. The next run had 18 moves instead of 54.
+And about ten nodes gave up their leaders just after a preload, so delay now counts only under load. That had been 55 moves in 9 s; the whole next run had 18.
 Three single moves in a steady run left the per-second p99 at 100 ms.
 
 ## Oscillation

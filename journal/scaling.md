@@ -87,5 +87,5 @@ The busiest node got at most 14,200 messages/s. Two earlier runs included the lo
 
 - Three started the load before every node served, and `bench` refused to begin.
 - One lost nine of ten load processes, which our script restarted.
-- One reported 609 violations, all reads of absent keys. Our script had erased every storage disk for the next run during the read-back.
+- One reported 609 violations; those that we read were absent keys. Our script had erased every storage disk for the next run during the read-back.
 - One 12-node cluster did not start, because a killed process still held its port.
