@@ -60,11 +60,11 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 		i.startNodes(a)
 	},
 	"messages": func(i *injector, nodes []*node) {
-		i.setMessageFaults(nodes, i.newLossyFaults())
-		i.sleepOneStep()
-		i.pauseNodes(nodes[:1])
-		i.sleepOneStep()
-		i.setMessageFaults(nodes, nil)
+		i.runWithMessageFaults(nodes, i.newLossyFaults(), func() {
+			i.sleepOneStep()
+			i.pauseNodes(nodes[:1])
+			i.sleepOneStep()
+		})
 	},
 	"partition": func(i *injector, nodes []*node) {
 		var peers []uint32
@@ -82,7 +82,10 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	untoleratedFault: (*injector).restoreOldCopies,
 }
 
-const untoleratedFault = "restore-all"
+const (
+	untoleratedFault    = "restore-all"
+	messageFaultTimeout = 10 * time.Second
+)
 
 func selectFaults(names []string) ([]string, error) {
 	allNames := slices.Sorted(maps.Keys(faultDefinitions))
@@ -257,34 +260,38 @@ func (i *injector) newLossyFaults() *admin.Faults {
 }
 
 func (i *injector) holdMessageFaults(nodes []*node, faults *admin.Faults) {
-	i.setMessageFaults(nodes, faults)
-	for range 3 {
-		i.sleepOneStep()
-	}
-	i.setMessageFaults(nodes, nil)
+	i.runWithMessageFaults(nodes, faults, func() {
+		for range 3 {
+			i.sleepOneStep()
+		}
+	})
 }
 
-func (i *injector) setMessageFaults(nodes []*node, faults *admin.Faults) {
+// runWithMessageFaults sets and removes faults through one client, which still knows a node that is removed in between.
+func (i *injector) runWithMessageFaults(nodes []*node, faults *admin.Faults, run func()) {
+	config, err := topology.Load(i.cluster.ConfigPath)
+	if i.err = errors.Join(i.err, err); i.err != nil {
+		return
+	}
+	client, err := admin.NewClient(config)
+	if i.err = err; err != nil {
+		return
+	}
+	defer client.Close()
+	for _, n := range nodes {
+		// Setting fails if the node or a blocked peer has just been removed, or if only an old table is at hand.
+		ctx, cancel := context.WithTimeout(i.faultCtx, messageFaultTimeout)
+		err := waitUntil(ctx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, faults) })
+		cancel()
+		if err != nil && strings.Contains(err.Error(), "has no node with id") && len(nodes) == 1 {
+			i.logger.Printf("skipped: %v", err)
+			return
+		}
+		i.err = errors.Join(i.err, err)
+	}
+	run()
 	i.applyToNodes(nodes, func(n *node) error {
-		config, err := topology.Load(i.cluster.ConfigPath)
-		if err != nil {
-			return err
-		}
-		client, err := admin.NewClient(config)
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		// A removed node that still runs can answer with an old table, so the error must persist.
-		skipTime := time.Now().Add(2 * time.Second)
-		return waitUntil(i.faultCtx, func(ctx context.Context) error {
-			err := client.SetFaults(ctx, n.ID, faults)
-			if err != nil && time.Now().After(skipTime) && strings.Contains(err.Error(), "has no node with id") {
-				i.logger.Printf("skipped, since a node was removed meanwhile: %v", err)
-				return nil
-			}
-			return err
-		})
+		return waitUntil(i.faultCtx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, nil) })
 	})
 }
 
