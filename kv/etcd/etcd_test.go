@@ -2,6 +2,8 @@ package etcd
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -141,6 +143,40 @@ func TestUnsafeMembersAreRefused(t *testing.T) {
 			require.ErrorContains(t, err, strings.Split(flag, "=")[0])
 		})
 	}
+}
+
+func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
+	t.Parallel()
+	const quotaBytes, valueBytes = 16 << 20, 64 << 10
+	server, ctx := storeserver.StartEtcd(t, fmt.Sprint("--quota-backend-bytes=", quotaBytes)), t.Context()
+	c := openStore(t, newConfig(server)).clusters[0]
+	other, err := clientv3.New(clientv3.Config{Endpoints: []string{strings.TrimPrefix(server.URL, "etcd://")}})
+	require.NoError(t, err)
+	defer other.Close()
+	var revision int64
+	for usedBytes := int64(0); usedBytes <= quotaBytes/100*maxQuotaPercent; {
+		response, err := other.Put(ctx, "other", strings.Repeat("x", valueBytes))
+		require.NoError(t, err)
+		// A hash commits etcd's pending batch, which updates the size in use.
+		_, err = other.HashKV(ctx, other.Endpoints()[0], 0)
+		require.NoError(t, err)
+		status, err := other.Status(ctx, other.Endpoints()[0])
+		require.NoError(t, err)
+		revision, usedBytes = response.Header.Revision, status.DbSizeInUse
+	}
+	swapKey := func() error {
+		_, err := c.Execute(ctx, []adapter.Operation{{Operation: kv.Operation{Kind: kv.CompareAndSwap, Key: "key"}}}, nil)
+		return err
+	}
+	require.Eventually(t, func() bool { return errors.Is(swapKey(), kv.ErrMisconfigured) }, time.Minute, 50*time.Millisecond)
+	require.ErrorContains(t, swapKey(), "--auto-compaction-retention")
+
+	_, err = other.Compact(ctx, revision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := other.Put(ctx, "other", "etcd has raised no alarm")
+		return err == nil && swapKey() == nil
+	}, time.Minute, 50*time.Millisecond)
 }
 
 func TestUserWithAccessToThePrefixOnly(t *testing.T) {

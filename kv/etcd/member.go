@@ -33,6 +33,9 @@ const (
 	startupSyncCount = 3
 	bytesPerSegment  = 32 << 20
 	windowBytes      = 16 << 20
+	// maxQuotaPercent leaves space for other applications: at its quota, etcd refuses all writes until an operator disarms the alarm.
+	// The quota applies to the size of the file, which also has free pages.
+	maxQuotaPercent = 80
 )
 
 // dialOptions reconnects within a second, not gRPC's two minutes. Static windows need no bandwidth probes.
@@ -131,6 +134,10 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	// A user without the root role may get no status. Requests then go to any member.
 	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
 	state.term, state.isLeader = response.Header.RaftTerm, err == nil && memberStatus.Leader == memberStatus.Header.MemberId
+	if usedBytes, quotaBytes := memberStatus.GetDbSizeInUse(), memberStatus.GetDbSizeQuota(); quotaBytes > 0 && usedBytes > quotaBytes/100*maxQuotaPercent {
+		return fmt.Errorf("%w: %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention) or raise --quota-backend-bytes",
+			kv.ErrMisconfigured, usedBytes, maxQuotaPercent, quotaBytes)
+	}
 	return nil
 }
 
