@@ -82,6 +82,10 @@ func (f *storeFlags) parseDefinition() (*externalstore.Definition, error) {
 
 // createCluster writes the files of a new cluster, and initializes its outside store if it has one.
 func (f *storeFlags) createCluster(ctx context.Context, directory string, config *topology.Config) error {
+	return f.writeCluster(ctx, directory, config, false)
+}
+
+func (f *storeFlags) writeCluster(ctx context.Context, directory string, config *topology.Config, isStoreInitialized bool) error {
 	if len(f.Store) == 0 {
 		_, err := credentials.InitializeCluster(directory, config)
 		return err
@@ -90,6 +94,7 @@ func (f *storeFlags) createCluster(ctx context.Context, directory string, config
 	if err != nil {
 		return err
 	}
+	definition.IsInitialized = isStoreInitialized
 	return classifyStoreError(definition.CreateCluster(ctx, directory, config))
 }
 

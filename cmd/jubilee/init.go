@@ -30,17 +30,19 @@ type initCommand struct {
 	ListenHost       string        `placeholder:"HOST" help:"Host that every node binds, such as 0.0.0.0. By default a node binds its own host."`
 	Shards           *int          `placeholder:"N" help:"Number of shards, which cannot change later. The default is 5 per storage node."`
 	IDRetention      time.Duration `name:"id-retention" default:"10m" help:"How long the outcome of a transaction ID stays available, at least 5s."`
+	ClusterID        string        `name:"cluster-id" placeholder:"UUID" help:"Recreate the lost files of this existing cluster, with new credentials. Repeat its --shards, zones and number of nodes."`
 	storeFlags
 }
 
 func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	config := topology.NewConfig(getFlagValue(c.Shards, 5*len(c.StorageHosts)), c.IDRetention, c.StorageHosts, c.CoordinatorHosts)
+	config.ClusterID = cmp.Or(c.ClusterID, config.ClusterID)
 	expandHosts(config.StorageNodes, defaultStoragePort, c.ListenHost)
 	expandHosts(config.Coordinators, defaultCoordinatorPort, c.ListenHost)
 	if err := config.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	configPath, err := filepath.Join(c.OutputDir, topology.FileName), c.createCluster(ctx, c.OutputDir, config)
+	configPath, err := filepath.Join(c.OutputDir, topology.FileName), c.writeCluster(ctx, c.OutputDir, config, c.ClusterID != "")
 	if errors.Is(err, fs.ErrExist) {
 		return withExitCode(exitUsage, fmt.Errorf("init does not overwrite a cluster's files: %w", err))
 	} else if err != nil {

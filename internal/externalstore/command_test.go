@@ -2,6 +2,7 @@ package externalstore_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/externalstore"
@@ -29,6 +31,7 @@ func runCommand(t *testing.T, expectedExitCode int, arguments ...string) string 
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, testbinary.GetPath(t), arguments...)
+	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+command.Path+"-cache") // For the session files.
 	output, _ := command.CombinedOutput()
 	require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "%s", output)
 	return string(output)
@@ -73,6 +76,25 @@ func TestChangedServersAreRefused(t *testing.T) {
 			require.Contains(t, output, "the order or number of the servers", name)
 			requireNoPassword(t, servers, output)
 		}
+	})
+}
+
+func TestLostFilesAreRecreated(t *testing.T) {
+	runOnEachStore(t, func(t *testing.T, _ []*storeserver.Server, urls []string) {
+		lost := startCluster(t, localcluster.Options{}, urls...)
+		runCommand(t, 0, "put", "--config", lost.ConfigPath, "--timeout=1m", "card/1", "hello")
+		require.NoError(t, lost.Close())
+
+		directory, hosts := t.TempDir(), []string{storeserver.ChooseAddress(t), storeserver.ChooseAddress(t), storeserver.ChooseAddress(t)}
+		initialize := func(expectedExitCode int, clusterID string, shardCount int) string {
+			return runCommand(t, expectedExitCode, "init", "--output-dir", directory, "--agent-hosts", strings.Join(hosts, ","),
+				"--store", urls[0], "--store", urls[1], "--cluster-id", clusterID, fmt.Sprint("--shards=", shardCount))
+		}
+		require.Contains(t, initialize(exitUsage, uuid.NewString(), shardCount), "belongs to cluster "+lost.Config.ClusterID)
+		require.Contains(t, initialize(exitUsage, lost.Config.ClusterID, shardCount-1), "was initialized as")
+		initialize(0, lost.Config.ClusterID, shardCount)
+		cluster := startCluster(t, localcluster.Options{Directory: directory, KillWithParent: true})
+		require.Contains(t, runCommand(t, 0, "get", "--config", cluster.ConfigPath, "--timeout=1m", "card/1"), "hello")
 	})
 }
 

@@ -29,6 +29,8 @@ type Store interface {
 // Definition is a store as a user describes it.
 type Definition struct {
 	topology.Store
+	// IsInitialized makes CreateCluster write only the files, for a store that holds the cluster already.
+	IsInitialized bool
 	// passwords is indexed like Servers.
 	passwords []string
 }
@@ -79,7 +81,7 @@ func (d *Definition) CreateCluster(ctx context.Context, directory string, config
 	if err := config.Validate(); err != nil {
 		return fmt.Errorf("%w: %w", kv.ErrMisconfigured, err)
 	}
-	store, err := openStore(ctx, config, d.passwords, true, nil)
+	store, err := openStore(ctx, config, d.passwords, !d.IsInitialized, nil)
 	if err != nil {
 		return err
 	}
@@ -89,6 +91,9 @@ func (d *Definition) CreateCluster(ctx context.Context, directory string, config
 		if password != "" {
 			secrets[GetPasswordFileName(index)] = []byte(password + "\n")
 		}
+	}
+	if d.IsInitialized {
+		return lease.RecreateFiles(ctx, store, directory, config, secrets)
 	}
 	return lease.CreateCluster(ctx, store, directory, config, secrets)
 }

@@ -18,13 +18,27 @@ import (
 // CreateCluster writes the files of a new cluster to directory, and assigns the shards of an empty
 // store to it. secrets are further files of the credentials directory. After a failure, no file remains.
 func CreateCluster(ctx context.Context, store kv.Store, directory string, cluster *topology.Config, secrets map[string][]byte) error {
+	return writeClusterFiles(directory, cluster, secrets, func() error { return initializeStore(ctx, store, cluster) })
+}
+
+// RecreateFiles is CreateCluster for a store whose shards all belong to cluster already. It writes nothing to the store.
+func RecreateFiles(ctx context.Context, store kv.Store, directory string, cluster *topology.Config, secrets map[string][]byte) error {
+	return writeClusterFiles(directory, cluster, secrets, func() error {
+		return visitShards(cluster.ShardCount, func(shard int) error {
+			_, _, err := readRecord(ctx, store, cluster, shard)
+			return err
+		})
+	})
+}
+
+func writeClusterFiles(directory string, cluster *topology.Config, secrets map[string][]byte, prepareStore func() error) error {
 	configPath, err := credentials.InitializeCluster(directory, cluster)
 	if err != nil {
 		return err
 	}
 	credentialsDirectory := filepath.Join(directory, cluster.CredentialsDirectory)
 	if err = credentials.AddFiles(credentialsDirectory, secrets); err == nil {
-		err = initializeStore(ctx, store, cluster)
+		err = prepareStore()
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("initialize the store: %w", err), os.Remove(configPath), os.RemoveAll(credentialsDirectory))

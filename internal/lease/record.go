@@ -62,7 +62,7 @@ func decodeRecord(cluster *topology.Config, shard int, result kv.Result) (decode
 	case err != nil || byteCount != len(result.Value) || decoded.FormatVersion != formatVersion:
 		return decoded, fmt.Errorf("%w: the lease record of shard %d does not have format version %d", ErrWrongStore, shard, formatVersion)
 	case decoded.ClusterID.String() != cluster.ClusterID:
-		return decoded, fmt.Errorf("%w: shard %d belongs to cluster %s, not to %s; use that cluster's files or another prefix", ErrWrongStore, shard, decoded.ClusterID, cluster.ClusterID)
+		return decoded, fmt.Errorf("%w: shard %d belongs to cluster %s, not to %s; use that cluster's files, recreate them with `jubilee init --cluster-id`, or use another prefix", ErrWrongStore, shard, decoded.ClusterID, cluster.ClusterID)
 	case int(decoded.Shard) != shard || int(decoded.ShardCount) != cluster.ShardCount:
 		return decoded, fmt.Errorf("%w: shard %d of %d was initialized as shard %d of %d", ErrWrongStore, shard, cluster.ShardCount, decoded.Shard, decoded.ShardCount)
 	}
