@@ -104,6 +104,7 @@ is weaker evidence than their fault tests.
 | The test of a dead target no longer waits for `IsDead` | As strict: `wait-balanced` cannot succeed before that. |
 | Only the last simulated snapshot reader retries after the faults | Accepted. A shard has at most four pins, so progress of all readers is not promised. Every page is still checked. |
 | The backup test across kills waits for votes, and skips a lost snapshot | Waiting is right. **Skipping is looser:** S6 permits the loss, but the test passes if a single backup outlasts a kill. `TestShardRangesShareOneSnapshotAcrossTakeovers` permits no loss. The test also needs one such backup within 12 s of load, which is a speed assumption. |
+| The pacer's test expects 0.6 ms instead of 1 ms for fast rounds | As strict: the pause changed on purpose, the tolerance of 1% covers a moving average, and two cases are new. |
 | The audit's test sets `BulkPercent`; the gossip test adds 2,000 shards; the simulator requires pins to vanish | The same mix; stricter; stricter. |
 
 All other edits follow a renamed function or a changed message, or only add cases. The first versions of the simulated readers, the
@@ -120,6 +121,8 @@ was discarded. With 0.1 ms both failed as reported. Prepare is now retransmitted
 3. The TypeScript client ignored a misspelled `startAfter`, so a loop got the first page forever. Without `fieldRange` it read the whole item.
 4. It also quoted the password of a refused URL.
 5. `node add` accepted control characters in a zone, which broke the table of `status`. I saw this on a running cluster.
+
+Leader balancing also averaged the load over former peers. That affected only where leaders go, and has been corrected.
 
 The remote store across moves and the monitoring handler of `jubileeagent` had no test. Both passed their new one.
 
@@ -141,4 +144,5 @@ Left as they are:
 
 - `internal/backup` imports the checker, for `verify-backup --history-file`. It is one file, and the executable links both anyway.
 - Three packages replace a file atomically in their own way: with a lock and resumption, as a staged set, and without a directory sync.
+- `internal/bench` keeps its copy of `wait.ForDuration`, and `internal/audit` its retry loop. Only tests call `credentials.NewFixedSecrets`.
 - Some methods have a name of one word, such as `advance` and `validate`. Most implement an interface of the protocol's state machines.
