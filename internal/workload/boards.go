@@ -7,7 +7,6 @@ const (
 	conditionalFraction = 0.2 // Of commits.
 	updateFraction      = 0.1 // Of commits.
 	plainFraction       = 1 - conditionalFraction - updateFraction
-	hotListFraction     = 1.0 / 60 // Of all transactions.
 
 	// contractorFraction is the share of the contractor case among reads, among plain writes and
 	// among conditional commits.
@@ -90,7 +89,7 @@ func (b boardsTraffic) generateOrphan() *Transaction {
 
 func (b boardsTraffic) generatePlainCommit() *Transaction {
 	shareOfTransactions := (1 - b.definition.readFraction) * plainFraction * (1 - contractorFraction)
-	if b.drawBoolean(hotListFraction / shareOfTransactions) {
+	if b.drawBoolean(b.definition.maxKeyShare / shareOfTransactions) {
 		return b.buildCommit(b.drawPopularCards(1), b.list.generateChange())
 	}
 	return b.buildCommit(b.drawPopularCards(0))

@@ -21,6 +21,10 @@ const (
 	maxStream             = 1<<12 - 1
 	minKeysPerProcess     = 100
 
+	boardsKeyShare = 1.0 / 60
+	// With lowSkewKeyShare, the hot keys of 400 nodes are as busy as those of "boards" on 50, at equal rates per node.
+	lowSkewKeyShare = boardsKeyShare / 8
+
 	defaultAbandonedFraction = 1.0 / 1000
 	peerKeyCount             = 500_000
 	fixedValueBytes          = 256
@@ -53,22 +57,24 @@ type Config struct {
 type definition struct {
 	readFraction float64
 	zipfExponent float64 // Zero selects uniform keys.
-	isClipped    bool
-	isPeer       bool // Values of fixedValueBytes, peerKeyCount keys, and no abandoned commits.
-	newTraffic   func(*Generator) traffic
+	// maxKeyShare, if positive, is the largest fraction of transactions that one key is in, and that of the hot list.
+	maxKeyShare float64
+	isPeer      bool // Values of fixedValueBytes, peerKeyCount keys, and no abandoned commits.
+	newTraffic  func(*Generator) traffic
 }
 
 var definitions = map[string]definition{
-	"boards":       {readFraction: 0.5, zipfExponent: 0.8, isClipped: true, newTraffic: newBoardsTraffic},
-	"commits":      {zipfExponent: 0.8, isClipped: true, newTraffic: newBoardsTraffic},
-	"reads":        {readFraction: 0.95, zipfExponent: 0.99, newTraffic: newPlainTraffic},
-	"hot-list":     {readFraction: 0.5, newTraffic: newHotListTraffic},
-	"hot-put":      {newTraffic: newHotPutTraffic},
-	"hot-update":   {newTraffic: newHotUpdateTraffic},
-	"churn":        {readFraction: 0.25, newTraffic: newChurnTraffic},
-	"peer-mix":     {readFraction: 0.7, zipfExponent: 0.99, isPeer: true, newTraffic: newPlainTraffic},
-	"peer-write":   {zipfExponent: 0.99, isPeer: true, newTraffic: newPlainTraffic},
-	"peer-uniform": {readFraction: 0.7, isPeer: true, newTraffic: newPlainTraffic},
+	"boards":          {readFraction: 0.5, zipfExponent: 0.8, maxKeyShare: boardsKeyShare, newTraffic: newBoardsTraffic},
+	"boards-low-skew": {readFraction: 0.5, zipfExponent: 0.8, maxKeyShare: lowSkewKeyShare, newTraffic: newBoardsTraffic},
+	"commits":         {zipfExponent: 0.8, maxKeyShare: boardsKeyShare, newTraffic: newBoardsTraffic},
+	"reads":           {readFraction: 0.95, zipfExponent: 0.99, newTraffic: newPlainTraffic},
+	"hot-list":        {readFraction: 0.5, newTraffic: newHotListTraffic},
+	"hot-put":         {newTraffic: newHotPutTraffic},
+	"hot-update":      {newTraffic: newHotUpdateTraffic},
+	"churn":           {readFraction: 0.25, newTraffic: newChurnTraffic},
+	"peer-mix":        {readFraction: 0.7, zipfExponent: 0.99, isPeer: true, newTraffic: newPlainTraffic},
+	"peer-write":      {zipfExponent: 0.99, isPeer: true, newTraffic: newPlainTraffic},
+	"peer-uniform":    {readFraction: 0.7, isPeer: true, newTraffic: newPlainTraffic},
 }
 
 // ListNames returns the names of all workloads in ascending order.

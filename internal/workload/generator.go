@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// maxKeyShare is the largest fraction of transactions that one key of a clipped workload is in.
-	maxKeyShare = 1.0 / 60
-
 	// Bounds of one preload commit and of one read-back.
 	batchKeyCount = 100
 	batchBytes    = 1 << 20
@@ -75,8 +72,8 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	if g.definition.zipfExponent > 0 {
 		maxProbability := 1.0
-		if g.definition.isClipped {
-			maxProbability = min(1, maxKeyShare/g.getMeanPopularCardCount())
+		if g.definition.maxKeyShare > 0 {
+			maxProbability = min(1, g.definition.maxKeyShare/g.getMeanPopularCardCount())
 		}
 		g.popularity = newZipf(config.KeyCount, g.definition.zipfExponent, maxProbability, config.Seed)
 	}

@@ -93,7 +93,7 @@ func preloadModel(generators ...*Generator) modelStore {
 func TestReadAndAbandonedFractions(t *testing.T) {
 	expectedReadFractions := map[string]float64{
 		"boards": 0.5, "commits": 0, "reads": 0.95, "hot-list": 0.5, "hot-put": 0, "hot-update": 0,
-		"churn": 0.25, "peer-mix": 0.7, "peer-write": 0, "peer-uniform": 0.7,
+		"boards-low-skew": 0.5, "churn": 0.25, "peer-mix": 0.7, "peer-write": 0, "peer-uniform": 0.7,
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Keys(expectedReadFractions)), ListNames())
 	for name, expectedReadFraction := range expectedReadFractions {
@@ -160,6 +160,23 @@ func TestBoardsRatios(t *testing.T) {
 		assertFraction(t, 0.3, sumSizes(5, 10), total, "5-10 keys")
 		assertFraction(t, 0.1, sumSizes(11, 20), total, "11-20 keys")
 	}
+}
+
+func TestLowSkewBoundsTheShareOfEveryKey(t *testing.T) {
+	keyCounts := map[string]int{}
+	generator := newTestGenerator(t, Config{Name: "boards-low-skew", KeyCount: 100_000, ValueBytes: 8})
+	total := visitTransactions(generator, 400_000, func(transaction *Transaction) {
+		for _, key := range listKeys(transaction) {
+			keyCounts[key]++
+		}
+	})
+	assertFraction(t, 1.0/480, keyCounts[testPrefix+"members/0"], total, "changes of the hot list")
+	for _, key := range slices.Collect(maps.Keys(keyCounts)) {
+		if !strings.HasPrefix(key, testPrefix+cardNamespace) {
+			delete(keyCounts, key)
+		}
+	}
+	assert.InEpsilon(t, float64(total)/480, slices.Max(slices.Collect(maps.Values(keyCounts))), 0.2, "most popular card")
 }
 
 func TestZipfFollowsThePowerLaw(t *testing.T) {
