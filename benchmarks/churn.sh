@@ -8,7 +8,7 @@ export JUBILEE_CONFIG
 "$binary" up --data-dir "$directory/data" --storage-nodes 6 --shards 102 --coordinators 0 --base-port 0 --id-retention 1m \
   --enable-fault-hooks --metrics-base-port "$metrics_port" --log-level warn --json >"$directory/up.json" &
 up_pid=$!
-trap 'kill "$up_pid"; wait; rm -rf "$directory"' EXIT
+trap 'kill $(jobs -p); wait; rm -rf "$directory"' EXIT
 until [ -s "$directory/up.json" ]; do kill -0 "$up_pid"; sleep 0.1; done
 JUBILEE_CONFIG=$(jq -r .config "$directory/up.json")
 
@@ -18,13 +18,13 @@ print_row() {
     ([.nodes[].status.resident_bytes | tonumber] | max / 1048576 | round)] | @tsv')
   heap_mib=$(for node in 1 2 3 4 5 6; do curl -s "127.0.0.1:$((metrics_port + node))/metrics"; done |
     awk '/^go_memstats_next_gc_bytes/ && $2 + 0 > max { max = $2 + 0 } END { printf "%d", max / 3 / 1048576 }') # The target is 3 times the live heap.
-  disk_mib=$(du -sm "$directory"/data/storage-? | sort -n | tail -1 | cut -f1)
+  disk_mib=$({ du -sm "$directory"/data/storage-? 2>/dev/null || true; } | sort -n | tail -1 | cut -f1) # Files vanish during du.
   printf '%s\t%s\t%s\t%s\n' "$((SECONDS - start_seconds))" "$counts" "$heap_mib" "$disk_mib"
 }
 
 set_faults() { "$binary" set-faults --node-ids 1,2,3,4,5,6 "$1" >&2; }
 
-"$binary" bench --workload churn --keys 120000 --rate "$rate" --warmup 0s --duration "${minute_count}m" --json >"$directory/bench.json" &
+"$binary" bench --config "$JUBILEE_CONFIG" --workload churn --keys 120000 --rate "$rate" --warmup 0s --duration "${minute_count}m" --json >"$directory/bench.json" &
 bench_pid=$! start_seconds=$SECONDS
 printf 'seconds\tversions\tstatuses\ttombstones\tblocked\tresident_mib\theap_mib\tdisk_mib\n'
 for minute in $(seq "$minute_count"); do

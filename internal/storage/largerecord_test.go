@@ -59,8 +59,12 @@ func TestLargestValueIsRebuilt(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.TickInterval = 200 * time.Millisecond })
 	operation := newCreation(kv.MaxValueBytes)
 	c.executeOnLeader(0, operation)
-	c.createKeys(0, "key", 50)
-	c.waitUntil("the leader has truncated its log", func() bool { return c.getStatus(1).Shards[0].FirstIndex > 2 })
+	batchCount := 0
+	c.waitUntil("the leader has truncated its log", func() bool {
+		batchCount++ // The number of segments that the keys fill depends on how the log writer batches them.
+		c.createKeys(0, fmt.Sprintf("key%d/", batchCount), 50)
+		return c.getStatus(1).Shards[0].FirstIndex > 2
+	})
 	c.crashNode(2)
 	c.startNode(2, newDisk())
 	c.waitUntilCaughtUp(2)

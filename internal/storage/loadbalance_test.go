@@ -136,16 +136,25 @@ func TestLeadersLeaveANodeThatStalls(t *testing.T) {
 			})
 		}
 	}
+	isSlowNodeLeader := func() bool {
+		return slices.ContainsFunc(c.getStatus(slowNode).Shards, func(s ShardStatus) bool { return s.Role == RoleLeader })
+	}
 	workers.Go(func() { // Each stall is well below the election timeout.
 		for ; isLoaded.Load(); time.Sleep(6 * testTick) {
-			c.nodes[slowNode].Load().current.Load().events.pushItem(func() { time.Sleep(3 * testTick) })
+			inc, isLeader := c.nodes[slowNode].Load().current.Load(), isSlowNodeLeader()
+			inc.events.pushItem(func() {
+				// On a busy machine, elections can take its shards before it has moved any. It must then get them back.
+				if isLeader || inc.balancer.moveTick != 0 {
+					time.Sleep(3 * testTick)
+				}
+			})
 		}
 	})
 	c.waitUntil("the slow node has given up its shards and accepts none", func() bool {
 		hasMoved := make(chan bool, 1)
 		inc := c.nodes[slowNode].Load().current.Load()
 		inc.events.pushItem(func() { hasMoved <- inc.balancer.moveTick != 0 && !inc.balancer.acceptsLeaders })
-		return <-hasMoved && !slices.ContainsFunc(c.getStatus(slowNode).Shards, func(s ShardStatus) bool { return s.Role == RoleLeader })
+		return <-hasMoved && !isSlowNodeLeader()
 	})
 	isLoaded.Store(false)
 	c.waitUntilBalanced()
