@@ -52,20 +52,55 @@ action of its own. The first fault test killed a node before the previous one vo
 
 | Option | Result |
 |---|---|
-| One CAS per key that writes the base directly | Half the CASes and no read, but a delayed CAS can create the key after a reader has seen it absent, or after a deletion. Rejected: an import runs beside live traffic. It would be the next step for a cluster that is closed to clients. |
+| One CAS per key that writes the base directly | Half the CASes and no read, but a delayed CAS can create the key after a reader has seen it absent, or after a deletion. Rejected: an import runs beside live traffic. |
 | Batches as transactions, with a local checkpoint and IDs | A batch whose ID has expired before the resumption has no known outcome. |
 | **Batches as transactions that also move a field of one progress item** | Chosen. Exactly once after any delay, from any host, and with two processes at once. |
 
 A restore gives new versions instead of keeping the old ones, since it uses the same path. It first moves the clocks above the source's, and
 idHorizon to the present. Without the latter, a retry of a transaction that is in the backup would commit again.
 
+## The default rate
+
+A fixed 1,000 items per second and shard protects foreground latency, but it held an idle cluster to a twentieth of its rate. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Follow the latency of the command's own batches | It cannot tell whose requests queue. A target that protects a p99 of a few milliseconds also throttles an idle cluster. |
+| Priorities in agents | The batches would still share the Raft log, the disk and the garbage collector with foreground requests. |
+| **Mark background requests; each reply says whether the shard had a foreground one in the last second** | Chosen. It costs two fields and no request. Any foreground load selects the fixed limit, so a lightly loaded cluster is underused. |
+
+Latency still sets the batch size, for another reason: a batch that outlasts its guards is written again, which a slow store would repeat forever.
+
+A restore uses the same mark to pass shards that are closed to everyone else (S8). The flag is in the shard record, so it survives a takeover and the
+restore's process. It is set only after the cluster is found empty, so that a restore into the wrong cluster cannot close one that has data.
+
 ## Measurements
 
-[docs/backup.md](../docs/backup.md#performance) has the figures. The wrong guess was that the cluster would limit an import. At `8be1ee6` it
-reached 137,000 items/s, 1.5 times the rate of commits of one key, while a restore through the same loader reached 284,000: one goroutine
-parsed the file twice. `13cacd3` parses in parallel. That has not been timed on an idle machine; one run on a busy one gave 131,000 items/s
-for the import and 175,000 for the restore. If the import reaches the restore's rate, it is about 3 times that of commits, still short of 5. Commits are a high bar here, because agents already batch their CASes, and a batch
-saves only the status record and the messages, not the key's read and two CASes.
+[docs/backup.md](../docs/backup.md#performance) has the figures. The wrong guess, twice, was that the cluster limits an import.
+
+| `import` on an otherwise idle 32-core VM, three runs | Items | Items/s |
+|---|---|---|
+| `8be1ee6`, limit lifted by a flag: one goroutine parses the file twice | 1 million | 133,000 to 140,000 |
+| `012e155`, with `--rate-per-shard 0 --concurrency 64 --batch-size 999`: parallel parsing | 3 million | 328,000, 517,000, 585,000 |
+| `496f367`, default flags, alternating with the row above | 3 million | 653,000, 659,000, 647,000 |
+
+The first step also includes a faster store and the larger file. In the second, the serial stage no longer scans, copies, hashes and partitions each line, which
+took about 0.45 s per million lines and pass. It reads 512 KiB and counts the newlines. These changes were not timed separately.
+
+A key now costs 20 µs in the six nodes together, and 10 µs in the command. A node's profile is flat: Raft loop 27%, agents 24%, lookups of absent
+keys 12%, engine flushes 11%, garbage collection 9%. The target was met, so these were not built:
+
+| Idea | At most |
+|---|---|
+| No read before a key's first CAS | The 12%. Other requests on the key would have to wait for that CAS, since the assumed state is unverified. |
+| One CAS per key, now that a restore closes the cluster (S8) | Under half of a restore's cost in the nodes. A delayed CAS could still recreate a key that is deleted after the cluster opens. |
+| One pass over the file | The validation pass, but an invalid line would then be found after earlier lines are written. |
+
+With 2,000 shards on three nodes and 200,000 items, on busy cores, one run each: import 3.1 s, backup 6.8 s, restore 5.1 s, and the export equaled the input. That export first
+took 14.5 s, because each shard ended with its own checkpoint, synced under one mutex. With shared checkpoints it took 3.2 s, on a less busy machine.
+
+The same items were imported, backed up, restored under another prefix and exported unchanged on PostgreSQL 15 and etcd 3.7, with 15 shards.
+The imports ran at the default limit. Without a limit the restore took 3.1 s on PostgreSQL and 12.3 s on etcd.
 
 A backup under checked `boards` load was killed and resumed on three stores: the bundled one while a node was drained,
 and PostgreSQL 15 and etcd while an agent node was killed. `verify-backup --history-file` passed on each, with about 20,200 items.
