@@ -13,7 +13,7 @@ shift
 for case in "$@"; do
   IFS=: read -r workload transaction_keys value_bytes key_count concurrency <<<"$case"
   printf '| %s | %s | %s |' "$workload" "$transaction_keys" "$value_bytes"
-  for via in ${INTERFACES:-library grpc json}; do
+  for via in ${INTERFACES:-library grpc grpc-unary json}; do
     "$binary" bench --json --workload "$workload" --via "$via" --keys-per-transaction "$transaction_keys" \
       --value-bytes "$value_bytes" --keys "$key_count" --storage-nodes "${STORAGE_NODES:-6}" \
       --rate 1 --warmup 0s --duration "${DURATION:-3s}" --closed-loop "$concurrency" 2>>"${LOG:-/dev/null}" |
