@@ -35,9 +35,9 @@ tokenizer of `encoding/json/v2`, and passes everything else, including every err
 | decode | 66, 63, 65 | 35, 40, 39 |
 | encode | 47, 43, 46 | 17, 18, 16 |
 
-I expected a factor of five and got two: reflection and base64 remain. vtprotobuf was not tried for the API, since binary decoding costs 8 µs.
+I expected a factor of five and got two: reflection and base64 remain.
 
-## Result
+## First results, on shared cores
 
 `boards` in a closed loop of 256, three nodes, everything on six busy cores, one run of 3 s each:
 
@@ -60,3 +60,35 @@ Then the nodes became faster, which makes the same hop a larger share. Closed lo
 Two further runs gave 55% and 46% for `Execute`, and one gave 39% for JSON. **So neither target is shown to hold**; these shared cores are too noisy to
 decide it, and an idle machine was not available. Random IDs alone cost the library 10% (one run). A coordinator's profile is flat. Its largest
 avoidable parts are the stack growth of each call's goroutine, 6.5%, and the repeated `proto.Size`, 5.5%.
+
+## The cost of the hop on an idle machine
+
+An otherwise idle 32-core VM, six storage nodes and two coordinators. Three rounds, each of all variants in turn, selected by temporary switches.
+The VM became faster from round to round, so a share is of the library in the same round.
+
+```sh
+jubilee bench --workload boards --keys 200000 --warmup 2s --duration 3s --rate 120000 --max-outstanding 1000 --via VIA
+```
+
+| variant | transactions/s | share | median µs of CPU: bench, nodes, coordinators |
+|---|---|---|---|
+| library | 53,842, 60,530, 65,258 | | 102, 293, 0 |
+| `Execute`, before | 43,054, 43,593, 46,332 | 80%, 72%, 71% | 82, 325, 167 |
+| **`Execute`, coalesced writes and reused goroutines** | 43,252, 45,337, 48,359 | 80%, 75%, 74% | 77, 329, 150 |
+| unary, before: Connect's client | 24,838, 25,622, 25,782 | 46%, 42%, 40% | 194, 439, 342 |
+| unary, grpc-go's client | 26,336, 28,820, 29,496 | 49%, 48%, 45% | 122, 416, 320 |
+| **unary, grpc-go's client, coalesced writes and buffered reads** | 29,715, 31,682, 33,181 | 55%, 52%, 51% | 113, 393, 287 |
+| unary, grpc-go at both ends (prototype) | 42,593, 44,403, 46,377 | 79%, 73%, 71% | 97, 318, 160 |
+| **JSON**, unchanged | 32,907, 34,111, 35,872 | 61%, 56%, 55% | 195, 338, 244 |
+
+`Execute` and JSON meet their targets; **unary gRPC misses**. The change of client makes no coordinator faster: it measures what most applications run.
+One further run each gave 47,388/s for `Execute` with reused goroutines alone, and 60,992/s for the library with random IDs.
+
+- **Coalescing is below net/http**, in `connection.go`, so no goroutine waits for a batch as in the failed attempt above.
+- **grpc-go's server would meet the target, and was not adopted.** The prototype sent every HTTP/2 connection to it, and had no byte budget. Three
+  problems remain. It serves whole connections, so JSON over HTTP/2, or a proxy that mixes both protocols on a connection, would be refused. It buffers a whole
+  message before the handler can charge it, which defeats `--max-buffered-bytes`. It reports an oversized message as `resource_exhausted`, which tells the
+  caller to retry. A second port for small gRPC messages would avoid the first and bound the second.
+- **vtprotobuf was not adopted.** In `BenchmarkCodec` on a busy core, it decodes in 6.6 µs against 7.2 to 9.7, and encodes in 0.4 µs against 2.2. That is about 1% of a
+  transaction, and its decoder does not check UTF-8.
+- **A wrong guess: `proto.Size`.** It takes 0.8 µs, and was 1.3% of the profile this time.

@@ -54,15 +54,43 @@ With default settings on a real cluster, none of these was refused: 6,000 concur
 
 ## Limits
 
-- A coordinator can refuse only what reaches it. In the two gRPC rows, calls took longer than the coordinators' queues explain, so
-  they apparently waited in the caller's four HTTP/2 connections. Goodput held, but some timed out.
-- A refusal over JSON still costs an HTTP exchange. On six shared cores, `boards` at 6,000 and then 12,000/s delivered 6,447/s, but refusals
-  took 2.4 s at the median and the bench grew to 2 GB. From 8,000/s, already above the peak, goodput fell from 5,471/s to 3,183/s and most
-  failures were timeouts. With `--max-outstanding 1024`, the first load delivered 8,401/s and recovered at once. So callers must bound their
-  own concurrency; `docs/api.md` says so.
+- A coordinator can refuse only what reaches it, so callers must bound their own concurrency; `docs/api.md` says so. See the next section.
 - HTTP/2 receive windows of 4 MiB instead of 1 MiB gave a refusal p99 of 211 ms against 362 ms on busy cores, within the noise. Not kept.
 - The limit counts calls and not bytes, and stays above about 40 calls per client.
 - A cluster whose latency varies by far more than 50 ms at any load, for a quarter of the calls, is throttled as if it were overloaded.
+
+## Where calls wait on their way through a coordinator
+
+Through coordinators, refusals took seconds or became timeouts. Temporary timestamps measured the transit from the caller to the handler, and the time in
+the handler. `boards` on an otherwise idle 32-core VM, thirds of 3 s, one run each, with a first rate slightly above the peak:
+
+| interface, offered | goodput before, during | transit p50, p99, ms | in the handler p50, p99, ms | the excess |
+|---|---|---|---|---|
+| `Execute`, 50,000 then 100,000 | 50,186, 39,364 | 194, 891 | 32, 319 | none refused; timeouts |
+| unary gRPC, 35,000 then 70,000 | 18,041, 19,420 | 1,201, 4,717 | 9, 31 | none refused; timeouts |
+| JSON, the same | 23,872, 19,465 | 10, 308 | 140, 987 | refused in 752 ms at p50, 2,380 at p99 |
+| JSON with the first rule below | 27,956, 24,936 | 3, 766 | 96, 666 | refused in 76 ms at p50, 420 at p99 |
+
+With gRPC the connection saturates before the cluster does, so the coordinator sees no overload. With JSON it refuses within 1 ms, but a refusal costs
+an HTTP exchange. Both need a decision in the caller. The Go client of `bench` has two rules, in `internal/coordinator/throttle.go`:
+
+1. After each refusal by the coordinator it refuses up to 8 calls itself, within 100 ms, and at most every second call.
+2. It keeps at most 1,024 calls in progress while successful ones take more than 50 ms on average. A fixed bound would let calls that wait for a down shard block the others.
+
+**Failed: bounding the calls sent after the newest one that has ended.** That assumes a FIFO connection. In two of three runs some calls overtook the others, which then waited for 4 s.
+
+Three nodes, one coordinator and one client on 18 busy shared cores, in the middle third. Each line is one run:
+
+| interface, offered | rules | goodput before, during | refusal p50, p99, ms | timeouts |
+|---|---|---|---|---|
+| unary gRPC, 6,000 then 12,000 | none | 4,137, 3,741 | none refused | 14,984 |
+| | none | 3,286, 3,472 | none refused | 15,989 |
+| | both | 2,777, 3,778 | 1.0, 16 | 0 |
+| | both | 3,128, 3,411 | 1.2, 27 | 0 |
+| `Execute`, 12,000 then 24,000 | both | 7,054, 7,985 | 2.3, 96 | 0 |
+| JSON, 7,000 then 14,000 | both | 6,152, 6,806 | 1.2, 112 | 0 |
+
+Generated stubs have neither rule, and the TypeScript client has only a fixed `maxInFlight`. On a slow cluster, the library's queue also holds the first calls of an overload for up to 4 s.
 
 ## A burst on one key was refused by the agent
 

@@ -112,15 +112,25 @@ func (c *cluster) getExitError() error {
 // newServiceClients returns one client per coordinator.
 func (c *cluster) newServiceClients(via string) (clients []*coordinator.Client, err error) {
 	for _, node := range c.config.Coordinators {
-		options, err := coordinator.LoadClientOptions(c.config, node)
+		client, err := newServiceClient(c.config, node, via)
 		if err != nil {
 			return nil, err
 		}
-		options.UseJSON, options.UseStream = via == ViaJSON, via == ViaGRPC
-		clients = append(clients, coordinator.NewClient(options))
+		clients, c.serviceClients = append(clients, client), append(c.serviceClients, client)
 	}
-	c.serviceClients = append(c.serviceClients, clients...)
 	return clients, nil
+}
+
+func newServiceClient(config *topology.Config, node topology.Node, via string) (*coordinator.Client, error) {
+	options, err := coordinator.LoadClientOptions(config, node)
+	if err != nil {
+		return nil, err
+	}
+	if via == ViaUnaryGRPC {
+		return coordinator.NewNativeClient(options)
+	}
+	options.UseJSON, options.UseStream = via == ViaJSON, via == ViaGRPC
+	return coordinator.NewClient(options), nil
 }
 
 // newFaultTarget describes a temporary cluster to package faults.

@@ -95,6 +95,11 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		return
 	}
 	defer body.release()
+	if request.ProtoMajor == 2 {
+		connection := getConnection(request.Context())
+		connection.beginCall()
+		defer connection.endCall()
+	}
 	if request.Header.Get("Content-Encoding") == "gzip" || request.Header.Get("Grpc-Encoding") == "gzip" ||
 		request.Header.Get("Connect-Content-Encoding") == "gzip" {
 		body.expansion = maxGzipRatio

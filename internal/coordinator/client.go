@@ -24,6 +24,10 @@ type ClientOptions struct {
 	RootCAs *x509.CertPool
 }
 
+func (o ClientOptions) newTLSConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: o.RootCAs}
+}
+
 // LoadClientOptions returns the options that reach node, a coordinator of config, over gRPC.
 func LoadClientOptions(config *topology.Config, node topology.Node) (options ClientOptions, err error) {
 	options.URL = "http://" + node.Address
@@ -47,7 +51,7 @@ type Client struct {
 func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *Client {
 	transport := &http.Transport{
 		Protocols:           &http.Protocols{},
-		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: options.RootCAs},
+		TLSClientConfig:     options.newTLSConfig(),
 		MaxIdleConnsPerHost: maxStreamsPerConnection,
 		// A typical JSON request or reply then takes one system call.
 		ReadBufferSize: 16 << 10, WriteBufferSize: 16 << 10,
@@ -60,7 +64,8 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 		protocol = connect.WithCodec(jsonCodec{name: "json"})
 	}
 	httpClient := authorizingClient{transport, "Bearer " + options.APIToken}
-	service := jubileev1connect.NewTransactionServiceClient(httpClient, options.URL, protocol, connect.WithClientOptions(connectOptions...))
+	service := jubileev1connect.NewTransactionServiceClient(httpClient, options.URL, protocol,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(new(throttle).wrapUnary)), connect.WithClientOptions(connectOptions...))
 	if options.UseStream {
 		service = &streamClient{TransactionServiceClient: service}
 	}
@@ -78,10 +83,13 @@ func (c authorizingClient) Do(request *http.Request) (*http.Response, error) {
 	return c.transport.RoundTrip(request)
 }
 
-// Close ends the stream, if there is one, and closes the connections that carry no call.
+// Close ends the stream or the connection of grpc-go, if there is one, and closes the connections that carry no call.
 func (c *Client) Close() {
-	if streaming, isStreaming := c.TransactionServiceClient.(*streamClient); isStreaming {
-		streaming.closeStream()
+	switch service := c.TransactionServiceClient.(type) {
+	case *streamClient:
+		service.closeStream()
+	case *nativeClient:
+		_ = service.connection.Close() // It fails only if it is repeated.
 	}
 	c.transport.CloseIdleConnections()
 }

@@ -70,6 +70,7 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
 	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
+	methods.workers = &workerPool{tasks: make(chan func()), shutdown: methods.shutdown}
 	_, handler := jubileev1connect.NewTransactionServiceHandler(methods,
 		connect.WithCodec(binaryCodec{}),
 		connect.WithCodec(jsonCodec{name: "json"}),
@@ -82,7 +83,7 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	return &Server{options: options, service: methods, admission: newAdmissionHandler(handler, options, methods.metrics)}, nil
 }
 
-// Serve serves calls until ctx ends. It then closes listener and completes the calls in progress.
+// Serve serves calls on a TCP listener until ctx ends. It then closes listener and completes the calls in progress.
 // It may be called once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
@@ -102,9 +103,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		if server.TLSConfig != nil {
-			serveResult <- server.ServeTLS(listener, "", "")
+			serveResult <- server.ServeTLS(coalescingListener{listener}, "", "")
 		} else {
-			serveResult <- server.Serve(listener)
+			serveResult <- server.Serve(coalescingListener{listener})
 		}
 	}()
 	select {
@@ -132,6 +133,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler:           mux,
+		ConnContext:       attachConnection,
 		Protocols:         protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
 		MaxHeaderBytes:    64 << 10,

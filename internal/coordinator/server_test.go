@@ -194,6 +194,9 @@ func TestBothProtocolsWorkOverTLS(t *testing.T) {
 	for _, clientOptions.UseJSON = range []bool{false, true} {
 		s := startTestServer(t, clientOptions, Options{Certificate: certificate})
 		s.mustCommit(incrementViews)
+		s.client.Close()
+		s.useNativeClient()
+		requireConcurrentCalls(s)
 
 		plaintext := NewClient(ClientOptions{URL: strings.Replace(s.clientOptions.URL, "https", "http", 1), APIToken: testAPIToken, UseJSON: clientOptions.UseJSON})
 		_, err := plaintext.Read(t.Context(), connect.NewRequest(&jubileev1.ReadRequest{Keys: []*jubileev1.KeySelector{{Key: "card"}}}))

@@ -22,6 +22,8 @@ type service struct {
 	// shutdown is closed when the server stops accepting calls.
 	shutdown chan struct{}
 	metrics  *metrics
+	// workers runs the calls of streams.
+	workers *workerPool
 }
 
 // tokenHeader holds the values of SessionTokenHeader in a request and in its reply.

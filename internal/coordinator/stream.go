@@ -113,6 +113,7 @@ func (s *serverStream) sendResults(first streamElement[jubileev1.CallResult]) er
 }
 
 func (s *serverStream) receiveCalls(ctx context.Context) error {
+	connection := getConnection(ctx)
 	for {
 		request, err := s.stream.Receive()
 		if errors.Is(err, io.EOF) {
@@ -133,7 +134,13 @@ func (s *serverStream) receiveCalls(ctx context.Context) error {
 				s.queueResult(call, newErrorResult(err, ""), nil)
 				continue
 			}
-			s.calls.Go(func() { s.queueResult(call, s.service.executeCall(ctx, call), admitted) })
+			s.calls.Add(1)
+			connection.beginCall()
+			s.service.workers.startTask(func() {
+				defer s.calls.Done()
+				defer connection.endCall()
+				s.queueResult(call, s.service.executeCall(ctx, call), admitted)
+			})
 		}
 	}
 }

@@ -3,14 +3,12 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"jubilee.example/jubilee/api/jubileev1"
@@ -46,21 +44,7 @@ func TestStreamMatchesResultsToConcurrentCallsAndReleasesCapacity(t *testing.T) 
 	t.Parallel()
 	const maxCalls, maxBytes = 1000, 64 << 20
 	s := startTestServer(t, ClientOptions{UseStream: true}, Options{MaxCalls: maxCalls, MaxBufferedBytes: maxBytes})
-	var group errgroup.Group
-	for index := range 200 {
-		group.Go(func() error {
-			prefix := fmt.Sprint("key/", index, "/")
-			if err := commitWrites(s, s.client, newPuts(prefix, 1, 1000*index)...); err != nil {
-				return err
-			}
-			response, err := s.client.Read(s.Context(), connect.NewRequest(&jubileev1.ReadRequest{Keys: []*jubileev1.KeySelector{{Key: prefix + "0"}}}))
-			if err == nil && len(response.Msg.GetItems()[0].GetValue()) != 1000*index {
-				return fmt.Errorf("read of %s0 returned key %s", prefix, response.Msg.GetItems()[0].GetKey())
-			}
-			return err
-		})
-	}
-	require.NoError(t, group.Wait())
+	requireConcurrentCalls(s)
 	for range MaxBodyBytes>>20 + 1 { // The size limit applies to a message, not to the stream.
 		require.NoError(t, commitWrites(s, s.client, newPuts("large", 1, 1<<20)...))
 	}

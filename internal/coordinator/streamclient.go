@@ -20,6 +20,8 @@ import (
 type streamClient struct {
 	jubileev1connect.TransactionServiceClient
 
+	throttle throttle
+
 	mutex      sync.Mutex
 	current    *clientStream // nil if there is none.
 	lastCallID int64
@@ -140,7 +142,11 @@ func convertCallError(callError *jubileev1.CallError) error {
 func callOverStream[Response any](ctx context.Context, c *streamClient, call *jubileev1.Call,
 	getResponse func(*jubileev1.CallResult) *Response,
 ) (*connect.Response[Response], error) {
-	result, err := c.executeCall(ctx, call)
+	var result *jubileev1.CallResult
+	err := c.throttle.runCall(func() (err error) {
+		result, err = c.executeCall(ctx, call)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
