@@ -24,14 +24,14 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 		"state REMOVED cannot be requested":        newStateChange(1, topologypb.Node_REMOVED),
 		"node 4 was removed":                       newStateChange(4, topologypb.Node_ACTIVE),
 		"id 4 belongs to a removed node":           newAddition(4, "", 0),
-		`node 1 exists, with address "node1:1"`:    newAddition(1, "other", 0),
+		`node 1 exists, with address "db1:1"`:      newAddition(1, "other", 0),
 		`zone "a\n" has a control character`:       newAddition(5, "a\n", 0),
 		"node 1 cannot replace itself":             newAddition(1, "", 1),
 		"has no node with id 8":                    newAddition(5, "", 8),
 		"node id 65536 is outside the range":       newAddition(1<<16, "", 0),
-		"is also the address of node 1":            newAddressChange(2, "node1:1"),
-		`address "node2" of node 2 is not host`:    newAddressChange(2, "node2"),
-		"storage node 4 was removed":               newAddressChange(4, "node4:1"),
+		"is also the address of node 1":            newAddressChange(2, "db1:1"),
+		`address "db2" of node 2 is not host`:      newAddressChange(2, "db2"),
+		"storage node 4 was removed":               newAddressChange(4, "db4:1"),
 		"max moves 1025 exceeds the limit 1024":    newSettingsChange(&topologypb.Change_SetSettings{MaxMoves: new(uint32(1025))}),
 		"dead node timeout 999 ms is neither 0 no": newSettingsChange(&topologypb.Change_SetSettings{DeadNodeTimeoutMs: new(uint64(999))}),
 	} {
@@ -63,12 +63,12 @@ func TestChangedAddressOverridesAnOutdatedConfig(t *testing.T) {
 	requireDialAddress := func(configured, expected string) {
 		t.Helper()
 		config := &topology.Config{StorageNodes: []topology.Node{{ID: 1, Address: configured}}}
-		require.Equal(t, map[topology.NodeID]string{1: expected, 2: "node2:1", 3: "node3:1"}, m.current.ListDialAddresses(config))
+		require.Equal(t, map[topology.NodeID]string{1: expected, 2: "db2:1", 3: "db3:1"}, m.current.ListDialAddresses(config))
 	}
 	requireDialAddress("edited:1", "edited:1")
-	for _, address := range []string{"second:1", "node1:1", "third:1"} {
+	for _, address := range []string{"second:1", "db1:1", "third:1"} {
 		require.NoError(t, m.tryChange(newAddressChange(1, address)))
-		requireDialAddress("node1:1", address)
+		requireDialAddress("db1:1", address)
 		requireDialAddress("second:1", address)
 		requireDialAddress("edited:1", "edited:1")
 	}

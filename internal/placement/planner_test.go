@@ -32,7 +32,7 @@ func newModel(t testing.TB, seed uint64, nodeCount, shardCount, zoneCount int) *
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), health: map[topology.NodeID]Health{}}
 	for index := range nodeCount {
 		id := topology.NodeID(index + 1)
-		config.StorageNodes = append(config.StorageNodes, topology.Node{ID: id, Address: fmt.Sprintf("node%d:1", id), Zone: fmt.Sprint(index % zoneCount)})
+		config.StorageNodes = append(config.StorageNodes, topology.Node{ID: id, Address: fmt.Sprintf("db%d:1", id), Zone: fmt.Sprint(index % zoneCount)})
 		m.setInService(id, true)
 	}
 	m.initial = topology.NewPlacement(config)
@@ -53,7 +53,7 @@ func (m *model) tryChange(change *topologypb.Change) error {
 }
 
 func newAddition(id topology.NodeID, zone string, replacedID topology.NodeID) *topologypb.Change {
-	node := &topologypb.Node{Id: id, Address: fmt.Sprintf("node%d:1", id), Zone: zone}
+	node := &topologypb.Node{Id: id, Address: fmt.Sprintf("db%d:1", id), Zone: zone}
 	return &topologypb.Change{Body: &topologypb.Change_AddNode_{AddNode: &topologypb.Change_AddNode{Node: node, ReplacedId: replacedID}}}
 }
 
