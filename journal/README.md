@@ -79,6 +79,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [checker.md](checker.md) | The history checker's algorithm and cost |
 | [storage-fault-tests.md](storage-fault-tests.md) | The store's fault suite and simulated disk |
 | [audit.md](audit.md) | The black-box audit and its runs |
+| [slow-replicas.md](slow-replicas.md) | Latency with a slow disk or follower; round trips of a read and a commit |
 | [fault-tests-on-machines.md](fault-tests-on-machines.md) | Faults on a cluster of separate machines |
 | [bounded-metadata.md](bounded-metadata.md) | Memory, disk and metadata over 30 minutes with a cut-off shard |
 | [review.md](review.md) | A review of the changed tests and of the code outside the simulator |

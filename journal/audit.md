@@ -28,10 +28,21 @@ configuration loader, for message faults.
 | Nodes restart from their `command` with any disk, and recover with no operator | Three voting replicas per shard within 2 minutes of each fault; no node exits by itself (`crash`) |
 | Metadata is bounded | At the end, no tentative version or tombstone, and with a 5 s retention no status record |
 | No values or credentials in errors and logs | `disclosure` |
+| A reservation changes no result | Half of the reads before a conditional commit reserve their keys; the checks above |
+| An export is one snapshot with every earlier commit | `--snapshots` records it as one read of all sets and accounts: `stale-read`, `cycle`, `wrong-total` |
+| So is a backup, also when restored with another shard count | The newest three are restored into new clusters, exported, and recorded with the backup's start and end |
+| Nodes are added, drained, activated, replaced and removed under load; a move continues after any crash | `--overlap`: all of the above, and `node wait-balanced` succeeds within 2 minutes of each round |
+| A dead node's replicas are rebuilt with no operator; restarts then do not wait for it | The same, followed by a restart of three nodes |
+| A removed node serves nothing, with any disk | The three newest removed nodes restart in each round, with old or empty directories |
+| After `node wait-stoppable`, the node's disk can be lost | It precedes every disk fault of `--overlap` |
+| No call is refused during a rotation | `--rotate`: `invalid-reply`; the same checks pass with new certificates and API tokens |
+| The same guarantees on PostgreSQL and etcd | `--store`, with faults of the agent nodes |
 | JSON shapes, error codes, limits, exit codes, loopback and TLS defaults, refusal of bad input | One-time scripts, below |
 
-Not checked here: speed, the rate on a hot key, latency on healthy shards during a cut-off, wrong wall clocks, power loss,
-full disks, the gRPC encoding, and that a condition reported as false really was false.
+Not checked here: speed, the rate on a hot key, latency on healthy shards during a cut-off, wrong wall clocks,
+full disks, the gRPC encoding, the TypeScript client, crashes of an outside store, `--resume`, `node set-address`, a `cluster.yaml` with only seeds,
+the last step of rotating the session token key, metrics and traces, and that a condition reported as false really was false.
+Power loss is checked only [on separate machines](#on-separate-machines).
 
 ## Method
 
@@ -112,4 +123,75 @@ Open:
 - 24 concurrent reads of 60 MiB raised each storage node by about 1 GB, and 20 of them timed out. Nothing bounds the sum of replies in progress.
 - 700 idle unauthenticated connections to a storage port delayed a new connection by 5 s. Existing ones were served.
 - A usage error repeats the unexpected command-line argument, which can be a value that the user meant to store.
-- There is no `jubilee agent` command: agents run only inside storage nodes.
+
+## Second audit: membership, snapshots and rotation
+
+The first audit injected one fault at a time into a fixed cluster. The new rules concern conjunctions, so a round of `--overlap` runs these
+concurrently: one or two membership commands, faults on up to all nodes, and at most one disk fault, which is an empty disk, a copy from any earlier round, or
+the node's death. The dead node timeout is 3 s. A round with a death has no restart, since that conjunction is a [documented limit](../docs/membership.md#limits).
+
+### Findings
+
+No run showed a wrong answer or a lost write.
+
+| Finding | Cause | Status |
+|---|---|---|
+| **If a node died while one of its shards was moving another replica, that shard kept two voters for ever**, and its move kept one of the 16 slots. Three of three runs stalled, within 2, 10 and 18 rounds. | A move ends only when all three desired replicas are current, and the planner gave no second move to a moving shard. Its model ended a move as soon as the target was in service, so its tests could not see this. | Fixed: the move is changed to replace the dead replica first. `TestMoveFinishesAfterAnyOfItsNodesHaveDied` fails for about half of its 200 seeds without the fix. |
+| A new admin client takes the table of the first node that answers. From a removed node or an old disk, that table lacks newer nodes, and a request to one of them fails with "has no node with id". | `Follower.Fetch` returns after one answer. | Open. It gives no wrong data, and a later attempt works. Stop a removed node. |
+| The dead node timeout restarts when the leader of shard 0 changes, and leaders now also move by load. | Read in the code, and not observed. | Open. Moves of that leader less than 5 minutes apart would postpone a rebuild. |
+
+The audit itself was wrong three times:
+
+- The three stalled runs each reported a `cycle` of one transaction and one state. In the one that was examined, the run had ended before its final reads, and
+  the checker put a conditional write that nobody had read both before and after the last state. The other two had the same form, also at the end
+  of the history, which was not kept. `TestConditionalWriteWithoutALaterReadIsNoViolation`.
+- One run (seed 9, 40 shards) did not recover, because the second finding kept the audit from ending its own partition.
+- A rehearsal passed although every HTTP call had failed. The audit now requires a commit through each kind of endpoint.
+
+### On one machine
+
+These runs had the fix, on a VM with a load average of 50 to 230 on 32 cores. All passed. Unless stated, they had 6 storage nodes at first, and 12 shards.
+Steps include the membership commands and the final restarts.
+
+| Commit | Flags | Rounds | Steps | Calls |
+|---|---|---|---|---|
+| 45fbd87 | Seeds 1, 3, 4 and 5: `--overlap --snapshots --rotate --duration 4m` | 91 | 410 | 234,941 |
+| 8da182d | Seeds 6 and 7: `--overlap --snapshots --duration 5m` | 60 | 381 | 228,541 |
+| 8da182d | `--seed 8 --overlap --snapshots --rotate --shards 6 --fault-time 1s --id-retention 10m --duration 5m` | 62 | 358 | 175,434 |
+| b03bc63 | `--seed 9 --overlap --rotate --storage-nodes 7 --shards 40 --fault-time 1500ms --duration 8m` | 57 | 349 | 367,982 |
+| 391bf66 | `--seed 10 --overlap --snapshots --rotate --fault-time 2s --duration 7m` | 56 | 330 | 239,976 |
+| 391bf66 | `--seed 11 --overlap --snapshots --storage-nodes 9 --shards 9 --fault-time 5s --duration 7m` | 33 | 218 | 272,046 |
+| 391bf66 | `--seed 31 --snapshots --duration 4m`: 3 nodes, 15 shards, single faults | | 55 | 166,268 |
+| 8da182d | `--seed 21 --store postgres://... --snapshots --duration 100s`: 3 agent nodes, PostgreSQL 15 | | 25 | 25,135 |
+| 8da182d | `--seed 22 --store etcd://... --snapshots --duration 100s`: 3 agent nodes, etcd 3.7.4 | | 23 | 8,659 |
+
+A one-time script also confirmed these promises with the commands alone:
+
+- Three removed nodes of one initial group, restarted empty while the other members were paused, reported no key as absent.
+- The runbook's procedures for a lost majority, and for a restart beside a lost node, restore the service.
+- `restore` refuses a cluster with items. `verify-backup` detects a changed, a swapped and a missing file. `import` of a file with an invalid line writes nothing.
+
+### On separate machines
+
+Commit b03bc63 ran on 12 two-core VMs in 3 zones, 4 spares, a coordinator with TLS and a load VM, with 60 shards, an ID retention of 20 s and a dead node timeout of 12 s.
+A power loss drops unsynced writes and closes no connection.
+
+```sh
+go run ./internal/audit --config cluster.yaml --coordinator-url https://api1:7400 --shards 60 --id-retention 20s \
+  --snapshots --bulk-percent 1 --clients 96 --duration 330s
+```
+
+| Time (s) | Faults and operations |
+|---|---|
+| 0-30 | One node loses power. Three nodes are added, and a zone loses power 2 s into their moves. |
+| 30-80 | A node is drained while its peer is paused. A zone is cut off for 18 s, and meanwhile a node of another zone loses power. Steps `begin` and `switch` of all three rotations. |
+| 88-130 | A node is drained while its peer is paused and then destroyed. A one-way partition. |
+| 130-170 | A node is replaced, and all storage nodes lose power 2 s into that. Step `finish` for the certificates and the API token. A node returns with its disk from before all moves. The coordinator loses power. |
+| 184-225 | Two nodes, one of them dead, are removed while a disk is emptied and a zone loses, duplicates and reorders packets. A node is down for longer than the dead node timeout, and returns. |
+| 236-270 | All storage nodes lose power twice, 6 s apart. A zone is paused. A removed node restarts empty. |
+
+The history has **516,664 calls, 147,832 transactions, 9 exports and 3 restored backups, and no violation**. Every interval of 5 s had commits. The cluster ended
+balanced on 13 nodes, with no metadata left and no error in the logs of the 17 remaining VMs. The destroyed node was a staying replica of running moves, which
+were changed as soon as it was marked dead: the first finding would have stalled this run.
+
+About a third of the commit calls ended unknown, and nearly as many without faults. The audit abandons 8% at once, and half of its clients allow only 200 ms for calls on a few contended keys.
