@@ -193,7 +193,7 @@ func (r *request) convertRefusal(failure *message.Failure) error {
 	case message.Failure_OVERLOADED:
 		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
 	case message.Failure_RESTORING:
-		return fmt.Errorf("%w: shard %d is closed until `jubilee restore` completes", ErrShardUnavailable, r.getShard())
+		return fmt.Errorf("%w: it is closed until `jubilee restore` completes", &ShardError{Shard: r.getShard()})
 	case message.Failure_INVALID:
 		return newInvalidError("shard %d refused the request: %s", r.getShard(), failure.Detail)
 	}
