@@ -36,8 +36,8 @@ type benchCommand struct {
 	SearchDuration time.Duration `group:"Load" default:"3m" help:"Longest time for the search; its probes scale with it."`
 	Duration       time.Duration `group:"Load" default:"60s" help:"Length of the timed run."`
 	Warmup         time.Duration `group:"Load" default:"5s" help:"Length of the untimed load before it."`
-	CommitP99Limit time.Duration `group:"Load" name:"commit-p99-limit" default:"50ms" help:"Commit latency limit of the search."`
-	ReadP99Limit   time.Duration `group:"Load" name:"read-p99-limit" default:"25ms" help:"Read latency limit of the search."`
+	CommitP99Limit time.Duration `group:"Load" name:"commit-p99-limit" env:"JUBILEE_COMMIT_P99_LIMIT" default:"50ms" help:"Commit latency limit of the search."`
+	ReadP99Limit   time.Duration `group:"Load" name:"read-p99-limit" env:"JUBILEE_READ_P99_LIMIT" default:"25ms" help:"Read latency limit of the search."`
 	Timeout        time.Duration `group:"Load" default:"5s" help:"Deadline of a transaction, from its scheduled start."`
 	MaxOutstanding *int          `group:"Load" placeholder:"N" help:"Transactions in progress beyond which new ones are shed (default: 8192, or 65536 with --scenario)."`
 	ClosedLoop     []int         `group:"Load" placeholder:"N" help:"After the timed run, keep N transactions in progress for --duration; repeatable."`
