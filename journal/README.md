@@ -83,6 +83,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [fault-tests-on-machines.md](fault-tests-on-machines.md) | Faults on a cluster of separate machines |
 | [bounded-metadata.md](bounded-metadata.md) | Memory, disk and metadata over 30 minutes with a cut-off shard |
 | [review.md](review.md) | A review of the changed tests and of the code outside the simulator |
+| [new-user.md](new-user.md) | Following the manual from a fresh clone: unsafe defaults, tests on two cores, and the fixtures |
 
 ## Bugs
 

@@ -42,7 +42,7 @@ The slowest packages are `placementtest` (211 s) and `storagetest` (166 s).
 
 ## What worked unchanged
 
-- Twelve wrong `--store` arguments each gave a one-line error within 0.1 s. None showed a password or left a table behind.
+- Thirteen wrong values of `--store` or `--store-prefix` each gave a one-line error within 0.1 s. None showed a password or left a table behind.
 - 93 variants of `cluster.yaml`, a commit request and an import file, as editors and other tools write them, gave no misreading. Each refusal
   named its cause, though a commit request gets only the position of a syntax error.
 - A module outside the checkout ran revoke-then-post on PostgreSQL. A dump by `psql` was imported, backed up, and restored into etcd.
