@@ -24,7 +24,7 @@ flush's timestamp was then below an acknowledged write. It is now renewed by eac
 is delayed. A new owner resolves the version, the status record is collected, and a delayed CAS recreates it as PENDING. The old
 agent hears "undecided" and returns a stale state. This needs a delay longer than the ID retention, but no guarantee may depend on a
 clock. The status agent now marks such an answer, and the read passes a second check. `TestRaceEarlyCheckDoesNotCoverRecreatedStatus`
-fails without that. The rule for a PENDING record that the agent loads itself rests on analysis; no test reaches its race.
+fails without that. [protocol-review.md](protocol-review.md) has the full argument, and the tests of the rule's other clauses.
 
 ## Not built
 

@@ -24,6 +24,7 @@ type agentHost struct {
 	startSequence      uint64
 	lastSettled        *record.Settled
 	lastSentClock      hlc.Timestamp
+	reads              map[requestKey]receivedRead
 	stall              stall
 	hasStopped         bool
 }
@@ -31,7 +32,7 @@ type agentHost struct {
 // startAgent starts an agent that takes shard from the existing ones, which keep running.
 func (s *simulation) startAgent(shard int) *agentHost {
 	host := &agentHost{process: s.newProcess(fmt.Sprintf("agent%d.%d", shard, len(s.hosts[shard])), shard)}
-	host.startSequence = s.sequence
+	host.startSequence, host.reads = s.sequence, map[requestKey]receivedRead{}
 	host.storeClient = storeClient{store: s.store, shard: shard, deliver: host.runStep}
 	if s.drawFault(0.5) {
 		host.clusterTimeError = s.drawDuration(-s.maxClusterTimeError, s.maxClusterTimeError)
@@ -102,7 +103,10 @@ func (h *agentHost) scheduleReplacement() {
 }
 
 // Receive implements stateMachine.
-func (h *agentHost) Receive(from agent.Address, m *message.Message) { h.agent.Receive(from, m) }
+func (h *agentHost) Receive(from agent.Address, m *message.Message) {
+	h.recordRead(from, m)
+	h.agent.Receive(from, m)
+}
 
 // Flush implements stateMachine. It also does the work of a production host.
 func (h *agentHost) Flush() time.Duration {
@@ -159,7 +163,7 @@ func (h *agentHost) GetSettled(shard int) *record.Settled {
 
 // SendRequest implements agent.Environment.
 func (h *agentHost) SendRequest(request *message.Message, _ bool) {
-	if !h.isIsolated() {
+	if !h.isIsolated() && !h.stallQuery(request) {
 		h.sendMessage(envelope{sender: h.process, message: request})
 	}
 }
@@ -167,6 +171,7 @@ func (h *agentHost) SendRequest(request *message.Message, _ bool) {
 // SendReply implements agent.Environment.
 func (h *agentHost) SendReply(to agent.Address, reply *message.Message) {
 	h.lastSentClock = reply.Clock
+	h.checkReadReply(to, reply)
 	h.sendMessage(envelope{sender: h.process, receiver: h.processes[to], message: reply})
 }
 

@@ -25,7 +25,11 @@ type client struct {
 	unknownTransactions []*transaction
 }
 
-const defaultCallTimeout = 300 * time.Millisecond
+const (
+	defaultCallTimeout = 300 * time.Millisecond
+	// oneShotReservationRate is low because no commit ends these turns, so each delays writes until its timeout.
+	oneShotReservationRate = 0.02
+)
 
 func (s *simulation) newClient(name string, host *writerHost) *client {
 	return &client{simulation: s, name: name, host: host, session: &writer.Session{}, timeout: defaultCallTimeout}
@@ -63,6 +67,10 @@ func (c *client) readKeys(keys []*message.KeyRead, conditions []writer.Condition
 	read, err := writer.NewRead(c.shardCount, c.session, keys, conditions)
 	if !c.requireValid(err) {
 		return
+	}
+	if c.drawFault(oneShotReservationRate) {
+		c.countPath("client: one-shot read reserved its keys")
+		c.requireValid(read.ReserveKeys(c.host.writer.NewID()))
 	}
 	call := c.startCall()
 	if c.isTracing() {

@@ -16,8 +16,8 @@ type networkFaults struct {
 	staleRequests  requestClass
 	// encodeRate: a message is marshaled and unmarshaled, not passed by reference.
 	encodeRate float64
-	// clockLossRate: a message loses its clock. That cannot happen in production, but no promise
-	// depends on these clocks, and they hide the mistakes of the rules that it does depend on.
+	// clockLossRate: a message loses its clock. That cannot happen in production, but only a
+	// restore (S7) depends on these clocks, and they hide the mistakes of the other rules.
 	clockLossRate float64
 }
 

@@ -17,8 +17,9 @@ import (
 type transaction struct {
 	id record.ID
 	// committed is the submission whose attempt the commit CAS named, or nil.
-	committed *submission
-	commitTs  uint64
+	committed        *submission
+	committedAttempt record.Attempt
+	commitTs         uint64
 	// commitSequence is the time of the commit CAS, and acknowledgeSequence the first time at which
 	// a client heard of it. Each is 0 until then.
 	commitSequence, acknowledgeSequence uint64
@@ -86,9 +87,10 @@ type keyWrite struct {
 // clients, and compares them with what the clients received.
 type oracle struct {
 	*scheduler
-	transactions map[record.ID]*transaction
-	attempts     map[record.Attempt]*submission
-	commits      []*transaction
+	transactions      map[record.ID]*transaction
+	attempts          map[record.Attempt]*submission
+	retractedAttempts map[record.Attempt]bool
+	commits           []*transaction
 	// writes holds the committed writes of each key in commitTs order.
 	writes       map[string][]keyWrite
 	observations []observation
@@ -97,7 +99,7 @@ type oracle struct {
 func newOracle(s *scheduler) *oracle {
 	return &oracle{
 		scheduler: s, transactions: map[record.ID]*transaction{},
-		attempts: map[record.Attempt]*submission{}, writes: map[string][]keyWrite{},
+		attempts: map[record.Attempt]*submission{}, retractedAttempts: map[record.Attempt]bool{}, writes: map[string][]keyWrite{},
 	}
 }
 
@@ -150,7 +152,8 @@ func (o *oracle) recordStatusWrite(id record.ID, status *record.Status) {
 	case t.isReportedAborted || o.attempts[attempt].isRefused:
 		o.reportViolation("abort-not-final", "%s commits after a client heard that it did not", formatAttempt(attempt))
 	default:
-		o.attempts[attempt].isCommitted = true
+		o.checkNotRetracted(attempt)
+		o.attempts[attempt].isCommitted, t.committedAttempt = true, attempt
 		t.committed, t.commitTs, t.commitSequence = o.attempts[attempt], status.CommitTs, o.nextSequence()
 		o.recordCommit(t)
 	}

@@ -65,3 +65,13 @@ func TestRaceFieldWriteOverwritesOnlyItsField(t *testing.T) {
 		s.requireCounters(6, 0)
 	}, shortenCommitWindow)
 }
+
+func TestRaceReadRestartsWhenItsVersionIsOverwritten(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.commitInDoubt(putCounter(s.keys[0], 5))
+		waitForRead := s.startRead(s.addWaitingClient(), s.keys[0])
+		s.runFor(5 * time.Millisecond)
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 7))
+		s.Equal([]int64{7}, getCounters(waitForRead().Result.States))
+	}, shortenCommitWindow)
+}

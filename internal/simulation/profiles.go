@@ -28,6 +28,7 @@ var profiles = []profile{
 	{"chunks", favorChunks},
 	{"partition", favorPartition},
 	{"snapshots", favorSnapshots},
+	{"queries", favorLateQueries},
 }
 
 // GetProfileNames returns the valid values of Options.Profile.
@@ -94,6 +95,20 @@ func favorDeposedAgents(s *scheduler, p *parameters) {
 	config.HistoryRetention, config.CollectInterval = chooseMilliseconds(s, 1, 30), chooseMilliseconds(s, 5, 40, 40)
 }
 
+// favorLateQueries answers the status queries of deposed agents after collection, while late CASes
+// recreate status records.
+func favorLateQueries(s *scheduler, p *parameters) {
+	collectQuickly(s, p)
+	disablePartitionsAndLoss(p)
+	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = 2, choose(s, 2, 3), choose(s, 2, 3), chooseMilliseconds(s, 1, 3)
+	p.readRate, p.closureRate, p.conditionRate, p.largeDeltaRate = 0.5, choose(s, 0, 0.2), choose(s, 0, 0.1), 0
+	p.stallFaults, p.resolveDropRate, p.lateCreateRate = stallFaults{queryStallRate: choose(s, 0.1, 0.3)}, 1, 1
+	p.storeErrorRate, p.slowStoreRate, p.delayRate, p.agentFaultRate, p.duelRate, p.staleSettledRate = 0, 0, 0, 0, 0, 0
+	p.staleRouteRate, p.clockLossRate, p.faultDuration = choose(s, 0, 0.05), choose(s, 0, 1.0), 200*time.Millisecond
+	p.takeoverInterval, p.skewInterval, p.maxSkew = time.Second, chooseMilliseconds(s, 10, 1000), 3*time.Millisecond
+	p.agentConfig.RequestTimeout, p.agentConfig.MaxExceptions = 100*time.Millisecond, unlimited
+}
+
 // favorConditions runs conflicting conditions and closures, with guards that expire or are lost in takeovers.
 func favorConditions(s *scheduler, p *parameters) {
 	disablePartitionsAndLoss(p)
@@ -144,7 +159,7 @@ func favorChunks(s *scheduler, p *parameters) {
 	disablePartitionsAndLoss(p)
 	p.shardCount, p.keyCount, p.nameCount, p.stepInterval = 2, 2, len(entryNames), chooseMilliseconds(s, 1, 3)
 	p.deleteRate, p.entryRate, p.conditionRate, p.closureRate = choose(s, 0, 0.05), 0.9, 0.05, 0.05
-	p.stallFaults = stallFaults{choose(s, 0, 0.05, 0.15), choose(s, record.DataKeyPrefix, record.ChunkKeyPrefix)}
+	p.stallFaults = stallFaults{stallRate: choose(s, 0, 0.05, 0.15), stallKeyPrefix: choose(s, record.DataKeyPrefix, record.ChunkKeyPrefix)}
 	p.takeoverInterval, p.lateCreateRate = chooseMilliseconds(s, 20, 60), choose(s, 0.1, 0.8)
 	config := &p.agentConfig
 	config.MaxInlineBytes, config.ChunkBytes, config.CacheBytes = choose(s, 1, 12), choose(s, 1, 20), choose(s, 0, 0, 1<<20)

@@ -250,30 +250,6 @@ func TestRaceDeposedAgentDoesNotCommitRecreatedRecord(t *testing.T) {
 	})
 }
 
-func TestRaceEarlyCheckDoesNotCoverRecreatedStatus(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.holdMessages(isResolve)
-		beginCAS, commits := s.startWithLateBeginCAS(s.newIncrement())
-		commits.deliverAll()
-		s.runFor(10 * time.Millisecond)
-		first := s.getNewestHost(0)
-		queries := s.holdMessages(func(e envelope) bool { return isStatus(e) && e.sender == first.process })
-		waitForRead := s.startRead(s.addWaitingClient(), s.keys[0])
-		queries.waitForMessage()
-		s.runFor(10 * time.Millisecond) // The read's first ownership check passes.
-		retransmissions := s.holdMessages(isRead)
-		s.deposeSilently(0)
-		s.waitUntilCollected()
-		s.Positive(beginCAS.applyCASes())
-		queries.deliverAll()
-		s.runFor(10 * time.Millisecond)
-		retransmissions.isStopped = true
-		read := waitForRead()
-		s.NoError(read.Err)
-		s.Equal([]int64{1}, getCounters(read.Result.States))
-	})
-}
-
 func TestRaceCachedStatusDoesNotCommitRecreatedRecord(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		request := s.newIncrement()

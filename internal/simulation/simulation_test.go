@@ -56,6 +56,7 @@ var expectedPaths = []string{
 	"client: outcome query returned COMMITTED", "client: outcome query returned EXPIRED",
 	"client: outcome query returned UNDECIDED", "client: read completed", "client: read needed several rounds",
 	"client: second writer of one ID", "client: token handed off", "client: write refused as a possible overflow",
+	"client: one-shot read reserved its keys", "fault: agent paused during a query",
 	"fault: clock jumped", "fault: clock stopped", "fault: deposed agent took the shard back", "fault: process crashed",
 	"fault: process paused", "fault: store requests stalled", "fault: takeover from a running agent",
 	"liveness: partition-progress", "liveness: progress", "liveness: stored chunk compared",

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -32,6 +33,8 @@ type stallFaults struct {
 	// stallRate is the probability that a CAS of a key with stallKeyPrefix triggers a stall.
 	stallRate      float64
 	stallKeyPrefix string
+	// queryStallRate is the probability that a status query triggers stallQuery.
+	queryStallRate float64
 }
 
 func drawStallFaults(s *scheduler, rates ...float64) stallFaults {
@@ -84,5 +87,27 @@ func (h *agentHost) triggerStall(batch kv.Batch) bool {
 	if h.stall.kind == stallChecks || h.drawChance(0.8) {
 		h.scheduleReplacement()
 	}
+	return true
+}
+
+// stallQuery reports whether it has taken over the transmission of query. The agent is paused after
+// about one ownership check and replaced. The query arrives just before it resumes, so that the answer
+// may come from a status record that was collected and recreated meanwhile (O6).
+func (h *agentHost) stallQuery(query *message.Message) bool {
+	if h.getNewestHost(h.zone) != h || !h.drawFault(h.queryStallRate) {
+		return false
+	}
+	const answerTime = 3 * time.Millisecond
+	delay := h.drawDuration(h.maxDelay/4, h.maxDelay)
+	h.logEvent("%s FAULT query %d is delayed by %v", h.name, query.RequestId, delay)
+	h.transmitMessage(envelope{sender: h.process, message: query}, delay)
+	h.schedule(h.drawDuration(0, answerTime), func() {
+		if !h.isCrashed && !h.isPaused {
+			h.countPath("fault: agent paused during a query")
+			h.pause()
+			h.adjustClock(0, 0)
+			h.schedule(delay+answerTime, h.resume)
+		}
+	})
 	return true
 }

@@ -59,6 +59,9 @@ func (h *writerHost) SendRequest(request *message.Message, _ bool) {
 			h.oracle.attempts[attempt] = cmp.Or(h.submissions[attempt.ID], h.generatedIDSubmission)
 		}
 	}
+	if resolve := request.GetResolve(); resolve != nil {
+		h.oracle.checkResolve(resolve)
+	}
 	h.sendMessage(envelope{sender: h.process, message: request})
 }
 

@@ -18,7 +18,8 @@ const maxConcurrentOperations = 32
 // has version 0. Other versions of a key never repeat, even after a deletion. An error means that the
 // outcome is unknown; it must not contain stored values or credentials.
 type SingleKeyStore interface {
-	// Get returns the value and the version of key. The caller does not modify the value.
+	// Get returns the value and the version of key. The caller may retain the value, so neither side may
+	// modify it, or reuse its memory.
 	Get(ctx context.Context, shard int, key string) ([]byte, kv.Version, error)
 	// CompareAndSwap stores value, and returns its version, if key has the version expected.
 	CompareAndSwap(ctx context.Context, shard int, key string, expected kv.Version, value []byte) (version kv.Version, isSwapped bool, err error)

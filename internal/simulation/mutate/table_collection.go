@@ -45,7 +45,7 @@ var collectionMutations = []mutation{
 		"shard.Settled = &record.Settled{SettledTs: shard.Settled.GetSettledTs()}\nshard.Epoch, shard.Owner = "),
 	newMutation("G5.clock", "all", "agent/collector.go",
 		"max(a.clock.Read(), lag)-lag)", "a.clock.Read()+lag)"),
-	newMutation("G5.stored", "takeovers", "agent/agent.go",
+	newMutation("G5.stored", "TestRaceTombstoneOutlivesUnstoredSettledTs", "agent/agent.go",
 		"return a.storedShard.GetSettled()", "return a.proposedShard.GetSettled()"),
 	newMutation("G5.scan", "all", "agent/collector.go",
 		"if a.isScanned {", "if true {"),
@@ -132,6 +132,6 @@ var chunkMutations = []mutation{
 		"return isAddition(operation) || !w.Footprint", "return !w.Footprint"),
 	newMutation("G9.existence", "TestRaceFieldWriteOverwritesOnlyItsField", "agent/overwrite.go",
 		"k.base.GetItem() != nil && ", ""),
-	newMutation("G9.history", "all", "agent/version.go",
+	newMutation("G9.history", "TestRaceReadRestartsWhenItsVersionIsOverwritten", "agent/version.go",
 		"k.base.TrimHistory(a.now)", ""),
 }
