@@ -161,6 +161,8 @@ Steps include the membership commands and the final restarts.
 | b03bc63 | `--seed 9 --overlap --rotate --storage-nodes 7 --shards 40 --fault-time 1500ms --duration 8m` | 57 | 349 | 367,982 |
 | 391bf66 | `--seed 10 --overlap --snapshots --rotate --fault-time 2s --duration 7m` | 56 | 330 | 239,976 |
 | 391bf66 | `--seed 11 --overlap --snapshots --storage-nodes 9 --shards 9 --fault-time 5s --duration 7m` | 33 | 218 | 272,046 |
+| 03d3f1d | `--seed 12 --overlap --snapshots --rotate --duration 5m` | 33 | 218 | 221,079 |
+| 03d3f1d | `--seed 13 --overlap --snapshots --shards 30 --fault-time 1s --duration 5m` | 44 | 281 | 253,336 |
 | 391bf66 | `--seed 31 --snapshots --duration 4m`: 3 nodes, 15 shards, single faults | | 55 | 166,268 |
 | 8da182d | `--seed 21 --store postgres://... --snapshots --duration 100s`: 3 agent nodes, PostgreSQL 15 | | 25 | 25,135 |
 | 8da182d | `--seed 22 --store etcd://... --snapshots --duration 100s`: 3 agent nodes, etcd 3.7.4 | | 23 | 8,659 |
