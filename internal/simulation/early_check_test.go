@@ -62,6 +62,19 @@ func TestRaceEarlyCheckDoesNotCoverRecreatedStatus(t *testing.T) {
 	})
 }
 
+func TestRaceEarlyCheckDoesNotCoverExpiredStatus(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.holdMessages(isResolve)
+		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
+		queries := s.holdQueries(s.getNewestHost(0))
+		waitForRead, retransmissions := s.startCheckedRead(queries)
+		s.deposeSilently(0)
+		s.waitUntilCollected()
+		queries.deliverAll()
+		s.requireIncrementIsRead(waitForRead, retransmissions)
+	})
+}
+
 func TestRaceEarlyCheckDoesNotCoverRecreatedLocalStatus(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		// One agent stores the version. Its successor begins and commits, and has not loaded the key.
