@@ -2,7 +2,7 @@
 
 The first version of O6 was unsafe and passed 5,000 seeds ([hot-key-refresh.md](hot-key-refresh.md)). So every later change to the
 agent, the writer and the store's data path was read again by a model that had not written it, looking for a wrong answer or a
-lost write. None was found, and nothing was reverted. Several clauses had no test that could fail, and two statements were false.
+lost write. None was found, and nothing was reverted. Several clauses had no test that could fail, and three were wrongly called redundant.
 
 ## Arguments
 
@@ -13,7 +13,7 @@ above the ceiling, which covers r. So only what the agent learns after the check
 |---|---|---|
 | Committed, or another attempt committed | A commit CAS expects a stored record, so no delayed CAS recreates one. | |
 | Aborted | Below idHorizon it is reported as expired. | `O3.abortedAsExpired` |
-| Expired | The read waits for a CAS, which has its own check (G3). | `G3.*` |
+| Expired | The read waits for a CAS, which has its own check (G3). | `G3.casFirst` |
 | Undecided, from another agent | That agent marks the answer if the record may have been recreated. | `O6.marked`, `O6.recreated` |
 | Undecided, from this agent's memory | It wrote the record, and a check followed; or it loaded it, and counts that. | `O6.localPending` |
 | Either of those after the reply is built | validUntilTs is not extended. | `O6.extension` |
@@ -37,8 +37,9 @@ buffers of their own, and `kvtest` checks that results are stable. The comment o
 **Snapshots.** A base at or below S has folded nothing above S, and any other is answered from a pre-image or not at all. A tombstone above S can be deleted only under a
 stored settledTs above S, which was proposed after the pin. An agent that never saw the pin has a ceiling below S, so it deletes neither that tombstone nor a pre-image.
 
-## Two mutations were wrongly listed as redundant
+## Three mutations were wrongly listed as redundant
 
+- `G3.casFirst` drops an expired version before its CAS. It was harmless while the ownership check followed the Status reply. Under O6 it gives a stale read.
 - `C8.expired` retracts an attempt whose Commit was answered "expired". Before O6 only a deposed agent could still hold the version, and its check failed.
   Now its check may have passed. The writer never did this, but nothing would have noticed.
 - `T1.messages` ignores the clocks in messages. A restore passes its timestamp in that way (S7). S7 and S8 had no mutation at all.
