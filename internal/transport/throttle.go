@@ -15,10 +15,12 @@ const (
 	framesPerInterval = 1.5
 	minWriteInterval  = time.Millisecond
 	maxWriteInterval  = 8 * time.Millisecond
-	// The interval of a connection is the write interval times its frame rate relative to the mean, less
-	// coldShare, up to maxHotFactor. Only a hot node gains more from fewer packets than its calls lose by waiting.
+	// The interval of a connection is the write interval times a factor: hotGain times the excess of its frame
+	// rate, relative to the mean, over coldShare, up to maxHotFactor. The hotter a node is, the more its calls
+	// gain from fewer packets. journal/hot-nodes.md has the measurements.
 	coldShare    = 0.75
-	maxHotFactor = 2.5
+	hotGain      = 3
+	maxHotFactor = 4.0
 	// frameGapSmoothing is the number of frames over which the rate of a connection is averaged.
 	frameGapSmoothing = 64
 	// A deferred frame waits for up to deferralIntervals write intervals, and at most maxDeferral.
@@ -64,7 +66,7 @@ func (m *frameMeter) addFrame(now time.Time, meanGap time.Duration) (hotFactor f
 	}
 	m.gap += (min(now.Sub(m.frameTime), 8*meanGap) - m.gap) / frameGapSmoothing
 	m.frameTime = now
-	return min(max(float64(meanGap)/float64(max(m.gap, 1))-coldShare, 0), maxHotFactor)
+	return min(max(float64(meanGap)/float64(max(m.gap, 1))-coldShare, 0)*hotGain, maxHotFactor)
 }
 
 func newThrottle() *throttle {

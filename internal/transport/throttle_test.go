@@ -66,6 +66,6 @@ func TestOnlyHotConnectionsWaitLong(t *testing.T) {
 		return hotFactor
 	}
 	require.Zero(t, getHotFactor(2*meanGap))
-	require.InEpsilon(t, 1-coldShare, getHotFactor(meanGap), 0.01)
+	require.InEpsilon(t, hotGain*(1-coldShare), getHotFactor(meanGap), 0.01)
 	require.Equal(t, maxHotFactor, getHotFactor(meanGap/4))
 }
