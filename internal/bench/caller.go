@@ -122,19 +122,25 @@ func (c *caller) commit(ctx context.Context, id uuid.UUID, transaction *workload
 	return result
 }
 
-// newLocalID returns an ID on the shard of homeKey, without a call to a coordinator.
-func (r *runner) newLocalID(ctx context.Context, homeKey string) (uuid.UUID, error) {
+// newLocalID returns an ID on the shard of one of homeKeys, without a call to a coordinator.
+func (r *runner) newLocalID(ctx context.Context, homeKeys ...string) (uuid.UUID, error) {
 	if r.options.System != nil {
 		return uuid.Nil, nil
 	}
-	return r.libraries[0].newTransactionID(ctx, homeKey)
+	return r.libraries[0].client.NewTransactionID(ctx, homeKeys...)
 }
 
 // recordIntent makes it durable that transaction is about to be submitted under id, or under a new ID
 // if that is zero. It returns the ID.
 func (r *runner) recordIntent(ctx context.Context, id uuid.UUID, transaction *workload.Transaction) (_ uuid.UUID, err error) {
 	if id == uuid.Nil {
-		if id, err = r.newLocalID(ctx, getHomeKey(r.options.IDs, transaction)); err != nil {
+		var homeKeys []string // The library chooses among them, as it does for an ID of its own.
+		if r.options.IDs != IDsRandom {
+			for _, write := range transaction.Writes {
+				homeKeys = append(homeKeys, write.Key)
+			}
+		}
+		if id, err = r.newLocalID(ctx, homeKeys...); err != nil {
 			return id, err
 		}
 	}
