@@ -89,7 +89,8 @@ func (c *Client) ResumeSession(token Token) (*Session, error) {
 
 // NewTransactionID returns an ID to store before the commit that uses it. Pass the keys that the
 // transaction writes: the ID's status key is then on the shard of the most contended one, or of the
-// first, which makes the commit cheaper. Without a non-empty key the shard is random.
+// first, which makes the commit cheaper. In a large cluster, a list that would overload its node is
+// passed over. Without a non-empty key the shard is random.
 //
 // The ID carries the cluster's time, even if the local clock is wrong. Until that time is known, a
 // call waits for it for up to 1 s.

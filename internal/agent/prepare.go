@@ -233,7 +233,9 @@ func (r *prepareRequest) confirm() {
 				reply.MaxCommitTs = bound
 			}
 		}
-		if key.key.writeRate.isHot(a.now) {
+		if a.isBusyList(key.key, r.body.Keys[index].Operations) {
+			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))
+		} else if key.key.writeRate.isHot(a.now) {
 			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))
 		}
 	}

@@ -90,7 +90,10 @@ func (c *Commit) probeShards() {
 func (c *Commit) handlePrepareReply(partIndex int, reply *message.PrepareReply) {
 	w := c.writer
 	for _, keyIndex := range reply.HotKeyIndexes {
-		w.hotKeys.addReport(c.plan.parts[partIndex].keys[keyIndex].Key, w.now)
+		w.hotKeys.addReport(c.plan.parts[partIndex].keys[keyIndex].Key, hotReportWeight, w.now)
+	}
+	for _, keyIndex := range reply.BusyKeyIndexes {
+		w.hotKeys.addReport(c.plan.parts[partIndex].keys[keyIndex].Key, -hotReportWeight, w.now)
 	}
 	if failed := reply.FailedCondition; failed != nil {
 		c.raiseToken(failed.StateTs)

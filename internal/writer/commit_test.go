@@ -239,6 +239,19 @@ func TestDefaultHomeIsTheHottestWrittenKey(t *testing.T) {
 	require.Equal(t, 3, h.writer.NewID(findKey(3), findKey(2)).GetShard(testShardCount))
 }
 
+func TestBusyListIsTheLastChoiceOfHome(t *testing.T) {
+	h := newHarness(t)
+	h.startCommit(CommitRequest{Writes: newPuts(2)})
+	h.replyPrepare(h.sent[len(h.sent)-1], &message.PrepareReply{MinCommitTs: 1, BusyKeyIndexes: []uint32{0}})
+	h.sent = nil
+	h.startCommit(CommitRequest{Writes: newPuts(2, 3)})
+	h.expectMessages("Begin 3", "Prepare 2", "Prepare 3")
+	h.startCommit(CommitRequest{Writes: newPuts(2)})
+	h.expectMessages("Begin 2", "Prepare 2")
+	h.advanceTime(2 * testTimeout)
+	require.Equal(t, 2, h.writer.NewID(findKey(2), findKey(3)).GetShard(testShardCount), "the report has expired")
+}
+
 func TestDigestIsStableAndUnambiguous(t *testing.T) {
 	setField := func(name, value string) Write {
 		return Write{Key: "k", Kind: record.Operation_SET_FIELD, Name: name, Value: []byte(value)}

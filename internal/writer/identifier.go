@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,7 @@ func newIDRangeError(id record.ID, clusterTimeMs int64, isFromFuture bool) error
 }
 
 // NewID returns an ID whose status key is on the shard of the hottest of homeKeys, or of the first
-// if none is known to be hot (T3). Without a non-empty key, the shard is random.
+// if none is known to be hot. A busy list is the last choice (T3). Without a non-empty key, the shard is random.
 func (w *Writer) NewID(homeKeys ...string) record.ID {
 	w.now = w.environment.GetElapsed()
 	return w.moveID(w.generateID(), w.chooseHomeKey(homeKeys))
@@ -56,7 +57,7 @@ func (w *Writer) moveID(id record.ID, homeKey string) record.ID {
 }
 
 func (w *Writer) chooseHomeKey(keys []string) (homeKey string) {
-	bestScore := -1
+	bestScore := math.MinInt
 	for _, key := range keys {
 		if score := w.hotKeys.getScore(key, w.now); score > bestScore {
 			homeKey, bestScore = key, score
@@ -68,10 +69,14 @@ func (w *Writer) chooseHomeKey(keys []string) (homeKey string) {
 const (
 	hotKeyCapacity = 256
 	hotKeyHalfLife = time.Second
+	// hotReportWeight keeps the score of one report from reaching 0 for two half-lives.
+	hotReportWeight = 4
+	// maxHalfLifeCount keeps the divisor of a score within an int.
+	maxHalfLifeCount = 30
 )
 
-// hotKeyCache counts the agents' recent reports of each hot key. At hotKeyCapacity it evicts the
-// key that was reported least recently.
+// hotKeyCache counts the agents' recent reports of each hot key, less those of it as a busy list. At
+// hotKeyCapacity it evicts the key that was reported least recently.
 type hotKeyCache struct {
 	scores *simplelru.LRU[string, hotKeyScore]
 }
@@ -92,12 +97,11 @@ func (c hotKeyCache) getScore(key string, now time.Duration) int {
 	if !isCached {
 		return 0
 	}
-	return score.count >> (now/hotKeyHalfLife - score.period)
+	return score.count / (1 << min(now/hotKeyHalfLife-score.period, maxHalfLifeCount))
 }
 
-func (c hotKeyCache) addReport(key string, now time.Duration) {
-	const reportWeight = 4 // One report stays above 0 for two half-lives.
-	c.scores.Add(key, hotKeyScore{c.getScore(key, now) + reportWeight, now / hotKeyHalfLife})
+func (c hotKeyCache) addReport(key string, weight int, now time.Duration) {
+	c.scores.Add(key, hotKeyScore{c.getScore(key, now) + weight, now / hotKeyHalfLife})
 }
 
 // TimeQuery corrects the IDClock by the first reply of up to three shards.

@@ -1,6 +1,8 @@
 package writer
 
 import (
+	"slices"
+
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
@@ -58,10 +60,9 @@ func isValidPrepareReply(request *message.PrepareRequest, reply *message.Prepare
 	if reply == nil || reply.MinCommitTs > hlc.MaxValid {
 		return false
 	}
-	for _, index := range reply.HotKeyIndexes {
-		if int64(index) >= int64(len(request.Keys)) {
-			return false
-		}
+	isOutOfRange := func(index uint32) bool { return int64(index) >= int64(len(request.Keys)) }
+	if slices.ContainsFunc(reply.HotKeyIndexes, isOutOfRange) || slices.ContainsFunc(reply.BusyKeyIndexes, isOutOfRange) {
+		return false
 	}
 	if failed := reply.FailedCondition; failed != nil {
 		return int64(failed.KeyIndex) < int64(len(request.Keys)) && failed.StateTs <= hlc.MaxValid &&

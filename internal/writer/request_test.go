@@ -166,6 +166,7 @@ func FuzzReceive(f *testing.F) {
 		{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{States: []*message.KeyState{state, {}}}}},
 		{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{States: []*message.KeyState{{}}, MinSnapshotTs: hlc.Infinity}}},
 		{Body: &message.Message_PrepareReply{PrepareReply: &message.PrepareReply{MinCommitTs: 1, HotKeyIndexes: []uint32{7}}}},
+		{Body: &message.Message_PrepareReply{PrepareReply: &message.PrepareReply{MinCommitTs: 1, BusyKeyIndexes: []uint32{7}}}},
 		{Body: &message.Message_PrepareReply{PrepareReply: &message.PrepareReply{FailedCondition: &message.FailedCondition{KeyIndex: 1}}}},
 		{Body: &message.Message_PrepareReply{PrepareReply: newFailedPrepare(hlc.Infinity)}},
 		{Body: &message.Message_PrepareReply{PrepareReply: newFailedPrepare(1)}},
