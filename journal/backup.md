@@ -69,6 +69,9 @@ A fixed 1,000 items per second and shard protects foreground latency, but it hel
 | Priorities in agents | The batches would still share the Raft log, the disk and the garbage collector with foreground requests. |
 | **Mark background requests; each reply says whether the shard had a foreground one in the last second** | Chosen. It costs two fields and no request. Any foreground load selects the fixed limit, so a lightly loaded cluster is underused. |
 
+Under the limit a batch has at most 128 items. With `boards` at 1,000 transactions/s, an import with batches of 32 was no better: commit p99 28.8, 8.5 and
+9.0 ms, against 8.1, 8.2 and 9.3 ms.
+
 Latency still sets the batch size, for another reason: a batch that outlasts its guards is written again, which a slow store would repeat forever.
 
 A restore uses the same mark to pass shards that are closed to everyone else (S8). The flag is in the shard record, so it survives a takeover and the
