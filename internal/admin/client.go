@@ -75,13 +75,10 @@ func (c *Client) GetProfile(ctx context.Context, node topology.NodeID, kind stri
 // GetPlacement returns the newest placement table that the Client has seen.
 func (c *Client) GetPlacement() *topology.Placement { return c.follower.GetPlacement() }
 
-// FetchPlacement asks a seed, or a node of the configuration file, for its placement table.
-func (c *Client) FetchPlacement(ctx context.Context) error { return c.follower.Fetch(ctx) }
-
 // sendRequest also returns a reply that has an error.
 func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request *Request) (*Reply, error) {
-	if topology.FindNode(c.GetPlacement().GetTable(), node) == nil {
-		if err := c.FetchPlacement(ctx); err != nil {
+	if listsNode := placement.ListsNodes(node); !listsNode(c.GetPlacement()) {
+		if err := c.follower.FetchUntil(ctx, listsNode); err != nil {
 			return nil, err
 		}
 	}

@@ -103,7 +103,7 @@ func (c *Client) GetClusterStatus(ctx context.Context, options *StatusOptions) *
 // onStatus, sequentially, as each node answers. Without a table, one report holds the error.
 func (c *Client) queryNodes(ctx context.Context, options *StatusOptions, onStatus func(*NodeStatus)) (*topology.Placement, []NodeReport) {
 	if len(c.cluster.Seeds) > 0 && c.GetPlacement().GetVersion() <= topology.InitialVersion {
-		if err := c.FetchPlacement(ctx); c.GetPlacement().GetVersion() == 0 {
+		if err := c.follower.Fetch(ctx); c.GetPlacement().GetVersion() == 0 {
 			return c.GetPlacement(), []NodeReport{{Error: err.Error()}}
 		}
 	}

@@ -35,7 +35,8 @@ func (c *Client) askController(ctx context.Context, request *Request, isAnswer f
 		return nil, fmt.Errorf("%w: a cluster with an outside store has a fixed membership", ErrRefused)
 	}
 	var lastErr error
-	for _, node := range c.GetPlacement().GetHolders(placement.TableShard) {
+	known := c.GetPlacement()
+	for _, node := range known.GetHolders(placement.TableShard) {
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		reply, err := c.sendRequest(attemptContext, node, request)
 		cancel()
@@ -46,7 +47,9 @@ func (c *Client) askController(ctx context.Context, request *Request, isAnswer f
 		}
 	}
 	// The shard may have left all of these nodes.
-	if err := c.FetchPlacement(ctx); lastErr == nil {
+	fetchContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if err := c.follower.FetchUntil(fetchContext, placement.IsNewerThan(known)); lastErr == nil {
 		lastErr = err
 	}
 	if lastErr == nil {
@@ -181,7 +184,7 @@ func (c *Client) WaitUntilEmpty(ctx context.Context, nodes []topology.NodeID) er
 // them can recover when it restarts.
 func (c *Client) WaitUntilStoppable(ctx context.Context, nodes []topology.NodeID) error {
 	return repeatUntilSuccess(ctx, func() error {
-		if err := c.FetchPlacement(ctx); err != nil && c.GetPlacement().GetVersion() <= topology.InitialVersion {
+		if err := c.follower.FetchUntil(ctx, placement.ListsNodes(nodes...)); err != nil && c.GetPlacement().GetVersion() <= topology.InitialVersion {
 			return err
 		}
 		current := c.GetPlacement()

@@ -59,7 +59,7 @@ func fetchPlacement(config Config, nodeCredentials *credentials.Credentials, kno
 	follower := placement.NewFollower(placement.FollowerConfig{Cluster: config.Cluster, Initial: known, Transport: network})
 	for deadline := time.Now().Add(joinTimeout); ; time.Sleep(joinRetryInterval) {
 		ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
-		err := follower.Fetch(ctx)
+		err := follower.FetchUntil(ctx, placement.ListsNodes(config.NodeID))
 		cancel()
 		switch current := follower.GetPlacement(); {
 		case topology.FindNode(current.GetTable(), config.NodeID) != nil:

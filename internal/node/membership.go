@@ -186,6 +186,7 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 
 // answerProbe returns the node's report to the controller.
 func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
+	n.membership.controller.HandleProbe(probe)
 	current := n.GetPlacement()
 	if n.membership.hasAskedSeeds.Load() && probe.Version <= current.GetVersion() {
 		n.membership.isCurrent.Store(true)

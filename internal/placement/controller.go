@@ -24,7 +24,11 @@ const (
 	TableKey   = "m"
 )
 
-const tickInterval = 200 * time.Millisecond
+const (
+	tickInterval = 200 * time.Millisecond
+	// maxProbeAge is the age beyond which a new controller ignores the outages in its predecessor's probe.
+	maxProbeAge = 3 * maxProbeInterval
+)
 
 // ErrUnavailable marks the errors of Controller.Change after which the caller should repeat the change,
 // possibly on another node.
@@ -47,7 +51,7 @@ type ControllerConfig struct {
 }
 
 // Controller changes the table while its node leads TableShard. Every change is a CAS, so two
-// controllers cannot fork the table, and a new one needs no state of its predecessor.
+// controllers cannot fork the table, and a new one inherits only the durations of outages.
 type Controller struct {
 	config   ControllerConfig
 	isLeader atomic.Bool
@@ -58,6 +62,12 @@ type Controller struct {
 	updateMutex sync.Mutex
 	// isStoreUncertain is set from a failed CAS until the next read.
 	isStoreUncertain atomic.Bool
+	lastProbe        atomic.Pointer[receivedProbe]
+}
+
+type receivedProbe struct {
+	outageDurationsMs map[topology.NodeID]uint64
+	receivedAt        time.Time
 }
 
 // ControllerStatus is the outcome of the latest plan.
@@ -89,6 +99,24 @@ func (c *Controller) HandleReport(from topology.NodeID, message *topologypb.Mess
 	}
 }
 
+// HandleProbe records a probe from any controller, this one included. It does not block.
+func (c *Controller) HandleProbe(probe *topologypb.Message) {
+	c.lastProbe.Store(&receivedProbe{outageDurationsMs: probe.OutageDurationsMs, receivedAt: time.Now()})
+}
+
+// getInheritedOutages returns the outages in the last probe, extended by its age.
+func (c *Controller) getInheritedOutages() map[topology.NodeID]time.Duration {
+	probe := c.lastProbe.Load()
+	if probe == nil || time.Since(probe.receivedAt) > maxProbeAge {
+		return nil
+	}
+	outages := map[topology.NodeID]time.Duration{}
+	for node, durationMs := range probe.outageDurationsMs {
+		outages[node] = time.Duration(durationMs)*time.Millisecond + time.Since(probe.receivedAt)
+	}
+	return outages
+}
+
 // HandleConnectionLoss probes node at once, since its process may have ended. It does not block.
 func (c *Controller) HandleConnectionLoss(node topology.NodeID) {
 	if active := c.monitor.Load(); active != nil {
@@ -111,7 +139,7 @@ func (c *Controller) Run(ctx context.Context) {
 }
 
 func (c *Controller) runWhileLeader(ctx context.Context) {
-	active := newMonitor()
+	active := newMonitor(c.getInheritedOutages())
 	c.monitor.Store(active)
 	defer c.monitor.Store(nil)
 	defer c.status.Store(nil)
@@ -143,11 +171,11 @@ func (c *Controller) runWhileLeader(ctx context.Context) {
 }
 
 func (c *Controller) sendProbes(active *monitor) {
-	current := c.config.Follower.GetPlacement()
-	probe := &topologypb.Message{Version: current.GetVersion(), RequestsReport: true}
+	dueNodes := active.advance(c.config.Follower.GetPlacement())
+	probe := active.newProbe()
 	var batch transport.Batch
 	defer batch.Flush()
-	for _, node := range active.advance(current) {
+	for _, node := range dueNodes {
 		if node == c.config.NodeID {
 			active.recordReport(node, c.config.AnswerProbe(probe))
 		} else {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -89,7 +90,7 @@ func TestControllerRestoresATableThatTheStoreHasLost(t *testing.T) {
 
 func TestMonitorProbesRarelyAndNoticesSilence(t *testing.T) {
 	const nodeCount, silentNode, duration = 400, 7, 2 * time.Minute
-	current, active, probeCount := newModel(t, 1, nodeCount, 2000, 1).current, newMonitor(), 0
+	current, active, probeCount := newModel(t, 1, nodeCount, 2000, 1).current, newMonitor(nil), 0
 	for range duration / tickInterval {
 		for _, node := range active.advance(current) {
 			if probeCount++; node != silentNode || active.now < duration/2 {
@@ -103,6 +104,44 @@ func TestMonitorProbesRarelyAndNoticesSilence(t *testing.T) {
 	require.Equal(t, Health{Duration: duration - tickInterval}, health[silentNode+1], "the node has a disk failure")
 	require.False(t, health[silentNode].IsInService)
 	require.InDelta(t, duration/2-maxProbeInterval/2, health[silentNode].Duration, float64(maxProbeInterval))
+}
+
+// Each controller is active for a tenth of the dead node timeout, and its successor hears only its own probes.
+func TestOutageTimersSurviveChangesOfTheController(t *testing.T) {
+	const tenure = topology.DefaultDeadNodeTimeout / 10
+	current := newModel(t, 1, 9, 9, 1).current
+	holders := current.GetHolders(TableShard)
+	others := slices.DeleteFunc(slices.Clone(current.GetNodes()), func(node topology.Node) bool { return slices.Contains(holders, node.ID) })
+	silentNode, returningNode := others[0].ID, others[1].ID
+	controllers := map[topology.NodeID]*Controller{}
+	for _, node := range current.GetNodes() {
+		controllers[node.ID] = NewController(ControllerConfig{})
+	}
+	var plan Plan
+	termCount := 0
+	for ; plan.Next == nil; termCount++ {
+		require.Less(t, termCount, 25, "no node is marked dead")
+		active := newMonitor(controllers[holders[termCount%len(holders)]].getInheritedOutages())
+		require.Zero(t, active.getObservation().Health[silentNode].Duration, "the node has had no time to answer")
+		for range tenure / tickInterval {
+			for _, node := range active.advance(current) {
+				// returningNode answers only at the end of every fourth term.
+				if node != silentNode && (node != returningNode || termCount%4 == 3 && active.now > tenure-time.Second) {
+					controllers[node].HandleProbe(active.newProbe())
+					active.recordReport(node, &topologypb.Message{Report: &topologypb.Report{IsHealthy: true}})
+				}
+			}
+		}
+		plan = ComputePlan(current.GetTable(), active.getObservation())
+	}
+	require.GreaterOrEqual(t, termCount, 10)
+	require.True(t, topology.FindNode(plan.Next, silentNode).IsDead)
+	require.False(t, topology.FindNode(plan.Next, returningNode).IsDead)
+
+	controller := controllers[holders[0]]
+	require.Contains(t, controller.getInheritedOutages(), silentNode)
+	controller.lastProbe.Load().receivedAt = time.Now().Add(-maxProbeAge - time.Second)
+	require.Empty(t, controller.getInheritedOutages())
 }
 
 func TestTableSpreadsToNeighborsAndThroughSeeds(t *testing.T) {

@@ -241,7 +241,7 @@ func (f *Follower) runPoller(ctx context.Context) {
 		}
 		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
 			f.unansweredPollCount.Store(0)
-			_ = f.fetchFromAddresses(ctx, f.config.Cluster.Seeds) // GetError reports a failure.
+			_ = f.fetchFromAddresses(ctx, f.config.Cluster.Seeds, IsNewerThan(f.GetPlacement())) // GetError reports a failure.
 		}
 		if wait.ForDuration(ctx, minPollInterval) != nil {
 			return
@@ -251,11 +251,32 @@ func (f *Follower) runPoller(ctx context.Context) {
 
 // Fetch asks the seeds, and then the nodes of the configuration file, until one answers.
 func (f *Follower) Fetch(ctx context.Context) error {
+	return f.FetchUntil(ctx, func(*topology.Placement) bool { return true })
+}
+
+// Requirement reports whether a table is recent enough for its user.
+type Requirement func(*topology.Placement) bool
+
+// IsNewerThan requires a later version than that of previous.
+func IsNewerThan(previous *topology.Placement) Requirement {
+	return func(current *topology.Placement) bool { return current.GetVersion() > previous.GetVersion() }
+}
+
+// ListsNodes requires an entry for each of nodes.
+func ListsNodes(nodes ...topology.NodeID) Requirement {
+	return func(current *topology.Placement) bool {
+		return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return topology.FindNode(current.GetTable(), node) == nil })
+	}
+}
+
+// FetchUntil is Fetch, but asks further nodes while the table does not meet requirement: a removed node,
+// or one with an old disk, answers with a stale table. It returns nil if any node has answered.
+func (f *Follower) FetchUntil(ctx context.Context, requirement Requirement) error {
 	addresses := slices.Clone(f.config.Cluster.Seeds)
 	for _, index := range rand.Perm(len(f.config.Cluster.StorageNodes)) {
 		addresses = append(addresses, f.config.Cluster.StorageNodes[index].Address)
 	}
-	return f.fetchFromAddresses(ctx, addresses)
+	return f.fetchFromAddresses(ctx, addresses, requirement)
 }
 
 // FetchFromAllSeeds returns when every seed has answered or failed.
@@ -267,11 +288,12 @@ func (f *Follower) FetchFromAllSeeds(ctx context.Context) {
 	fetches.Wait()
 }
 
-func (f *Follower) fetchFromAddresses(ctx context.Context, addresses []string) (err error) {
+func (f *Follower) fetchFromAddresses(ctx context.Context, addresses []string, requirement Requirement) (err error) {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	hasAnswer := false
 	for group := range slices.Chunk(addresses, fetchWidth) {
 		results := make(chan error, len(group))
 		for _, address := range group {
@@ -284,10 +306,16 @@ func (f *Follower) fetchFromAddresses(ctx context.Context, addresses []string) (
 			})
 		}
 		for range group {
-			if err = <-results; err == nil {
+			if err = <-results; err != nil {
+				continue
+			}
+			if hasAnswer = true; requirement(f.GetPlacement()) {
 				return nil
 			}
 		}
+	}
+	if hasAnswer {
+		return nil
 	}
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		f.lastError.Store(&err)

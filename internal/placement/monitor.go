@@ -32,6 +32,8 @@ type nodeRecord struct {
 	changedAt, nextProbeAt time.Duration
 	// unansweredSince is 0, or the time of the first probe after the last healthy report.
 	unansweredSince time.Duration
+	// inheritedOutage is how long the node had been out of service at changedAt, under earlier controllers.
+	inheritedOutage time.Duration
 }
 
 // monitor schedules the probes of an active Controller and collects the reports. Its clock counts
@@ -43,9 +45,18 @@ type monitor struct {
 	movingNodes                map[topology.NodeID]bool // The holders of the shards that are moving.
 	records                    map[topology.NodeID]*nodeRecord
 	convergences               map[int]Convergence
+	// outageDurationsMs is the value for the next probes. Each tick replaces the map.
+	outageDurationsMs map[topology.NodeID]uint64
 }
 
-func newMonitor() *monitor { return &monitor{convergences: map[int]Convergence{}} }
+// newMonitor continues the timers of inheritedOutages, which may be nil.
+func newMonitor(inheritedOutages map[topology.NodeID]time.Duration) *monitor {
+	m := &monitor{convergences: map[int]Convergence{}, records: map[topology.NodeID]*nodeRecord{}}
+	for node, duration := range inheritedOutages {
+		m.records[node] = &nodeRecord{inheritedOutage: duration}
+	}
+	return m
+}
 
 func (m *monitor) getProbeInterval() time.Duration {
 	return min(cmp.Or(getDeadNodeTimeout(m.placement.GetTable())/5, maxProbeInterval), maxProbeInterval)
@@ -59,6 +70,7 @@ func (m *monitor) advance(current *topology.Placement) (dueNodes []topology.Node
 	if current != m.placement {
 		m.setPlacement(current)
 	}
+	m.updateOutages()
 	probeInterval := m.getProbeInterval()
 	for _, node := range current.GetTable().Nodes {
 		record := m.records[node.Id]
@@ -78,6 +90,31 @@ func (m *monitor) advance(current *topology.Placement) (dueNodes []topology.Node
 		}
 	}
 	return dueNodes
+}
+
+// updateOutages makes the probes of the possible successors due whenever an outage starts or ends.
+func (m *monitor) updateOutages() {
+	durationsMs := map[topology.NodeID]uint64{}
+	for _, node := range m.placement.GetTable().Nodes {
+		if record := m.records[node.Id]; record != nil && !record.isInService && !node.IsDead {
+			if duration := m.now - record.changedAt + record.inheritedOutage; duration >= replyTimeout {
+				durationsMs[node.Id] = uint64(duration.Milliseconds())
+			}
+		}
+	}
+	if hasSameNodes := maps.EqualFunc(durationsMs, m.outageDurationsMs, func(_, _ uint64) bool { return true }); !hasSameNodes {
+		for _, node := range m.placement.GetHolders(TableShard) {
+			m.records[node].nextProbeAt = 0
+		}
+	}
+	m.outageDurationsMs = durationsMs
+}
+
+// newProbe returns the message for the nodes that advance has returned.
+func (m *monitor) newProbe() *topologypb.Message {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &topologypb.Message{Version: m.placement.GetVersion(), RequestsReport: true, OutageDurationsMs: m.outageDurationsMs}
 }
 
 func (m *monitor) setPlacement(current *topology.Placement) {
@@ -108,7 +145,7 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 		return
 	}
 	if !record.isInService {
-		record.isInService, record.changedAt, m.nextPlanAt = true, m.now, 0
+		record.isInService, record.changedAt, record.inheritedOutage, m.nextPlanAt = true, m.now, 0, 0
 	}
 	if !slices.Equal(record.recoveringShards, message.Report.RecoveringShards) {
 		record.recoveringShards, m.nextPlanAt = message.Report.RecoveringShards, 0
@@ -155,7 +192,11 @@ func (m *monitor) getObservation() Observation {
 	defer m.mutex.Unlock()
 	observation := Observation{Health: make(map[topology.NodeID]Health, len(m.records)), Convergences: maps.Clone(m.convergences)}
 	for node, record := range m.records {
-		observation.Health[node] = Health{IsInService: record.isInService, Duration: m.now - record.changedAt, RecoveringShards: record.recoveringShards}
+		duration := m.now - record.changedAt
+		if duration >= replyTimeout { // Until then, a node that has returned may not have answered this controller.
+			duration += record.inheritedOutage
+		}
+		observation.Health[node] = Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards}
 	}
 	return observation
 }

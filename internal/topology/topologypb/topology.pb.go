@@ -472,8 +472,11 @@ type Message struct {
 	// Sent by the controller.
 	RequestsReport bool    `protobuf:"varint,4,opt,name=requests_report,json=requestsReport,proto3" json:"requests_report,omitempty"`
 	Report         *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With requests_report: for how long each node that is not marked dead has been out of service.
+	// The next controller continues these timers.
+	OutageDurationsMs map[uint32]uint64 `protobuf:"bytes,6,rep,name=outage_durations_ms,json=outageDurationsMs,proto3" json:"outage_durations_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -537,6 +540,13 @@ func (x *Message) GetRequestsReport() bool {
 func (x *Message) GetReport() *Report {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *Message) GetOutageDurationsMs() map[uint32]uint64 {
+	if x != nil {
+		return x.OutageDurationsMs
 	}
 	return nil
 }
@@ -732,7 +742,7 @@ type Change_AddNode struct {
 
 func (x *Change_AddNode) Reset() {
 	*x = Change_AddNode{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +754,7 @@ func (x *Change_AddNode) String() string {
 func (*Change_AddNode) ProtoMessage() {}
 
 func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +795,7 @@ type Change_SetState struct {
 
 func (x *Change_SetState) Reset() {
 	*x = Change_SetState{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +807,7 @@ func (x *Change_SetState) String() string {
 func (*Change_SetState) ProtoMessage() {}
 
 func (x *Change_SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +848,7 @@ type Change_SetAddress struct {
 
 func (x *Change_SetAddress) Reset() {
 	*x = Change_SetAddress{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +860,7 @@ func (x *Change_SetAddress) String() string {
 func (*Change_SetAddress) ProtoMessage() {}
 
 func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +907,7 @@ type Change_SetSettings struct {
 
 func (x *Change_SetSettings) Reset() {
 	*x = Change_SetSettings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +919,7 @@ func (x *Change_SetSettings) String() string {
 func (*Change_SetSettings) ProtoMessage() {}
 
 func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,13 +987,17 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"X\n" +
 	"\bSettings\x12/\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
-	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xbe\x01\n" +
+	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xe9\x02\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\fR\x05table\x12'\n" +
 	"\x0frequests_report\x18\x04 \x01(\bR\x0erequestsReport\x123\n" +
-	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\"\xf5\x01\n" +
+	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\x12c\n" +
+	"\x13outage_durations_ms\x18\x06 \x03(\v23.jubilee.topology.v1.Message.OutageDurationsMsEntryR\x11outageDurationsMs\x1aD\n" +
+	"\x16OutageDurationsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf5\x01\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x12[\n" +
@@ -1031,7 +1045,7 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(Node_State)(0),            // 0: jubilee.topology.v1.Node.State
 	(*Table)(nil),              // 1: jubilee.topology.v1.Table
@@ -1042,11 +1056,12 @@ var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(*Message)(nil),            // 6: jubilee.topology.v1.Message
 	(*Report)(nil),             // 7: jubilee.topology.v1.Report
 	(*Change)(nil),             // 8: jubilee.topology.v1.Change
-	nil,                        // 9: jubilee.topology.v1.Report.ConvergedShardsEntry
-	(*Change_AddNode)(nil),     // 10: jubilee.topology.v1.Change.AddNode
-	(*Change_SetState)(nil),    // 11: jubilee.topology.v1.Change.SetState
-	(*Change_SetAddress)(nil),  // 12: jubilee.topology.v1.Change.SetAddress
-	(*Change_SetSettings)(nil), // 13: jubilee.topology.v1.Change.SetSettings
+	nil,                        // 9: jubilee.topology.v1.Message.OutageDurationsMsEntry
+	nil,                        // 10: jubilee.topology.v1.Report.ConvergedShardsEntry
+	(*Change_AddNode)(nil),     // 11: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),    // 12: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),  // 13: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil), // 14: jubilee.topology.v1.Change.SetSettings
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	2,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
@@ -1055,18 +1070,19 @@ var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	0,  // 3: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
 	4,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
 	7,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
-	9,  // 6: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	10, // 7: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	11, // 8: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	12, // 9: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	13, // 10: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
-	2,  // 11: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
-	0,  // 12: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
+	10, // 7: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	11, // 8: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	12, // 9: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	13, // 10: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	14, // 11: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	2,  // 12: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 13: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
@@ -1080,14 +1096,14 @@ func file_jubilee_topology_v1_topology_proto_init() {
 		(*Change_SetAddress_)(nil),
 		(*Change_SetSettings_)(nil),
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[12].OneofWrappers = []any{}
+	file_jubilee_topology_v1_topology_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
