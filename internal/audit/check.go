@@ -22,7 +22,7 @@ type checker struct {
 	graph          graph
 }
 
-// checkHistory returns the violations of a history whose final reads cover every set.
+// checkHistory returns the violations of a history. It finds every lost write only if final reads cover every set.
 func checkHistory(h *history, idRetention time.Duration) []violation {
 	k := &checker{
 		transactions: map[sequence]*transaction{}, knownCommitted: map[sequence]sequence{},

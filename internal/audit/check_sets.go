@@ -152,23 +152,27 @@ func (k *checker) addWriteEdges(set *setHistory, states []*setState) {
 		}
 	}
 	last := states[len(states)-1]
+	// unreadWriters is empty unless the run has ended before its final reads.
+	var unreadWriters []sequence
 	for _, t := range set.writers {
 		if !containsMember(last.first.Members, t.Number) {
 			k.graph.addEdge(last.exitNode, t.Number)
+			unreadWriters = append(unreadWriters, t.Number)
 		}
 	}
 	for _, validator := range set.validators {
 		number, index := validator.transaction.Number, indexesBySize[validator.memberCount]
 		k.graph.addEdge(states[index].entryNode, number)
-		if index+1 == len(states) && slices.Contains(set.writers, validator.transaction) {
-			continue // No read follows its write, since the run has ended before the final reads.
+		nextWriters := unreadWriters
+		if index+1 < len(states) {
+			nextWriters = states[index+1].newMembers
 		}
-		if index+1 == len(states) || !slices.Contains(states[index+1].newMembers, number) {
+		if !slices.Contains(nextWriters, number) {
 			k.graph.addEdge(number, states[index].exitNode)
 			continue
 		}
 		// It writes the set too, so it is the first of the next state's writers.
-		for _, member := range states[index+1].newMembers {
+		for _, member := range nextWriters {
 			if member != number {
 				k.graph.addEdge(number, member)
 			}

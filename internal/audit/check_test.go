@@ -75,6 +75,19 @@ var anomalies = []struct {
 		other.Reads = x.Reads
 		b.addRead(newSetRead("a", x, other))
 	}},
+	{"lost update that nobody reads", "cycle", func(b *historyBuilder, x, _ *transaction) {
+		other := b.addWriter("a")
+		x.Reads = b.addRead(newSetRead("a")).Sets
+		other.Reads = x.Reads
+		b.addReply(x, resultCommitted)
+		b.addReply(other, resultCommitted)
+	}},
+	{"condition misses a dependency that nobody reads", "cycle", func(b *historyBuilder, x, _ *transaction) {
+		other := b.addWriter("a")
+		x.Reads = b.addRead(newSetRead("a")).Sets
+		x.Parents = []sequence{b.addReply(other, resultCommitted).Number}
+		b.addReply(x, resultCommitted)
+	}},
 	{"predecessor aborted", "uncommitted-predecessor", func(b *historyBuilder, x, y *transaction) {
 		y.Predecessor, y.RequiresPredecessor = x.Number, true
 		b.addReply(y, resultCommitted)
@@ -149,5 +162,13 @@ func TestCheckerAcceptsUnorderedCommits(t *testing.T) {
 	b.addReply(y, resultUnknown)
 	b.addRead(newSetRead("a"), newSetRead("b", y))
 	b.addRead(newSetRead("a", x), newSetRead("b", y)).Start = b.getNextSequence()
+	require.Empty(t, b.getViolationKinds())
+}
+
+func TestConditionalWriteWithoutALaterReadIsNoViolation(t *testing.T) {
+	b := &historyBuilder{}
+	writer := b.addWriter("a")
+	writer.Reads = b.addRead(newSetRead("a")).Sets
+	b.addReply(writer, resultCommitted)
 	require.Empty(t, b.getViolationKinds())
 }

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 // recoveryTimeout bounds the return to full service after a fault has ended.
@@ -128,17 +130,7 @@ func (c *cluster) stopProcesses() {
 func waitUntil(ctx context.Context, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	var lastErr error
-	for ctx.Err() == nil {
-		err := check(ctx)
-		if err == nil {
-			return nil
-		} else if ctx.Err() == nil {
-			lastErr = err
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
-	return errors.Join(ctx.Err(), lastErr)
+	return wait.ForSuccess(ctx, 50*time.Millisecond, func() error { return check(ctx) })
 }
 
 func (c *cluster) waitForStatus(ctx context.Context, flag string, isExpected func(clusterStatus) bool) error {

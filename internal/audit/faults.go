@@ -279,7 +279,7 @@ func (i *injector) runWithMessageFaults(nodes []*node, faults *admin.Faults, run
 	}
 	defer client.Close()
 	for _, n := range nodes {
-		// Setting fails if the node or a blocked peer has just been removed, or if only an old table is at hand.
+		// Setting fails if the node or a blocked peer has just been removed.
 		ctx, cancel := context.WithTimeout(i.faultCtx, messageFaultTimeout)
 		err := waitUntil(ctx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, faults) })
 		cancel()

@@ -101,17 +101,20 @@ func (i *injector) runRound() {
 	if i.runCommand("node", "wait-stoppable", fmt.Sprint(diskVictim.ID)); i.err != nil {
 		return
 	}
-	isDeath := diskFault == "death" && i.cluster.isRemovable(diskVictim, nil)
+	if diskFault == "death" && !i.cluster.isRemovable(diskVictim, nil) {
+		diskFault = "old-copy"
+	}
+	isDeath := diskFault == "death"
 	r := &round{parent: i}
 	var deadNode *node
 	if isDeath {
 		deadNode = diskVictim
 		r.startStep(fmt.Sprint("death of ", diskVictim.ID), func(i *injector) { i.stopNodes(syscall.SIGKILL, nodes[:1]) })
 	} else if diskFault != "" {
-		r.startStep(fmt.Sprint(diskFault, " of ", diskVictim.ID), func(i *injector) { i.restartNodes(syscall.SIGKILL, nodes[:1], loseDisk) })
 		if diskFault == "wipe" {
 			i.err = os.RemoveAll(diskVictim.DataDirectory + ".copy")
 		}
+		r.startStep(fmt.Sprint(diskFault, " of ", diskVictim.ID), func(i *injector) { i.restartNodes(syscall.SIGKILL, nodes[:1], loseDisk) })
 	}
 	for index := range selectElement(i.random, []int{1, 2, 2, 3, 3, len(nodes) - 1}) {
 		victim, fault := nodes[1+index:2+index], selectElement(i.random, nodeFaults)

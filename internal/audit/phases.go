@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const progressInterval = 5 * time.Second
@@ -22,12 +24,16 @@ type auditRun struct {
 // runPhases runs the traffic under faults, then the idle trials, and reads every key.
 func (r *auditRun) runPhases(ctx context.Context) error {
 	if err := r.runTraffic(ctx); err != nil {
-		return err
+		// A cluster that has not recovered may still serve, and only the final reads show every lost write.
+		return errors.Join(err, r.load.readFinalState(ctx))
 	}
 	if err := r.runIdleTrials(ctx); err != nil {
 		return err
 	}
 	if err := r.load.readFinalState(ctx); err != nil {
+		return err
+	}
+	if err := r.checkCoverage(); err != nil {
 		return err
 	}
 	for _, b := range r.backups {
@@ -36,6 +42,18 @@ func (r *auditRun) runPhases(ctx context.Context) error {
 		}
 	}
 	return r.injector.cluster.waitForCollection(ctx, r.flags.IDRetention < recoveryTimeout/2)
+}
+
+// checkCoverage refuses a run in which an operation that a flag requests never succeeded, since it could not fail.
+func (r *auditRun) checkCoverage() error {
+	hasExport := slices.ContainsFunc(r.load.history.calls, func(c *call) bool { return c.Method == methodExport && c.Result == resultRead })
+	switch {
+	case r.flags.Snapshots && (!hasExport || len(r.backups) == 0):
+		return errors.New("--snapshots completed no export or no backup; increase --duration")
+	case r.flags.Rotate && r.injector.cluster.rotationStepCount == 0:
+		return errors.New("--rotate completed no step; increase --duration")
+	}
+	return nil
 }
 
 func (r *auditRun) runTraffic(ctx context.Context) error {
@@ -58,7 +76,7 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 	}
 	switch {
 	case r.flags.Config != "":
-		for sleepFor(trafficContext, progressInterval) {
+		for wait.ForDuration(trafficContext, progressInterval) == nil {
 			r.injector.logger.Print(r.load.history.countRecentResults(progressInterval))
 		}
 		faultErr = cluster.waitForRecovery(ctx)

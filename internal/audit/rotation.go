@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"time"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 // rotateCredentials repeats the rotations of the certificates and of the API token until trafficContext ends.
@@ -11,7 +13,7 @@ func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
 	// Every process reloads its credentials within a second.
 	const stepInterval = 3 * time.Second
 	steps := [][]string{{"session-token-key", "begin"}, {"session-token-key", "switch"}}
-	for ; sleepFor(trafficContext, stepInterval); steps = steps[1:] {
+	for ; wait.ForDuration(trafficContext, stepInterval) == nil; steps = steps[1:] {
 		if len(steps) == 0 {
 			for _, kind := range []string{"certificates", "api-token"} {
 				steps = append(steps, []string{kind, "begin"}, []string{kind, "switch"}, []string{kind, "finish"})
@@ -27,20 +29,10 @@ func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
 			if getExitCode(err) != 1 {
 				return err
 			}
-			if !sleepFor(trafficContext, time.Second) {
+			if wait.ForDuration(trafficContext, time.Second) != nil {
 				return nil
 			}
 		}
 	}
 	return nil
-}
-
-// sleepFor reports whether ctx outlasted duration.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

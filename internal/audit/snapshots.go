@@ -10,11 +10,15 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 // An export, and a backup after its restore, are each recorded as one read of every key. The checker
 // then requires of them what it requires of any read.
 const (
+	methodExport     = "Export"
+	methodBackup     = "Backup"
 	snapshotInterval = 5 * time.Second
 	// maxBackupCount bounds the disk space, and the time for the restores.
 	maxBackupCount = 3
@@ -34,12 +38,12 @@ type exportedItem struct {
 // runSnapshots alternates exports and backups until trafficContext ends, and returns the newest backups.
 // Faults may make either fail.
 func (t *traffic) runSnapshots(ctx, trafficContext context.Context, c *cluster, directory string) (backups []backup) {
-	for index := 0; sleepFor(trafficContext, snapshotInterval); index++ {
-		recorded := &call{Start: t.history.getNextSequence(), Method: "Export", Result: resultRead}
+	for index := 0; wait.ForDuration(trafficContext, snapshotInterval) == nil; index++ {
+		recorded := &call{Start: t.history.getNextSequence(), Method: methodExport, Result: resultRead}
 		path := filepath.Join(directory, fmt.Sprint("backup-", index))
 		arguments := []string{"export", "-"}
 		if index%2 == 1 {
-			recorded.Method, arguments = "Backup", []string{"backup", path}
+			recorded.Method, arguments = methodBackup, []string{"backup", path}
 		}
 		// Small pages make a snapshot overlap many commits and faults.
 		output, err := c.runCommand(ctx, append(arguments, "--rate-per-shard=0", "--batch-size=10", "--concurrency=4", "--lease=20s", "--timeout=20s")...)

@@ -50,10 +50,13 @@ func TestExportIsCheckedAsOneRead(t *testing.T) {
 	}
 }
 
-func TestConditionalWriteWithoutALaterReadIsNoViolation(t *testing.T) {
-	b := &historyBuilder{}
-	writer := b.addWriter("a")
-	writer.Reads = b.addRead(newSetRead("a")).Sets
-	b.addReply(writer, resultCommitted)
-	require.Empty(t, b.getViolationKinds())
+func TestRunWithoutASuccessfulSnapshotOrRotationIsIncomplete(t *testing.T) {
+	run := &auditRun{flags: options{Snapshots: true, Rotate: true}, load: &traffic{history: &history{}}, injector: &injector{cluster: &cluster{}}}
+	export := run.load.history.addCall(&call{Method: methodExport, Result: resultUnknown})
+	run.backups = []backup{{}}
+	require.ErrorContains(t, run.checkCoverage(), "--snapshots")
+	export.Result = resultRead
+	require.ErrorContains(t, run.checkCoverage(), "--rotate")
+	run.injector.cluster.rotationStepCount++
+	require.NoError(t, run.checkCoverage())
 }
