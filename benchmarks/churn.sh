@@ -3,7 +3,9 @@
 # Prints one row per minute: the metadata counts, and the largest resident memory, live heap and disk use of a node.
 # Usage: benchmarks/churn.sh JUBILEE_BINARY [MINUTES] [RATE]. It needs curl and jq.
 set -euo pipefail
-binary=$1 minute_count=${2:-30} rate=${3:-3000} metrics_port=${METRICS_BASE_PORT:-9600} directory=$(mktemp -d)
+binary=$1 minute_count=${2:-30} rate=${3:-3000} metrics_port=${METRICS_BASE_PORT:-9600}
+[ "$minute_count" -ge 4 ] || { echo "MINUTES $minute_count is below the minimum 4, so no shard would be cut off" >&2; exit 2; }
+directory=$(mktemp -d)
 export JUBILEE_CONFIG
 "$binary" up --data-dir "$directory/data" --storage-nodes 6 --shards 102 --coordinators 0 --base-port 0 --id-retention 1m \
   --enable-fault-hooks --metrics-base-port "$metrics_port" --log-level warn --json >"$directory/up.json" &

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -65,12 +67,7 @@ func (g *serverGroup) startServer(path string, arguments ...string) error {
 func (g *serverGroup) waitUntilReady(ctx context.Context, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for {
-		if err := check(ctx); err == nil || ctx.Err() != nil {
-			return g.explainError("wait for the servers", err)
-		}
-		time.Sleep(startPollInterval)
-	}
+	return g.explainError("wait for the servers", wait.ForSuccess(ctx, startPollInterval, func() error { return check(ctx) }))
 }
 
 // explainError adds the end of the log to err, unless it is nil.

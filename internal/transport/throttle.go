@@ -31,8 +31,8 @@ const (
 )
 
 // throttle saves packets in a busy client of a large cluster, whose concurrent calls rarely share a
-// node. It spaces the writes to each
-// connection, the more so the hotter its node is, and it holds a deferred frame until another one goes to the same node.
+// node. It spaces the writes to each connection, the more so the higher its frame rate is, and it holds
+// a deferred frame until another one goes to the same node.
 type throttle struct {
 	// writeInterval is a time.Duration. It is 0 while the throttle is inactive.
 	writeInterval atomic.Int64
