@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -87,7 +88,7 @@ func (r *runner) retryCall(ctx context.Context, call func(context.Context) error
 		callContext, cancelCall := context.WithTimeout(ctx, batchCallTimeout)
 		err := call(callContext)
 		cancelCall()
-		if err == nil || sleepContext(ctx, batchRetryInterval) != nil {
+		if err == nil || wait.ForDuration(ctx, batchRetryInterval) != nil {
 			return err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 // ClosedLoopResult holds the figures of one run in which Concurrency transactions were always in
@@ -23,7 +25,7 @@ func (r *runner) runClosedLoop(ctx context.Context, concurrency int) (ClosedLoop
 	result := ClosedLoopResult{Concurrency: concurrency}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.offerClosedLoop(ctx, concurrency, meter) })
-	if sleepContext(ctx, time.Until(meter.start)) == nil {
+	if wait.ForDuration(ctx, time.Until(meter.start)) == nil {
 		result.CPU = r.measureCPU(ctx, meter.end)
 	}
 	if err := group.Wait(); err != nil {

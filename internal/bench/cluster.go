@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/faults"
 	"jubilee.example/jubilee/internal/localcluster"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -98,7 +99,7 @@ func (c *cluster) waitUntilReady(ctx context.Context) error {
 }
 
 func (c *cluster) watchNodes(ctx context.Context, onNodeExit func(error)) {
-	for sleepContext(ctx, exitPollInterval) == nil {
+	for wait.ForDuration(ctx, exitPollInterval) == nil {
 		if err := c.getExitError(); err != nil {
 			onNodeExit(err)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -173,7 +174,7 @@ func (h *Hub) waitUntil(ctx context.Context, isDone func() bool) error {
 		if hasEnded {
 			return nil
 		}
-		if err := sleepContext(ctx, hubPollInterval); err != nil {
+		if err := wait.ForDuration(ctx, hubPollInterval); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -128,7 +130,7 @@ func (l *leader) runPhase(ctx context.Context, phase Phase) (result *Result, err
 		})
 		return nil
 	})
-	if sleepContext(groupContext, time.Until(step.meter.start)) == nil {
+	if wait.ForDuration(groupContext, time.Until(step.meter.start)) == nil {
 		group.Go(func() error {
 			result.CPU = r.measureCPU(groupContext, step.meter.end)
 			return nil

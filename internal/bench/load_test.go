@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -47,7 +48,7 @@ func (d *fakeDriver) read(ctx context.Context, selectors []workload.Selector) re
 	d.callCount++
 	d.peakCount = max(d.peakCount, d.callCount)
 	d.mutex.Unlock()
-	err := sleepContext(ctx, d.getLatency())
+	err := wait.ForDuration(ctx, d.getLatency())
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.callCount--

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/heap"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/peergroup"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -154,7 +155,7 @@ func (m *member) runLoad(ctx context.Context, step *Step, report *StepReport) er
 	defer m.onHeartbeat.Store(nil)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { m.reportSeconds(ctx, loadContext, step.Number, meter) })
-	if sleepContext(loadContext, time.Until(meter.start.Add(-step.Warmup))) == nil {
+	if wait.ForDuration(loadContext, time.Until(meter.start.Add(-step.Warmup))) == nil {
 		_ = m.offerLoad(loadContext, step.Phase.Rate*share, share, meter) // The leader stopped it, or ctx ended.
 	}
 	reporter.Wait()
@@ -164,7 +165,7 @@ func (m *member) runLoad(ctx context.Context, step *Step, report *StepReport) er
 
 // reportSeconds sends the figures at the end of each second of the window of meter.
 func (m *member) reportSeconds(ctx, loadContext context.Context, stepNumber int, meter *meter) {
-	if sleepContext(loadContext, time.Until(meter.start)) != nil {
+	if wait.ForDuration(loadContext, time.Until(meter.start)) != nil {
 		return
 	}
 	meter.startIntervals()
@@ -216,7 +217,7 @@ func (m *member) sendHeartbeats(ctx context.Context) error {
 		if err := m.sampleClock(ctx, sampleNumber); err != nil {
 			return err
 		}
-		if err := sleepContext(ctx, heartbeatInterval); err != nil {
+		if err := wait.ForDuration(ctx, heartbeatInterval); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -29,7 +31,7 @@ func (m *meter) waitForSeconds(ctx context.Context, delay time.Duration) iter.Se
 		start, duration := m.start.Add(delay), m.end.Sub(m.start)
 		for elapsed := time.Duration(0); elapsed < duration; {
 			elapsed = min(max(elapsed, time.Since(start).Truncate(time.Second))+time.Second, duration)
-			if sleepContext(ctx, time.Until(start.Add(elapsed))) != nil || !yield(elapsed) {
+			if wait.ForDuration(ctx, time.Until(start.Add(elapsed))) != nil || !yield(elapsed) {
 				return
 			}
 		}
@@ -44,7 +46,7 @@ func (r *runner) reportProgress(ctx context.Context, meter *meter, hooks progres
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sampler.Go(func() {
-		for previous := (cpuSample{}); ctx.Err() == nil; _ = sleepContext(ctx, time.Until(previous.time.Add(nodeSampleInterval))) {
+		for previous := (cpuSample{}); ctx.Err() == nil; _ = wait.ForDuration(ctx, time.Until(previous.time.Add(nodeSampleInterval))) {
 			sample := r.sampleCPU(ctx)
 			if hooks.onSample != nil {
 				hooks.onSample(&sample)

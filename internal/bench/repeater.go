@@ -8,6 +8,7 @@ import (
 
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -66,7 +67,7 @@ func (p *repeater) takeWrites(shard int) []workload.Write {
 func (p *repeater) drainQueue(shard int) {
 	for writes := p.takeWrites(shard); len(writes) > 0; writes = p.takeWrites(shard) {
 		for !p.commitWrites(writes) {
-			if sleepContext(p.ctx, settleRetryInterval) != nil {
+			if wait.ForDuration(p.ctx, settleRetryInterval) != nil {
 				return
 			}
 		}

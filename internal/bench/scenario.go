@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/admin"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/wait"
 	"jubilee.example/jubilee/internal/workload"
 )
 
@@ -179,7 +180,7 @@ func (s *scenario) run(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { return s.injectFault(ctx) })
 	for index, phase := range s.phases {
-		for sleepContext(ctx, scenarioSampleInterval) == nil && time.Now().Before(phase.unaffected.end) {
+		for wait.ForDuration(ctx, scenarioSampleInterval) == nil && time.Now().Before(phase.unaffected.end) {
 			s.sampleCluster(ctx, &s.result.Phases[index])
 		}
 	}
@@ -203,7 +204,7 @@ func (s *scenario) injectFault(ctx context.Context) error {
 	default:
 		return nil
 	}
-	if err := sleepContext(ctx, time.Until(s.getFaultWindow().start)); err != nil {
+	if err := wait.ForDuration(ctx, time.Until(s.getFaultWindow().start)); err != nil {
 		return err
 	}
 	if err := start(); err != nil {
@@ -212,7 +213,7 @@ func (s *scenario) injectFault(ctx context.Context) error {
 	s.mutex.Lock()
 	s.faultTime = time.Now()
 	s.mutex.Unlock()
-	return errors.Join(sleepContext(ctx, time.Until(s.getFaultWindow().end)), end())
+	return errors.Join(wait.ForDuration(ctx, time.Until(s.getFaultWindow().end)), end())
 }
 
 func (s *scenario) setFaults(ctx context.Context, faults *admin.Faults) error {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -123,7 +125,7 @@ func (r *runner) runProbe(ctx context.Context, rate float64, meter *meter, offer
 	stopTime := make(chan time.Time, 1)
 	go func() {
 		defer func() { stopTime <- time.Now() }()
-		for sleepContext(probeContext, checkInterval) == nil {
+		for wait.ForDuration(probeContext, checkInterval) == nil {
 			if meter.hasExceededLimits(&r.options, rate*duration.Seconds()) {
 				stopProbe()
 			}

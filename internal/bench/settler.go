@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 const (
@@ -55,7 +56,7 @@ func (s *settler) scheduleSettlement(id uuid.UUID, age time.Duration) {
 		return
 	}
 	s.group.Go(func() {
-		for delay := s.getDelay(age); sleepContext(s.ctx, delay) == nil; delay = settleRetryInterval {
+		for delay := s.getDelay(age); wait.ForDuration(s.ctx, delay) == nil; delay = settleRetryInterval {
 			if s.settleID(id) == nil {
 				s.pendingCount.Add(-1)
 				return
@@ -87,14 +88,4 @@ func (s *settler) settleID(id uuid.UUID) error {
 	}
 	s.recorder.Record(&event)
 	return nil
-}
-
-// sleepContext waits for duration, or returns the cause of the end of ctx.
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

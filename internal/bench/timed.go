@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/faults"
+	"jubilee.example/jubilee/internal/wait"
 )
 
 func (r *runner) newResult(rate float64) *Result {
@@ -52,7 +53,7 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.offerLoad(ctx, rate, 1, meter) })
-	if sleepContext(ctx, time.Until(meter.start)) == nil {
+	if wait.ForDuration(ctx, time.Until(meter.start)) == nil {
 		if options.OnTimedRunStart != nil {
 			options.OnTimedRunStart()
 		}
@@ -105,6 +106,6 @@ func (r *runner) profileCPU(ctx context.Context, endTime time.Time) (usage CPUUs
 // measureCPU returns the CPU time from now until endTime, or until ctx ends.
 func (r *runner) measureCPU(ctx context.Context, endTime time.Time) CPUUsage {
 	before := r.sampleCPU(ctx)
-	_ = sleepContext(ctx, time.Until(endTime))
+	_ = wait.ForDuration(ctx, time.Until(endTime))
 	return subtractSamples(r.sampleCPU(ctx), before)
 }
