@@ -154,7 +154,8 @@ func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
 	require.NoError(t, err)
 	defer other.Close()
 	var revision int64
-	for usedBytes := int64(0); usedBytes <= quotaBytes/100*maxQuotaPercent; {
+	// The size in use includes pages that etcd frees a moment later, so it needs a margin to stay above the limit.
+	for usedBytes := int64(0); usedBytes <= quotaBytes/100*maxQuotaPercent+8*valueBytes; {
 		response, err := other.Put(ctx, "other", strings.Repeat("x", valueBytes))
 		require.NoError(t, err)
 		// A hash commits etcd's pending batch, which updates the size in use.
