@@ -5,7 +5,7 @@
 The benchmark's checker and the simulation's oracle were written with knowledge of the protocol, so they can share its
 mistakes. The audit was written from the requirements, the public interface and the user documents, without reading
 `internal/history`, `internal/workload` or `internal/bench`. Its only internal imports are the admin client and the
-configuration loader, for message faults.
+configuration loader, for message faults, and `internal/wait`.
 
 ## Promises and their checks
 
@@ -137,14 +137,14 @@ No run showed a wrong answer or a lost write.
 | Finding | Cause | Status |
 |---|---|---|
 | **If a node died while one of its shards was moving another replica, that shard kept two voters for ever**, and its move kept one of the 16 slots. Three of three runs stalled, within 2, 10 and 18 rounds. | A move ends only when all three desired replicas are current, and the planner gave no second move to a moving shard. Its model ended a move as soon as the target was in service, so its tests could not see this. | Fixed: the move is changed to replace the dead replica first. `TestMoveFinishesAfterAnyOfItsNodesHaveDied` fails for about half of its 200 seeds without the fix. |
-| A new admin client takes the table of the first node that answers. From a removed node or an old disk, that table lacks newer nodes, and a request to one of them fails with "has no node with id". | `Follower.Fetch` returns after one answer. | Open. It gives no wrong data, and a later attempt works. Stop a removed node. |
-| The dead node timeout restarts when the leader of shard 0 changes, and leaders now also move by load. | Read in the code, and not observed. | Open. Moves of that leader less than 5 minutes apart would postpone a rebuild. |
+| A new admin client takes the table of the first node that answers. From a removed node or an old disk, that table lacks newer nodes, and a request to one of them fails with "has no node with id". | `Follower.Fetch` returns after one answer. | Fixed: `FetchUntil` asks further nodes until the table lists the node, or is newer. `TestNewAdminClientLooksBeyondARemovedNode` fails without it. |
+| The dead node timeout restarts when the leader of shard 0 changes, and leaders now also move by load. | Each controller started its timers at 0. | Fixed: probes list the outages, and a successor continues them once the node has left its own probes unanswered for 2 s. Storing them in the table would cost a version per outage, and end the initial placement. With a timeout of 15 s and a pause of the controller every 6 s, `TestNodeIsMarkedDeadWhileTheControllerKeepsChanging` took 40 s; without the fix it reached its limit of 4 minutes. |
 
 The audit itself was wrong three times:
 
 - The three stalled runs each reported a `cycle` of one transaction and one state. In the one that was examined, the run had ended before its final reads, and
   the checker put a conditional write that nobody had read both before and after the last state. The other two had the same form, also at the end
-  of the history, which was not kept. `TestConditionalWriteWithoutALaterReadIsNoViolation`.
+  of the history, which was not kept. The [third audit](#the-cycles-of-the-stalled-runs) reproduced them.
 - One run (seed 9, 40 shards) did not recover, because the second finding kept the audit from ending its own partition.
 - A rehearsal passed although every HTTP call had failed. The audit now requires a commit through each kind of endpoint.
 
@@ -197,3 +197,35 @@ balanced on 13 nodes, with no metadata left and no error in the logs of the 17 r
 were changed as soon as it was marked dead: the first finding would have stalled this run.
 
 About a third of the commit calls ended unknown, and nearly as many without faults. The audit abandons 8% at once, and half of its clients allow only 200 ms for calls on a few contended keys.
+
+## Third audit
+
+This is again a model's work, independent of the code and of the earlier audits.
+
+### The cycles of the stalled runs
+
+The second audit changed its checker after it had examined one of three reported cycles. To review that, the nodes were built with the planner from
+before c6d91ec, and run with `--overlap --storage-nodes 6 --shards 12 --bulk-percent 0 --fault-time 1500ms` and 10 or 16 clients. All 14 runs stalled.
+
+| Runs | Old checker | Evidence |
+|---|---|---|
+| 6 that ended without final reads, with 566,777 calls | One `cycle` each, of a transaction and a state | A separate script listed the committed conditional writes that no read contains: 1,417. Each was conditional on the last observed state of its set, no two on the same state, and no read that began after its commit was shown misses it. Each reported cycle is one of them. |
+| 8 that read every set after the stall, with 976,359 calls | No violation | 2,331 conditional writes were seen first by the final reads, and none was missing from them. |
+
+**The cycles are false alarms.** The old checker put an unread conditional write before the end of the state that it read, as a reader, and after it, as a writer.
+
+**The second audit's correction was too wide.** It dropped the order between such a write and the other unread writers of its set. The checker now puts
+it before them, as it does in every other state. Anomalies were planted one at a time in five of the six histories:
+
+| Planted anomaly | Second audit's checker | Present checker |
+|---|---|---|
+| A fractured read | 20 of 20 | 20 of 20 |
+| A session reads backward | 20 of 20 | 20 of 20 |
+| A condition holds on an older state | 20 of 20 | 20 of 20 |
+| A lost update that nobody reads | **0 of 20** | 20 of 20 |
+
+No earlier pass depended on this: a run passes only after its final reads, and a committed write that those miss is a `stale-read`.
+
+The sixth history also gave one `uncommitted-predecessor`, with all three checkers. The predecessor's only call had timed out, nobody asked for its outcome, and
+no read of its two sets began after that call had ended. The history thus shows neither a commit nor an abort. The run's data was deleted before this was noticed, so the outcome
+stays unknown. In the eight other runs, all 4,718 such predecessors had committed, and for two of them only the final reads showed it. A run that stalls now still attempts its final reads.

@@ -144,5 +144,30 @@ Left as they are:
 
 - `internal/backup` imports the checker, for `verify-backup --history-file`. It is one file, and the executable links both anyway.
 - Three packages replace a file atomically in their own way: with a lock and resumption, as a staged set, and without a directory sync.
-- `internal/bench` keeps its copy of `wait.ForDuration`, and `internal/audit` its retry loop. Only tests call `credentials.NewFixedSecrets`.
+- Only tests call `credentials.NewFixedSecrets`.
 - Some methods have a name of one word, such as `advance` and `validate`. Most implement an interface of the protocol's state machines.
+
+# Third review: the audit, the comparisons, and the changes after 13cacd3
+
+This is also a model's review, made independently of the writing. It read the non-test code of `internal/audit` and `benchmarks/`, and the changes from 13cacd3 to 89ff122 in the
+coordinator, import, export, restore, the transport, leader balancing, the writer and the commands. It did not read the simulator's changes or the examples.
+
+| Finding | Result |
+|---|---|
+| The audit's checker missed a lost update in a history without final reads. | Fixed, with two new anomalies in `check_test.go`. See [the third audit](audit.md#the-cycles-of-the-stalled-runs). |
+| A run with `--snapshots` or `--rotate` passed even if every such operation had failed. | It is now incomplete, with exit code 1. `TestRunWithoutASuccessfulSnapshotOrRotationIsIncomplete` |
+| A run that stalled skipped its final reads, and so could hide a lost write. | It attempts them. |
+| `--overlap` logged a death where it had only replaced a disk, and deleted a saved copy concurrently with the step that uses it. | Fixed. |
+| `churn.sh` with fewer than 4 minutes cut off no shard. | It refuses them. |
+| The benchmark, the audit and the peers had their own sleeps and retry loops. | They use `internal/wait`. |
+
+Reading found no defect in the coordinator's write coalescing, worker pool and client throttle, the parallel parser and the resumption of an import, the closing of a cluster
+during a restore, the loop that moves leaders, or the session file of the commands.
+
+Left as they are:
+
+- The audit recognizes a removed node by the text "has no node with id", because the admin protocol has no error codes.
+- Its check of an export covers the sets and accounts, but not the boards or unexpected keys.
+- `restore` checks that the cluster is empty before it closes the shards, so a write between the two steps is not refused. On a key of the backup it ends the restore as a conflict.
+- PostgreSQL evaluates a condition in `benchmarks/peers` without a lock, which is weaker and cheaper than Jubilee's conditions.
+- `width.sh` discards the benchmark's errors unless `LOG` is set.
