@@ -147,30 +147,38 @@ func TestUnsafeMembersAreRefused(t *testing.T) {
 
 func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
 	t.Parallel()
-	const quotaBytes, valueBytes = 16 << 20, 64 << 10
+	// Larger values leave so many free pages that the file can reach the quota itself.
+	const quotaBytes, valueBytes = 16 << 20, 16 << 10
 	server, ctx := storeserver.StartEtcd(t, fmt.Sprint("--quota-backend-bytes=", quotaBytes)), t.Context()
 	c := openStore(t, newConfig(server)).clusters[0]
 	other, err := clientv3.New(clientv3.Config{Endpoints: []string{strings.TrimPrefix(server.URL, "etcd://")}})
 	require.NoError(t, err)
 	defer other.Close()
+	swapKey := func() error {
+		_, err := c.Execute(ctx, []adapter.Operation{{Operation: kv.Operation{Kind: kv.CompareAndSwap, Key: "key"}}}, nil)
+		return err
+	}
+	// The size in use includes pages that etcd frees a moment later, so it can fall below the limit again.
 	var revision int64
-	// The size in use includes pages that etcd frees a moment later, so it needs a margin to stay above the limit.
-	for usedBytes := int64(0); usedBytes <= quotaBytes/100*maxQuotaPercent+8*valueBytes; {
-		response, err := other.Put(ctx, "other", strings.Repeat("x", valueBytes))
-		require.NoError(t, err)
+	var refusal error
+	for deadline := time.Now().Add(2 * time.Minute); ; {
+		require.True(t, time.Now().Before(deadline), "the store has not stopped")
 		// A hash commits etcd's pending batch, which updates the size in use.
 		_, err = other.HashKV(ctx, other.Endpoints()[0], 0)
 		require.NoError(t, err)
 		status, err := other.Status(ctx, other.Endpoints()[0])
 		require.NoError(t, err)
-		revision, usedBytes = response.Header.Revision, status.DbSizeInUse
+		if status.DbSizeInUse <= quotaBytes/100*maxQuotaPercent {
+			response, err := other.Put(ctx, "other", strings.Repeat("x", valueBytes))
+			require.NoError(t, err)
+			revision = response.Header.Revision
+		} else if refusal = swapKey(); errors.Is(refusal, kv.ErrMisconfigured) {
+			break
+		} else {
+			time.Sleep(50 * time.Millisecond)
+		}
 	}
-	swapKey := func() error {
-		_, err := c.Execute(ctx, []adapter.Operation{{Operation: kv.Operation{Kind: kv.CompareAndSwap, Key: "key"}}}, nil)
-		return err
-	}
-	require.Eventually(t, func() bool { return errors.Is(swapKey(), kv.ErrMisconfigured) }, time.Minute, 50*time.Millisecond)
-	require.ErrorContains(t, swapKey(), "--auto-compaction-retention")
+	require.ErrorContains(t, refusal, "--auto-compaction-retention")
 
 	_, err = other.Compact(ctx, revision, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
