@@ -120,6 +120,40 @@ Those two account for the growth, and the collector's target triples it. The tab
 60 MB at its end. Nothing of the agents grew. Resident memory was flat only for the last two minutes, so these runs suggest a plateau but do
 not prove one. That needs a run of some hours on an idle machine.
 
+## At twice the rate, commit 8936e79
+
+The runs above were too slow for the caches to reach their steady size. This one used `benchmarks/churn.sh BINARY 30 3000`: 6 nodes and 102 shards on
+one heavily shared machine, with the cut from 420 to 1,320 s. Memory and disk are those of the largest node.
+
+| Time (s) | Tentative versions | Status records | Tombstones | Blocked keys | Resident (MiB) | Live heap (MiB) | Disk (MiB) |
+|---|---|---|---|---|---|---|---|
+| 60 | 1286 | 134236 | 10308 | 0 | 637 | 192 | 246 |
+| 120 | 993 | 141403 | 11500 | 0 | 771 | 235 | 452 |
+| 240 | 924 | 139670 | 10091 | 0 | 886 | 258 | 575 |
+| 360 | 899 | 141301 | 11937 | 0 | 907 | 264 | 591 |
+| 480 | 912 | 150516 | 10301 | 1 | 913 | 258 | 604 |
+| 600 | 835 | 153358 | 11936 | 1 | 948 | 284 | 571 |
+| 720 | 683 | 152689 | 9870 | 1 | 1020 | 294 | 572 |
+| 842 | 911 | 126001 | 3405 | 1 | 1026 | 307 | 572 |
+| 960 | 1207 | 154455 | 11766 | 1 | 1045 | 293 | 568 |
+| 1080 | 942 | 152887 | 11411 | 1 | 1044 | 294 | 571 |
+| 1201 | 731 | 155068 | 12584 | 1 | 1056 | 296 | 571 |
+| 1320 | 1444 | 154251 | 11316 | 1 | 1058 | 296 | 571 |
+| 1440 | 946 | 140864 | 10913 | 0 | 1050 | 293 | 573 |
+| 1562 | 3259 | 141634 | 12076 | 0 | 1048 | 290 | 574 |
+| 1681 | 922 | 142348 | 12539 | 0 | 1034 | 299 | 573 |
+| 1801 | 1744 | 141191 | 11791 | 0 | 1045 | 312 | 574 |
+| 1811 | 0 | 119807 | 0 | 0 | 1147 | 312 | 574 |
+| 1832 | 0 | 70309 | 0 | 0 | 1368 | 396 | 574 |
+| 1863 | 0 | 2859 | 0 | 0 | 1368 | 396 | 574 |
+| 1873 | 0 | 0 | 0 | 0 | 1368 | 396 | 574 |
+
+- **Memory levels off during the cut.** From 720 to 1,801 s it stays between 1,020 and 1,058 MiB, with no step at the end of the cut. Disk use and the counts are level.
+- Versions and tombstones were zero 10 s after the load, and status records after at most 72 s. The target is 120 s.
+- The rise after 1,801 s is the benchmark reading back 5.7 million keys, nearly all absent, which fills the bounded caches.
+- 5,487,424 transactions were checked, with no violation. 141,074 failed as unavailable, 239 were unknown and 19 aborted. 96,254 were refused as overloaded, while
+  test suites also ran on the machine.
+
 ## Earlier runs
 
 | Build | What happened |
