@@ -31,6 +31,7 @@ configuration loader, for message faults, and `internal/wait`.
 | A reservation changes no result | Half of the reads before a conditional commit reserve their keys; the checks above |
 | An export is one snapshot with every earlier commit | `--snapshots` records it as one read of all sets and accounts: `stale-read`, `cycle`, `wrong-total` |
 | So is a backup, also when restored with another shard count | The newest three are restored into new clusters, exported, and recorded with the backup's start and end |
+| A cluster shows nothing of a restore until it shows everything, also after crashes | Each of those restores is killed with all nodes of its target, and resumed, while a client reads single keys: `invalid-reply` |
 | Nodes are added, drained, activated, replaced and removed under load; a move continues after any crash | `--overlap`: all of the above, and `node wait-balanced` succeeds within 2 minutes of each round |
 | A dead node's replicas are rebuilt with no operator; restarts then do not wait for it | The same, followed by a restart of three nodes |
 | A removed node serves nothing, with any disk | The three newest removed nodes restart in each round, with old or empty directories |
@@ -40,7 +41,7 @@ configuration loader, for message faults, and `internal/wait`.
 | JSON shapes, error codes, limits, exit codes, loopback and TLS defaults, refusal of bad input | One-time scripts, below |
 
 Not checked here: speed, the rate on a hot key, latency on healthy shards during a cut-off, wrong wall clocks,
-full disks, the gRPC encoding, the TypeScript client, crashes of an outside store, `--resume`, `node set-address`, a `cluster.yaml` with only seeds,
+full disks, the gRPC encoding, the TypeScript client, crashes of an outside store, `--resume` other than that of `restore`, commits during a restore, the placement of status keys for a very busy list, `node set-address`, a `cluster.yaml` with only seeds,
 the last step of rotating the session token key, metrics and traces, and that a condition reported as false really was false.
 Power loss is checked only [on separate machines](#on-separate-machines).
 
@@ -229,3 +230,8 @@ No earlier pass depended on this: a run passes only after its final reads, and a
 The sixth history also gave one `uncommitted-predecessor`, with all three checkers. The predecessor's only call had timed out, nobody asked for its outcome, and
 no read of its two sets began after that call had ended. The history thus shows neither a commit nor an abort. The run's data was deleted before this was noticed, so the outcome
 stays unknown. In the eight other runs, all 4,718 such predecessors had committed, and for two of them only the final reads showed it. A run that stalls now still attempts its final reads.
+
+### The closing of a cluster during a restore
+
+The simulation does not cover S8, so the audit now does. Two mutations were built into the nodes, for one run each with 14 s of traffic. Both were reported: an agent
+that serves although its shard is closed, and one that drops the mark when it copies the shard record.

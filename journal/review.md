@@ -161,6 +161,10 @@ coordinator, import, export, restore, the transport, leader balancing, the write
 | `churn.sh` with fewer than 4 minutes cut off no shard. | It refuses them. |
 | The benchmark, the audit and the peers had their own sleeps and retry loops. | They use `internal/wait`. |
 
+The etcd quota test changed twice (89ff122, 3367bb3). The first change required the refusal only 512 KiB above the limit, which was slightly looser. The present version is as strict as the
+original in what it asserts: it writes only while etcd is at or below the limit, and requires the refusal, its message, no alarm, and a resumption. Its deadline is 2 minutes instead of 1 and now includes the filling.
+No version checks that writes succeed just below the limit.
+
 Reading found no defect in the coordinator's write coalescing, worker pool and client throttle, the parallel parser and the resumption of an import, the closing of a cluster
 during a restore, the loop that moves leaders, or the session file of the commands.
 
@@ -168,6 +172,5 @@ Left as they are:
 
 - The audit recognizes a removed node by the text "has no node with id", because the admin protocol has no error codes.
 - Its check of an export covers the sets and accounts, but not the boards or unexpected keys.
-- `restore` checks that the cluster is empty before it closes the shards, so a write between the two steps is not refused. On a key of the backup it ends the restore as a conflict.
 - PostgreSQL evaluates a condition in `benchmarks/peers` without a lock, which is weaker and cheaper than Jubilee's conditions.
 - `width.sh` discards the benchmark's errors unless `LOG` is set.

@@ -37,7 +37,7 @@ func (r *auditRun) runPhases(ctx context.Context) error {
 		return err
 	}
 	for _, b := range r.backups {
-		if err := r.load.observeBackup(ctx, r.flags.Binary, b); err != nil {
+		if err := r.load.observeBackup(ctx, r.injector, b); err != nil {
 			return err
 		}
 	}
@@ -49,7 +49,7 @@ func (r *auditRun) checkCoverage() error {
 	hasExport := slices.ContainsFunc(r.load.history.calls, func(c *call) bool { return c.Method == methodExport && c.Result == resultRead })
 	switch {
 	case r.flags.Snapshots && (!hasExport || len(r.backups) == 0):
-		return errors.New("--snapshots completed no export or no backup; increase --duration")
+		return errors.New("--snapshots completed no export or no backup")
 	case r.flags.Rotate && r.injector.cluster.rotationStepCount == 0:
 		return errors.New("--rotate completed no step; increase --duration")
 	}

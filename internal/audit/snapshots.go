@@ -36,9 +36,20 @@ type exportedItem struct {
 }
 
 // runSnapshots alternates exports and backups until trafficContext ends, and returns the newest backups.
-// Faults may make either fail.
+// Faults may make either fail, so it continues for up to recoveryTimeout until one of each has succeeded.
 func (t *traffic) runSnapshots(ctx, trafficContext context.Context, c *cluster, directory string) (backups []backup) {
-	for index := 0; wait.ForDuration(trafficContext, snapshotInterval) == nil; index++ {
+	deadline, _ := trafficContext.Deadline()
+	extendedContext, cancel := context.WithDeadline(ctx, deadline.Add(recoveryTimeout))
+	defer cancel()
+	hasExport := false
+	for index := 0; ; index++ {
+		waitContext := extendedContext
+		if hasExport && len(backups) > 0 {
+			waitContext = trafficContext
+		}
+		if wait.ForDuration(waitContext, snapshotInterval) != nil {
+			return backups
+		}
 		recorded := &call{Start: t.history.getNextSequence(), Method: methodExport, Result: resultRead}
 		path := filepath.Join(directory, fmt.Sprint("backup-", index))
 		arguments := []string{"export", "-"}
@@ -52,6 +63,7 @@ func (t *traffic) runSnapshots(ctx, trafficContext context.Context, c *cluster, 
 			recorded.Result, recorded.Message = resultUnknown, err.Error()
 			_ = os.RemoveAll(path) // The whole directory is deleted at the end.
 		case index%2 == 0:
+			hasExport = true
 			t.observeExport(recorded, output)
 		default:
 			if backups = append(backups, backup{path, recorded}); len(backups) > maxBackupCount {
@@ -60,26 +72,6 @@ func (t *traffic) runSnapshots(ctx, trafficContext context.Context, c *cluster, 
 			}
 		}
 	}
-	return backups
-}
-
-// observeBackup restores b into a new cluster with another shard count, and records that cluster's content.
-func (t *traffic) observeBackup(ctx context.Context, binary string, b backup) error {
-	directory := b.directory + "-restored"
-	defer os.RemoveAll(directory)
-	target, err := startCluster(options{Binary: binary, StorageNodes: 3, Shards: 7, IDRetention: time.Minute}, directory)
-	if err != nil {
-		return err
-	}
-	defer target.stopProcesses()
-	if _, err := target.runCommand(ctx, "restore", b.directory, "--rate-per-shard=0"); err != nil {
-		return err
-	}
-	output, err := target.runCommand(ctx, "export", "-", "--rate-per-shard=0")
-	if err == nil {
-		t.observeExport(b.call, output)
-	}
-	return err
 }
 
 func decodeExport(output []byte) (map[string]item, error) {

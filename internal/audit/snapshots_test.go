@@ -60,3 +60,9 @@ func TestRunWithoutASuccessfulSnapshotOrRotationIsIncomplete(t *testing.T) {
 	run.injector.cluster.rotationStepCount++
 	require.NoError(t, run.checkCoverage())
 }
+
+func TestPartialRestoreIsDetected(t *testing.T) {
+	restored := map[string]item{"a": {Exists: true}, "b": {Exists: true}}
+	require.NoError(t, checkProbes([]probe{{"b", false}, {"a", true}, {"c", false}, {"b", true}}, restored))
+	require.ErrorContains(t, checkProbes([]probe{{"a", true}, {"b", false}}, restored), `missed "b"`)
+}
