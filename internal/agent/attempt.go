@@ -6,6 +6,7 @@ import (
 
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/item"
+	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
 )
 
@@ -154,10 +155,16 @@ func (a *Agent) reviewAttempts() time.Duration {
 		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
 			a.countPath(pathOrphanAborted)
 			a.requestAbort(attempt)
-		} else {
+		} else if a.now-attempt.repliedAt >= a.getExtraResolveTimeout() {
 			a.requestRefresh(attempt, a.clock.Tick())
 		}
 	})
+}
+
+// getExtraResolveTimeout returns how long a review leaves an attempt to its Resolve. It is 0 in a small cluster.
+func (a *Agent) getExtraResolveTimeout() time.Duration {
+	reviewInterval := a.config.OrphanTimeout / reviewsPerTimeout
+	return message.ScaleTimeout(reviewInterval, a.config.ShardCount) - reviewInterval
 }
 
 // getOrphanTimeout is shorter for a first attempt on a hot key, because every CAS of the key rewrites

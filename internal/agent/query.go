@@ -94,7 +94,8 @@ func (a *Agent) sendQuery(attempts []*attemptState) {
 }
 
 func (a *Agent) scheduleRetransmission(id uint64, retryCount int) {
-	a.scheduleAfter(a.config.RetryInterval<<min(retryCount, maxRetryDoublings), func() {
+	delay := max(a.config.RetryInterval<<min(retryCount, maxRetryDoublings), message.ScaleTimeout(a.config.RetryInterval, a.config.ShardCount))
+	a.scheduleAfter(delay, func() {
 		q := a.queries[id]
 		if q == nil {
 			return

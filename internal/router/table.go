@@ -114,12 +114,12 @@ func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Ba
 }
 
 func (t *Table) isSilent(current *route) bool {
-	return t.getElapsed()-max(current.changedAt, t.view.Load().getReplyTime(current.target)) >= silenceThreshold
+	return t.getElapsed()-max(current.changedAt, t.view.Load().getReplyTime(current.target)) >= message.ScaleTimeout(silenceThreshold, len(t.shards))
 }
 
 func (t *Table) takeProbe(shard int) bool {
 	now, probedAt := int64(t.getElapsed()), t.shards[shard].probedAt.Load()
-	return now-probedAt >= int64(probeInterval) && t.shards[shard].probedAt.CompareAndSwap(probedAt, now)
+	return now-probedAt >= int64(message.ScaleTimeout(probeInterval, len(t.shards))) && t.shards[shard].probedAt.CompareAndSwap(probedAt, now)
 }
 
 // findNextReplica returns the first reachable replica after the target, preferring one that is not

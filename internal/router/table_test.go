@@ -25,8 +25,10 @@ type tableFixture struct {
 	destinations []topology.NodeID
 }
 
-func newTableFixture(t *testing.T) *tableFixture {
-	cluster := &topology.Config{ShardCount: 12}
+func newTableFixture(t *testing.T) *tableFixture { return newTableFixtureWithShards(t, 12) }
+
+func newTableFixtureWithShards(t *testing.T, shardCount int) *tableFixture {
+	cluster := &topology.Config{ShardCount: shardCount}
 	for _, id := range []topology.NodeID{1, 4, 2, 5, 3, 6} {
 		cluster.StorageNodes = append(cluster.StorageNodes, topology.Node{ID: id, Zone: string(rune('a' + len(cluster.StorageNodes)))})
 	}
@@ -117,6 +119,15 @@ func TestTimeoutKeepsATargetThatAnswersOtherShards(t *testing.T) {
 	f := newTableFixture(t)
 	f.observeSuccess(1, 6)
 	f.expectDestinations(afterTimeout, 1)
+}
+
+func TestLargeClusterToleratesALongerSilence(t *testing.T) {
+	f := newTableFixtureWithShards(t, 2004)
+	f.observeSuccess(1, 0)
+	f.elapsed += 4 * silenceThreshold
+	f.expectDestinations(afterTimeout, 1)
+	f.elapsed += silenceThreshold
+	f.expectDestinations(afterTimeout, 1, 2)
 }
 
 func TestPausedLeaderDoesNotAttractRequests(t *testing.T) {

@@ -47,9 +47,9 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		FirstRequestID:    firstRequestID,
 		RequestIDStride:   1,
 		IDClock:           idClock,
-		MinTimeout:        50 * time.Millisecond,
+		MinTimeout:        message.ScaleTimeout(50*time.Millisecond, shardCount),
 		MaxTimeout:        time.Second,
-		DownTimeout:       150 * time.Millisecond,
+		DownTimeout:       message.ScaleTimeout(150*time.Millisecond, shardCount),
 		MaxParkedRequests: 1024,
 		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},
 	}
