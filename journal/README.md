@@ -62,7 +62,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | Entry | Subject |
 |---|---|
 | [small-machines.md](small-machines.md) | Packets, syncs and wake-ups on two-core machines |
-| [hot-nodes.md](hot-nodes.md) | Moving leaders away from hot and slow nodes |
+| [hot-nodes.md](hot-nodes.md) | Moving leaders and status keys away from hot and slow nodes |
 | [transport.md](transport.md) | Which goroutine writes to a socket |
 | [routing.md](routing.md) | How a request finds a new leader |
 | [gossip-and-cluster-time.md](gossip-and-cluster-time.md) | The distribution of settledTs, and a wall time that tolerates wrong clocks |
@@ -102,7 +102,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 |---|---|
 | [distributed-benchmark.md](distributed-benchmark.md) | Load and checks on many machines: the shuffle, clocks, and processes that lose power |
 | [benchmark-method.md](benchmark-method.md) | How `jubilee bench` generates load, measures and injects faults |
-| [scaling.md](scaling.md) | Every run on 12 and 50 separate machines |
+| [scaling.md](scaling.md) | Every run on 12, 50 and 400 separate machines, and the bottlenecks at 400 |
 | [baseline.md](baseline.md) | The tag `baseline`: the first whole system, before speed work |
 | [roofline.md](roofline.md) | The least cost of `boards`, calculated from unit costs |
 | [width.md](width.md) | Every workload, interface and transaction shape |

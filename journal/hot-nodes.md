@@ -51,9 +51,32 @@ Three single moves in a steady run left the per-second p99 at 100 ms.
 A move needs the recipient to end below 75% of the sender, and a return allows 115%. `TestLoadBalancingDoesNotOscillate` runs both rules on noisy rates.
 Slowness has no such gap, since a node recovers once it leads nothing. The hold-down bounds that cycle to one in two minutes.
 
+## Fewer packets for the hot node
+
+The tag `experiment-hot-nodes` (85dda02) gave 50 nodes the fan-in and hot keys of 400, and switched designs every 4 or 8 s in all processes. The runs are unchecked, and each figure
+covers six seconds from three turns. Packets are thousands per second, received plus sent. Latencies are medians of the per-second p50 and p99 of commits, in ms.
+
+| Design | Rate | List's node: packets | Top card's node: packets | Latency | Kept |
+|---|---|---|---|---|---|
+| Status key on the hottest key | 21,000 | 23.1 | 20.3 | 124/789; 2,862 failed/s | |
+| Not on the list's shard | | 13.0 | 20.1 | 79/390; none failed | Yes |
+| Nor on the top cards' shards | | 13.6 | 17.7 | 90/395; 2,470 failed/s | No |
+| Not on the list's shard, and clients space their writes three times as far | | 10.2 | 17.1 | 85/188; none failed | Yes |
+| Status key on the hottest key | 18,750 | 18.5 | 17.6 | 71/155 | |
+| Only the wider spacing | | 16.5 | 16.5 | 80/181 | |
+| Only a busy node's replies, 15 ms apart | | 18.7 | 18.1 | 77/228 | No |
+
+Spacing the replies saved nothing. Without the emulation, the wider spacing changed 42/92 to 44/91 at 17,500/s, and 64/155 to 61/129 at 35,000/s, with a quarter fewer packets into the busiest nodes.
+Five eight-core load VMs instead of nine with four cores did 21,187 of 25,000/s against 19,510, over all designs and without coordinators, but two of the five lost 1.2 cores or more to their hosts.
+
+Field writes rarely overlap, so the list's agent rarely has to ask for a status elsewhere. Every read of a card overlaps every write, so a card's agent would only trade Commits for queries.
+A status key elsewhere also lets a cut-off shard block fields of the list. The rule therefore needs 1,000 writes/s and 160 shards.
+
+On 400 nodes the list reached about 1,170 writes/s for five minutes, and [other limits came first](scaling.md#bottlenecks).
+
 ## What remains
 
 - A slow node keeps a hot shard, since no peer has room for it.
 - Two hot shards in one group of three leave only one node for the other thirteen. Replicas do not move by load.
-- Not tried for the hot node: status keys on other shards, which would spare it Begin and Commit; a write interval that the node requests; and relieving it of its follower replicas.
+- Not tried for the hot node: relieving it of its follower replicas, and moving the hot shard to the fastest node of its group.
 - A slow client machine delays its own calls, and the readers of its undecided versions.

@@ -1,4 +1,4 @@
-# `boards` on 12 and 50 separate machines
+# `boards` on 12, 50 and 400 separate machines
 
 Storage nodes are two-core VMs with five shards and 50,000 keys each. Load processes and coordinators are four-core VMs, one process each. The VMs
 share their hosts, their speeds differ, and their network is a tunnel that uses their own cores. Each row is one run, so trust only large differences.
@@ -10,6 +10,20 @@ jubilee bench --config cluster.yaml --workload boards --keys 2500000 --clients 1
 ```
 
 Latencies are those of commits, in ms, over the whole phase. Cores are those of the storage process, without the tunnel. With 50 nodes, one load process used coordinators.
+
+## The curve
+
+**400 nodes missed the target of 300,000 transactions/s by a factor of 2.5 in throughput, and of 6 with at most 0.1% failures.** No phase there had a commit p99 within 100 ms.
+
+| Storage nodes | Highest rate with no more than 0.1% failures | Per node | Commit p99 | Most done at any offered rate | Per node |
+|---|---|---|---|---|---|
+| 12 | 12,000, the highest tried | 1,000 | 589 | | |
+| 50, run F | 45,000 | 900 | 223 | 51,023 | 1,020 |
+| 400, runs I and J | 50,000; 60,000 in H | 125; 150 | 194; 293 | 121,897 | 305 |
+| 400, `boards-low-skew` | 60,000 in H | 150 | 221 | 143,452 | 359 |
+
+The peak per node at 400 is 30% of that at 50, against a target of 80%. With hot keys no busier than at 50 it is 35%, so **the rest does not scale either**.
+The forecast from 50 nodes was 150,000/s without failures, bound by the hot list. It was wrong in both the figure and the cause.
 
 ## 12 nodes
 
@@ -58,6 +72,19 @@ Bold figures are within the limits. The check found no violation in the 2,261,10
 In A, one node lost half of its processor time to its host. At the end of C, one load VM lost 2.3 of its four cores, so D and E left it out. The 90 s of D began with
 12 s in which p99 reached 3.3 s, until a slow node had given up its leaders; afterwards the per-second p99 was mostly 85 to 190 ms.
 
+### Run F, with the changes for hot nodes
+
+Twelve load processes and phases of 15 s, with the changes of edec046. The check found no violation in 4,159,743 transactions, with every key read back.
+
+| Offered | Done | p50 | p99 | Failed | Median, busiest cores |
+|---|---|---|---|---|---|
+| 25,000, for the first 10 s after the preload | 25,010 | 63 | 1,607 | 0 | 0.62, 0.73 |
+| 37,500 | 37,367 | 67 | 163 | 0 | 0.66, 0.78 |
+| 45,000 | 44,876 | 77 | 223 | 0 | 0.67, 0.79 |
+| 52,500 | 48,248 | 160 | 1,693 | 7.2% | 0.68, 0.81 |
+| 60,000 | 51,023 | 183 | 1,710 | 15% | 0.68, 0.80 |
+| `hot-list`, 6,000 for 10 s | 6,017 | 24 | **75** | 0 | 0.42, 0.58 |
+
 ### Faults, in run D at 17,500/s
 
 | Phase | Healthy shards: p50, p99 | Failed | Affected transactions |
@@ -82,6 +109,112 @@ its tunnel has fewer peers and the top cards are about half as hot. The hot list
 
 The busiest node got at most 14,200 messages/s. Two earlier runs included the load VM that C found slow, and switched parameters: 20,000/s gave 16,420 with p99 2,308 ms and 18% failures, and
 16,000/s gave 15,799 with 1,031 ms and 1.1%.
+
+## 400 nodes
+
+One cluster of 2,000 shards, held for 25 minutes, with 10 coordinators. Four load processes used them. Phases lasted 8 to 12 s unless stated, which is too short to show that a rate holds.
+*Packets* are thousands per second, received plus sent, on the median storage VM and on the one with the most. They identify a hot node, which the cores of its process do not.
+
+| Run | Code | Load processes | Keys | Checked transactions | Violations | Clock error bound: median, most |
+|---|---|---|---|---|---|---|
+| G | e05ac5f | 96 | 2 million | 1,002,416 | 0 | 1.1, 64 ms |
+| H, then I on the same data | e05ac5f, then the change of 39556f7 | 70 | 20 million | 18,741,410 | 0 | 1.4, 40 ms |
+| J | The same as I | 70 | 20 million | 39,652,910 | 0 | 1.3, 31 ms |
+
+No outcome stayed unknown, and only J read every key back. Its check took 18 s. Between H and I, every storage node was killed and restarted.
+After G we left out 26 load VMs, six of them because their hosts took 0.4 to 1.5 cores. Before J we replaced three more for that reason.
+
+### Before the timeouts were scaled: runs G and H
+
+| Load | Offered | Done | p50 | p99 | Failed | Median, busiest cores | Packets |
+|---|---|---|---|---|---|---|---|
+| G: `boards`, the first load, 16 s | 100,000 | 28,890 | 317 | 4,686 | 70% | 0.52, 0.60 | 11.0, 31.9 |
+| H: `boards` | 20,000 | 19,907 | 18 | 197 | 0 | 0.41, 0.59 | 4.5, 7.9 |
+| | 40,000 | 35,133 | 60 | 4,559 | 4.9% | 0.55, 0.63 | 8.8, 21.5 |
+| | 60,000 | 60,011 | 35 | 293 | 0 | 0.56, 0.66 | 8.2, 12.2 |
+| | 80,000 | 48,364 | 182 | 4,407 | 37% | 0.55, 0.65 | 9.5, 26.3 |
+| | 100,000 | 39,584 | 207 | 4,506 | 65% | 0.54, 0.61 | 10.1, 28.5 |
+| `boards-low-skew` | 60,000 | 59,972 | 34 | 221 | 0 | 0.56, 0.66 | 8.2, 10.2 |
+| | 100,000 | 99,665 | 53 | 390 | 0.34% | 0.54, 0.66 | 7.8, 13.5 |
+| | 150,000 | 74,539 | 152 | 3,912 | 57% | 0.53, 0.60 | 10.1, 25.2 |
+| | 200,000 | 85,326 | 169 | 4,061 | 61% | 0.54, 0.63 | 10.2, 27.0 |
+| `boards --ids random` | 60,000 | 60,005 | 40 | 365 | 1 call | 0.55, 0.65 | 8.6, 13.1 |
+| | 80,000 | 50,015 | 205 | 4,518 | 36% | 0.53, 0.59 | 10.3, 20.0 |
+| | 100,000 | 69,111 | 704 | 3,975 | 29% | 0.57, 0.65 | 10.2, 17.6 |
+| | 130,000 | 71,199 | 169 | 4,375 | 52% | 0.53, 0.61 | 10.4, 20.7 |
+
+### After: runs I and J
+
+In I, the host took 1.8 of the four cores of one load VM. That probably caused most failures up to 100,000/s, which were calls refused by a client.
+
+| Load | Offered | Done | p50 | p99 | Failed | Median, busiest cores | Packets |
+|---|---|---|---|---|---|---|---|
+| I: `boards` | 20,000 | 19,974 | 18 | 110 | 0 | 0.36, 0.54 | 4.5, 9.2 |
+| | 50,000 | 49,886 | 36 | 296 | 0.56% | 0.51, 0.65 | 7.8, 11.1 |
+| | 80,000 | 79,283 | 47 | 1,058 | 0.92% | 0.54, 0.67 | 7.7, 12.8 |
+| | 100,000 | 100,077 | 109 | 1,362 | 2.1% | 0.54, 0.66 | 7.8, 17.4 |
+| | 125,000 | 116,395 | 356 | 1,840 | 9.8% | 0.53, 0.68 | 8.2, 18.7 |
+| | 150,000 | 121,897 | 179 | 1,980 | 24% | 0.54, 0.65 | 8.2, 17.9 |
+| J: `boards` | 30,000 | 29,879 | 24 | 217 | 0 | 0.48, 0.62 | 5.9, 9.9 |
+| | 50,000 | 50,065 | 32 | 194 | 0 | 0.54, 0.64 | 7.7, 10.4 |
+| For 5 minutes | 70,000 | 69,633 | 41 | 292 | 0.39% | 0.58, 0.65 | 8.0, 11.1 |
+| After the faults below | 85,000 | 84,272 | 55 | 475 | 0.77% | 0.57, 0.67 | 7.6, 13.4 |
+| | 100,000 | 68,036 | 507 | 4,551 | 32% | 0.57, 0.67 | 7.9, 17.4 |
+| | 120,000 | 103,488 | 597 | 1,765 | 16% | 0.58, 0.67 | 8.0, 16.9 |
+| `commits` | 30,000 | 30,019 | 26 | 134 | 0 | 0.55, 0.69 | 6.3, 9.4 |
+| | 45,000 | 44,760 | 35 | 195 | 0.17% | 0.58, 0.68 | 7.4, 11.0 |
+| | 60,000 | 47,767 | 136 | 4,485 | 7.8% | 0.57, 0.69 | 7.6, 16.0 |
+| | 80,000 | 48,605 | 695 | 4,436 | 42% | 0.58, 0.69 | 7.7, 18.1 |
+| `boards-low-skew` | 150,000 | 143,452 | 152 | 1,464 | 7.2% | 0.57, 0.67 | 9.0, 13.9 |
+| | 200,000 | 141,925 | 149 | 2,038 | 36% | 0.56, 0.68 | 9.1, 14.3 |
+| `boards`, the target | 300,000 | 60,234 | 236 | 4,448 | 82% | 0.57, 0.68 | 8.1, 18.0 |
+
+The five minutes had a read p99 of 214 ms, about 1,170 list writes/s, 70 abandoned commits/s and 391 moves of leaders. Clients refused 48,410 of its 80,858 failed calls.
+Seven load VMs and twelve storage VMs lost more than 0.45 cores to their hosts, two load VMs 1.7. No lower rate was run for five minutes.
+
+### Faults, in run J at 50,000/s
+
+| Phase | Healthy shards: commit p50, p99; read p99 | Failed | Affected transactions |
+|---|---|---|---|
+| No fault, with the history written ahead, 20 s | 34, 220; 116 | 1 | |
+| 60 s, with a power loss of 4 storage nodes for 27 s, and of 7 of 70 load processes | 30, 300; 157 | 0 | p99 579 ms; none failed |
+| 30 s, with one shard cut off for 17 s | 32, 171; 115 | 619 steps skipped after a failed one | 2,799 failed |
+
+The commit p99 was 1.36 and 0.77 times normal, within the target of 2. Both cover whole phases, and the lost processes took a tenth of the load with them.
+The check recovered 306 transactions of those processes.
+
+### Bottlenecks
+
+**1. Retries made a slow node slower (partly fixed).** In H, throughput fell as the load rose, and the collapse lasted until the load stopped. At 40,000/s, two nodes
+logged 17,000 and 18,000 messages/s, where a hot card has about 670 accesses/s. Random IDs and thinner hot keys only moved the storm to other nodes, so the
+choice of the status shard, my first guess, was not the cause. We read the following from the code; we did not count messages by kind:
+
+- A client or agent took 50 ms without any reply from a node for a failure. At 50 nodes a slow node still answers something in that time. At 400, a client sends it about 20 frames per second, and a peer far fewer.
+- Each such timeout moved the route to a follower, polled it every 6 to 18 ms, and sent copies to the leader.
+- Every agent with an undecided version asked its status shard every 250 ms, and repeated the query after 100 ms. That load grows with the backlog of the slow shard.
+
+39556f7 multiplies those times by 5 at 2,000 shards, and drops the periodic query. On the same data, 100,000/s offered went from 39,584 done to 100,077, and the busiest node from 28,500
+packets/s to 17,400. That is one pair of runs, with all changes together. The price is that a paused node is suspected 200 ms later, and marked down 600 ms later.
+**Overload still collapses:** J did 68,036 of 100,000 and 60,234 of 300,000. A client throttles only when a quarter of its calls are slow, so nothing limits the calls to one saturated shard.
+
+**2. Packets fill every node at a quarter of the target.** At 70,000/s the hosts measured a median of 96% of the VMs' cores. The median storage VM had 46 packets per transaction, against about 12 at 50 nodes and 35,000/s.
+Frames rarely share a packet or an acknowledgment, and Raft rounds cost the same at any rate. With hosts that take processor time at random, that leaves no slack, and some node or client is always slow.
+
+CPU profiles of 5 s at 70,000/s are flat, and the process is less than half of the VM's 1.3 busy cores:
+
+| Node | Profiled cores | Agents | Raft loop | Log | Reading frames | Garbage collection | System calls, within those |
+|---|---|---|---|---|---|---|---|
+| Most packets | 0.48 | 27% | 21% | 15% | 18% | 9% | 27% |
+| Median | 0.54 | 16% | 33% | 16% | 13% | 9% | 30% |
+
+**3. Conditions on the contractor's field fail first.** From 70,000/s on, about 0.1% of the transactions fail even in seconds without a refusal. The sampled errors name the access lists of the four contractor boards, and half are the
+steps skipped after them. By calculation each such field then gets 41 writes and 17 conditions per second. They take turns, at one commit latency of 41 ms each, so the field is saturated.
+The workload has four such boards at any rate, so 300,000/s with 0.1% failures would need commits of about 10 ms. We did not change the workload to avoid this.
+
+**4. Hot cards, not the hot list.** In saturation, five or more nodes have twice the packets of the median. `boards-low-skew` gains only 18% over the best `boards` phase.
+
+Not tried, in the order of expected gain: a limit of concurrent calls per shard; one status query in flight per pair of nodes; the longest Raft pause on every small node of a large cluster; and requests through one node of each group.
+The emulation at 50 nodes missed bottleneck 1 because it multiplied connections but not nodes, and silence is judged per node.
 
 ## Runs without a result
 
