@@ -90,3 +90,9 @@ the checker found no violation. This is one run. The worst second had a commit p
 - The tests' load was an open loop with no bound, which asserted a speed: on two shared cores under `go test -race`, with five clusters at a time, four tests timed out.
   It now keeps at most 16 transactions in progress per interface.
 - The crash tests at first had 0.75 MiB per shard, which is one snapshot chunk and escapes the rate limit. A move took 0.4 s, and 3 of 15 kills came after its end. They now have 2.25 MiB.
+
+## The default rebuild rate
+
+It began at 64 MiB/s. The sizing for 20 TB showed, by calculation, that a rebuild at that rate restarts forever under peak load, because the sender's log
+passes its bound first. A shard would then keep two replicas with no error. The default is now 256 MiB/s. Its effect on foreground latency is not measured;
+the first release had no limit.

@@ -116,7 +116,7 @@ func (c *Config) applyDefaults() {
 	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
 	c.deferredApplyRate = cmp.Or(c.deferredApplyRate, 32_000)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
-	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 64<<20)
+	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 256<<20)
 }
 
 func (c *Config) validate() error {
