@@ -88,7 +88,7 @@ type Config struct {
 	// SnapshotChunkBytes is the target size of one snapshot message. The default is 1 MiB.
 	SnapshotChunkBytes int64
 	// RebuildBytesPerSecond bounds the snapshot data that the node sends, and separately the data that it
-	// receives. The default is 64 MiB.
+	// receives. The default is 256 MiB.
 	RebuildBytesPerSecond int64
 
 	// deferredApplyRate is the operations per second above which followers apply beside the Raft loop.
