@@ -2,7 +2,109 @@
 
 Every run behind [docs/performance.md](../docs/performance.md), which has the commands, and [docs/comparisons.md](../docs/comparisons.md).
 Each section ran on a new, otherwise idle 32-core AMD EPYC VM, whose host had other tenants. Latencies are in ms, and 0 means that the
-workload has no reads. No checked run had a violation. Outside the comparison, all failures were shed arrivals, except one `aborted` in each of three `boards` runs:
+workload has no reads. No run here had a violation. Case names are those of `benchmarks/measure.sh`, and the runs of a case are in order.
+
+## Faults, commit `b31d451`
+
+Triples are before/during/after, for the unaffected transactions. The outcome is: seconds until the shards served; failures of affected transactions;
+errors that named no affected shard; the longest overrun of a deadline in ms; the most blocked keys; those blocked at the end. The virtual CPUs
+together waited 57 s for the host during the first kill and pause, and under 6 s in each other pair. An untimed saturation run came first, at 49,654/s with 7% steal.
+
+| Case | Transactions/s | Commit p99 | Read p99 | Failed | Oldest undecided, s | Node MiB | Outcome | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| cut-shard:home | 18696/18702/18788 | 27.2/24.3/25.8 | 14.9/12.3/13.8 | 0/0/0 | 4.4 | 914/932/974 | 10/6390/0/6.6/2/0 | 658314 | 0 |
+| cut-shard:home | 18564/18527/18479 | 23.4/21.8/22.8 | 11.9/11.1/11.8 | 0/0/0 | 1.25 | 942/956/984 | 10/7475/4/5.8/0/0 | 657382 | 0 |
+| cut-shard:home | 18806/18852/18843 | 22.4/22.3/22.1 | 11.2/11.6/11.7 | 0/0/0 | 1.87 | 918/941/977 | 10/5640/0/8.2/1/0 | 656853 | 0 |
+| cut-shard:random | 18827/18807/18863 | 25.7/24.1/24.2 | 14/13.2/13.7 | 0/0/0 | 1.25 | 911/952/991 | 10/5833/1/6.4/0/0 | 658733 | 0 |
+| cut-shard:random | 18789/18832/18805 | 23.8/22.7/23.7 | 12.9/12.5/13.2 | 0/1/0 | 9.8 | 920/950/997 | 10/5896/0/8.8/18/5 | 657750 | 0 |
+| cut-shard:random | 18826/18864/18807 | 23.4/22.2/22.1 | 13.1/12/12.4 | 0/0/0 | 1.25 | 924/953/992 | 10/5751/4/6.6/0/0 | 658024 | 0 |
+| kill:boards:42000 | 18315/18318/18288 | 30.8/31.1/104 | 15.1/16.8/52.4 | 0/0/0 | 1.25 | 843/956/1543 | 0.08/0/0/0/0/0 | 1388743 | 2 |
+| kill:boards:42000 | 18737/18745/18767 | 26.4/27.2/93.8 | 14/15.2/44.9 | 0/0/0 | 1.25 | 832/948/1421 | 0.07/0/0/0/0/0 | 1387496 | 0 |
+| kill:boards:42000 | 18022/18093/18110 | 28/34/70 | 14.3/19.9/33.2 | 1/0/0 | 1.25 | 833/1014/1551 | 0.13/0/0/0/0/0 | 1389618 | 0 |
+| pause:boards:42000 | 18477/18549/18548 | 32.6/32/56.5 | 16.6/18.4/26.9 | 0/0/0 | 1.25 | 834/1006/1751 | 0.81/0/0/0/1/0 | 1389964 | 1 |
+| pause:boards:42000 | 18345/18334/18356 | 26.8/32.8/78.3 | 14.1/18.6/37.6 | 0/0/0 | 1.25 | 832/1065/1415 | 0.71/0/0/0/0/0 | 1390751 | 0 |
+| pause:boards:42000 | 18624/18591/18608 | 26.2/31.1/57.3 | 14.3/17.5/25.9 | 0/0/0 | 1.54 | 848/1041/1345 | 0.76/0/0/0/0/0 | 1389103 | 0 |
+
+The tail now holds during each fault. It rises when the node returns, which the earlier runs did not report. That has not been profiled.
+
+## Load, commits `ea9d64a` and `89ff122`
+
+`boards` and `hot-list` ran on `ea9d64a`, and the rest on `89ff122` and a second VM. Runs of 8 s had met the limits at 60,000/s twice in three;
+runs of 30 s never did. The host waits in those three rounds were 10, 1 and 23 s, so contention does not explain the second miss.
+
+| Case | Transactions/s | Commits/s | Per core | Commit p50/p99/max | Read p50/p99 | One round, % | Failed/shed | Within limits | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| boards:30000 | 29927 | 14955 | 1970 | 13.6/29.6/150 | 6.1/15.2 | 98.9 | 0/0 | yes | 1001059 | 2 |
+| boards:30000 | 29912 | 14920 | 2110 | 12.4/23.4/114 | 5.8/12.6 | 99.1 | 0/0 | yes | 1000398 | 0 |
+| boards:30000 | 29984 | 14972 | 1985 | 13/26/157 | 6/13.1 | 99 | 0/0 | yes | 1003047 | 0 |
+| boards:50000 | 49985 | 24978 | 2385 | 15.8/42.9/177 | 6.9/23.8 | 97.4 | 0/0 | yes | 1663603 | 0 |
+| boards:50000 | 49824 | 24849 | 2405 | 14.9/31.2/179 | 6.6/17.7 | 97.7 | 1/0 | yes | 1658532 | 0 |
+| boards:50000 | 49881 | 24909 | 2307 | 16.6/40.7/188 | 7.1/21.4 | 97.4 | 0/0 | yes | 1660060 | 0 |
+| boards:60000 | 59822 | 29825 | 2625 | 18.6/51.7/527 | 7.8/29.2 | 96.1 | 0/0 | no | 1990207 | 0 |
+| boards:60000 | 59966 | 29964 | 2617 | 17.8/67.4/411 | 7.5/37.6 | 96 | 2/0 | no | 1992203 | 0 |
+| boards:60000 | 59821 | 29848 | 2502 | 30.7/201/1225 | 13.3/150 | 91.6 | 0/2582 | no | 1989021 | 1 |
+| hot-list:40000:home | 39895 | 19982 | 3415 | 18.4/38.4/88.8 | 6.1/18 | 100 | 0/0 | yes | 280681 | 0 |
+| hot-list:40000:home | 40017 | 20030 | 3636 | 15.8/31.2/131 | 5.4/15.3 | 100 | 0/0 | yes | 280985 | 0 |
+| hot-list:40000:home | 39991 | 20016 | 3453 | 18/37.7/110 | 6.1/17.6 | 100 | 0/0 | yes | 281495 | 0 |
+| hot-list:40000:random | 39939 | 19930 | 3251 | 12.9/23.1/134 | 5.4/14.6 | 99 | 0/0 | yes | 280803 | 0 |
+| hot-list:40000:random | 40068 | 20053 | 3364 | 12.3/19.7/118 | 5.1/12.4 | 99.1 | 0/0 | yes | 281523 | 0 |
+| hot-list:40000:random | 39904 | 19823 | 3103 | 13.7/25.3/109 | 5.7/16.2 | 99 | 0/0 | yes | 280085 | 0 |
+| saturation of baseline | 17381 | 8669 | 675 | 80.6/174/816 | 30/118 | 91.3 | 1/825120 | no | 237883 | 2 |
+| saturation of baseline | 18943 | 9453 | 714 | 74.7/167/2279 | 26.6/106 | 91.3 | 0/811662 | no | 256852 | 0 |
+| saturation of baseline | 18670 | 9330 | 706 | 76.7/167/4628 | 24.8/104 | 91.5 | 0/812382 | no | 257879 | 0 |
+| saturation | 65925 | 32922 | 2849 | 19.9/38.2/245 | 8.4/22.3 | 95.6 | 0/339040 | no | 857057 | 0 |
+| saturation | 69100 | 34543 | 2940 | 18.9/36.1/235 | 8/21.2 | 95.5 | 0/308404 | no | 901059 | 0 |
+| saturation | 63725 | 31840 | 2704 | 20.7/40.1/280 | 8.6/23.4 | 95.5 | 0/360934 | no | 838026 | 0 |
+| uncached | 34714 | 17342 | 1393 | 42.6/84/174 | 11.8/39.8 | 97.5 | 0/653285 | no | 471461 | 0 |
+| uncached | 34088 | 16987 | 1368 | 43/87.4/248 | 11.7/40.6 | 97.5 | 0/657913 | no | 465031 | 0 |
+| uncached | 31588 | 15787 | 1314 | 47.7/104/214 | 10.7/41 | 97.9 | 0/684524 | no | 439575 | 0 |
+
+`docs/performance.md` lists each run of `benchmarks/idle.sh`.
+
+## Peers, commit `89ff122`
+
+Cells are transactions/s, per core, commit p99 in ms, and read p50 in units of 0.1 ms. No closed loop had a failure. `boards` used 30,000 keys, and 1,024
+in progress instead of 2,048. The host waits were 25, 6 and 3 s per round of 185 s.
+
+| Workload | System | 32 in progress | 256 | 2,048 | Checked |
+|---|---|---|---|---|---|
+| peer-mix | jubilee | 8780/796/11/24 | 28029/2437/23/58 | 62967/4066/88/289 | 256454 |
+| peer-mix | jubilee | 9133/813/10/23 | 28658/2502/21/58 | 63091/4015/76/290 | 259008 |
+| peer-mix | jubilee | 9052/809/11/23 | 27848/2471/23/57 | 69911/4406/84/260 | 271071 |
+| peer-mix | postgres | 6749/1618/62/3 | 7063/1607/167/3 | 7437/1718/1009/3 | 0 |
+| peer-mix | postgres | 7484/1826/53/3 | 7759/1881/156/3 | 7119/1726/999/3 | 0 |
+| peer-mix | postgres | 8053/1991/46/3 | 8164/1971/138/3 | 8318/2024/865/3 | 0 |
+| peer-mix | etcd | 9961/1182/6/32 | 22294/1888/17/118 | 22208/1868/90/1026 | 141832 |
+| peer-mix | etcd | 9188/1123/7/35 | 21566/1819/17/123 | 22067/1827/126/998 | 139737 |
+| peer-mix | etcd | 10580/1242/6/30 | 22879/1919/17/115 | 23558/1938/92/959 | 147699 |
+| peer-write | jubilee | 4494/451/12/0 | 15361/1485/27/0 | 31551/2419/166/0 | 134919 |
+| peer-write | jubilee | 4866/474/11/0 | 15816/1510/27/0 | 35217/2644/143/0 | 146541 |
+| peer-write | jubilee | 5097/522/11/0 | 16779/1681/24/0 | 35961/2705/114/0 | 152603 |
+| peer-write | postgres | 2257/751/46/0 | 2280/752/156/0 | 2603/858/828/0 | 0 |
+| peer-write | postgres | 2221/782/57/0 | 2456/841/145/0 | 2383/802/910/0 | 0 |
+| peer-write | postgres | 2023/722/54/0 | 2202/773/161/0 | 2368/817/907/0 | 0 |
+| peer-write | etcd | 8093/956/10/0 | 11319/1072/36/0 | 11273/1075/253/0 | 84290 |
+| peer-write | etcd | 7507/891/10/0 | 10573/1024/38/0 | 10547/1019/236/0 | 78113 |
+| peer-write | etcd | 7731/901/11/0 | 10050/965/39/0 | 10011/960/257/0 | 77011 |
+| peer-uniform | jubilee | 10270/923/8/21 | 37500/3632/18/51 | 104602/6514/58/136 | 384708 |
+| peer-uniform | jubilee | 10233/916/8/21 | 36226/3315/17/53 | 100739/6220/58/142 | 370358 |
+| peer-uniform | jubilee | 10044/878/9/21 | 36448/3370/17/52 | 99822/6102/55/145 | 367005 |
+| peer-uniform | postgres | 32543/2712/5/3 | 40340/2617/42/15 | 42906/2707/186/8 | 0 |
+| peer-uniform | postgres | 31755/2627/4/3 | 38789/2541/47/13 | 41947/2702/199/7 | 0 |
+| peer-uniform | postgres | 31681/2585/4/3 | 39772/2608/46/14 | 39177/2522/206/12 | 0 |
+| peer-uniform | etcd | 9352/1092/6/34 | 18307/1616/21/146 | 19643/1673/101/1144 | 125117 |
+| peer-uniform | etcd | 9561/1129/6/33 | 18757/1645/18/145 | 19839/1702/114/1136 | 127656 |
+| peer-uniform | etcd | 9433/1095/7/34 | 18301/1614/19/147 | 19685/1677/95/1165 | 125047 |
+| boards | etcd | 7076/911/13/42 |  | 12807/1229/395/814 | 51282 |
+| boards | etcd | 7985/1075/11/37 |  | 13949/1348/299/731 | 56496 |
+| boards | etcd | 7839/990/13/38 |  | 13936/1345/296/750 | 56241 |
+| boards | jubilee-etcd | 2345/249/33/102 |  | 6703/743/441/1343 | 24175 |
+| boards | jubilee-etcd | 2723/287/28/89 |  | 6644/762/457/1340 | 25827 |
+| boards | jubilee-etcd | 2497/262/31/95 |  | 6530/754/469/1344 | 24242 |
+
+## Earlier commits
+
+Outside the comparison, all failures in the following sections were shed arrivals, except one `aborted` in each of three `boards` runs:
 60,000/s in round 1, `grpc` in round 3, and the warm-up benchmark of `b018436`.
 
 ## Hot keys, commit `c77be54`
@@ -66,7 +168,7 @@ Jubilee's peak was 24% below its [earlier run](peers.md), and those of the peers
 were 3.3 s for `peer-write`, 5.0 s for `hot-list`, and under 1 s for the others.
 
 Cells are transactions/s; commit p50/p99; read p50/p99. The only closed loop with failures was the classic design's `hot-list` at 2,048,
-with 209. The per-core and open-loop figures are in [docs/comparisons.md](../docs/comparisons.md). PostgreSQL is not checked.
+with 209. PostgreSQL is not checked.
 
 | Workload | System | 32 in progress | 256 | 2,048 | Checked |
 |---|---|---|---|---|---|
@@ -144,6 +246,8 @@ Interfaces, at saturation with 200,000 keys. The library uses home IDs and the o
 | `json` | 2 | 36430 | 18218 | 1381 | 32.7 | 84.9 | 3420.2 | 17.6 | 52.3 | 253764 | no | 217249 | 83.6% |
 | `json` | 3 | 36426 | 18204 | 1377 | 32.5 | 83.1 | 3950.6 | 17.6 | 53.1 | 254614 | no | 214626 | 83.1% |
 
-## Faults under load
+## Faults under load, commit `b018436`
 
-Those runs are not repeated here: `docs/performance.md` lists each one, and [cut-off-shard.md](cut-off-shard.md) discusses the misses.
+Phases of 6 s. `docs/performance.md` lists the runs that are still current, and [cut-off-shard.md](cut-off-shard.md) discusses the misses. These commit p99
+ratios were superseded: cut-shard 2.75, 1.34, 2.60 with home IDs and 1.67, 1.54, 13.9 with random IDs; kill 0.96, 1.02, 1.44; pause 4.54, 15.1, 1.22;
+client-crash, then only simulated, 2.36, 0.99, 0.78.

@@ -75,4 +75,4 @@ each 55 s run, so the ranges are wide.
 
 All three `boards` runs of etcd's own transactions failed the checker, and their histories were lost with the VM. A local run failed too,
 because two commits had one version: a `Txn` that only deletes absent keys creates no revision. That is a defect of the benchmark's driver,
-not of etcd or the adapter. Such a commit now also puts a marker key. The published runs were not repeated.
+not of etcd or the adapter. Such a commit now also puts a marker key. The `boards` runs on etcd were repeated with it, and passed.
