@@ -102,6 +102,26 @@ in progress instead of 2,048. The host waits were 25, 6 and 3 s per round of 185
 | boards | jubilee-etcd | 2723/287/28/89 |  | 6644/762/457/1340 | 25827 |
 | boards | jubilee-etcd | 2497/262/31/95 |  | 6530/754/469/1344 | 24242 |
 
+## Killed clients, overload and `hot-put`, commit `871094a`
+
+The host waits were 10 to 21 s per client crash run, and 90, 210 and 82 s per pair of an overload and a `hot-put` run. The outcome is the fewest and most commits
+in flight at a kill, or the refusals' p50 and p99 in ms and their count. 60,000/s was already above the latency limits, which leaves no capacity to drain a backlog.
+
+| Case | Transactions/s | Commit p99 | Read p99 | Failed | Oldest undecided, s | Node MiB | Outcome | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| client-crash:hot-list:10000 | 10010/9983/10013 | 14.4/16.1/13.4 | 6.3/6.6/5.7 | 0/0/0 | 1.24 | 748/761/767 | 300/300 | 334133 | 0 |
+| client-crash:hot-list:10000 | 10014/10015/9966 | 15/16.9/31.1 | 6.5/7.7/9.4 | 0/0/0 | 1.25 | 730/745/774 | 300/300 | 333944 | 1 |
+| client-crash:hot-list:10000 | 10001/9990/10013 | 15.6/16.5/14.5 | 7/7.2/6.3 | 0/0/0 | 1.26 | 720/752/760 | 282/300 | 334533 | 0 |
+| overload:boards:60000 | 59918/58350/59687 | 94.2/852/684 | 59.6/799/640 | 0/567341/49368 | 1.29 | 954/1021/1021 | 325/638/567341 | 1965710 | 6 |
+| overload:boards:60000 | 49813/36011/55509 | 462/1285/1156 | 350/1237/1090 | 103284/792598/93547 | 1.3 | 1011/1017/1019 | 400/1041/792598 | 1592398 | 14 |
+| overload:boards:60000 | 60004/60037/58005 | 88.5/990/629 | 54.4/932/589 | 0/542455/70047 | 1.3 | 954/1027/1055 | 477/733/542455 | 1967574 | 5 |
+
+| Case | Commits/s | Per core | Commit p50/p99/max | Failed | Checked | Steal, % |
+|---|---|---|---|---|---|---|
+| hot-put:5000:home | 5010 | 649 | 10/18.8/69.1 | 0 | 36087 | 2 |
+| hot-put:5000:home | 4957 | 625 | 7.2/12.6/56.6 | 0 | 35890 | 0 |
+| hot-put:5000:home | 4986 | 616 | 7.5/13.2/57.9 | 0 | 35900 | 0 |
+
 ## Earlier commits
 
 Outside the comparison, all failures in the following sections were shed arrivals, except one `aborted` in each of three `boards` runs:
