@@ -10,7 +10,7 @@ shared 32-core VM with a load average of 60 to 115.
 |---|---|---|---|
 | Each client command had its own session, so the manual's own revoke-then-post was not ordered. | Three successive `put` commands got falling versions: `1a62f2…`, `1a5270…`, `1a2522…`. A concurrent read may then see the post without the revocation. | Teach `--session-token`, which leaves the default unsafe. Read every shard's clock first, which makes each write need all shards. Keep the token in a file. | A file per cluster in the user's cache directory, merged under a lock. The test advances one shard's clock, and fails without the file. |
 | `bench` read `JUBILEE_CONFIG`. | The manual says to export it, and elsewhere shows `jubilee bench --workload boards` as using a temporary cluster. Together they load 200,000 keys per node into the live cluster, for good. | A confirmation flag, or no variable. | No variable for this one flag. |
-| An idle cluster fills an etcd that has default settings. | 665 revisions and 151 KB in 12 s with 15 shards, which reaches the quota of 2 GiB in about 47 hours. etcd then refuses the writes of every application. There was only a log warning. | Compact, which discards other applications' history. Refuse at `init`, but a new etcd shows no sign of its compaction setting. Stop before the quota. | Stop at 80% in use, and resume after a compaction. 90% failed in the test: the quota counts the file's free pages too, so the alarm came first. |
+| An idle cluster fills an etcd that has default settings. | 665 revisions and 151 KB in 12 s with 15 shards, which reaches the quota of 2 GiB in about 47 hours. etcd then refuses the writes of every application. There was only a log warning. | Compact, which discards other applications' history. Refuse at `init`, but a new etcd shows no sign of its compaction setting. Stop before the quota. | Stop at 70% in use, and resume after a compaction. The quota counts the file's free pages too, so at 90% the alarm came first. At 80% the file was at 88 to 96% of the quota, and occasionally reached it. |
 | A lost directory locked users out of intact data. | The README put it under `/tmp`. No command could issue credentials for an existing cluster ID, and the table refused any other. | | `init --cluster-id`, which only reads the store. Tried on PostgreSQL, etcd, and the bundled store with an added node. The examples use `data`, which Git ignores. |
 | After `set-address` of a node in `storage_nodes`, running clients never followed. | Commits on its shards failed with "connection refused" for the old address, while `status` with an edited file was healthy. | The table always wins: then no edit can repair a cluster whose shard 0 is down. Try both addresses: a copy of a cluster would reach the original. | The table lists each node's former addresses, and a file that has one of them loses. `status` needed a second fix, because it asks each node before it has the table. |
 | The rolling restart in the manual went on after a failed `wait-stoppable`, and named a unit that does not exist. | By reading. | | Corrected. |

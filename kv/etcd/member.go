@@ -34,8 +34,8 @@ const (
 	bytesPerSegment  = 32 << 20
 	windowBytes      = 16 << 20
 	// maxQuotaPercent leaves space for other applications: at its quota, etcd refuses all writes until an operator disarms the alarm.
-	// The quota applies to the size of the file, which also has free pages.
-	maxQuotaPercent = 80
+	// The quota applies to the size of the file, whose free pages can add a quarter to the size in use.
+	maxQuotaPercent = 70
 )
 
 // dialOptions reconnects within a second, not gRPC's two minutes. Static windows need no bandwidth probes.
