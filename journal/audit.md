@@ -235,3 +235,25 @@ stays unknown. In the eight other runs, all 4,718 such predecessors had committe
 
 The simulation does not cover S8, so the audit now does. Two mutations were built into the nodes, for one run each with 14 s of traffic. Both were reported: an agent
 that serves although its shard is closed, and one that drops the mark when it copies the shard record.
+
+### Runs after the fixes
+
+All passed. They ran two to five at a time on 12 cores of a shared VM, with `--snapshots --rotate`. Those with `--overlap` had `--clients 10` and, unless stated, `--storage-nodes 6 --shards 12`.
+From 0644bb4 on, each run also crashed and resumed three restores.
+
+| Commit | Flags | Rounds | Steps | Calls |
+|---|---|---|---|---|
+| 89ff122 | Seeds 41 to 43: `--overlap --bulk-percent 1 --duration 4m` | 78 | 495 | 385,870 |
+| 0644bb4 | Seeds 61 to 63: `--overlap --bulk-percent 1 --duration 5m` | 88 | 569 | 290,017 |
+| 0644bb4 | `--seed 64 --overlap --storage-nodes 7 --shards 40 --bulk-percent 0 --fault-time 1500ms --duration 5m` | 28 | 184 | 109,590 |
+| 0644bb4 | `--seed 65 --clients 24 --bulk-percent 2 --duration 4m`: 3 nodes, single faults | | 54 | 126,706 |
+| 39556f7 | Seeds 71 and 72: `--overlap --bulk-percent 1 --duration 5m` | 58 | 367 | 327,342 |
+| 39556f7 | `--seed 73 --clients 24 --bulk-percent 2 --duration 4m`: 3 nodes, single faults | | 57 | 201,061 |
+| 871094a | Seeds 81 and 82: `--overlap --bulk-percent 3 --duration 3m` | 34 | 217 | 167,090 |
+
+Commit 39556f7 also repeated the run [on separate machines](#on-separate-machines), with the same machines, command and schedule of faults. Its history has
+**537,036 calls, 149,259 transactions, 9 exports and 3 restored backups, and no violation**. Every interval of 5 s had commits. The cluster ended balanced on 13 nodes,
+with no metadata left and no error in the nodes' logs on the 17 remaining VMs. That commit still had the default rebuild rate of 64 MiB/s.
+
+No run had more than 60 shards, so none reached the code for larger clusters: the status keys of a busy list from 160 shards, and the longer timeouts from 800.
+The runs on PostgreSQL and etcd were not repeated.
