@@ -109,3 +109,45 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [classic-design.md](classic-design.md) | The classic design on the same store |
 | [peers.md](peers.md) | The setup and tuning of PostgreSQL and etcd |
 | [measurements.md](measurements.md) | The final measurements and their runs |
+
+## Targets and results
+
+Each link has the command, the commit and the worse runs. Unless stated, the hardware is one 32-core VM with 6 storage nodes.
+
+| Area | Target | Measured | Verdict |
+|---|---|---|---|
+| [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 206 of 206 mutations detected | Met |
+| [Audit](audit.md) | No broken promise on separate machines | 2 runs on 18 machines, over 500,000 calls each | Met; at most 60 shards |
+| [Orphans](../docs/performance.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 98%; commits 1.29 times, reads 1.51 in the worst run | Met, but for that run's reads |
+| | Settled within 2 s | 1.26 s | Met |
+| [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 15.8 ms and 7.5 ms in the worst runs | Met |
+| | Peak of 20,000 commits/s, list and value | 20,000 within limits | Met |
+| | 10,000 members at 70% of 100; 100,000 work | 91%; they work, at 21% | Met |
+| | Twice the peak: 80% goodput, quick refusals | 80 to 94%; p99 of 12 ms | Met |
+| | `hot-update` with 1,000 writers: 80%, no starvation | 91% | Met |
+| | A whole-item condition gets its turn | Tested, not timed | Met |
+| [Cut-off shard](../docs/performance.md#faults-under-load) | Others: 99.9% success, p99 within 1.5 times | 1 failure in 6 runs; 1.04 times | Met |
+| | Errors name the shard; blocked keys near zero | 0 to 4 unnamed of about 6,000; 0 to 18 keys | Missed by a few |
+| [Churn](bounded-metadata.md) | Level for 30 minutes; zero within 120 s | Level from minute 12; zero within 72 s | Met |
+| [Peers](../docs/comparisons.md) | Peak 5 times on `peer-mix` and `peer-write` | 2.8 and 3.3 times | **Missed** |
+| | Peak 2 times on `peer-uniform` | 2.4 times | Met |
+| | Per core 2 times | 2.2 and 2.6 times | Met |
+| | 2 times the classic design | 3.5 times, one run | Met |
+| [`boards`](../docs/performance.md#boards) | 60,000/s within limits | 50,000/s; 65,925/s at saturation | **Missed** |
+| | 3,000 per core | 2,385 | **Missed** |
+| | 90% of reads in one round | 91% or more | Met |
+| | Twice the peak: 80% goodput | 97%, 72% and 100%, on a contended host | **Missed** in one run |
+| | Data ten times the caches: half the rate | 52%, with the page cache not capped | **Not shown** |
+| [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |
+| | Slow disk or follower: p99 within 1.5 times | 1.04 times | Met |
+| [Node lost](../docs/performance.md#faults-under-load) | Serves in 1.5 s; p99 within 2 times | 0.81 s; 1.4 times | Met |
+| | No pile-up afterwards | No failure, but p99 up to 3.6 times for 10 s | **Missed** |
+| [Coordinators](../docs/performance.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 75%, unary 52%, JSON 56% | **Missed** for unary calls |
+| [400 processes](../docs/performance.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 s; at most 1.93% and 100 MiB | Met |
+| [400 machines](scaling.md) | 300,000/s for 5 minutes, p99 100 ms, 0.1% failures | 69,633/s, 292 ms, 0.39% | **Missed** |
+| | Peak per node 80% of that at 50 | 30% | **Missed** |
+| | Power loss and a cut: p99 within 2 times | 1.36 and 0.77 times, at 50,000/s | Met |
+| | Highest rate of `commits` | 30,019/s with no failure; 44,760/s with 0.17% | Reported |
+| [Test cluster](example-application.md) | Starts within 1 s | 2 ms | Met |
+| [Import and export](../docs/backup.md#performance) | 5 times commits per key | 7.4 and 14.5 times one-key commits; import 2.6 to 3 times five-key commits | Met against one-key commits |
+| | Foreground p99 within 2 times | At most 1.5 times | Met |

@@ -271,3 +271,17 @@ Interfaces, at saturation with 200,000 keys. The library uses home IDs and the o
 Phases of 6 s. `docs/performance.md` lists the runs that are still current, and [cut-off-shard.md](cut-off-shard.md) discusses the misses. These commit p99
 ratios were superseded: cut-shard 2.75, 1.34, 2.60 with home IDs and 1.67, 1.54, 13.9 with random IDs; kill 0.96, 1.02, 1.44; pause 4.54, 15.1, 1.22;
 client-crash, then only simulated, 2.36, 0.99, 0.78.
+
+## `hot-list` at commit `e3baad8`
+
+One otherwise idle 32-core VM; its CPUs waited for the host under 1 s per run. The commands are in `docs/performance.md`. No run had a violation.
+Cells are transactions/s, commit p99 and read p99 in ms.
+
+| Scenario | Round | Before | During | After | Refused during, after |
+|---|---|---|---|---|---|
+| `orphans` | 1 | 10,069; 13.9; 5.9 | 9,907; 17.9; 8.9 | 10,022; 15.1; 6.8 | 0 |
+| `orphans` | 2 | 9,978; 12.7; 5.5 | 10,016; 14.5; 6.8 | 10,006; 13.3; 6.0 | 0 |
+| `orphans` | 3 | 10,018; 14.4; 6.3 | 10,010; 14.5; 6.4 | 9,986; 11.8; 5.5 | 0 |
+| `overload` | 1 | 44,994; 31.4; 14.3 | 42,151; 1,133; 571 | 43,733; 649; 113 | 370,570; 19,350 |
+| `overload` | 2 | 45,084; 34.7; 16.5 | 36,197; 1,449; 821 | 44,743; 27.4; 14.1 | 424,601; 6,423 |
+| `overload` | 3 | 45,037; 32.5; 15.3 | 41,358; 1,296; 496 | 42,267; 813; 189 | 377,996; 30,819 |
