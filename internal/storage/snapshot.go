@@ -23,6 +23,8 @@ const (
 	// An unacknowledged chunk is sent again after a delay that doubles between these bounds.
 	minResendTicks = 4
 	maxResendTicks = 64
+	// resendBytesPerTick extends the first delay for a large chunk, each copy of which occupies both Raft loops.
+	resendBytesPerTick = 1 << 20
 )
 
 // snapshotTransfer is a snapshot being sent. It has one unacknowledged chunk at a time.
@@ -121,7 +123,7 @@ func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer 
 	sizeBytes := chunk.SizeVT()
 	senderDelay, _ := inc.node.sendLimiter.reserveBytes(sizeBytes, inc.config.RebuildBytesPerSecond)
 	resend := time.After(max(senderDelay, transfer.receiverDelay))
-	for delayTicks := minResendTicks; ; {
+	for delayTicks := min(minResendTicks+sizeBytes/resendBytesPerTick, maxResendTicks); ; {
 		select {
 		case <-ctx.Done():
 			return nil
