@@ -31,6 +31,7 @@ linters:
           allow:
             - jubilee.example/jubilee/internal/storage
             - jubilee.example/jubilee/internal/storeserver
+            - jubilee.example/jubilee/internal/transport/transporttest$
             - jubilee.example/jubilee/internal/wait$
             - jubilee.example/jubilee/kv
           deny:

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/freeport"
 )
 
 // etcdFlags applies to all three members; journal/peers.md has the measurements.
@@ -52,11 +53,14 @@ func StartEtcd(ctx context.Context, options EtcdOptions) (*Peer, error) {
 }
 
 func (p *Peer) startEtcd(ctx context.Context, options *EtcdOptions) error {
-	ports, err := chooseFreePorts(2 * replicaCount)
+	basePort, err := freeport.Reserve(ctx, 2*replicaCount)
 	if err != nil {
 		return err
 	}
-	clientPorts, peerPorts := ports[:replicaCount], ports[replicaCount:]
+	var clientPorts, peerPorts []int
+	for index := range replicaCount {
+		clientPorts, peerPorts = append(clientPorts, basePort+index), append(peerPorts, basePort+replicaCount+index)
+	}
 	formatURL := func(port int) string { return fmt.Sprintf("http://127.0.0.1:%d", port) }
 	var members []string
 	for index, port := range peerPorts {

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/freeport"
 )
 
 // nobodyID is the user and group that run PostgreSQL if the caller is root, which it refuses.
@@ -71,7 +72,7 @@ func StartPostgres(ctx context.Context, options PostgresOptions) (*Peer, error) 
 }
 
 func (p *Peer) startPostgres(ctx context.Context, options *PostgresOptions, password string) error {
-	ports, err := chooseFreePorts(replicaCount)
+	basePort, err := freeport.Reserve(ctx, replicaCount)
 	if err != nil {
 		return err
 	}
@@ -79,7 +80,7 @@ func (p *Peer) startPostgres(ctx context.Context, options *PostgresOptions, pass
 		return err
 	}
 	startServer := func(index int) error {
-		arguments := []string{"-D", formatDataDirectory(index), "-p", fmt.Sprint(ports[index])}
+		arguments := []string{"-D", formatDataDirectory(index), "-p", fmt.Sprint(basePort + index)}
 		for _, setting := range slices.Concat(postgresSettings, options.Settings) {
 			arguments = append(arguments, "-c", setting)
 		}
@@ -88,7 +89,7 @@ func (p *Peer) startPostgres(ctx context.Context, options *PostgresOptions, pass
 	if err := startServer(0); err != nil {
 		return err
 	}
-	primary := fmt.Sprintf("host=127.0.0.1 port=%d user=postgres dbname=postgres sslmode=disable", ports[0])
+	primary := fmt.Sprintf("host=127.0.0.1 port=%d user=postgres dbname=postgres sslmode=disable", basePort)
 	var connection *pgx.Conn
 	if err := p.servers.waitUntilReady(ctx, func(ctx context.Context) (err error) {
 		connection, err = pgx.Connect(ctx, primary+" password="+password)
@@ -113,7 +114,7 @@ func (p *Peer) startPostgres(ctx context.Context, options *PostgresOptions, pass
 	if _, err := connection.Exec(ctx, createTableSQL); err != nil {
 		return err
 	}
-	p.URL = fmt.Sprintf("postgres://postgres:%s@127.0.0.1:%d/postgres?sslmode=disable", password, ports[0])
+	p.URL = fmt.Sprintf("postgres://postgres:%s@127.0.0.1:%d/postgres?sslmode=disable", password, basePort)
 	return p.openPools(ctx, options, primary+" password="+password)
 }
 

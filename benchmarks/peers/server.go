@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -87,18 +86,4 @@ func (g *serverGroup) stopAll() (err error) {
 		_ = server.Wait() // The signal causes an error status.
 	}
 	return err
-}
-
-// chooseFreePorts returns count distinct loopback ports that were free.
-func chooseFreePorts(count int) ([]int, error) {
-	ports := make([]int, count)
-	for index := range ports {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		ports[index] = listener.Addr().(*net.TCPAddr).Port
-	}
-	return ports, nil
 }

@@ -6,7 +6,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -15,7 +17,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/freeport"
 	"jubilee.example/jubilee/internal/testbinary"
+	"jubilee.example/jubilee/internal/topology"
 )
 
 // processTimeout bounds every wait for a process. Only a failing test reaches it.
@@ -72,9 +76,18 @@ type upProcess struct {
 	line    string
 }
 
+// maxUpNodeCount bounds the processes of a cluster that startUp creates.
+const maxUpNodeCount = 10
+
 func startUp(t *testing.T, directory string, flags ...string) *upProcess {
 	t.Helper()
-	arguments := append([]string{"up", "--json", "--data-dir", directory, "--base-port=0", "--start-timeout", processTimeout.String()}, flags...)
+	// The test reserves the ports of a new cluster, so that they stay free between two runs of `up`.
+	basePort := 0
+	if _, err := os.Stat(filepath.Join(directory, topology.FileName)); err != nil {
+		basePort, err = freeport.Reserve(t.Context(), maxUpNodeCount)
+		require.NoError(t, err)
+	}
+	arguments := append([]string{"up", "--json", "--data-dir", directory, fmt.Sprint("--base-port=", basePort), "--start-timeout", processTimeout.String()}, flags...)
 	up := &upProcess{process: exec.Command(testbinary.GetPath(t), arguments...)}
 	up.process.Stderr = t.Output()
 	stdout, err := up.process.StdoutPipe()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/transport/transporttest"
 )
 
 func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
@@ -33,10 +34,7 @@ func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
 	}
 	require.NoFileExists(t, filepath.Join(directory, "credentials", "storage-4.key"))
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
+	address := transporttest.ReserveAddress(t)
 	keyPath := filepath.Join(directory, "credentials", "ca.key")
 	require.NoError(t, os.Rename(keyPath, keyPath+".offline"))
 	require.Contains(t, runNode(exitUsage, "replace", "1", address).stderr, "load CA key")
@@ -59,11 +57,9 @@ func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
 	// Nodes 4 and 3 move to other addresses with their data. cluster.yaml keeps the former address of node 3.
 	for _, node := range []upNode{up.StorageNodes[3], up.StorageNodes[2]} {
 		killUpNode(t, node)
-		listener, err = net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		require.NoError(t, listener.Close())
-		runNode(exitSuccess, "set-address", fmt.Sprint(node.ID), listener.Addr().String())
-		startProcessGroup(t, exec.Command(node.Command[0], append(node.Command[1:], "--listen-address", listener.Addr().String())...))
+		address = transporttest.ReserveAddress(t)
+		runNode(exitSuccess, "set-address", fmt.Sprint(node.ID), address)
+		startProcessGroup(t, exec.Command(node.Command[0], append(node.Command[1:], "--listen-address", address)...))
 		runNode(exitSuccess, "wait-stoppable", "2")
 		require.Contains(t, up.runClient(t, exitSuccess, "", "status").stdout, "3 of 3 reachable")
 		require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "hello")

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/freeport"
 )
 
 // A round runs membership changes, several node faults and at most one disk fault concurrently. The
@@ -181,13 +181,13 @@ func (i *injector) changeMembership(deadNode *node) (drainedNode, removedNode *n
 
 // addNode runs `node add` or `node replace`, starts the new node, and may kill it during its first moves.
 func (i *injector) addNode(allowsRestart bool, arguments ...string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, err := freeport.ReserveAddress(context.Background())
 	if i.err = errors.Join(i.err, err); i.err != nil {
 		return
 	}
-	output := i.runCommand(slices.Concat([]string{"node"}, arguments, []string{listener.Addr().String(), "--json"})...)
+	output := i.runCommand(slices.Concat([]string{"node"}, arguments, []string{address, "--json"})...)
 	var added struct{ Nodes []*node }
-	if i.err = errors.Join(i.err, listener.Close(), json.Unmarshal(output, &added)); i.err != nil {
+	if i.err = errors.Join(i.err, json.Unmarshal(output, &added)); i.err != nil {
 		return
 	}
 	n, directory := added.Nodes[0], filepath.Dir(i.cluster.ConfigPath)

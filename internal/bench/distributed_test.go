@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"jubilee.example/jubilee/internal/bench"
 	"jubilee.example/jubilee/internal/history"
 	"jubilee.example/jubilee/internal/testbinary"
+	"jubilee.example/jubilee/internal/transport/transporttest"
 )
 
 const processCount = 3
@@ -34,10 +34,7 @@ type processGroup struct {
 func newProcessGroup(t *testing.T, configPath string) *processGroup {
 	g := &processGroup{t: t, configPath: configPath}
 	for range processCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		g.addresses, g.directories = append(g.addresses, listener.Addr().String()), append(g.directories, t.TempDir())
+		g.addresses, g.directories = append(g.addresses, transporttest.ReserveAddress(t)), append(g.directories, t.TempDir())
 	}
 	return g
 }

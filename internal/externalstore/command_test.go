@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/internal/storeserver"
 	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport/transporttest"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -45,7 +46,7 @@ func requireNoPassword(t *testing.T, servers []*storeserver.Server, text string)
 
 func TestChangedServersAreRefused(t *testing.T) {
 	runOnEachStore(t, func(t *testing.T, servers []*storeserver.Server, urls []string) {
-		hosts := []string{storeserver.ChooseAddress(t), storeserver.ChooseAddress(t), storeserver.ChooseAddress(t)}
+		hosts := []string{transporttest.ReserveAddress(t), transporttest.ReserveAddress(t), transporttest.ReserveAddress(t)}
 		initialize := func(expectedExitCode int, directory string) string {
 			return runCommand(t, expectedExitCode, "init", "--output-dir", directory, "--agent-hosts", strings.Join(hosts, ","), "--store", urls[0], "--store", urls[1])
 		}
@@ -85,7 +86,7 @@ func TestLostFilesAreRecreated(t *testing.T) {
 		runCommand(t, 0, "put", "--config", lost.ConfigPath, "--timeout=1m", "card/1", "hello")
 		require.NoError(t, lost.Close())
 
-		directory, hosts := t.TempDir(), []string{storeserver.ChooseAddress(t), storeserver.ChooseAddress(t), storeserver.ChooseAddress(t)}
+		directory, hosts := t.TempDir(), []string{transporttest.ReserveAddress(t), transporttest.ReserveAddress(t), transporttest.ReserveAddress(t)}
 		initialize := func(expectedExitCode int, clusterID string, shardCount int) string {
 			return runCommand(t, expectedExitCode, "init", "--output-dir", directory, "--agent-hosts", strings.Join(hosts, ","),
 				"--store", urls[0], "--store", urls[1], "--cluster-id", clusterID, fmt.Sprint("--shards=", shardCount))
@@ -159,7 +160,7 @@ func TestStorageNodesWithAgentsRefuseRawOperations(t *testing.T) {
 
 func TestBenchRefusesFaultsOfDisksForAgents(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, runCommand(t, exitUsage, "bench", "--workload=boards", "--store=etcd://"+storeserver.ChooseAddress(t), "--faults=old-disk"), "no disk")
+	require.Contains(t, runCommand(t, exitUsage, "bench", "--workload=boards", "--store=etcd://"+transporttest.ReserveAddress(t), "--faults=old-disk"), "no disk")
 }
 
 func TestDefinitionKeepsPasswordsOutOfServersAndErrors(t *testing.T) {

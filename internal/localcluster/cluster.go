@@ -80,6 +80,8 @@ type Cluster struct {
 	admin   *admin.Client
 	// initialNodeCount is the number of storage nodes that divide the cores and the memory.
 	initialNodeCount int
+	// portReleases end the reservations of ports.
+	portReleases []context.CancelFunc
 }
 
 // Start creates or reopens a cluster, starts its nodes and returns once every shard and coordinator
@@ -156,7 +158,7 @@ func (c *Cluster) loadConfig(ctx context.Context) error {
 	config, err := topology.Load(c.ConfigPath)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
-		config, err = newConfig(c.options)
+		config, err = c.newConfig()
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
@@ -179,13 +181,14 @@ func (c *Cluster) loadConfig(ctx context.Context) error {
 	return err
 }
 
-func newConfig(options Options) (*topology.Config, error) {
+func (c *Cluster) newConfig() (*topology.Config, error) {
+	options := c.options
 	storageNodeCount := cmp.Or(options.StorageNodeCount, topology.ReplicaCount)
 	if min(storageNodeCount, options.CoordinatorCount) < 0 || max(storageNodeCount, options.CoordinatorCount) > maxNodeCount {
 		return nil, fmt.Errorf("storage node count %d or coordinator count %d is outside the range 0 to %d",
 			storageNodeCount, options.CoordinatorCount, maxNodeCount)
 	}
-	addresses, err := chooseAddresses(options.BasePort, options.CoordinatorCount+storageNodeCount)
+	addresses, err := c.chooseAddresses(options.BasePort, options.CoordinatorCount+storageNodeCount)
 	if err != nil {
 		return nil, err
 	}
@@ -279,6 +282,9 @@ func (c *Cluster) Close() error {
 		}
 		group.Wait()
 		errs = append(errs, nodeErrors...)
+	}
+	for _, release := range c.portReleases {
+		release()
 	}
 	if c.admin != nil {
 		errs = append(errs, c.admin.Close())

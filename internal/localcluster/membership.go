@@ -32,15 +32,11 @@ func (c *Cluster) listStorageNodes() []topology.Node {
 // AddStorageNode is admin.Client.AddNode on a free port. It starts the node and appends it to
 // StorageNodes, so it must not run concurrently with other uses of the Cluster.
 func (c *Cluster) AddStorageNode(ctx context.Context, zone string, replacedID topology.NodeID) (*Node, error) {
-	var address string
-	for address == "" || slices.ContainsFunc(c.GetNodes(), func(node *Node) bool { return node.Address == address }) {
-		addresses, err := chooseAddresses(0, 1)
-		if err != nil {
-			return nil, err
-		}
-		address = addresses[0]
+	addresses, err := c.chooseAddresses(0, 1)
+	if err != nil {
+		return nil, err
 	}
-	entry, err := c.admin.AddNode(ctx, topology.Node{Address: address, Zone: zone}, replacedID)
+	entry, err := c.admin.AddNode(ctx, topology.Node{Address: addresses[0], Zone: zone}, replacedID)
 	if err != nil {
 		return nil, err
 	}

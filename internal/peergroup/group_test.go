@@ -2,7 +2,6 @@ package peergroup_test
 
 import (
 	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/peergroup"
 	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/transport/transporttest"
 )
 
 func createCluster(t *testing.T) *topology.Config {
@@ -26,14 +26,10 @@ func createCluster(t *testing.T) *topology.Config {
 // openGroups returns one process of a group for each of configs.
 func openGroups(t *testing.T, configs ...*topology.Config) (groups []*peergroup.Group) {
 	var addresses []string
-	var listeners []net.Listener
 	for range configs {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		addresses, listeners = append(addresses, listener.Addr().String()), append(listeners, listener)
+		addresses = append(addresses, transporttest.ReserveAddress(t))
 	}
 	for index, config := range configs {
-		require.NoError(t, listeners[index].Close())
 		group, err := peergroup.Open(config, peergroup.Options{Addresses: addresses, Index: index, ConnectTimeout: time.Minute})
 		require.NoError(t, err)
 		groups = append(groups, group)

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/storeserver"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
+	"jubilee.example/jubilee/internal/transport/transporttest"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 	"jubilee.example/jubilee/kv/memory"
@@ -20,7 +20,7 @@ import (
 func startServer(t *testing.T, store kv.Store) *topology.Config {
 	listener, err := transport.Listen("127.0.0.1:0")
 	require.NoError(t, err)
-	addresses := []string{listener.Addr().String(), storeserver.ChooseAddress(t), storeserver.ChooseAddress(t)}
+	addresses := []string{listener.Addr().String(), transporttest.ReserveAddress(t), transporttest.ReserveAddress(t)}
 	configPath, err := credentials.InitializeCluster(t.TempDir(), topology.NewConfig(1, time.Minute, addresses, nil))
 	require.NoError(t, err)
 	cluster, err := topology.Load(configPath)

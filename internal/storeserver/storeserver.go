@@ -18,6 +18,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/transport/transporttest"
 )
 
 const (
@@ -52,14 +54,6 @@ func findProgram(t *testing.T, name string) string {
 	return path
 }
 
-// ChooseAddress returns a loopback address that was free.
-func ChooseAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func newServer(t *testing.T, crashSignal syscall.Signal) *Server {
 	directory, err := os.MkdirTemp("", "jubilee-store-") // Another user cannot reach t.TempDir.
 	require.NoError(t, err)
@@ -74,7 +68,7 @@ func newServer(t *testing.T, crashSignal syscall.Signal) *Server {
 // StartEtcd starts a cluster of one member, with etcd's defaults except for flags.
 func StartEtcd(t *testing.T, flags ...string) *Server {
 	path := findProgram(t, "etcd")
-	s, address, peerURL := newServer(t, syscall.SIGKILL), ChooseAddress(t), "http://"+ChooseAddress(t)
+	s, address, peerURL := newServer(t, syscall.SIGKILL), transporttest.ReserveAddress(t), "http://"+transporttest.ReserveAddress(t)
 	s.URL, s.arguments = "etcd://"+address, slices.Concat([]string{
 		path, "--listen-client-urls", "http://" + address, "--advertise-client-urls", "http://" + address,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default=" + peerURL,
@@ -107,7 +101,7 @@ func (s *Server) StartStandby() *Server {
 
 func newPostgres(t *testing.T, password string, settings []string) *Server {
 	path := findProgram(t, "postgres")
-	s, address := newServer(t, syscall.SIGQUIT), ChooseAddress(t)
+	s, address := newServer(t, syscall.SIGQUIT), transporttest.ReserveAddress(t)
 	_, port, _ := net.SplitHostPort(address)
 	s.URL, s.Password = fmt.Sprintf("postgres://postgres@%s/postgres?sslmode=disable", address), password
 	s.arguments = []string{path, "-D", "data", "-p", port, "-h", "127.0.0.1", "-k", ""}

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"jubilee.example/jubilee/internal/storeserver"
+	"jubilee.example/jubilee/internal/transport/transporttest"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 	"jubilee.example/jubilee/kv/kvtest"
@@ -205,7 +206,7 @@ func TestUserWithAccessToThePrefixOnly(t *testing.T) {
 	requireSuccess(root.AuthEnable(ctx))
 
 	// The first member is down.
-	valid := Cluster{URL: "etcd://application@" + storeserver.ChooseAddress(t) + "," + address, Password: "correct-secret"}
+	valid := Cluster{URL: "etcd://application@" + transporttest.ReserveAddress(t) + "," + address, Password: "correct-secret"}
 	c := openStore(t, Config{ShardCount: 1, Clusters: []Cluster{valid}}).clusters[0]
 	require.NotZero(t, executeOperation(t, c, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", Value: make([]byte, 2*maxInlineBytes)}).Version)
 	require.NoError(t, c.checkCompaction(ctx))

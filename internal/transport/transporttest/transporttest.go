@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/credentials"
+	"jubilee.example/jubilee/internal/freeport"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -27,7 +28,7 @@ func NewCluster(t testing.TB, nodeCount, shardCount int) *Cluster {
 	cluster := &Cluster{listeners: map[topology.NodeID]net.Listener{}}
 	addresses := make([]string, nodeCount)
 	for index := range addresses {
-		listener := listen(t, "127.0.0.1:0")
+		listener := listen(t, ReserveAddress(t))
 		cluster.listeners[topology.NodeID(index+1)], addresses[index] = listener, listener.Addr().String()
 	}
 	var err error
@@ -36,6 +37,13 @@ func NewCluster(t testing.TB, nodeCount, shardCount int) *Cluster {
 	cluster.Config, err = topology.Load(cluster.ConfigPath)
 	require.NoError(t, err)
 	return cluster
+}
+
+// ReserveAddress returns a loopback address that no other test receives until t ends.
+func ReserveAddress(t testing.TB) string {
+	address, err := freeport.ReserveAddress(t.Context())
+	require.NoError(t, err)
+	return address
 }
 
 func listen(t testing.TB, address string) net.Listener {
