@@ -59,7 +59,12 @@ first version of O6 restored (`mutate -run O6.marked -seeds 5000 -detector PROFI
 
 Nine mutations needed 1,000 to 6,500 seeds, so any change to the random choices might have let one survive. Each now has a scripted race.
 
-## Left as it is
+## END_RESTORE did not name its restore
 
-END_RESTORE does not name its restore. A copy that is delayed until a second restore of the same cluster has begun would open the shard early. A restore
-needs an empty cluster, so the first would have had to restore nothing, or all its items be deleted meanwhile.
+A copy that was delayed until a second restore of the same cluster had begun opened the shard early. The review left that, and
+`TestLateEndOfEarlierRestoreDoesNotOpenShard` reproduced it later. The request now names the time of its restore (S8).
+
+A run learns that time first, and then sees every item committed: by its own commits, or in a progress item that it reads afterwards. A restore that
+begins after that takes a higher time, whatever the clocks say. Storing the time in the progress item was rejected: if two runs start together and
+the one with the higher time dies, no resumption could open the shards. Two restores of *different* backups that both find the cluster
+empty are still not excluded; the earlier one now fails when it tries to open the shards.

@@ -60,7 +60,7 @@ func (r *pinRequest) advance() {
 	case message.SnapshotRequest_BEGIN_RESTORE:
 		isStored = a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs
 	case message.SnapshotRequest_END_RESTORE:
-		isStored = !a.storedShard.IsRestoring
+		isStored = !a.storedShard.IsRestoring && a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs
 	case message.SnapshotRequest_PIN, message.SnapshotRequest_RENEW:
 		if !r.requirePin(a.proposedShard, snapshotTs) {
 			return
@@ -83,6 +83,12 @@ func (r *pinRequest) proposeChange() bool {
 	case body.Action == message.SnapshotRequest_RELEASE:
 		a.releasePin(body.SnapshotTs)
 	case body.Action == message.SnapshotRequest_END_RESTORE:
+		if a.proposedShard.IsRestoring && body.IdHorizonMs < a.proposedShard.RestoreTimeMs { // S8
+			detail := fmt.Sprintf("the restore of time %d ms cannot open it, because the restore of time %d ms has closed it", body.IdHorizonMs, a.proposedShard.RestoreTimeMs)
+			r.fail(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
+			return false
+		}
+		a.proposedShard.RestoreTimeMs = max(a.proposedShard.RestoreTimeMs, body.IdHorizonMs)
 		a.proposedShard.IsRestoring, a.isShardDirty = false, true
 	case body.Action == message.SnapshotRequest_BEGIN_RESTORE:
 		if body.IdHorizonMs > a.proposedShard.RestoreTimeMs { // A late duplicate must not close the shard again.
@@ -118,7 +124,7 @@ func (r *request) requirePin(shard *record.Shard, snapshotTs hlc.Timestamp) bool
 }
 
 func (a *Agent) wrapSnapshotReply(reply *message.SnapshotReply) *message.Message {
-	reply.ClockTs, reply.ClusterTimeMs = a.clock.Read(), a.environment.GetClusterTimeMs()
+	reply.ClockTs, reply.ClusterTimeMs, reply.RestoreTimeMs = a.clock.Read(), a.environment.GetClusterTimeMs(), a.proposedShard.RestoreTimeMs
 	return &message.Message{Body: &message.Message_SnapshotReply{SnapshotReply: reply}}
 }
 

@@ -117,6 +117,21 @@ func TestLateDuplicateDoesNotCloseARestoredShard(t *testing.T) {
 	require.Empty(t, c.exportLines())
 }
 
+func TestRestoreClosesShardsAfterRestoreWithLaterTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	cluster, _ := c.connectTraffic(&Traffic{IsRestore: true})
+	earlierEnd := &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: time.Now().Add(time.Hour).UnixMilli()}
+	_, err := cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)
+	require.NoError(t, err)
+	_, err = cluster.supersedeSource(t.Context(), Snapshot{Time: time.Now()}, testTimeout)
+	require.NoError(t, err)
+	_, err = cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)
+	require.ErrorContains(t, err, "cannot open it")
+	_, err = c.client.NewSession().Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys("key")})
+	require.ErrorContains(t, err, "until `jubilee restore` completes")
+}
+
 func TestResumedRestoreCompletes(t *testing.T) {
 	t.Parallel()
 	source, target, lines := startCluster(t, 3), startCluster(t, 2), generateLines(600)

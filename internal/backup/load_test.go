@@ -66,16 +66,9 @@ func TestBackupUnderLoadIsOneSnapshot(t *testing.T) {
 		})
 	})
 	paths := []string{cluster.writeBackup()}
-	for index := 0; loadCtx.Err() == nil; index++ {
-		node := local.StorageNodes[index%len(local.StorageNodes)]
-		require.NoError(t, administrator.WaitUntilStoppable(t.Context(), []topology.NodeID{node.ID}))
-		// S6 ends a snapshot if a failover takes several seconds, as it can on a busy machine.
-		if path, err := cluster.writeBackupAcrossKill(node); !errors.Is(err, ErrSnapshotLost) {
-			require.NoError(t, err)
-			paths = append(paths, path)
-		}
+	for index := 0; loadCtx.Err() == nil || index < len(local.StorageNodes); index++ {
+		paths = append(paths, cluster.requireBackupAcrossKill(administrator, local.StorageNodes[index%len(local.StorageNodes)]))
 	}
-	require.Greater(t, len(paths), 1, "no backup outlasted a kill")
 	t.Logf("%d backups outlasted a kill", len(paths)-1)
 	paths = append(paths, cluster.writeBackup())
 	require.NoError(t, loadErr)
@@ -98,18 +91,28 @@ func TestBackupUnderLoadIsOneSnapshot(t *testing.T) {
 	require.Equal(t, 1, checkBackup(mixBackups(t, last, during, 0)).ViolationCount, "all shards are older than the manifest states")
 }
 
-// writeBackupAcrossKill copies one shard, and the others while node is killed.
-func (c *testCluster) writeBackupAcrossKill(node *localcluster.Node) (path string, err error) {
-	path, options := c.t.TempDir(), newOptions()
-	options.BatchSize = 100
-	if _, err = c.WriteBackup(c.t.Context(), path, ShardRange{0, 0}, options); err != nil {
-		return "", err
+// requireBackupAcrossKill copies one shard, and the others while node is killed. S6 releases a pin if a
+// failover takes yieldTimeout, as it can on a busy machine. Only such a loss is accepted, and only once.
+func (c *testCluster) requireBackupAcrossKill(administrator *admin.Client, node *localcluster.Node) string {
+	const yieldTimeout = 4 * time.Second
+	for isRepeated := false; ; isRepeated = true {
+		require.NoError(c.t, administrator.WaitUntilStoppable(c.t.Context(), []topology.NodeID{node.ID}))
+		path, options := c.t.TempDir(), newOptions()
+		options.BatchSize = 100
+		_, err := c.WriteBackup(c.t.Context(), path, ShardRange{0, 0}, options)
+		require.NoError(c.t, err)
+		killTime := time.Now()
+		require.NoError(c.t, node.Kill())
+		options.Resume = true
+		_, err = c.WriteBackup(c.t.Context(), path, c.getAllShards(), options)
+		elapsed := time.Since(killTime)
+		require.NoError(c.t, node.Start())
+		if !errors.Is(err, ErrSnapshotLost) || elapsed < yieldTimeout || isRepeated {
+			require.NoError(c.t, err, "%s after the kill of node %d", elapsed, node.ID)
+			return path
+		}
+		c.t.Logf("the snapshot was lost %s after the kill of node %d", elapsed, node.ID)
 	}
-	require.NoError(c.t, node.Kill())
-	options.Resume = true
-	_, err = c.WriteBackup(c.t.Context(), path, c.getAllShards(), options)
-	require.NoError(c.t, node.Start())
-	return path, err
 }
 
 // mixBackups returns a backup with valid checksums. It has the manifest of the backup at path and its

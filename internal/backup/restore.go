@@ -30,19 +30,26 @@ func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *D
 	if err != nil {
 		return Result{}, err
 	}
+	// S8: the time that a resumption ends is read before its progress, so it is not that of a later restore.
+	highest, err := c.probeShards(ctx, options.Timeout)
+	if err != nil {
+		return Result{}, err
+	}
+	restoreTimeMs := highest.RestoreTimeMs
 	digest := source.getFirstChecksum(0)
 	l := newLoader(client, "restore", digest[:], ConflictFail, options)
-	return l.runLoad(ctx, verification, func() error {
+	return l.runLoad(ctx, verification, func() (err error) {
 		if err := c.checkEmpty(ctx, options); err != nil {
 			return err
 		}
-		return c.supersedeSource(ctx, source.Snapshot, options.Timeout)
+		restoreTimeMs, err = c.supersedeSource(ctx, source.Snapshot, options.Timeout)
+		return err
 	}, func() error {
 		err := visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
 			return l.loadShard(ctx, source, shard)
 		})
 		if err == nil { // Before the progress item is deleted, so that a resumption can repeat it.
-			_, err = c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE})
+			_, err = c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: restoreTimeMs})
 		}
 		return err
 	})
@@ -92,27 +99,35 @@ func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
 	})
 }
 
-// supersedeSource implements S7: no version and no transaction ID of the source is valid afterwards.
-// It also closes the shards (S8).
-func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout time.Duration) error {
-	probe := &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE}
-	highest, err := c.callAllShards(ctx, timeout, 0, probe)
-	for deadline := time.Now().Add(timeout); err == nil && highest.ClusterTimeMs == 0; {
-		if time.Now().After(deadline) {
-			return errors.New("the cluster has not agreed on a time")
+// probeShards returns the highest clock and times of the shards, once they have a cluster time.
+func (c *Cluster) probeShards(ctx context.Context, timeout time.Duration) (*message.SnapshotReply, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		highest, err := c.callAllShards(ctx, timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
+		if err != nil || highest.ClusterTimeMs != 0 {
+			return highest, err
 		}
-		if err = wait.ForDuration(ctx, retryDelay); err == nil {
-			highest, err = c.callAllShards(ctx, timeout, 0, probe)
+		if time.Now().After(deadline) {
+			return nil, errors.New("the cluster has not agreed on a time")
+		}
+		if err := wait.ForDuration(ctx, retryDelay); err != nil {
+			return nil, err
 		}
 	}
+}
+
+// supersedeSource implements S7: no version and no transaction ID of the source is valid afterwards.
+// It also closes the shards, and returns the time that identifies this restore (S8).
+func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout time.Duration) (restoreTimeMs int64, err error) {
+	highest, err := c.probeShards(ctx, timeout)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	age := min(max(time.UnixMilli(highest.ClusterTimeMs).Sub(source.Time), 0), maxBackupAge)
 	clockTs := source.Timestamp + hlc.ConvertDuration(age+clockMargin)
 	if clockTs > hlc.MaxValid-hlc.ConvertDuration(maxBackupAge) {
-		return fmt.Errorf("%w: timestamp %d of the backup is within two years of the limit %d", ErrInvalidInput, source.Timestamp, hlc.MaxValid)
+		return 0, fmt.Errorf("%w: timestamp %d of the backup is within two years of the limit %d", ErrInvalidInput, source.Timestamp, hlc.MaxValid)
 	}
-	_, err = c.callAllShards(ctx, timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: highest.ClusterTimeMs})
-	return err
+	restoreTimeMs = max(highest.ClusterTimeMs, highest.RestoreTimeMs+1)
+	_, err = c.callAllShards(ctx, timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: restoreTimeMs})
+	return restoreTimeMs, err
 }

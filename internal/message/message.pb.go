@@ -200,7 +200,7 @@ const (
 	SnapshotRequest_RENEW SnapshotRequest_Action = 4
 	// PROBE, and closes the shard unless a restore with that id_horizon_ms or a later one has closed it before (S8).
 	SnapshotRequest_BEGIN_RESTORE SnapshotRequest_Action = 5
-	// Opens the shard.
+	// Opens the shard, unless a restore with a later id_horizon_ms has closed it.
 	SnapshotRequest_END_RESTORE SnapshotRequest_Action = 6
 )
 
@@ -1723,8 +1723,10 @@ type SnapshotReply struct {
 	Items []*record.Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// For SCAN: the start_after of the next page; empty on the last page.
 	NextStartAfter string `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The id_horizon_ms of the latest restore (S8).
+	RestoreTimeMs int64 `protobuf:"varint,5,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotReply) Reset() {
@@ -1783,6 +1785,13 @@ func (x *SnapshotReply) GetNextStartAfter() string {
 		return x.NextStartAfter
 	}
 	return ""
+}
+
+func (x *SnapshotReply) GetRestoreTimeMs() int64 {
+	if x != nil {
+		return x.RestoreTimeMs
+	}
+	return 0
 }
 
 // Failure says that this copy of a request has no result. An earlier copy may have taken effect.
@@ -1999,12 +2008,13 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aRELEASE\x10\x03\x12\t\n" +
 	"\x05RENEW\x10\x04\x12\x11\n" +
 	"\rBEGIN_RESTORE\x10\x05\x12\x0f\n" +
-	"\vEND_RESTORE\x10\x06\"\xab\x01\n" +
+	"\vEND_RESTORE\x10\x06\"\xd3\x01\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
 	"\x05items\x18\x03 \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12(\n" +
-	"\x10next_start_after\x18\x04 \x01(\tR\x0enextStartAfter\"\x98\x03\n" +
+	"\x10next_start_after\x18\x04 \x01(\tR\x0enextStartAfter\x12&\n" +
+	"\x0frestore_time_ms\x18\x05 \x01(\x03R\rrestoreTimeMs\"\x98\x03\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +

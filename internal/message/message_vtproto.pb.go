@@ -1559,6 +1559,11 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreTimeMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.NextStartAfter) > 0 {
 		i -= len(m.NextStartAfter)
 		copy(dAtA[i:], m.NextStartAfter)
@@ -2346,6 +2351,9 @@ func (m *SnapshotReply) SizeVT() (n int) {
 	l = len(m.NextStartAfter)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoreTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5556,6 +5564,25 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextStartAfter = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTimeMs", wireType)
+			}
+			m.RestoreTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

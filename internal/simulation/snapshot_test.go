@@ -152,13 +152,14 @@ func TestRaceDeposedAgentKeepsPreImagesOfLaterPin(t *testing.T) {
 	})
 }
 
-// sendRestoreRequest sends action to shard 0, and waits for the reply.
-func (s *scenario) sendRestoreRequest(action message.SnapshotRequest_Action, clockTs hlc.Timestamp, timeMs int64) {
+// sendRestoreRequest sends action to shard 0, and returns the reply.
+func (s *scenario) sendRestoreRequest(action message.SnapshotRequest_Action, clockTs hlc.Timestamp, timeMs int64) *message.Message {
 	sender := s.startWriter().process
-	replies := s.holdMessages(func(e envelope) bool { return e.receiver == sender && e.message.GetSnapshotReply() != nil })
+	replies := s.holdMessages(func(e envelope) bool { return e.receiver == sender })
 	body := &message.Message_Snapshot{Snapshot: &message.SnapshotRequest{Action: action, IdHorizonMs: timeMs}}
 	s.sendMessage(envelope{sender: sender, message: &message.Message{Clock: clockTs, TrafficClass: message.TrafficClass_RESTORE, Body: body}})
 	s.waitUntil("the reply is sent", func() bool { return len(replies.envelopes) > 0 })
+	return replies.envelopes[0].message
 }
 
 func TestRestoreSurvivesTakeoverAndLateDuplicate(t *testing.T) {
@@ -170,12 +171,39 @@ func TestRestoreSurvivesTakeoverAndLateDuplicate(t *testing.T) {
 		s.restartAgent(0)
 		s.ErrorIs(s.startRead(s.addClient(), s.keys[0])().Err, writer.ErrShardUnavailable)
 
-		s.sendRestoreRequest(message.SnapshotRequest_END_RESTORE, 0, 0)
+		s.sendRestoreRequest(message.SnapshotRequest_END_RESTORE, 0, timeMs)
 		s.restartAgent(0)
 		s.ErrorIs(s.startCommit(s.addClient(), earlier)().Err, writer.ErrIDOutOfRange)
 		s.Greater(s.requireCommit(s.addClient(), putCounter(s.keys[0], 2)), clockTs)
 
 		s.sendRestoreRequest(message.SnapshotRequest_BEGIN_RESTORE, 0, timeMs)
 		s.requireCounters(2)
+	})
+}
+
+func TestLateEndOfEarlierRestoreDoesNotOpenShard(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		firstTimeMs, secondTimeMs := s.getWallTimeMs()-2, s.getWallTimeMs()-1
+		s.sendRestoreRequest(message.SnapshotRequest_BEGIN_RESTORE, 0, firstTimeMs)
+		s.sendRestoreRequest(message.SnapshotRequest_END_RESTORE, 0, firstTimeMs)
+		s.sendRestoreRequest(message.SnapshotRequest_BEGIN_RESTORE, 0, secondTimeMs)
+		s.restartAgent(0)
+
+		lateReply := s.sendRestoreRequest(message.SnapshotRequest_END_RESTORE, 0, firstTimeMs)
+		s.ErrorIs(s.startRead(s.addClient(), s.keys[0])().Err, writer.ErrShardUnavailable)
+		s.Equal(message.Failure_INVALID, lateReply.GetFailure().GetReason())
+
+		s.NotNil(s.sendRestoreRequest(message.SnapshotRequest_END_RESTORE, 0, secondTimeMs).GetSnapshotReply())
+		s.requireCounters(0)
+	})
+}
+
+func TestRestoreBeginThatFollowsItsEndDoesNotCloseShard(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		timeMs := s.getWallTimeMs() - 1
+		s.sendRestoreRequest(message.SnapshotRequest_END_RESTORE, 0, timeMs)
+		s.restartAgent(0)
+		s.sendRestoreRequest(message.SnapshotRequest_BEGIN_RESTORE, 0, timeMs)
+		s.requireCounters(0)
 	})
 }

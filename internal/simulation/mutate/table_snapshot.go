@@ -48,8 +48,13 @@ var snapshotMutations = []mutation{
 	newMutation("S8.closed", "TestRestoreSurvivesTakeoverAndLateDuplicate", "agent/request.go",
 		"if a.proposedShard.IsRestoring && ", "if false && "),
 	newMutation("S8.stored", "TestRestoreSurvivesTakeoverAndLateDuplicate", "agent/snapshotpin.go",
-		"isStored = !a.storedShard.IsRestoring", "").
+		"isStored = !a.storedShard.IsRestoring && a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs", "").
 		addEdit("agent/snapshotpin.go", "a.proposedShard.IsRestoring, a.isShardDirty = false, true", "a.proposedShard.IsRestoring = false"),
+	newMutation("S8.lateEnd", "TestLateEndOfEarlierRestoreDoesNotOpenShard", "agent/snapshotpin.go",
+		"body.IdHorizonMs < a.proposedShard.RestoreTimeMs {", "false {"),
+	newMutation("S8.endBeforeBegin", "TestRestoreBeginThatFollowsItsEndDoesNotCloseShard", "agent/snapshotpin.go",
+		"a.proposedShard.RestoreTimeMs = max(a.proposedShard.RestoreTimeMs, body.IdHorizonMs)", "").
+		addEdit("agent/snapshotpin.go", " && a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs", ""),
 	newMutation("S8.lateDuplicate", "TestRestoreSurvivesTakeoverAndLateDuplicate", "agent/snapshotpin.go",
 		"if body.IdHorizonMs > a.proposedShard.RestoreTimeMs {", "if true {"),
 }
