@@ -56,7 +56,7 @@ func New(config Config, environment Environment) *Agent {
 		requestTable: requestTable{requests: map[requestKey]*request{}},
 		keyCache:     keyCache{keys: map[string]*keyState{}},
 		attemptTable: attemptTable{attempts: map[record.Attempt]*attemptState{}},
-		queryTable:   queryTable{queries: map[uint64]*query{}, lastQueryID: config.Owner},
+		queryTable:   queryTable{queries: map[uint64]*query{}, queryQueues: map[int]*queryQueue{}, lastQueryID: config.Owner},
 		statusCache:  statusCache{statuses: map[record.ID]*statusState{}},
 		reservations: map[record.ID][]*reservation{},
 	}

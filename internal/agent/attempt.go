@@ -6,7 +6,6 @@ import (
 
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/item"
-	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
 )
 
@@ -34,9 +33,11 @@ type attemptState struct {
 
 	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
 	// and will commit above it (R2). requiredTs is the value that waiting requests need.
-	undecidedAtTs, requiredTs    hlc.Timestamp
-	isAbortRequested, isQueryDue bool
-	query                        *query // The query in flight.
+	undecidedAtTs, requiredTs hlc.Timestamp
+	isAbortRequested          bool
+	// queryQueue is set while the attempt is in that queue or in its query in flight, since queriedAt.
+	queryQueue *queryQueue
+	queriedAt  time.Duration
 }
 
 // guard holds off the writes that overlap a condition (C3).
@@ -136,7 +137,7 @@ func (a *Agent) removeGuards(attempt *attemptState, isRemoved func(*guard) bool)
 	})
 }
 
-// reviewAttempts asks for the outcomes that no Resolve has brought (C7), and aborts orphans (G1).
+// reviewAttempts aborts orphans (G1), which also learns the outcomes that no Resolve has brought (C7).
 // It returns its next deadline.
 func (a *Agent) reviewAttempts() time.Duration {
 	return a.reviewQueue.popDue(a.now, a.config.OrphanTimeout/reviewsPerTimeout, func(attempt *attemptState) {
@@ -155,16 +156,8 @@ func (a *Agent) reviewAttempts() time.Duration {
 		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
 			a.countPath(pathOrphanAborted)
 			a.requestAbort(attempt)
-		} else if a.now-attempt.repliedAt >= a.getExtraResolveTimeout() {
-			a.requestRefresh(attempt, a.clock.Tick())
 		}
 	})
-}
-
-// getExtraResolveTimeout returns how long a review leaves an attempt to its Resolve. It is 0 in a small cluster.
-func (a *Agent) getExtraResolveTimeout() time.Duration {
-	reviewInterval := a.config.OrphanTimeout / reviewsPerTimeout
-	return message.ScaleTimeout(reviewInterval, a.config.ShardCount) - reviewInterval
 }
 
 // getOrphanTimeout is shorter for a first attempt on a hot key, because every CAS of the key rewrites

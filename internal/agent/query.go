@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -15,10 +14,13 @@ const (
 	maxQueryRedirects = 3
 	// maxRetryDoublings bounds the backoff of an unanswered query.
 	maxRetryDoublings = 2
+	// roundTripsPerTimeout is the timeout of a query, in measured round trips.
+	roundTripsPerTimeout = 3
 )
 
 // query is a StatusRequest in flight. All requests that wait for one of its attempts share it.
 type query struct {
+	queue                     *queryQueue
 	message                   *message.Message
 	attempts                  []*attemptState
 	sentAt                    time.Duration
@@ -27,10 +29,25 @@ type query struct {
 	isAcknowledged bool
 }
 
+// queryQueue holds the attempts to ask one status shard about. It has one query in flight, so the
+// queries that a slow shard receives do not grow with its backlog. journal/status-queries.md has the measurements.
+type queryQueue struct {
+	shard    int
+	attempts []*attemptState // For the next query.
+	inFlight *query
+	// lastRoundTrip is the time from the first transmission of the last answered query to its reply.
+	lastRoundTrip time.Duration
+}
+
 type queryTable struct {
-	queries         map[uint64]*query
-	attemptsToQuery []*attemptState
-	lastQueryID     uint64
+	queries map[uint64]*query
+	// queryQueues has, by shard, the queues that are in use or whose shard was slow.
+	queryQueues map[int]*queryQueue
+	// sendableQueues have attempts and no query in flight.
+	sendableQueues []*queryQueue
+	lastQueryID    uint64
+	// queryRoundTrip is a moving average over all status shards.
+	queryRoundTrip time.Duration
 }
 
 // requestRefresh makes the agent learn the outcome of attempt, or that it is undecided at or after
@@ -52,66 +69,99 @@ func (a *Agent) requestAbort(attempt *attemptState) {
 }
 
 func (a *Agent) queueQuery(attempt *attemptState) {
-	isNeeded := attempt.isAbortRequested || attempt.requiredTs > attempt.undecidedAtTs
-	if isNeeded && attempt.query == nil && !attempt.isQueryDue {
-		attempt.isQueryDue = true
-		a.attemptsToQuery = append(a.attemptsToQuery, attempt)
+	if isNeeded := attempt.isAbortRequested || attempt.requiredTs > attempt.undecidedAtTs; !isNeeded || attempt.queryQueue != nil {
+		return
 	}
+	queue := a.queryQueues[attempt.statusShard]
+	if queue == nil {
+		queue = &queryQueue{shard: attempt.statusShard}
+		a.queryQueues[queue.shard] = queue
+	}
+	if queue.inFlight != nil {
+		a.countPath(pathQueryQueued)
+	} else if len(queue.attempts) == 0 {
+		a.sendableQueues = append(a.sendableQueues, queue)
+	}
+	queue.attempts, attempt.queryQueue, attempt.queriedAt = append(queue.attempts, attempt), queue, a.now
 }
 
-// sendQueries sends one StatusRequest per status shard.
+func (s *attemptState) hasEnded() bool { return s.isEnded }
+
+// sendQueries sends one StatusRequest for each sendable queue.
 func (a *Agent) sendQueries() {
-	attempts := slices.DeleteFunc(a.attemptsToQuery, func(attempt *attemptState) bool { return attempt.isEnded })
-	a.attemptsToQuery = nil
-	slices.SortStableFunc(attempts, func(x, y *attemptState) int { return cmp.Compare(x.statusShard, y.statusShard) })
-	for len(attempts) > 0 {
-		count := 1
-		for count < min(len(attempts), maxQueryAttempts) && attempts[count].statusShard == attempts[0].statusShard {
-			count++
+	for _, queue := range a.sendableQueues {
+		if queue.attempts = slices.DeleteFunc(queue.attempts, (*attemptState).hasEnded); len(queue.attempts) > 0 {
+			a.sendQuery(queue)
+		} else {
+			a.releaseQueue(queue)
 		}
-		a.sendQuery(attempts[:count])
-		attempts = attempts[count:]
 	}
+	a.sendableQueues = resetSlice(a.sendableQueues)
 }
 
-func (a *Agent) sendQuery(attempts []*attemptState) {
+func (a *Agent) sendQuery(queue *queryQueue) {
 	a.countPath(pathQuerySent)
 	a.lastQueryID++
-	request := &message.StatusRequest{ReadTs: a.clock.Read(), Queries: make([]*message.StatusQuery, len(attempts))}
-	q := &query{attempts: attempts, sentAt: a.now, message: &message.Message{
-		Shard:     uint32(attempts[0].statusShard),
+	count := min(len(queue.attempts), maxQueryAttempts)
+	request := &message.StatusRequest{ReadTs: a.clock.Read(), Queries: make([]*message.StatusQuery, count)}
+	q := &query{queue: queue, attempts: queue.attempts[:count], sentAt: a.now, message: &message.Message{
+		Shard:     uint32(queue.shard),
 		RequestId: a.lastQueryID,
 		Clock:     a.clock.Read(),
 		Body:      &message.Message_Status{Status: request},
 	}}
-	for index, attempt := range attempts {
-		attempt.query, attempt.isQueryDue = q, false
+	for index, attempt := range q.attempts {
 		request.Queries[index] = &message.StatusQuery{Attempt: attempt.encoded, ShouldAbort: attempt.isAbortRequested}
 	}
+	queue.inFlight, queue.attempts = q, append([]*attemptState(nil), queue.attempts[count:]...)
 	a.queries[a.lastQueryID] = q
 	a.environment.SendRequest(q.message, false)
-	a.scheduleRetransmission(a.lastQueryID, 0)
+	a.scheduleRetransmission(a.lastQueryID, a.getQueryTimeout(q))
 }
 
-func (a *Agent) scheduleRetransmission(id uint64, retryCount int) {
-	delay := max(a.config.RetryInterval<<min(retryCount, maxRetryDoublings), message.ScaleTimeout(a.config.RetryInterval, a.config.ShardCount))
-	a.scheduleAfter(delay, func() {
+// getQueryTimeout follows the round trips to the shard of q, or to all shards if those are longer.
+func (a *Agent) getQueryTimeout(q *query) time.Duration {
+	timeout := max(a.config.RetryInterval, roundTripsPerTimeout*max(a.queryRoundTrip, q.queue.lastRoundTrip))
+	return min(timeout<<min(q.retryCount, maxRetryDoublings), max(a.config.RetryInterval<<maxRetryDoublings, a.config.RequestTimeout/2))
+}
+
+func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
+	a.scheduleAfter(timeout, func() {
 		q := a.queries[id]
 		if q == nil {
 			return
 		}
-		if !slices.ContainsFunc(q.attempts, func(attempt *attemptState) bool { return !attempt.isEnded }) {
-			delete(a.queries, id)
+		q.queue.attempts = slices.DeleteFunc(q.queue.attempts, (*attemptState).hasEnded)
+		waiting := slices.DeleteFunc(slices.Concat(q.attempts, q.queue.attempts), (*attemptState).hasEnded)
+		if len(waiting) == 0 {
+			a.endQuery(q)
 			return
 		}
 		a.countPath(pathQueryRetransmitted)
 		a.environment.SendRequest(q.message, !q.isAcknowledged)
 		q.retryCount, q.isAcknowledged = q.retryCount+1, false
-		a.scheduleRetransmission(id, q.retryCount)
-		for _, attempt := range q.attempts {
+		a.scheduleRetransmission(id, a.getQueryTimeout(q))
+		for _, attempt := range waiting {
 			a.markAttemptKeysChanged(attempt) // Waiters may give up.
 		}
 	})
+}
+
+// endQuery lets the queue of q send its next query.
+func (a *Agent) endQuery(q *query) {
+	delete(a.queries, q.message.RequestId)
+	if q.queue.inFlight = nil; len(q.queue.attempts) > 0 {
+		a.sendableQueues = append(a.sendableQueues, q.queue)
+	} else {
+		a.releaseQueue(q.queue)
+	}
+}
+
+// releaseQueue forgets an idle queue, unless its round trip affects the next timeout.
+func (a *Agent) releaseQueue(queue *queryQueue) {
+	if roundTripsPerTimeout*queue.lastRoundTrip <= a.config.RetryInterval {
+		delete(a.queryQueues, queue.shard)
+	}
 }
 
 func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
@@ -123,12 +173,17 @@ func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
 // isStatusUnreachable reports whether the status shard of attempt has been silent for so long that
 // waiting requests should fail, instead of filling the request table.
 func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
-	return attempt.hasLateQuery() && a.now-attempt.query.sentAt >= a.config.RequestTimeout/4
+	return attempt.hasLateQuery() && a.getSilence(attempt) >= a.config.RequestTimeout/4
 }
 
-// hasLateQuery reports whether the query in flight has been retransmitted. s may be nil.
+// getSilence returns how long attempt, which has a late query, has waited without any reply from its status shard.
+func (a *Agent) getSilence(attempt *attemptState) time.Duration {
+	return a.now - max(attempt.queriedAt, attempt.queryQueue.inFlight.sentAt)
+}
+
+// hasLateQuery reports whether s is in or behind a query that has been retransmitted. s may be nil.
 func (s *attemptState) hasLateQuery() bool {
-	return s != nil && s.query != nil && s.query.retryCount > 0
+	return s != nil && s.queryQueue != nil && s.queryQueue.inFlight != nil && s.queryQueue.inFlight.retryCount > 0
 }
 
 func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
@@ -136,9 +191,11 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 	if q == nil || a.err != nil || len(reply.GetOutcomes()) != len(q.attempts) {
 		return
 	}
-	delete(a.queries, id)
+	q.queue.lastRoundTrip = a.now - q.sentAt
+	a.queryRoundTrip += (min(q.queue.lastRoundTrip, 2*a.queryRoundTrip+a.config.RetryInterval/4) - a.queryRoundTrip) / 16
+	a.endQuery(q)
 	for index, attempt := range q.attempts {
-		if attempt.query = nil; attempt.isEnded {
+		if attempt.queryQueue = nil; attempt.isEnded {
 			continue
 		}
 		switch outcome := reply.Outcomes[index]; outcome.GetState() {

@@ -85,7 +85,9 @@ func (r *keyRequest) waitForRefresh() bool {
 	for ; len(r.refreshes) > 0; r.refreshes = r.refreshes[1:] {
 		f := r.refreshes[0]
 		if v := f.findAwaited(); v != nil {
-			if r.setBlocker(f.key, v.attempt); r.agent.isStatusUnreachable(v.attempt) {
+			r.setBlocker(f.key, v.attempt)
+			r.hasWaited = r.hasWaited || r.blockingShard != r.agent.config.Shard
+			if r.agent.isStatusUnreachable(v.attempt) {
 				r.agent.countPath(pathStatusUnreachable)
 				r.fail(r.describeWait(message.Failure_BLOCKED))
 			} else if f.watchers = append(f.watchers, &r.task); len(f.watchers) == 1 {

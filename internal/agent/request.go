@@ -32,7 +32,7 @@ type request struct {
 	// blockingKey and blockingShard say what the request last waited for.
 	blockingKey   string
 	blockingShard int
-	// hasWaited reports that the request waited for a conflicting transaction.
+	// hasWaited reports that the request waited for a conflicting transaction, or for another shard.
 	hasWaited    bool
 	isBackground bool
 }
