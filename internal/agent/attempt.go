@@ -34,7 +34,8 @@ type attemptState struct {
 	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
 	// and will commit above it (R2). requiredTs is the value that waiting requests need.
 	undecidedAtTs, requiredTs hlc.Timestamp
-	isAbortRequested          bool
+	// isOverdue reports that a waiter has asked for the outcome, before it may abort the attempt.
+	isOverdue, isAbortRequested bool
 	// queryQueue is set while the attempt is in that queue or in its query in flight, since queriedAt.
 	queryQueue *queryQueue
 	queriedAt  time.Duration
@@ -44,11 +45,13 @@ type attemptState struct {
 type guard struct {
 	key       *keyState
 	attempt   *attemptState
+	request   *prepareRequest
 	footprint *item.Footprint
-	sequence  uint64
 	// maxCommitTs is Infinity until the condition has been evaluated.
 	maxCommitTs hlc.Timestamp
 }
+
+func (g *guard) isEvaluated() bool { return g.maxCommitTs != hlc.Infinity }
 
 type attemptTable struct {
 	attempts    map[record.Attempt]*attemptState
@@ -103,7 +106,7 @@ func (a *Agent) learnExpiry(attempt *attemptState) {
 		a.markChanged(v.key)
 	}
 	for _, g := range attempt.guards {
-		if g.maxCommitTs != hlc.Infinity { // C3
+		if g.isEvaluated() { // C3
 			a.countPath(pathGuardOfExpiredAttempt)
 			a.clock.Observe(g.maxCommitTs)
 		}

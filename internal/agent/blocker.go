@@ -14,12 +14,12 @@ const youngerWaiterTimeouts = 4
 func (r *prepareRequest) joinQueues() {
 	a := r.agent
 	a.lastSequence++
-	r.sequence, r.isQueued = a.lastSequence, true
+	r.sequence, r.lastOvertakerSequence, r.isQueued = a.lastSequence, 0, true
 	for index := range r.keys {
 		key := &r.keys[index]
 		key.key.waiters = append(key.key.waiters, key)
 		if !key.conditionFootprint.IsEmpty() {
-			key.guard = &guard{key: key.key, attempt: r.attempt, footprint: &key.conditionFootprint, sequence: r.sequence, maxCommitTs: hlc.Infinity}
+			key.guard = &guard{key: key.key, attempt: r.attempt, request: r, footprint: &key.conditionFootprint, maxCommitTs: hlc.Infinity}
 			a.addGuard(key.guard)
 		}
 	}
@@ -46,19 +46,31 @@ func (r *prepareRequest) removeGuards() {
 		r.keys[index].guard = nil
 	}
 	if hasGuard {
-		r.agent.removeGuards(r.attempt, func(g *guard) bool { return g.sequence == r.sequence })
+		r.agent.removeGuards(r.attempt, func(g *guard) bool { return g.request == r })
 	}
 }
 
-// waitForBlockers reports whether nothing blocks the Prepare on any of its keys (C3).
+// wakeConditions runs the waiting conditions of k before its other watchers. A false condition holds off
+// no write, so in arrival order the write after it would end the batch.
+func (a *Agent) wakeConditions(k *keyState) {
+	for _, g := range k.guards {
+		if !g.isEvaluated() {
+			a.wakeTask(&g.request.task)
+		}
+	}
+}
+
+// waitForBlockers reports whether nothing blocks the Prepare on any of its keys (C3). Safety needs only
+// the first two searches. The last keeps earlier waiters from starving.
 func (r *prepareRequest) waitForBlockers() bool {
+	return r.waitForBlocker((*prepareKey).findConditionBlocker) && r.waitForBlocker((*prepareKey).findWriteBlocker) &&
+		r.waitForBlocker((*prepareKey).findEarlierWaiter)
+}
+
+func (r *prepareRequest) waitForBlocker(findBlocker func(*prepareKey) (*attemptState, bool)) bool {
 	for index := range r.keys {
 		key := &r.keys[index]
-		blocker, isBlocked := key.findConditionBlocker()
-		if !isBlocked {
-			blocker, isBlocked = key.findWriteBlocker()
-		}
-		if isBlocked {
+		if blocker, isBlocked := findBlocker(key); isBlocked {
 			r.hasWaited = r.hasWaited || len(key.key.guards)+len(key.key.reservations) > 0 // Otherwise the record is full.
 			r.waitForKey(key.key, blocker)
 			r.superviseBlocker(r.attempt.ID, blocker)
@@ -68,8 +80,8 @@ func (r *prepareRequest) waitForBlockers() bool {
 	return true
 }
 
-// findConditionBlocker looks for an undecided or queued write that overlaps the conditions. An
-// expired version blocks with no attempt (G3).
+// findConditionBlocker looks for an undecided write that overlaps the conditions. An expired version
+// blocks with no attempt (G3).
 func (p *prepareKey) findConditionBlocker() (*attemptState, bool) {
 	if p.conditionFootprint.IsEmpty() {
 		return nil, false
@@ -81,26 +93,17 @@ func (p *prepareKey) findConditionBlocker() (*attemptState, bool) {
 			return v.attempt, true
 		}
 	}
-	for _, earlier := range p.key.waiters {
-		if earlier == p {
-			break
-		}
-		if earlier.request.attempt != r.attempt && earlier.write.Footprint.Overlaps(&p.conditionFootprint) {
-			r.agent.countPath(pathConditionWaitedForWaiter)
-			return earlier.request.attempt, true
-		}
-	}
 	return nil, false
 }
 
-// findWriteBlocker looks for an earlier guard that overlaps the write, or a lack of room in the record.
+// findWriteBlocker looks for an evaluated condition that overlaps the write, or a lack of room in the record.
 func (p *prepareKey) findWriteBlocker() (*attemptState, bool) {
 	if p.write.Footprint.IsEmpty() {
 		return nil, false
 	}
 	r, k := p.request, p.key
 	for _, g := range k.guards {
-		if g.sequence < r.sequence && g.attempt != r.attempt && g.footprint.Overlaps(&p.write.Footprint) && r.agent.clock.Read() <= g.maxCommitTs {
+		if g.isEvaluated() && g.attempt != r.attempt && g.footprint.Overlaps(&p.write.Footprint) && r.agent.clock.Read() <= g.maxCommitTs {
 			r.agent.countPath(pathGuardBlockedWrite)
 			return g.attempt, true
 		}
@@ -110,6 +113,41 @@ func (p *prepareKey) findWriteBlocker() (*attemptState, bool) {
 	}
 	r.agent.countPath(pathRecordFull)
 	return k.undecided[0].attempt, true
+}
+
+// findEarlierWaiter looks for a conflicting Prepare that queued before this one, and may not be overtaken.
+func (p *prepareKey) findEarlierWaiter() (*attemptState, bool) {
+	r := p.request
+	for _, g := range p.key.guards {
+		if !g.isEvaluated() && g.footprint.Overlaps(&p.write.Footprint) && !r.tryOvertake(g.request) {
+			r.agent.countPath(pathWriteWaitedForWaiter)
+			return g.attempt, true
+		}
+	}
+	if p.conditionFootprint.IsEmpty() {
+		return nil, false
+	}
+	for _, other := range p.key.waiters {
+		if other.write.Footprint.Overlaps(&p.conditionFootprint) && !r.tryOvertake(other.request) {
+			r.agent.countPath(pathConditionWaitedForWaiter)
+			return other.request.attempt, true
+		}
+	}
+	return nil, false
+}
+
+// tryOvertake reports whether r may execute before other, a waiter that conflicts with it. A waiter is
+// overtaken only by the Prepares that were queued when it was first overtaken. So the conditions and the
+// writes of a field alternate in batches, however they interleave. journal/contended-conditions.md has the measurements.
+func (r *prepareRequest) tryOvertake(other *prepareRequest) bool {
+	if other.attempt == r.attempt || other.sequence > r.sequence {
+		return true
+	}
+	if other.lastOvertakerSequence == 0 {
+		r.agent.countPath(pathWaiterOvertaken)
+		other.lastOvertakerSequence = r.agent.lastSequence
+	}
+	return r.sequence <= other.lastOvertakerSequence
 }
 
 func (p *prepareKey) hasRoom() bool {
@@ -130,11 +168,18 @@ func (r *keyRequest) superviseBlocker(waiterID record.ID, blocker *attemptState)
 		return
 	}
 	timeout := a.getBlockerTimeout()
+	if queryAt := blocker.repliedAt + timeout; queryAt > a.now {
+		a.wakeTaskAt(&r.task, queryAt)
+		return
+	}
 	if blocker.ID.Compare(waiterID) < 0 {
 		timeout *= youngerWaiterTimeouts
 	}
-	abortAt := blocker.repliedAt + scaleTimeout(timeout, blocker.Number)
-	if abortAt > a.now {
+	if abortAt := blocker.repliedAt + scaleTimeout(timeout, blocker.Number); abortAt > a.now {
+		if !blocker.isOverdue { // Its Resolve may be lost, or its Prepare a late duplicate.
+			blocker.isOverdue = true
+			a.requestRefresh(blocker, a.clock.Tick())
+		}
 		a.wakeTaskAt(&r.task, abortAt)
 		return
 	}

@@ -136,6 +136,7 @@ func (a *Agent) processChangedKeys() {
 	for _, k := range a.changedKeys {
 		a.foldVersions(k)
 		a.advanceRefreshes(k)
+		a.wakeConditions(k)
 		a.wakeTasks(&k.watchers)
 		a.updateResidency(k)
 		k.isChanged = false

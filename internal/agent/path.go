@@ -18,6 +18,8 @@ const (
 	pathPrepareRefresh
 	pathConditionWaitedForVersion
 	pathConditionWaitedForWaiter
+	pathWriteWaitedForWaiter
+	pathWaiterOvertaken
 	pathGuardBlockedWrite
 	pathGuardOfExpiredAttempt
 	pathConditionFailed
@@ -92,6 +94,8 @@ var pathNames = [pathCount]string{
 	pathPrepareRefresh:            "C2 Prepare refreshed a version",
 	pathConditionWaitedForVersion: "C3 condition waited for a version",
 	pathConditionWaitedForWaiter:  "C3 condition waited for an earlier waiter",
+	pathWriteWaitedForWaiter:      "C3 write waited for an earlier waiter",
+	pathWaiterOvertaken:           "C3 waiter overtaken",
 	pathGuardBlockedWrite:         "C3 guard blocked a write",
 	pathGuardOfExpiredAttempt:     "C3 guard of an expired attempt",
 	pathConditionFailed:           "C3 condition failed",

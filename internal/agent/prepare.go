@@ -27,7 +27,9 @@ type prepareRequest struct {
 	attempt   *attemptState
 	keys      []prepareKey
 	inlineKey [1]prepareKey
-	sequence  uint64
+	// sequence is the position of the request among the waiters. Those up to lastOvertakerSequence may
+	// execute before it; that is 0 until the first does (C3).
+	sequence, lastOvertakerSequence uint64
 	// otherTurn is the reservation that the request waits or waited for.
 	otherTurn *reservation
 	// isQueued reports that the keys are in their waiters lists.

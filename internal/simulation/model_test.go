@@ -12,7 +12,7 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// The mean latencies of the model. They give the commit latency of a cluster of small machines, about 45 ms.
+// The mean latencies of the model. They give the commit latency of a cluster of small machines, about 40 ms.
 const (
 	modelMessageLatency = 2 * time.Millisecond
 	modelCheckLatency   = 4 * time.Millisecond
@@ -37,6 +37,7 @@ type modelProcess struct {
 	flushAt time.Duration
 	// extraLatency delays every message to the process.
 	extraLatency time.Duration
+	lastArrivals map[agent.Address]time.Duration
 	records      map[string]kv.Result
 	lastVersion  kv.Version
 }
@@ -44,7 +45,7 @@ type modelProcess struct {
 func newLatencyModel(seed uint64, shardCount, writerCount int) *latencyModel {
 	m := &latencyModel{scheduler: newScheduler(seed, nil), countRequest: func(*modelProcess, *message.Message) {}}
 	for index := range shardCount + writerCount {
-		p := &modelProcess{latencyModel: m, address: agent.Address(index), flushAt: never}
+		p := &modelProcess{latencyModel: m, address: agent.Address(index), flushAt: never, lastArrivals: map[agent.Address]time.Duration{}}
 		if index < shardCount {
 			p.agent, p.records = agent.New(agent.NewConfig(index, shardCount, m.random.Uint64()|1, time.Hour), p), map[string]kv.Result{}
 			m.agents = append(m.agents, p)
@@ -70,9 +71,14 @@ func (m *latencyModel) drawExponential(mean time.Duration) time.Duration {
 	return time.Duration(math.Ceil(m.random.ExpFloat64() * float64(mean)))
 }
 
-// scheduleStep runs step and a Flush after a delay, half of whose mean is constant.
-func (p *modelProcess) scheduleStep(meanDelay time.Duration, step func()) {
-	p.schedule(meanDelay/2+p.drawExponential(meanDelay/2), func() {
+// drawModelLatency returns a latency, half of whose mean is constant.
+func (m *latencyModel) drawModelLatency(mean time.Duration) time.Duration {
+	return mean/2 + m.drawExponential(mean/2)
+}
+
+// scheduleStep runs step and a Flush after delay.
+func (p *modelProcess) scheduleStep(delay time.Duration, step func()) {
+	p.schedule(delay, func() {
 		step()
 		p.flushMachine()
 	})
@@ -97,15 +103,15 @@ func (p *modelProcess) flushMachine() {
 	}
 }
 
+// deliverMessage keeps the order of the messages from one sender, as a connection does.
 func (p *modelProcess) deliverMessage(from agent.Address, m *message.Message) {
-	p.schedule(p.extraLatency, func() {
-		p.scheduleStep(modelMessageLatency, func() {
-			if p.agent != nil {
-				p.agent.Receive(from, m)
-			} else {
-				p.writer.Receive(m)
-			}
-		})
+	p.lastArrivals[from] = max(p.lastArrivals[from], p.now+p.extraLatency+p.drawModelLatency(modelMessageLatency))
+	p.scheduleStep(p.lastArrivals[from]-p.now, func() {
+		if p.agent != nil {
+			p.agent.Receive(from, m)
+		} else {
+			p.writer.Receive(m)
+		}
 	})
 }
 
@@ -134,7 +140,7 @@ func (p *modelProcess) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 	} else if batch.HasFinalGet {
 		latency = modelCheckLatency
 	}
-	p.scheduleStep(latency, func() {
+	p.scheduleStep(p.drawModelLatency(latency), func() {
 		results := make([]kv.Result, len(batch.Operations))
 		for index, operation := range batch.Operations {
 			results[index] = p.executeOperation(operation)

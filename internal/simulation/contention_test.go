@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/workload"
+)
+
+// The durations in this file are simulated, so they do not depend on the machine.
+
+// TestContendedFieldDoesNotSaturate offers the traffic of one contractor's field in boards.
+func TestContendedFieldDoesNotSaturate(t *testing.T) {
+	t.Parallel()
+	for _, boardsRate := range []float64{70_000, 300_000} {
+		const writeShare, conditionShare = 0.007 / 3 / 4, 0.001 / 4
+		m := newLatencyModel(1, 30, 8)
+		load := m.offerLoad(boardsRate*(writeShare+conditionShare), 10*time.Second, func() *workload.Transaction {
+			commit := &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{{Operation: workload.Put, Key: fmt.Sprint("card", m.random.Uint64())}}}
+			if m.drawChance(conditionShare / (writeShare + conditionShare)) {
+				commit.Conditions = []workload.Condition{{Key: "access", Field: "contractor"}}
+				return commit
+			}
+			operation := choose(m.scheduler, workload.SetField, workload.DeleteField)
+			commit.Writes = append(commit.Writes, workload.Write{Operation: operation, Key: "access", Field: "contractor"})
+			return commit
+		})
+		p99 := getPercentile(load.commitLatencies, 99)
+		t.Logf("boards at %.0f/s: %d commits, p50 %v, p99 %v, %d failures, %d requests timed out, %d blockers aborted",
+			boardsRate, len(load.commitLatencies), getPercentile(load.commitLatencies, 50), p99, load.failureCount,
+			m.countAgentPath("progress: request timed out"), m.countAgentPath("G1 blocker timed out"))
+		assert.Zero(t, load.failureCount, "boards at %.0f/s", boardsRate)
+		assert.Less(t, p99, 250*time.Millisecond, "boards at %.0f/s", boardsRate)
+	}
+}
+
+// TestStatusQueriesDoNotGrowWithBacklog has the status keys of all commits on one slow shard.
+func TestStatusQueriesDoNotGrowWithBacklog(t *testing.T) {
+	t.Parallel()
+	const shardCount, duration, extraLatency = 8, 10 * time.Second, 300 * time.Millisecond
+	for _, rate := range []float64{100, 1000} {
+		m := newLatencyModel(1, shardCount, 4)
+		slowShard, queryCount := record.GetKeyShard("home", shardCount), 0
+		m.agents[slowShard].extraLatency = extraLatency
+		m.countRequest = func(sender *modelProcess, request *message.Message) {
+			if sender.agent != nil && int(request.Shard) == slowShard {
+				queryCount++
+			}
+		}
+		load := m.offerLoad(rate, duration, func() *workload.Transaction {
+			card := fmt.Sprint("card", m.random.IntN(1000))
+			if m.drawChance(0.5) {
+				return &workload.Transaction{Kind: workload.Read, Reads: []workload.Selector{{Key: card}}}
+			}
+			home := workload.Write{Operation: workload.SetField, Key: "home", Field: card}
+			return &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{home, {Operation: workload.Put, Key: card}}}
+		})
+		t.Logf("%.0f/s: %d queries, commit p50 %v, read p99 %v, %d failures",
+			rate, queryCount, getPercentile(load.commitLatencies, 50), getPercentile(load.readLatencies, 99), load.failureCount)
+		assert.Less(t, queryCount, 3*shardCount*int(duration/extraLatency)/2, "%.0f/s", rate)
+	}
+}
