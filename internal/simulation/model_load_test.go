@@ -27,8 +27,8 @@ var (
 // modelLoad holds the results of the transactions that one call of offerLoad started.
 type modelLoad struct {
 	*latencyModel
-	commitLatencies, readLatencies  []time.Duration
-	oneRoundReadCount, failureCount int
+	commitLatencies, readLatencies                []time.Duration
+	runningCount, oneRoundReadCount, failureCount int
 }
 
 // offerLoad runs the transactions of generate at rate for duration, and waits for their results. It skips nil.
@@ -38,7 +38,9 @@ func (m *latencyModel) offerLoad(rate float64, duration time.Duration, generate 
 		m.runUntil(m.now + m.drawExponential(time.Duration(float64(time.Second)/rate)))
 		load.startTransaction(&writer.Session{}, generate())
 	}
-	m.runUntil(end + 3*modelCallTimeout)
+	for load.runningCount > 0 {
+		m.runUntil(m.now + 100*time.Millisecond)
+	}
 	return load
 }
 
@@ -98,9 +100,13 @@ func (l *modelLoad) runOperation(operation writer.Operation, constructionErr err
 		panic(constructionErr)
 	}
 	host, startTime := choose(l.scheduler, l.writers...), l.now
+	l.runningCount++
 	host.writer.Start(operation, writer.Call{Deadline: l.now + modelCallTimeout, Done: func() {
 		*latencies = append(*latencies, l.now-startTime)
-		l.schedule(0, done)
+		l.schedule(0, func() {
+			l.runningCount--
+			done()
+		})
 	}})
 	host.flushMachine()
 }
@@ -127,7 +133,7 @@ func newBoardsGenerator(t testing.TB, shardCount int) *workload.Generator {
 func BenchmarkBoardsModel(b *testing.B) {
 	for b.Loop() {
 		m := newLatencyModel(1, *modelShardsFlag, 70)
-		kindCounts, shardCounts := map[string]float64{}, make([]float64, len(m.agents))
+		kindCounts, shardCounts := map[string]float64{}, make([]float64, len(m.agents)) // A shard's count includes its own queries.
 		m.countRequest = func(sender *modelProcess, request *message.Message) {
 			body := request.ProtoReflect()
 			kindCounts[strings.ToLower(string(body.WhichOneof(body.Descriptor().Oneofs().Get(0)).Name()))]++
@@ -139,7 +145,9 @@ func BenchmarkBoardsModel(b *testing.B) {
 		for kind, count := range kindCounts {
 			b.ReportMetric(count/float64(len(load.readLatencies)+len(load.commitLatencies)), kind+"/transaction")
 		}
+		slices.Sort(shardCounts)
 		b.ReportMetric(slices.Max(shardCounts)/modelDurationFlag.Seconds(), "busiest-shard-requests/s")
+		b.ReportMetric(shardCounts[len(shardCounts)/2]/modelDurationFlag.Seconds(), "median-shard-requests/s")
 		b.ReportMetric(float64(load.oneRoundReadCount)/float64(len(load.readLatencies)), "one-round-reads")
 		b.ReportMetric(float64(load.failureCount), "failures")
 		for name, latencies := range map[string][]time.Duration{"commit": load.commitLatencies, "read": load.readLatencies} {
