@@ -56,7 +56,7 @@ linters:
           files:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
-            - "**/internal/{commitfault,credentials,hlc,message,placement,record,router,token,topology,transport,wait,writer,writerhost}/*"
+            - "**/internal/{atomicfile,commitfault,credentials,hlc,message,placement,record,router,token,topology,transport,wait,writer,writerhost}/*"
             - "**/internal/topology/topologypb/*"
             - "!$test"
           list-mode: strict
@@ -72,6 +72,7 @@ linters:
             - go.yaml.in/yaml
             - golang.org/x/sys
             - google.golang.org/protobuf
+            - jubilee.example/jubilee/internal/atomicfile$
             - jubilee.example/jubilee/internal/commitfault$
             - jubilee.example/jubilee/internal/credentials$
             - jubilee.example/jubilee/internal/hlc$

@@ -45,6 +45,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [storage-heap.md](storage-heap.md) | Garbage collection and huge pages on a storage node |
 | [data-beyond-cache.md](data-beyond-cache.md) | Data ten times the caches: point reads, compaction and value separation |
 | [storage-recovery.md](storage-recovery.md) | How a replica with an empty, old or corrupt disk rejoins safely |
+| [bootstrap.md](bootstrap.md) | Why empty disks start a shard only once |
 | [storage-membership.md](storage-membership.md) | Moving replicas: configurations, ghost groups and dead voters |
 | [storage-disk-failures.md](storage-disk-failures.md) | Disk errors with Pebble inside the process |
 | [failover-under-load.md](failover-under-load.md) | The loss and return of a storage node under load |

@@ -81,7 +81,7 @@ the checker found no violation. This is one run. The worst second had a commit p
 ## Open
 
 - Empty disks cannot distinguish a new cluster from a forgotten one. The comparison with seeds and neighbors narrows that, and a file with only seeds closes it. A delay at
-  every first start would have made a guarantee depend on a clock. An explicit bootstrap command would close it too, but would break the documented start.
+  every first start would have made a guarantee depend on a clock. An explicit bootstrap command would close it too, but would break the documented start. [bootstrap.md](bootstrap.md) has the later fix.
 - With a load average of 560 on 32 cores, one commit in the rolling restart test took 16 s. With servers built with `-race`, on the same machine, six of the
   process tests failed (no data race and no violation was reported), five of them on timeouts. The probable cause is contention, not membership: with no change at all, that build
   has a commit p99 of 10.5 s at 300 transactions/s on the tests' 500 keys, against 82 ms for the plain build.

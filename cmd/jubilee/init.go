@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"jubilee.example/jubilee/internal/bootstrap"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -49,6 +50,11 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	credentialsDirectory := filepath.Join(c.OutputDir, config.CredentialsDirectory)
+	if c.ClusterID != "" && config.Store == nil {
+		if err := bootstrap.WriteMarker(credentialsDirectory); err != nil {
+			return err
+		}
+	}
 	result := map[string]string{"config": configPath, "cluster_id": config.ClusterID, "credentials_directory": credentialsDirectory}
 
 	var text strings.Builder

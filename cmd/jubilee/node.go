@@ -36,13 +36,14 @@ type nodeCommands struct {
 	Configure     nodeConfigureCommand     `cmd:"" help:"Change when dead nodes are rebuilt, and how many replicas move at a time."`
 	WaitBalanced  nodeWaitBalancedCommand  `cmd:"" help:"Wait until no replica has to move and every active node is in service."`
 	WaitStoppable nodeWaitStoppableCommand `cmd:"" help:"Wait until the nodes can stop together with no loss of service."`
+	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start the shards of which no replica has data as empty ones. Their former keys are then absent."`
 	PrintConfig   nodePrintConfigCommand   `cmd:"" help:"Print a cluster.yaml with a few current seeds instead of storage_nodes."`
 }
 
 // changeFlags and waitFlags differ in their default timeout.
 type changeFlags struct {
 	configFlag
-	Timeout time.Duration `default:"30s" help:"Longest time to wait for the placement controller."`
+	Timeout time.Duration `default:"30s" help:"Longest time to wait for the cluster."`
 }
 
 type waitFlags struct {
@@ -244,6 +245,18 @@ func (c *nodeWaitStoppableCommand) Run(ctx context.Context, env *environment) er
 			return fmt.Errorf("wait until nodes %v can stop: %w", c.IDs, err)
 		}
 		return env.printResult(map[string]any{"node_ids": c.IDs}, fmt.Sprintf("nodes %v can stop", c.IDs))
+	})
+}
+
+type nodeBootstrapCommand struct{ changeFlags }
+
+func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error {
+	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+		shards, err := client.Bootstrap(ctx)
+		if err != nil {
+			return fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
+		}
+		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were started empty, and all shards serve", len(shards)))
 	})
 }
 

@@ -32,6 +32,7 @@ type Request struct {
 	//	*Request_SetFaults
 	//	*Request_GetProfile
 	//	*Request_ChangeMembership
+	//	*Request_Bootstrap
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// The version of the administrator's placement table.
 	PlacementVersion uint64 `protobuf:"varint,21,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
@@ -112,6 +113,15 @@ func (x *Request) GetChangeMembership() *topologypb.Change {
 	return nil
 }
 
+func (x *Request) GetBootstrap() *BootstrapOptions {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Bootstrap); ok {
+			return x.Bootstrap
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
@@ -140,6 +150,10 @@ type Request_ChangeMembership struct {
 	ChangeMembership *topologypb.Change `protobuf:"bytes,20,opt,name=change_membership,json=changeMembership,proto3,oneof"`
 }
 
+type Request_Bootstrap struct {
+	Bootstrap *BootstrapOptions `protobuf:"bytes,22,opt,name=bootstrap,proto3,oneof"`
+}
+
 func (*Request_GetStatus) isRequest_Body() {}
 
 func (*Request_SetFaults) isRequest_Body() {}
@@ -147,6 +161,8 @@ func (*Request_SetFaults) isRequest_Body() {}
 func (*Request_GetProfile) isRequest_Body() {}
 
 func (*Request_ChangeMembership) isRequest_Body() {}
+
+func (*Request_Bootstrap) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -228,6 +244,43 @@ func (x *Reply) GetIsRetryable() bool {
 	return false
 }
 
+// BootstrapOptions lets the node start its shards of which no replica has data.
+type BootstrapOptions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapOptions) Reset() {
+	*x = BootstrapOptions{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapOptions) ProtoMessage() {}
+
+func (x *BootstrapOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapOptions.ProtoReflect.Descriptor instead.
+func (*BootstrapOptions) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
 type StatusOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Scans the status records of every shard that the node serves, which is costly.
@@ -242,7 +295,7 @@ type StatusOptions struct {
 
 func (x *StatusOptions) Reset() {
 	*x = StatusOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +307,7 @@ func (x *StatusOptions) String() string {
 func (*StatusOptions) ProtoMessage() {}
 
 func (x *StatusOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +320,7 @@ func (x *StatusOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusOptions.ProtoReflect.Descriptor instead.
 func (*StatusOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatusOptions) GetCountStatusRecords() bool {
@@ -317,7 +370,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +382,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +395,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Faults) GetDropProbability() float64 {
@@ -434,7 +487,7 @@ type ProfileOptions struct {
 
 func (x *ProfileOptions) Reset() {
 	*x = ProfileOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +499,7 @@ func (x *ProfileOptions) String() string {
 func (*ProfileOptions) ProtoMessage() {}
 
 func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +512,7 @@ func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileOptions.ProtoReflect.Descriptor instead.
 func (*ProfileOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProfileOptions) GetKind() string {
@@ -491,7 +544,9 @@ type NodeStatus struct {
 	// The disk failure that keeps a storage node out of service, if any.
 	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Why the outside store of an agent node does not serve one of its shards, if it does not.
-	StoreError             string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	StoreError string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	// Why a shard of which no replica has data does not start, if there is one.
+	BootstrapError         string `protobuf:"bytes,50,opt,name=bootstrap_error,json=bootstrapError,proto3" json:"bootstrap_error,omitempty"`
 	LogBytes               uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	EngineBytes            uint64 `protobuf:"varint,10,opt,name=engine_bytes,json=engineBytes,proto3" json:"engine_bytes,omitempty"`
 	DiskFailureCount       uint64 `protobuf:"varint,11,opt,name=disk_failure_count,json=diskFailureCount,proto3" json:"disk_failure_count,omitempty"`
@@ -513,7 +568,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +580,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +593,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetProcessId() uint32 {
@@ -600,6 +655,13 @@ func (x *NodeStatus) GetDiskError() string {
 func (x *NodeStatus) GetStoreError() string {
 	if x != nil {
 		return x.StoreError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetBootstrapError() string {
+	if x != nil {
+		return x.BootstrapError
 	}
 	return ""
 }
@@ -710,7 +772,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +784,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +797,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CertificateStatus) GetIssuer() string {
@@ -772,7 +834,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +846,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +859,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyStatus) GetBlockers() []*KeyBlocker {
@@ -845,7 +907,7 @@ type KeyBlocker struct {
 
 func (x *KeyBlocker) Reset() {
 	*x = KeyBlocker{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +919,7 @@ func (x *KeyBlocker) String() string {
 func (*KeyBlocker) ProtoMessage() {}
 
 func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +932,7 @@ func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
 func (*KeyBlocker) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyBlocker) GetTransactionId() string {
@@ -918,7 +980,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +992,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1005,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -973,13 +1035,15 @@ type ReplicaStatus struct {
 	LaggingNodes []uint32 `protobuf:"varint,20,rep,packed,name=lagging_nodes,json=laggingNodes,proto3" json:"lagging_nodes,omitempty"`
 	// On the leader: the acknowledged bytes of the snapshots that it is sending.
 	SnapshotBytes uint64 `protobuf:"varint,21,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No replica of the shard has data, and the node has no permit to start it empty.
+	IsAwaitingBootstrap bool `protobuf:"varint,22,opt,name=is_awaiting_bootstrap,json=isAwaitingBootstrap,proto3" json:"is_awaiting_bootstrap,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1055,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1068,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1084,6 +1148,13 @@ func (x *ReplicaStatus) GetSnapshotBytes() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetIsAwaitingBootstrap() bool {
+	if x != nil {
+		return x.IsAwaitingBootstrap
+	}
+	return false
+}
+
 type AgentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1113,7 +1184,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1196,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1209,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -1263,7 +1334,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1346,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1359,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1309,7 +1380,7 @@ var File_jubilee_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xcc\x02\n" +
+	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\x90\x03\n" +
 	"\aRequest\x12@\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1f.jubilee.admin.v1.StatusOptionsH\x00R\tgetStatus\x129\n" +
@@ -1317,7 +1388,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"set_faults\x18\x02 \x01(\v2\x18.jubilee.admin.v1.FaultsH\x00R\tsetFaults\x12C\n" +
 	"\vget_profile\x18\x03 \x01(\v2 .jubilee.admin.v1.ProfileOptionsH\x00R\n" +
 	"getProfile\x12J\n" +
-	"\x11change_membership\x18\x14 \x01(\v2\x1b.jubilee.topology.v1.ChangeH\x00R\x10changeMembership\x12+\n" +
+	"\x11change_membership\x18\x14 \x01(\v2\x1b.jubilee.topology.v1.ChangeH\x00R\x10changeMembership\x12B\n" +
+	"\tbootstrap\x18\x16 \x01(\v2\".jubilee.admin.v1.BootstrapOptionsH\x00R\tbootstrap\x12+\n" +
 	"\x11placement_version\x18\x15 \x01(\x04R\x10placementVersionB\x06\n" +
 	"\x04body\"\xb9\x01\n" +
 	"\x05Reply\x12\x14\n" +
@@ -1325,7 +1397,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
-	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x83\x01\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x12\n" +
+	"\x10BootstrapOptions\"\x83\x01\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
 	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\x12\x10\n" +
@@ -1347,7 +1420,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xd8\a\n" +
+	"durationMs\"\x81\b\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1362,7 +1435,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\b \x01(\tR\tdiskError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
-	"storeError\x12\x1b\n" +
+	"storeError\x12'\n" +
+	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12!\n" +
 	"\fengine_bytes\x18\n" +
 	" \x01(\x04R\vengineBytes\x12,\n" +
@@ -1401,7 +1475,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xee\x02\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xa2\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1415,7 +1489,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"waitingFor\x123\n" +
 	"\x05agent\x18\t \x01(\v2\x1d.jubilee.admin.v1.AgentStatusR\x05agent\x12#\n" +
 	"\rlagging_nodes\x18\x14 \x03(\rR\flaggingNodes\x12%\n" +
-	"\x0esnapshot_bytes\x18\x15 \x01(\x04R\rsnapshotBytes\"\x91\x06\n" +
+	"\x0esnapshot_bytes\x18\x15 \x01(\x04R\rsnapshotBytes\x122\n" +
+	"\x15is_awaiting_bootstrap\x18\x16 \x01(\bR\x13isAwaitingBootstrap\"\x91\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1460,45 +1535,47 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),           // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),             // 1: jubilee.admin.v1.Reply
-	(*StatusOptions)(nil),     // 2: jubilee.admin.v1.StatusOptions
-	(*Faults)(nil),            // 3: jubilee.admin.v1.Faults
-	(*ProfileOptions)(nil),    // 4: jubilee.admin.v1.ProfileOptions
-	(*NodeStatus)(nil),        // 5: jubilee.admin.v1.NodeStatus
-	(*CertificateStatus)(nil), // 6: jubilee.admin.v1.CertificateStatus
-	(*KeyStatus)(nil),         // 7: jubilee.admin.v1.KeyStatus
-	(*KeyBlocker)(nil),        // 8: jubilee.admin.v1.KeyBlocker
-	(*ControllerStatus)(nil),  // 9: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),     // 10: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),       // 11: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),            // 12: jubilee.admin.v1.HotKey
-	nil,                       // 13: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                       // 14: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil), // 15: jubilee.topology.v1.Change
+	(*BootstrapOptions)(nil),  // 2: jubilee.admin.v1.BootstrapOptions
+	(*StatusOptions)(nil),     // 3: jubilee.admin.v1.StatusOptions
+	(*Faults)(nil),            // 4: jubilee.admin.v1.Faults
+	(*ProfileOptions)(nil),    // 5: jubilee.admin.v1.ProfileOptions
+	(*NodeStatus)(nil),        // 6: jubilee.admin.v1.NodeStatus
+	(*CertificateStatus)(nil), // 7: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),         // 8: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),        // 9: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),  // 10: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),     // 11: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),       // 12: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),            // 13: jubilee.admin.v1.HotKey
+	nil,                       // 14: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                       // 15: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil), // 16: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
-	2,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
-	3,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
-	4,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
-	15, // 3: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
-	5,  // 4: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	10, // 5: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	9,  // 6: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	6,  // 7: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	7,  // 8: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	13, // 9: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	8,  // 10: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	11, // 11: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	12, // 12: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	14, // 13: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
+	4,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
+	5,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
+	16, // 3: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	2,  // 4: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
+	6,  // 5: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
+	11, // 6: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	10, // 7: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	7,  // 8: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	8,  // 9: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	14, // 10: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	9,  // 11: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	12, // 12: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	13, // 13: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	15, // 14: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -1511,15 +1588,16 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_SetFaults)(nil),
 		(*Request_GetProfile)(nil),
 		(*Request_ChangeMembership)(nil),
+		(*Request_Bootstrap)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

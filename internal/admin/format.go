@@ -103,6 +103,9 @@ func describeState(status *NodeStatus) string {
 	if status.StoreError != "" {
 		return "store error: " + status.StoreError
 	}
+	if status.BootstrapError != "" {
+		return status.BootstrapError
+	}
 	for _, replica := range status.Replicas {
 		switch {
 		case len(replica.WaitingFor) > 0:

@@ -32,6 +32,7 @@ type Node interface {
 type Member interface {
 	GetPlacement() *topology.Placement
 	ChangeMembership(ctx context.Context, change *topologypb.Change) error
+	Bootstrap() error
 }
 
 // Server answers the requests on transport.ChannelAdmin, which the transport accepts only from
@@ -89,6 +90,11 @@ func (s *Server) executeRequest(ctx context.Context, request *Request) (reply *R
 		err = errors.New("the node does not support membership changes")
 		if member, isMember := s.node.(Member); isMember {
 			err = member.ChangeMembership(ctx, body.ChangeMembership)
+		}
+	case *Request_Bootstrap:
+		err = errors.New("the node does not support a bootstrap")
+		if member, isMember := s.node.(Member); isMember {
+			err = member.Bootstrap()
 		}
 	default:
 		err = errors.New("admin request has no known body")

@@ -64,6 +64,11 @@ func (c *Cluster) getStatus(ctx context.Context) *admin.ClusterStatus {
 
 func (c *Cluster) checkStorageNodes(ctx context.Context) error {
 	status := c.getStatus(ctx)
+	for _, node := range status.Nodes {
+		if reason := node.Status.GetBootstrapError(); reason != "" {
+			return fmt.Errorf("storage node %d: %s", node.ID, reason)
+		}
+	}
 	if status.ServingShardCount < c.Config.ShardCount {
 		return fmt.Errorf("%d of %d shards serve, and %d of %d storage nodes answer",
 			status.ServingShardCount, c.Config.ShardCount, status.ReachableNodeCount, len(c.StorageNodes))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/bootstrap"
 	"jubilee.example/jubilee/internal/placement"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/topology"
@@ -28,6 +29,8 @@ const (
 type membership struct {
 	follower   *placement.Follower
 	controller *placement.Controller
+	// bootstrap is nil in an agent node.
+	bootstrap *bootstrap.Participant
 	// unsaved holds the newest table that is not in the data directory.
 	unsaved chan *topology.Placement
 
@@ -50,6 +53,9 @@ func (n *Node) initializeMembership(current *topology.Placement) {
 	m.controller = placement.NewController(placement.ControllerConfig{
 		NodeID: n.config.NodeID, Store: &n.store, Follower: m.follower, Network: n.transport, AnswerProbe: n.answerProbe, Logger: n.config.Logger,
 	})
+	if n.config.External.Store == nil {
+		m.bootstrap = n.newBootstrapParticipant()
+	}
 }
 
 // startMembership does nothing in an agent node, whose cluster has a fixed membership.
@@ -59,6 +65,7 @@ func (n *Node) startMembership(ctx context.Context) {
 	}
 	n.membership.follower.Start()
 	n.workers.Go(func() { n.membership.controller.Run(ctx) })
+	n.workers.Go(func() { n.membership.bootstrap.Run(ctx) })
 	n.workers.Go(func() { n.compareVersions(ctx) })
 	n.workers.Go(func() { n.savePlacements(ctx) })
 }
@@ -175,6 +182,8 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 	m, peer := &n.membership, connection.GetPeer().NodeID
 	switch received := m.follower.Receive(connection, payload); {
 	case received == nil || n.store.Load() == nil:
+	case received.Bootstrap != nil:
+		m.bootstrap.Receive(peer, received.Bootstrap)
 	case received.RequestsReport:
 		connection.Send(transport.ChannelPlacement, n.answerProbe(received), nil)
 	case received.Report != nil:
@@ -208,6 +217,11 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 
 func (n *Node) addMembershipStatus(status *admin.NodeStatus) {
 	status.PlacementVersion = n.GetPlacement().GetVersion()
+	if participant := n.membership.bootstrap; participant != nil {
+		if err := participant.GetError(); err != nil {
+			status.BootstrapError = err.Error()
+		}
+	}
 	if controller := n.membership.controller.GetStatus(); controller != nil {
 		status.Controller = &admin.ControllerStatus{PendingWork: controller.PendingWork}
 		if controller.Version != status.PlacementVersion && controller.PendingWork == "" {

@@ -198,6 +198,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		Replicas:              replicas,
 		Placement:             new(convertPlacement(placement)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.isCurrent.Load() },
+		MayStartEmpty:         n.membership.bootstrap.HasPermit,
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
 		Network:               raftNetwork{n.transport},
 		KeyCacheBytes:         GetCacheSizes(n.config.CacheBytes).KeyBytes,

@@ -57,7 +57,7 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 		replica := &admin.ReplicaStatus{
 			Shard: uint32(shard.Shard), Role: string(shard.Role), Leader: uint32(shard.Leader),
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
-			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor),
+			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
 		}
 		for _, progress := range shard.Progress {
 			if replica.SnapshotBytes += uint64(progress.SnapshotBytes); !progress.IsCurrent {

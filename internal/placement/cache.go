@@ -1,10 +1,10 @@
 package placement
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 
+	"jubilee.example/jubilee/internal/atomicfile"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -20,16 +20,7 @@ func ReadCache(dataDirectory string) (*topology.Placement, error) {
 	return topology.DecodePlacement(encoded)
 }
 
-// WriteCache atomically replaces the table in dataDirectory. A crash may bring back the previous one.
+// WriteCache replaces the table in dataDirectory.
 func WriteCache(dataDirectory string, table *topology.Placement) error {
-	path := filepath.Join(dataDirectory, CacheFileName)
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(table.Encode())
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.Write(filepath.Join(dataDirectory, CacheFileName), table.Encode())
 }

@@ -45,6 +45,10 @@ type Config struct {
 	// the node has been given a table that was current at some time after Open, or the cluster is new.
 	// Nil means true, which is safe if shards never move. It must not block.
 	IsPlacementCurrent func(shard int) bool
+	// MayStartEmpty is consulted when no voter of a shard has any data. That is so in a new cluster, and
+	// after the loss of all their disks. The replica waits until it returns true, or until another one has
+	// data. Nil means true. It must not block.
+	MayStartEmpty func() bool
 	// Network may be nil if every hosted shard has one replica.
 	Network Network
 	// OnLeaderChange, if set, reports the leader of a hosted shard (zero if unknown). isReadyLeader
@@ -107,6 +111,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.IsPlacementCurrent == nil {
 		c.IsPlacementCurrent = func(int) bool { return true }
+	}
+	if c.MayStartEmpty == nil {
+		c.MayStartEmpty = func() bool { return true }
 	}
 	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)

@@ -35,6 +35,8 @@ type recovery struct {
 	// hasIncompletePeer means that the floor was set without the data of some peer.
 	hasIncompletePeer bool
 	isBlockLogged     bool
+	// isAwaitingBootstrap means that the latest reports show no data, and that Config.MayStartEmpty is false.
+	isAwaitingBootstrap bool
 	// consultedNodes lists the non-members that have reported to know no later configuration.
 	consultedNodes []NodeID
 }
@@ -185,6 +187,7 @@ func (r *replica) mayHaveMovedAway() bool {
 // A later set replaces an earlier one, whose floor may be an entry that a peer had not yet synced and
 // lost in a crash.
 func (r *replica) evaluateReports() {
+	r.recovery.isAwaitingBootstrap = false
 	if len(r.listMissingReports()) > 0 || r.mayHaveMovedAway() {
 		return
 	}
@@ -202,9 +205,14 @@ func (r *replica) evaluateReports() {
 		isAnyDamaged = isAnyDamaged || peer.report.GetIsDamaged()
 		hasIncompletePeer = hasIncompletePeer || peer.report.GetIsDamaged() || last.Index == 0
 	}
-	if isAnyDamaged && floor.Index == 0 && r.log.last.Index == 0 {
-		r.blockEmptyRestart()
-		return
+	if floor.Index == 0 && r.log.last.Index == 0 {
+		if isAnyDamaged {
+			r.blockEmptyRestart()
+			return
+		}
+		if r.recovery.isAwaitingBootstrap = !r.incarnation.config.MayStartEmpty(); r.recovery.isAwaitingBootstrap {
+			return
+		}
 	}
 	if err := r.markExcusedPeers(); err != nil {
 		r.incarnation.stop(err)
@@ -228,7 +236,7 @@ func (r *replica) evaluateReports() {
 func (r *replica) blockEmptyRestart() {
 	if !r.recovery.isBlockLogged {
 		r.recovery.isBlockLogged = true
-		r.incarnation.config.Logger.Error("no replica has intact data; restore a data directory, or delete the damaged-* directories to start empty", "shard_id", r.shard)
+		r.incarnation.config.Logger.Error("no replica has intact data; restore a data directory, or delete the damaged-* directories and bootstrap the shard to start it empty", "shard_id", r.shard)
 	}
 }
 

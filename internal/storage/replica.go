@@ -328,7 +328,7 @@ func (r *replica) publishStatus() {
 	case r.leadership != nil:
 		status.Role, status.Progress = RoleLeader, r.leadership.progress
 	case !r.recovery.isCaughtUp:
-		status.Role, status.WaitingFor = RoleRecovering, r.listMissingReports()
+		status.Role, status.WaitingFor, status.IsAwaitingBootstrap = RoleRecovering, r.listMissingReports(), r.recovery.isAwaitingBootstrap
 		if !r.isVoter {
 			status.Role = RoleLearner
 		}

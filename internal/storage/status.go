@@ -39,6 +39,8 @@ type ShardStatus struct {
 	FirstIndex uint64
 	// WaitingFor lists the nodes whose answer a recovering replica lacks.
 	WaitingFor []NodeID
+	// IsAwaitingBootstrap means that no voter has data, and that the replica waits for Config.MayStartEmpty.
+	IsAwaitingBootstrap bool
 	// Configuration is the latest committed membership that this node knows.
 	Configuration Configuration
 	// Progress describes the other replicas. It is nil unless this replica is the leader.

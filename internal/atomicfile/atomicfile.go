@@ -1,0 +1,33 @@
+// Package atomicfile replaces small files atomically and durably.
+package atomicfile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Write replaces the file at path, with mode 0600. Writers of one path may run concurrently only if
+// content is empty.
+func Write(path string, content []byte) error {
+	temporaryPath := path
+	if len(content) > 0 { // An empty file has no partial state.
+		temporaryPath += ".tmp"
+	}
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
