@@ -6,6 +6,7 @@ import (
 
 	"jubilee.example/jubilee/internal/agent"
 	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/relay"
 	"jubilee.example/jubilee/internal/router"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/topology"
@@ -33,6 +34,7 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 		}
 		batch.Flush()
 	})
+	n.relays.Receive(connection, frames, relayHandler{n})
 	for _, frame := range frames {
 		switch frame.Channel {
 		case transport.ChannelRaft:
@@ -55,7 +57,7 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 	}
 }
 
-// outbox implements agenthost.Outbox. An agent.Address is the ID of a connection.
+// outbox implements agenthost.Outbox. An agent.Address is the ID of a connection, or the return address of a relayed request.
 type outbox struct {
 	node  *Node
 	batch transport.Batch
@@ -66,7 +68,9 @@ func (o *outbox) SendRequest(request *message.Message, isRetry bool) {
 }
 
 func (o *outbox) SendReply(to agent.Address, reply *message.Message) {
-	if connection := o.node.transport.GetConnection(uint64(to)); connection != nil && !o.node.encoder.offerReply(connection, reply) {
+	if relay.IsReturnAddress(uint64(to)) {
+		o.node.relays.SendReply(uint64(to), reply, &o.batch)
+	} else if connection := o.node.transport.GetConnection(uint64(to)); connection != nil && !o.node.encoder.offerReply(connection, reply) {
 		connection.Send(transport.ChannelProtocol, reply, &o.batch)
 	}
 }

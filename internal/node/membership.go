@@ -90,6 +90,7 @@ func (n *Node) ChangeMembership(ctx context.Context, change *topologypb.Change) 
 
 // applyPlacement passes a new table to every component.
 func (n *Node) applyPlacement(next *topology.Placement) {
+	n.relays.SetPlacement(next)
 	n.routes.SetPlacement(next)
 	members := listMembers(next, n.config.NodeID)
 	n.gossiper.SetNodes(members)

@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/internal/clustertime"
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/gossip"
+	"jubilee.example/jubilee/internal/relay"
 	"jubilee.example/jubilee/internal/router"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/topology"
@@ -62,6 +63,7 @@ type Node struct {
 	startTime time.Time
 
 	transport   *transport.Transport
+	relays      *relay.Server
 	routes      *router.Table
 	store       lateBoundStore
 	agents      *agenthost.Host
@@ -166,7 +168,8 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
 		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, Logger: config.Logger,
 	})
-	n.routes = router.NewTable(placement, n.transport)
+	n.relays = relay.NewServer(relay.Config{Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
+	n.routes = router.NewTable(placement, n.relays)
 	n.agents = agenthost.New(agenthost.Config{
 		Store:              n.getAgentStore(),
 		ShardCount:         cluster.ShardCount,

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"jubilee.example/jubilee/internal/credentials"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/placement"
+	"jubilee.example/jubilee/internal/relay"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
 )
@@ -21,6 +23,7 @@ const seedTimeout = 3 * time.Second
 type Client struct {
 	transport *transport.Transport
 	coalescer *transport.Coalescer
+	relays    *relay.Sender
 	table     *Table
 	follower  *placement.Follower
 	receiver  Receiver
@@ -57,7 +60,8 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 		Logger:            logger,
 	})
 	client.coalescer = transport.NewCoalescer(client.transport)
-	client.table = NewTable(initial, client.transport)
+	client.relays = relay.NewSender(relay.Config{Transport: client.transport, Placement: initial})
+	client.table = NewTable(initial, client.relays)
 	client.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, Logger: logger,
 	})
@@ -80,7 +84,10 @@ func (c *Client) Send(request *message.Message, isRetry bool) bool {
 }
 
 // Flush implements Router.
-func (c *Client) Flush(requestCount, callCount int) { c.coalescer.Submit(requestCount, callCount) }
+func (c *Client) Flush(requestCount, callCount int) {
+	c.coalescer.Submit(requestCount, callCount)
+	c.relays.AdaptToLoad(c.coalescer.GetLoad())
+}
 
 // Close implements Router.
 func (c *Client) Close() error {
@@ -106,6 +113,17 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 		c.table.Observe(connection.GetPeer().NodeID, replies)
 		c.receiver.ReceiveReplies(replies)
 	})
+	var relayed []*message.Message
+	c.relays.ReceiveReplies(connection, frames, func(from topology.NodeID, reply *message.Message) {
+		relayed = append(slices.Grow(relayed, len(frames)-len(relayed)), reply)
+		c.table.Observe(from, relayed[len(relayed)-1:])
+		if reply.GetFailure().GetReason() == message.Failure_NOT_OWNER {
+			c.follower.RequestRefresh() // Only a direct refusal comes with the version of the node's table.
+		}
+	})
+	if len(relayed) > 0 {
+		c.receiver.ReceiveReplies(relayed)
+	}
 	for _, frame := range frames {
 		if frame.Channel == transport.ChannelPlacement {
 			c.follower.Receive(connection, frame.Payload)
@@ -114,6 +132,7 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 }
 
 func (c *Client) handlePlacementChange(next *topology.Placement) {
+	c.relays.SetPlacement(next)
 	if shards := c.table.SetPlacement(next); len(shards) > 0 {
 		c.receiver.HandleConnectionLoss(shards)
 	}
@@ -121,7 +140,11 @@ func (c *Client) handlePlacementChange(next *topology.Placement) {
 
 func (c *Client) handleUnreachableNode(node topology.NodeID) {
 	c.follower.RequestRefresh()
-	if shards := c.table.GetRoutedShards(node); len(shards) > 0 {
+	shards := c.table.GetRoutedShards(node)
+	for _, relayed := range c.relays.ListRelayedNodes(node) {
+		shards = append(shards, c.table.GetRoutedShards(relayed)...)
+	}
+	if len(shards) > 0 {
 		c.receiver.HandleConnectionLoss(shards)
 	}
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
@@ -32,6 +33,8 @@ const (
 	minSlowSamples  = 4
 	slowDelayRatio  = 2
 	slowDelayMargin = 3 * time.Millisecond
+	// slowMemoryTicks is how long Node.IsSlow stays true, since a node recovers as soon as it has no work.
+	slowMemoryTicks = 30 * loadSampleTicks
 	// A slow node raises no peer's rate above maxEvacuationRatio times the mean of itself and its peers.
 	maxEvacuationRatio = 1.65
 )
@@ -55,6 +58,16 @@ type loadBalancer struct {
 	slowSamples uint8
 	// moveTick is the tick of the last move, or zero.
 	moveTick uint64
+	// slowUntilTick is slowMemoryTicks after the last sample at which the node was slow.
+	slowUntilTick uint64
+	// wasSlow is safe for concurrent use.
+	wasSlow atomic.Bool
+}
+
+// IsSlow reports whether the node has recently answered much more slowly than its peers, under load.
+func (n *Node) IsSlow() bool {
+	current := n.current.Load()
+	return current != nil && current.balancer.wasSlow.Load()
 }
 
 func (b *loadBalancer) getTimestamp() uint64 { return uint64(time.Since(b.startTime).Microseconds()) }
@@ -111,6 +124,10 @@ func (inc *incarnation) balanceLoad() {
 	for isDue := inc.tickCount >= b.moveTick+moveCooldownTicks; isDue; {
 		isDue = inc.moveLeader() && b.isSlow()
 	}
+	if b.isSlow() {
+		b.slowUntilTick = inc.tickCount + slowMemoryTicks
+	}
+	b.wasSlow.Store(inc.tickCount < b.slowUntilTick)
 	b.acceptsLeaders = inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks &&
 		!b.isSlow() && (b.moveTick == 0 || inc.tickCount >= b.moveTick+holdDownTicks)
 	for _, r := range inc.replicas {

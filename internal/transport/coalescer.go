@@ -58,6 +58,12 @@ func (c *Coalescer) GetBatch(isDeferrable bool) *Batch {
 	return &c.batch
 }
 
+// GetLoad returns the throttle's write interval, which is zero unless the client is busy and has many
+// connections, and the frames per second of its last sample.
+func (c *Coalescer) GetLoad() (writeInterval time.Duration, frameRate float64) {
+	return time.Duration(c.throttle.writeInterval.Load()), float64(c.throttle.frameRate.Load())
+}
+
 func (c *Coalescer) addConnection(connection *Connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

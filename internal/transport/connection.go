@@ -44,6 +44,8 @@ type Connection struct {
 	// writeTime is the time of the last write. dueTime is zero unless a throttle holds the queue.
 	writeTime, dueTime time.Time
 	frameMeter         frameMeter
+	// isPaced means that a Pacer will write the queue.
+	isPaced atomic.Bool
 
 	// See checkLiveness.
 	unansweredTicks, unacknowledgedTicks tickCounter
@@ -103,6 +105,7 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 	case batch == nil || len(*c.queue) > writeChunkBytes:
 		c.isWriting = true
 		c.wakeups <- struct{}{}
+	case batch == &heldBatch:
 	case batch.coalescer == nil:
 		batch.add(c)
 	case !wasEmpty && c.dueTime.IsZero(): // The Coalescer has the connection.

@@ -39,6 +39,8 @@ const (
 	ChannelPlacement
 	// ChannelStore carries Get, CAS and Scan from agent nodes to storage nodes, and their replies.
 	ChannelStore
+	// ChannelRelay carries the envelopes of package relay. Every role may use it.
+	ChannelRelay
 )
 
 // lane selects one of the connections to a node.
@@ -60,7 +62,7 @@ func (c Channel) getLane() lane {
 // isPermitted reports whether the role sender may send on c to the role receiver.
 func (c Channel) isPermitted(sender, receiver credentials.Role) bool {
 	switch c {
-	case channelKeepalive, ChannelProtocol, ChannelPlacement:
+	case channelKeepalive, ChannelProtocol, ChannelPlacement, ChannelRelay:
 		return true
 	case ChannelGossip, ChannelRaft:
 		return sender == credentials.RoleStorage && receiver == credentials.RoleStorage

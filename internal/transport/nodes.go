@@ -18,6 +18,21 @@ type destination struct {
 
 func (t *Transport) getDestination(node NodeID) *destination { return (*t.nodes.Load())[node] }
 
+// GetNodeConnection returns the connection that Send uses for all channels except ChannelRaft, and dials it
+// if necessary. It returns nil for an unknown node, and during the delay after a failed dial.
+func (t *Transport) GetNodeConnection(node NodeID) *Connection {
+	if destination := t.getDestination(node); destination != nil {
+		return destination.links[laneProtocol].getConnection()
+	}
+	return nil
+}
+
+// Connect reports whether the connection of GetNodeConnection is established. It does not block.
+func (t *Transport) Connect(node NodeID) (isConnected bool) {
+	connection := t.GetNodeConnection(node)
+	return connection != nil && connection.session.Load() != nil
+}
+
 // SetNodes replaces the storage nodes to which the Transport sends. A new address applies to the
 // next dial. Calls must be sequential.
 func (t *Transport) SetNodes(placement *topology.Placement) {

@@ -38,7 +38,9 @@ type throttle struct {
 	writeInterval atomic.Int64
 	// meanFrameGap is the time.Duration between two frames on the average connection.
 	meanFrameGap atomic.Int64
-	timer        *time.Timer
+	// frameRate is the number of frames per second on all connections.
+	frameRate atomic.Int64
+	timer     *time.Timer
 
 	mutex sync.Mutex
 	held  []heldQueue
@@ -91,6 +93,7 @@ func (t *throttle) addSample(now time.Time, frameCount, callCount, connectionCou
 		interval = 0
 	}
 	t.meanFrameGap.Store(int64(elapsed) * int64(connectionCount) / int64(max(t.frameSum, 1)))
+	t.frameRate.Store(int64(float64(t.frameSum) / elapsed.Seconds()))
 	t.writeInterval.Store(int64(interval))
 	t.sampleTime, t.sampleCount, t.frameSum, t.callSum = now, 0, 0, 0
 }
