@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,17 +92,19 @@ func (g *Gossiper) Run(ctx context.Context) {
 func (g *Gossiper) runRound(random *rand.Rand) {
 	g.time.Update()
 	neighbors := g.GetNeighbors()
+	buildCopies := sync.OnceValue(func() *Exchange { return g.buildExchange(nil) })
 	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
-		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(), nil)
+		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(buildCopies), nil)
 	}
 }
 
-func (g *Gossiper) buildRequest() *Exchange {
+// buildRequest returns the result of buildCopies, or a request with only the time.
+func (g *Gossiper) buildRequest(buildCopies func() *Exchange) *Exchange {
 	if g.copyCredit += meanCopiesPerExchange; g.copyCredit < g.settled.GetShardCount() {
 		return &Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs()}
 	}
 	g.copyCredit %= g.settled.GetShardCount()
-	return g.buildExchange(nil)
+	return buildCopies()
 }
 
 // buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.

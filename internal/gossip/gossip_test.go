@@ -119,7 +119,7 @@ func TestMeanExchangeSizeDoesNotGrowWithTheShardCount(t *testing.T) {
 		}
 		copyCount := 0
 		for range 100 {
-			copyCount += len(gossiper.buildRequest().Copies)
+			copyCount += len(gossiper.buildRequest(func() *Exchange { return gossiper.buildExchange(nil) }).Copies)
 		}
 		require.Equal(t, 100*meanCopiesPerExchange, copyCount)
 	}
