@@ -234,7 +234,7 @@ func (inc *incarnation) flushOutput() {
 		inc.queuedWrites = nil
 	}
 	for _, s := range inc.sessions {
-		s.flushFrame()
+		s.flushDueFrame()
 	}
 	if cap(inc.frameBuffer) > frameTargetBytes {
 		inc.frameBuffer = nil

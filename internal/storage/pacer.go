@@ -74,6 +74,9 @@ func (p *pacer) waitForNextSync(startTime time.Time) {
 	}
 }
 
+// isLongPause reports whether the node is a busy small machine.
+func (p *pacer) isLongPause() bool { return p.isSmallMachine && p.pause > busyPause }
+
 func (p *pacer) countRequest(r *request) {
 	p.operationCount += min(len(r.operations), maxCountedOperations)
 }

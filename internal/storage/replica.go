@@ -309,7 +309,7 @@ func (r *replica) sendDeferred(peer *replicaPeer, slot **raftpb.Message) {
 }
 
 func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
-	frame := peer.session.getFrame(messageOverheadBytes + getEntriesBytes(message.Entries))
+	frame := peer.session.growFrame(messageOverheadBytes+getEntriesBytes(message.Entries), !r.canDelay(peer, message))
 	encoded := encodeRaftMessage(r.shard, message)
 	encoded.Generation = r.configuration.Generation
 	frame.RaftMessages = append(frame.RaftMessages, encoded)

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
@@ -32,10 +34,15 @@ type session struct {
 	refusedIncarnation uint64
 	peerLoad           nodeLoad
 	roundTrips         roundTripMeter
+	// heardTick is the tick of the last accepted frame.
+	heardTick uint64
 
 	// frame collects the output of the current loop iteration. It is nil if there is none.
 	frame      *storagepb.Frame
 	frameBytes int
+	// Unless isFrameUrgent, frame may outlast the iteration. See lazyfollower.go.
+	isFrameUrgent bool
+	delayedSince  time.Time
 }
 
 // getSession creates the session if necessary. Sessions are never removed, because their epochs must not repeat.
@@ -47,21 +54,23 @@ func (inc *incarnation) getSession(peer NodeID) *session {
 }
 
 // getFrame returns the frame to which the caller adds a payload of about payloadBytes.
-func (s *session) getFrame(payloadBytes int) *storagepb.Frame {
+func (s *session) getFrame(payloadBytes int) *storagepb.Frame { return s.growFrame(payloadBytes, true) }
+
+func (s *session) growFrame(payloadBytes int, isUrgent bool) *storagepb.Frame {
 	if s.frameBytes >= frameTargetBytes {
 		s.flushFrame()
 	}
 	if s.frame == nil {
 		s.frame = &storagepb.Frame{}
 	}
-	s.frameBytes += payloadBytes
+	s.frameBytes, s.isFrameUrgent = s.frameBytes+payloadBytes, s.isFrameUrgent || isUrgent
 	return s.frame
 }
 
 func (s *session) flushFrame() {
 	if s.frame != nil {
 		s.sendFrame(s.frame, &storagepb.Endpoint{Incarnation: s.peerIncarnation, Epoch: s.peerEpoch})
-		s.frame, s.frameBytes = nil, 0
+		s.frame, s.frameBytes, s.isFrameUrgent, s.delayedSince = nil, 0, false, time.Time{}
 	}
 }
 
@@ -135,6 +144,7 @@ func (inc *incarnation) admitMessage(s *session, shard uint32, generation uint64
 }
 
 func (inc *incarnation) dispatchFrame(s *session, frame *storagepb.Frame) {
+	s.heardTick = inc.tickCount
 	s.observeLoad(frame)
 	for _, notice := range frame.Notices {
 		if int(notice.Shard) < len(inc.node.shards) {

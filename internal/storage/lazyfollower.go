@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A quorum needs only one follower. On a busy small machine, the messages between a leader and its other
+// follower therefore wait for a frame that must be sent anyway, which halves the packets of Raft.
+// journal/relays.md has the measurements.
+const (
+	// A frame that has waited for maxFrameDelay leaves with the next iteration of the Raft loop.
+	maxFrameDelay   = 20 * time.Millisecond
+	maxDelayedBytes = 64 << 10
+	// maxSilentTicks is how long a node may send no frame and still count as healthy.
+	maxSilentTicks = 2
+)
+
+// isHealthy reports whether the peer answers, and is neither slow, hot nor catching up.
+func (s *session) isHealthy() bool {
+	return s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.heardTick+maxSilentTicks
+}
+
+// isLazyFollower reports whether leader should form its quorums with other, and not with follower. Between
+// healthy ones it takes the next on the ring of IDs, so in a group of three every link has one urgent direction.
+func isLazyFollower(leader, follower, other NodeID, isFollowerHealthy, isOtherHealthy bool) bool {
+	return isOtherHealthy && (!isFollowerHealthy || other-leader < follower-leader)
+}
+
+// canDelay reports whether no request is likely to wait for message. Both ends of a link decide alone, and
+// a wrong decision costs only time.
+func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
+	inc := r.incarnation
+	if !inc.pacer.isLongPause() || len(r.peers) != 2 {
+		return false
+	}
+	other := r.peers[0]
+	if other == peer {
+		other = r.peers[1]
+	}
+	self, isOtherHealthy := inc.config.NodeID, other.isVoter && other.session.isHealthy()
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		return isLazyFollower(self, peer.session.peer, other.session.peer, peer.session.isHealthy(), isOtherHealthy) ||
+			len(message.Entries) == 0 && len(message.Context) == 0
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		return isLazyFollower(peer.session.peer, self, other.session.peer, inc.balancer.acceptsLeaders, isOtherHealthy)
+	}
+	return false
+}
+
+// flushDueFrame sends the frame, unless all its messages can wait longer.
+func (s *session) flushDueFrame() {
+	if s.frame == nil {
+		return
+	}
+	if !s.isFrameUrgent && s.delayedSince.IsZero() {
+		s.delayedSince = time.Now()
+	}
+	if s.isFrameUrgent || s.frameBytes >= maxDelayedBytes || time.Since(s.delayedSince) >= maxFrameDelay {
+		s.flushFrame()
+	}
+}

@@ -1,0 +1,73 @@
+package storage
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// newBusyReplica returns the replica of node self in a healthy group of the nodes 0, 1 and 2.
+func newBusyReplica(self NodeID, network Network) *replica {
+	inc := &incarnation{id: 1, config: &Config{NodeID: self, Network: network}}
+	inc.pacer.isSmallMachine, inc.pacer.pause, inc.balancer.acceptsLeaders = true, maxLongPause, true
+	r := &replica{incarnation: inc, configuration: &configuration{}}
+	for _, id := range []NodeID{(self + 1) % 3, (self + 2) % 3} {
+		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &session{incarnation: inc, peer: id, peerLoad: nodeLoad{acceptsLeaders: true}}})
+	}
+	return r
+}
+
+func newAppend() *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(1)), Entries: []*raftpb.Entry{{}}}
+}
+
+func TestLeaderAndFollowersAgreeOnAtMostOneLazyFollower(t *testing.T) {
+	for unhealthyMask := range 8 {
+		isHealthy := func(id NodeID) bool { return unhealthyMask>>id&1 == 0 }
+		var replicas []*replica
+		for id := range NodeID(3) {
+			r := newBusyReplica(id, nil)
+			replicas, r.incarnation.balancer.acceptsLeaders = append(replicas, r), isHealthy(id)
+			for _, peer := range r.peers {
+				peer.session.peerLoad.acceptsLeaders = isHealthy(peer.session.peer)
+			}
+		}
+		for leaderID, leader := range replicas {
+			next, last := leader.peers[0].session.peer, leader.peers[1].session.peer
+			for index, expected := range []bool{!isHealthy(next) && isHealthy(last), isHealthy(next)} {
+				peer := leader.peers[index]
+				follower, response := replicas[peer.session.peer], &raftpb.Message{Type: raftpb.MsgAppResp.Enum()}
+				require.Equal(t, expected, leader.canDelay(peer, newAppend()), "mask %d, leader %d, peer %d", unhealthyMask, leaderID, index)
+				require.Equal(t, expected, follower.canDelay(follower.findPeer(NodeID(leaderID)), response), "mask %d, leader %d, peer %d", unhealthyMask, leaderID, index)
+			}
+		}
+	}
+}
+
+func TestFrameToTheLazyFollowerWaitsOnlyForABoundedTime(t *testing.T) {
+	for name, release := range map[string]func(*replica, *replicaPeer){
+		"timeout":   func(*replica, *replicaPeer) { time.Sleep(maxFrameDelay) },
+		"vote":      func(r *replica, p *replicaPeer) { r.sendRaftMessage(p, &raftpb.Message{Type: raftpb.MsgVote.Enum()}) },
+		"large":     func(_ *replica, p *replicaPeer) { p.session.growFrame(maxDelayedBytes, false) },
+		"idle node": func(r *replica, p *replicaPeer) { r.incarnation.pacer.pause = 0; r.sendRaftMessage(p, newAppend()) },
+		"other down": func(r *replica, p *replicaPeer) {
+			r.incarnation.tickCount += maxSilentTicks + 1
+			r.sendRaftMessage(p, newAppend())
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := &recordingNetwork{}
+			r := newBusyReplica(2, network)
+			lazy := r.findPeer(1)
+			r.sendRaftMessage(lazy, newAppend())
+			lazy.session.flushDueFrame()
+			require.Empty(t, network.frames[1], name)
+			release(r, lazy)
+			lazy.session.flushDueFrame()
+			require.Len(t, network.frames[1], 1, name)
+		})
+	}
+}
