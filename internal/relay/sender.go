@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,21 +14,21 @@ import (
 )
 
 const (
-	// MinNodeCount is the size of a cluster from which requests are relayed.
-	MinNodeCount = 64
+	// minNodeCount is the size of a cluster from which requests are relayed.
+	minNodeCount = 64
 	// maxRelayedBytes is the size above which a request fills its own packets.
 	maxRelayedBytes = 32 << 10
 
-	// The write interval of relayed frames is intervalShare of that of the client's throttle, which
-	// follows the latency of its calls. A round trip waits four times for half of it.
-	intervalShare = 0.75
-	intervalUnit  = 100 * time.Microsecond
-	minInterval   = time.Millisecond
-	maxInterval   = 6 * time.Millisecond
-	// A client starts to use relays when one interval has startFramesPerCell requests for the mean cell, and
-	// stops below stopFramesPerCell.
-	startFramesPerCell = 1.0
-	stopFramesPerCell  = 0.5
+	// The write interval of relayed frames is the latency of a client's calls divided by their frames, about
+	// a tenth of that latency, within these bounds. A round trip waits four times for half of it.
+	minInterval  = time.Millisecond
+	maxInterval  = 8 * time.Millisecond
+	intervalUnit = 100 * time.Microsecond
+	// Relays add latency, so a client starts to use them only when it sends many packets and its calls are
+	// slow anyway. It stops when either figure falls below stopShare of these.
+	startFrameRate = 12000
+	startInterval  = 3 * time.Millisecond
+	stopShare      = 0.7
 )
 
 // Config configures a Sender.
@@ -36,8 +37,9 @@ type Config struct {
 	Placement *topology.Placement
 	// Self is the ID of this storage node, or zero in a client.
 	Self topology.NodeID
-	// MinNodeCount defaults to the constant of that name.
-	MinNodeCount int
+
+	// minNodeCount replaces the constant of that name, in tests.
+	minNodeCount int
 }
 
 // Sender is the origin of relayed requests. A storage node of a large cluster always uses relays, and
@@ -61,9 +63,7 @@ type grid struct {
 
 // NewSender returns a Sender, which needs no closing. A Transport may have only one.
 func NewSender(config Config) *Sender {
-	if config.MinNodeCount == 0 {
-		config.MinNodeCount = MinNodeCount
-	}
+	config.minNodeCount = cmp.Or(config.minNodeCount, minNodeCount)
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	s := &Sender{config: config, pacer: transport.NewPacer(minInterval), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.isActive.Store(config.Self != 0)
@@ -75,7 +75,7 @@ func NewSender(config Config) *Sender {
 // SetPlacement replaces the set of nodes. Calls must be sequential.
 func (s *Sender) SetPlacement(placement *topology.Placement) {
 	next := &grid{members: map[topology.NodeID]*member{}}
-	if nodes := placement.GetNodes(); len(nodes) >= s.config.MinNodeCount {
+	if nodes := placement.GetNodes(); len(nodes) >= s.config.minNodeCount {
 		next.division = divideNodes(nodes)
 	}
 	if slices.EqualFunc(next.division, s.grid.Load().division, slices.Equal) {
@@ -116,17 +116,20 @@ func (s *Sender) connectNeighbors(g *grid) {
 }
 
 // AdaptToLoad decides whether a client uses relays. The arguments are those of transport.Coalescer.GetLoad.
-func (s *Sender) AdaptToLoad(writeInterval time.Duration, frameRate float64) {
-	cellCount := len(s.grid.Load().division)
-	if cellCount == 0 { // Send then relays nothing.
-		return
+func (s *Sender) AdaptToLoad(frameRate float64, latencyPerFrame time.Duration) {
+	wasActive, share := s.isActive.Load(), 1.0
+	if wasActive {
+		share = stopShare
 	}
-	interval, threshold := min(time.Duration(intervalShare*float64(writeInterval)), maxInterval), startFramesPerCell
-	if s.isActive.Load() {
-		threshold = stopFramesPerCell
+	isActive := frameRate >= share*startFrameRate && float64(latencyPerFrame) >= share*float64(startInterval)
+	if isActive || wasActive {
+		s.pacer.SetInterval(limitInterval(latencyPerFrame))
+		s.isActive.Store(isActive)
 	}
-	s.pacer.SetInterval(max(interval, minInterval))
-	s.isActive.Store(interval >= minInterval && frameRate*interval.Seconds() >= threshold*float64(cellCount))
+}
+
+func limitInterval(interval time.Duration) time.Duration {
+	return min(max(interval, minInterval), maxInterval)
 }
 
 // Send is transport.Transport.Send, except that it may relay a request.

@@ -43,7 +43,7 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 	work := 0
 	visitEnvelopes(connection, frames, func(received *envelope) {
 		if received.intervalUnits != 0 {
-			s.pacer.SetInterval(min(max(time.Duration(received.intervalUnits)*intervalUnit, minInterval), maxInterval))
+			s.pacer.SetInterval(limitInterval(time.Duration(received.intervalUnits) * intervalUnit))
 		}
 		switch {
 		case received.hop == hopForward:

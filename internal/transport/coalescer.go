@@ -58,10 +58,13 @@ func (c *Coalescer) GetBatch(isDeferrable bool) *Batch {
 	return &c.batch
 }
 
-// GetLoad returns the throttle's write interval, which is zero unless the client is busy and has many
-// connections, and the frames per second of its last sample.
-func (c *Coalescer) GetLoad() (writeInterval time.Duration, frameRate float64) {
-	return time.Duration(c.throttle.writeInterval.Load()), float64(c.throttle.frameRate.Load())
+// GetLoad returns the recent frames per second, and the mean latency of a call divided by its frames. Both
+// are zero unless the client is busy and has many connections.
+func (c *Coalescer) GetLoad() (frameRate float64, latencyPerFrame time.Duration) {
+	if c.throttle.writeInterval.Load() == 0 {
+		return 0, 0
+	}
+	return float64(c.throttle.frameRate.Load()), time.Duration(c.throttle.latencyPerFrame.Load())
 }
 
 func (c *Coalescer) addConnection(connection *Connection) {

@@ -19,9 +19,11 @@ const (
 	processorsPerPoller = 4
 	maxEventsPerPoll    = 256
 	// A storage node's poller that gets minPacedEvents within paceSamplePeriod starts a round only every
-	// roundInterval. In a client that only added latency.
+	// roundInterval, unless an event has more than maxPacedFrames, as from relays. In a client that only
+	// added latency.
 	paceSamplePeriod = 50 * time.Millisecond
 	minPacedEvents   = 100
+	maxPacedFrames   = 4
 	roundInterval    = 2 * time.Millisecond
 	// maxReadsPerEvent keeps a connection with a large backlog from delaying the others.
 	maxReadsPerEvent = 64
@@ -186,13 +188,13 @@ func (p *poller) run(t *Transport) error {
 				return err
 			}
 		}
-		startTime := time.Now()
+		startTime, frameCount := time.Now(), 0
 		for _, event := range events {
 			if polled, isFound := p.connections.Load(event.Fd); isFound {
-				polled.(*polledConnection).readFrames(event.Events&unix.EPOLLRDHUP != 0)
+				frameCount += polled.(*polledConnection).readFrames(event.Events&unix.EPOLLRDHUP != 0)
 			}
 		}
-		if isNode && meter.addEvents(startTime, len(events)) && len(events) < len(buffer) {
+		if isNode && meter.addEvents(startTime, len(events), frameCount) && len(events) < len(buffer) {
 			time.Sleep(roundInterval - time.Since(startTime))
 		}
 	}
@@ -201,31 +203,32 @@ func (p *poller) run(t *Transport) error {
 
 // eventMeter counts the events of a poller in the period that began at startTime.
 type eventMeter struct {
-	startTime  time.Time
-	eventCount int
-	isBusy     bool
+	startTime              time.Time
+	eventCount, frameCount int
+	isBusy                 bool
 }
 
-// addEvents reports whether the previous period had minPacedEvents.
-func (m *eventMeter) addEvents(now time.Time, eventCount int) (isBusy bool) {
+// addEvents reports whether the previous period had minPacedEvents, with few frames each.
+func (m *eventMeter) addEvents(now time.Time, eventCount, frameCount int) (isBusy bool) {
 	if elapsed := now.Sub(m.startTime); elapsed >= paceSamplePeriod {
-		*m = eventMeter{startTime: now, isBusy: m.eventCount >= minPacedEvents && elapsed < 2*paceSamplePeriod}
+		*m = eventMeter{startTime: now, isBusy: m.eventCount >= minPacedEvents && m.frameCount <= maxPacedFrames*m.eventCount && elapsed < 2*paceSamplePeriod}
 	}
-	m.eventCount += eventCount
+	m.eventCount, m.frameCount = m.eventCount+eventCount, m.frameCount+frameCount
 	return m.isBusy
 }
 
 // readFrames handles what has arrived on the connection. isEnding means that the peer has closed it.
-func (p *polledConnection) readFrames(isEnding bool) {
+func (p *polledConnection) readFrames(isEnding bool) (frameCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.reader == nil {
-		return
+		return 0
 	}
 	p.socket.startReads(maxReadsPerEvent)
 	var err error
 	for err == nil {
 		err = p.connection.receiveBatch(p.reader)
+		frameCount += len(p.reader.frames)
 	}
 	switch {
 	case !errors.Is(err, unix.EAGAIN):
@@ -236,4 +239,5 @@ func (p *polledConnection) readFrames(isEnding bool) {
 			p.connection.cancel(err)
 		}
 	}
+	return frameCount
 }

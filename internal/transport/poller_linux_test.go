@@ -95,13 +95,15 @@ func TestPolledConnectionFailsIfThePeerAcceptsNothing(t *testing.T) {
 
 func TestPollerPausesOnlyAfterABusyPeriod(t *testing.T) {
 	var meter eventMeter
-	now := time.Unix(1, 0)
+	now, framesPerEvent := time.Unix(1, 0), maxPacedFrames
 	runPeriod := func(eventCount int, duration time.Duration) bool {
-		meter.addEvents(now, eventCount)
+		meter.addEvents(now, eventCount, framesPerEvent*eventCount)
 		now = now.Add(duration)
-		return meter.addEvents(now, 0)
+		return meter.addEvents(now, 0, 0)
 	}
 	require.False(t, runPeriod(minPacedEvents-1, paceSamplePeriod))
 	require.True(t, runPeriod(minPacedEvents, paceSamplePeriod))
 	require.False(t, runPeriod(minPacedEvents, time.Second))
+	framesPerEvent++
+	require.False(t, runPeriod(minPacedEvents, paceSamplePeriod))
 }

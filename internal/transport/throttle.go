@@ -38,9 +38,9 @@ type throttle struct {
 	writeInterval atomic.Int64
 	// meanFrameGap is the time.Duration between two frames on the average connection.
 	meanFrameGap atomic.Int64
-	// frameRate is the number of frames per second on all connections.
-	frameRate atomic.Int64
-	timer     *time.Timer
+	// See Coalescer.GetLoad.
+	frameRate, latencyPerFrame atomic.Int64
+	timer                      *time.Timer
 
 	mutex sync.Mutex
 	held  []heldQueue
@@ -88,12 +88,14 @@ func (t *throttle) addSample(now time.Time, frameCount, callCount, connectionCou
 		return
 	}
 	meanCallCount := float64(t.callSum) / float64(t.sampleCount)
-	interval := min(time.Duration(framesPerInterval*meanCallCount/float64(max(t.frameSum, 1))*float64(elapsed)), maxWriteInterval)
+	latencyPerFrame := meanCallCount / float64(max(t.frameSum, 1)) * float64(elapsed)
+	interval := min(time.Duration(framesPerInterval*latencyPerFrame), maxWriteInterval)
 	if interval < minWriteInterval || elapsed > 2*throttleSamplePeriod {
 		interval = 0
 	}
 	t.meanFrameGap.Store(int64(elapsed) * int64(connectionCount) / int64(max(t.frameSum, 1)))
 	t.frameRate.Store(int64(float64(t.frameSum) / elapsed.Seconds()))
+	t.latencyPerFrame.Store(int64(latencyPerFrame))
 	t.writeInterval.Store(int64(interval))
 	t.sampleTime, t.sampleCount, t.frameSum, t.callSum = now, 0, 0, 0
 }
