@@ -56,7 +56,7 @@ linters:
           files:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
-            - "**/internal/{atomicfile,commitfault,credentials,hlc,message,placement,record,router,token,topology,transport,wait,writer,writerhost}/*"
+            - "**/internal/{atomicfile,commitfault,credentials,hlc,message,placement,record,relay,router,token,topology,transport,wait,writer,writerhost}/*"
             - "**/internal/topology/topologypb/*"
             - "!$test"
           list-mode: strict
@@ -79,6 +79,7 @@ linters:
             - jubilee.example/jubilee/internal/message$
             - jubilee.example/jubilee/internal/placement$
             - jubilee.example/jubilee/internal/record$
+            - jubilee.example/jubilee/internal/relay$
             - jubilee.example/jubilee/internal/router$
             - jubilee.example/jubilee/internal/token$
             - jubilee.example/jubilee/internal/topology$
