@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,16 +19,17 @@ type checker struct {
 	violations   []violation
 	transactions map[sequence]*transaction
 	// knownCommitted has, for each committed transaction, the end of the first call that showed it.
-	knownCommitted map[sequence]sequence
-	versionsByID   map[string]string
-	graph          graph
+	knownCommitted  map[sequence]sequence
+	versionsByID    map[string]string
+	graph           graph
+	lacksFinalReads bool
 }
 
 // checkHistory returns the violations of a history. It finds every lost write only if final reads cover every set.
 func checkHistory(h *history, idRetention time.Duration) []violation {
 	k := &checker{
 		transactions: map[sequence]*transaction{}, knownCommitted: map[sequence]sequence{},
-		versionsByID: map[string]string{}, graph: graph{successors: map[sequence][]sequence{}},
+		versionsByID: map[string]string{}, graph: graph{successors: map[sequence][]sequence{}}, lacksFinalReads: h.lacksFinalReads,
 	}
 	bodiesByID, callsByID := map[string][]*transaction{}, map[string][]*call{}
 	for _, t := range h.transactions {
@@ -41,6 +44,9 @@ func checkHistory(h *history, idRetention time.Duration) []violation {
 	}
 	for id, calls := range callsByID {
 		k.checkOutcomes(bodiesByID[id], calls)
+	}
+	if k.lacksFinalReads {
+		k.inferPredecessorCommits(h.transactions, callsByID)
 	}
 	for _, t := range h.transactions {
 		k.addCausalEdges(t)
@@ -104,15 +110,25 @@ func (k *checker) checkOutcomes(bodies []*transaction, calls []*call) {
 	addViolation := func(kind string) { k.addViolation(kind, "%s %s", formatJSON(bodies), formatJSON(calls)) }
 	var commits, aborts []*call
 	for _, c := range calls {
-		switch c.Result {
-		case resultCommitted, resultReused:
+		if c.Result == resultCommitted || c.Result == resultReused {
 			commits = append(commits, c)
-		case resultAborted, resultConditionFailed:
+		} else if isAbort(c) {
 			aborts = append(aborts, c)
 		}
 	}
 	if len(commits) > 0 && len(bodies) == 1 {
 		k.markCommitted(bodies[0].Number, commits[0])
+	}
+	isUnobserved := !slices.ContainsFunc(bodies, func(t *transaction) bool { return k.isCommitted(t.Number) })
+	// candidates are the bodies that can have committed, if no call shows which one has.
+	var candidates []*transaction
+	if k.lacksFinalReads && isUnobserved && len(commits) > 0 && len(aborts) == 0 {
+		candidates = slices.DeleteFunc(slices.Clone(bodies), func(t *transaction) bool {
+			return isEverySubmissionRefused(t, calls) || slices.ContainsFunc(commits, func(c *call) bool { return c.Transaction == t.Number })
+		})
+	}
+	if len(candidates) == 1 {
+		k.markCommitted(candidates[0].Number, commits[0])
 	}
 	committed := slices.DeleteFunc(slices.Clone(bodies), func(t *transaction) bool { return !k.isCommitted(t.Number) })
 	switch {
@@ -120,7 +136,7 @@ func (k *checker) checkOutcomes(bodies []*transaction, calls []*call) {
 		addViolation("two-bodies")
 	case len(committed) == 1 && len(aborts) > 0:
 		addViolation("aborted-and-committed")
-	case len(committed) == 0 && len(commits) > 0:
+	case len(committed) == 0 && len(commits) > 0 && len(candidates) == 0:
 		addViolation("lost-commit")
 	case len(committed) == 1 && isEverySubmissionRefused(committed[0], calls):
 		addViolation("refused-and-committed")
@@ -147,8 +163,26 @@ func (k *checker) checkOutcomes(bodies []*transaction, calls []*call) {
 	}
 }
 
+func isAbort(c *call) bool { return c.Result == resultAborted || c.Result == resultConditionFailed }
+
 func isEverySubmissionRefused(t *transaction, calls []*call) bool {
 	return !slices.ContainsFunc(calls, func(c *call) bool { return c.Transaction == t.Number && !c.IsRefused })
+}
+
+// inferPredecessorCommits takes a commit as the evidence that its required predecessor has committed, unless a
+// reply about the predecessor denies that. The checks of the sets then report a read that misses the predecessor.
+func (k *checker) inferPredecessorCommits(transactions []*transaction, callsByID map[string][]*call) {
+	inferredEnds := map[sequence]sequence{}
+	for _, t := range transactions {
+		if !t.RequiresPredecessor || !k.isCommitted(t.Number) || k.isCommitted(t.Predecessor) {
+			continue
+		}
+		predecessor, end := k.transactions[t.Predecessor], k.knownCommitted[t.Number]
+		if calls := callsByID[predecessor.ID]; !slices.ContainsFunc(calls, isAbort) && !isEverySubmissionRefused(predecessor, calls) {
+			inferredEnds[t.Predecessor] = min(end, cmp.Or(inferredEnds[t.Predecessor], end))
+		}
+	}
+	maps.Copy(k.knownCommitted, inferredEnds)
 }
 
 // addCausalEdges orders a committed transaction after its session's history and its predecessor.

@@ -172,3 +172,67 @@ func TestConditionalWriteWithoutALaterReadIsNoViolation(t *testing.T) {
 	b.addReply(writer, resultCommitted)
 	require.Empty(t, b.getViolationKinds())
 }
+
+// In each case y has committed with the ID of x in afterTransactionIds, and the one call of x has timed out.
+func TestRequiredPredecessorWithAnUnknownOutcome(t *testing.T) {
+	for name, test := range map[string]struct {
+		expectedKinds []string
+		addCalls      func(b *historyBuilder, x, y *transaction)
+	}{
+		"no later call":   {[]string{}, func(*historyBuilder, *transaction, *transaction) {}},
+		"concurrent read": {[]string{}, func(b *historyBuilder, _, _ *transaction) { b.addRead(newSetRead("a")) }},
+		"abort":           {[]string{"uncommitted-predecessor"}, func(b *historyBuilder, x, _ *transaction) { b.addReply(x, resultAborted) }},
+		"refusal":         {[]string{"uncommitted-predecessor"}, func(b *historyBuilder, _, _ *transaction) { b.calls[0].IsRefused = true }},
+		"later read":      {[]string{"stale-read"}, func(b *historyBuilder, _, _ *transaction) { b.addRead(newSetRead("a")).Start = b.getNextSequence() }},
+		"read of only y":  {[]string{"cycle"}, func(b *historyBuilder, _, y *transaction) { b.addRead(newSetRead("a"), newSetRead("b", y)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := &historyBuilder{}
+			x, y := b.addWriter("a"), b.addWriter("b")
+			y.Predecessor, y.RequiresPredecessor = x.Number, true
+			b.addReply(x, resultUnknown)
+			b.addReply(y, resultCommitted)
+			test.addCalls(b, x, y)
+			require.Equal(t, []string{"uncommitted-predecessor"}, b.getViolationKinds(), "with final reads")
+			b.lacksFinalReads = true
+			require.Equal(t, test.expectedKinds, b.getViolationKinds())
+		})
+	}
+}
+
+// In each case x and y have one ID, and the one call of x has timed out.
+func TestCommitOfAnIDWithTwoBodies(t *testing.T) {
+	for name, test := range map[string]struct {
+		expectedKinds []string
+		addCalls      func(b *historyBuilder, x, y *transaction)
+	}{
+		"y reused": {[]string{}, func(b *historyBuilder, _, y *transaction) { b.addReply(y, resultReused) }},
+		"ID settled": {[]string{}, func(b *historyBuilder, _, y *transaction) {
+			b.addReply(y, resultUnknown)
+			b.addCall(&call{Method: methodSettle, ID: y.ID, Result: resultCommitted})
+		}},
+		"both reused": {[]string{"lost-commit"}, func(b *historyBuilder, x, y *transaction) {
+			b.addReply(x, resultReused)
+			b.addReply(y, resultReused)
+		}},
+		"x aborted": {[]string{"lost-commit"}, func(b *historyBuilder, x, y *transaction) {
+			b.addReply(x, resultAborted)
+			b.addReply(y, resultReused)
+		}},
+		"later read misses x": {[]string{"stale-read"}, func(b *historyBuilder, _, y *transaction) {
+			b.addReply(y, resultReused)
+			b.addRead(newSetRead("a")).Start = b.getNextSequence()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := &historyBuilder{}
+			x, y := b.addWriter("a"), b.addWriter("b")
+			y.ID = x.ID
+			b.addReply(x, resultUnknown)
+			test.addCalls(b, x, y)
+			require.Equal(t, []string{"lost-commit"}, b.getViolationKinds(), "with final reads")
+			b.lacksFinalReads = true
+			require.Equal(t, test.expectedKinds, b.getViolationKinds())
+		})
+	}
+}

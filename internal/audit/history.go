@@ -62,6 +62,9 @@ type history struct {
 	mutex        sync.Mutex
 	calls        []*call
 	transactions []*transaction
+	// lacksFinalReads is set until every set has been read after the traffic. Without those reads, a
+	// transaction can have committed although no call shows it.
+	lacksFinalReads bool
 }
 
 func (h *history) getNextSequence() sequence { return h.counter.Add(1) }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -67,7 +66,7 @@ type client struct {
 }
 
 func newTraffic(ctx context.Context, cluster *cluster, flags options) (*traffic, error) {
-	t := &traffic{seed: flags.Seed, bulkPercent: flags.BulkPercent, history: &history{}, setFamilies: newSetFamilies()}
+	t := &traffic{seed: flags.Seed, bulkPercent: flags.BulkPercent, history: &history{lacksFinalReads: true}, setFamilies: newSetFamilies()}
 	t.transport = &http.Transport{MaxIdleConnsPerHost: 256, DialTLSContext: cluster.dialCoordinator}
 	t.sharedSession.Store(&session{})
 	for _, url := range cluster.coordinatorURLs {
@@ -280,7 +279,11 @@ func (t *traffic) readFinalState(ctx context.Context) error {
 			sendUntilAnswered(methodRead, request{Keys: selectSets(family.getKeys(generation), nil)})
 		}
 	}
-	return cmp.Or(group.Wait(), t.checkProgress())
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	t.history.lacksFinalReads = false
+	return t.checkProgress()
 }
 
 // checkProgress refuses a history in which a workload observed nothing, since it could not fail.
