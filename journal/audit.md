@@ -231,6 +231,26 @@ The sixth history also gave one `uncommitted-predecessor`, with all three checke
 no read of its two sets began after that call had ended. The history thus shows neither a commit nor an abort. The run's data was deleted before this was noticed, so the outcome
 stays unknown. In the eight other runs, all 4,718 such predecessors had committed, and for two of them only the final reads showed it. A run that stalls now still attempts its final reads.
 
+### The uncommitted predecessor
+
+**That alarm was false too.** To reproduce it, 561a021 was built with the same old planner and run with the same flags, `--duration 4m` and seeds 1 to 9. Each run
+was checked twice: as it stood when it stalled, and after its final reads. Eight runs stalled, with 657,095 calls and 6,886 transactions that required a predecessor.
+
+| Seed | Without final reads | What had happened | With final reads |
+|---|---|---|---|
+| 3 | `uncommitted-predecessor`, twice | As in the lost history: the predecessor's one call timed out, and nobody read its sets again. Its ID had expired by the final Settle. | Both predecessors are in all of their sets. |
+| 2 | `lost-commit` | Two bodies had one ID. One timed out, and the other got `already_exists`. Nobody read the set of the first. | The first body is in its set. |
+| 1, 4, 5, 7, 8, 9 | No violation | | No violation |
+
+The checker treated "no call shows a commit" as "not committed", which holds only after the final reads. The original history cannot be rechecked, but it had the form of seed 3.
+
+A history with final reads is checked exactly as before. Without them, the successor's commit, or the reply about the ID, now counts as evidence of the commit, and every read is
+checked against it. An abort, a refusal, a later read without the write, and a read of the successor alone are still reported
+(`TestRequiredPredecessorWithAnUnknownOutcome`, `TestCommitOfAnIDWithTwoBodies`). If two bodies both timed out, such a history cannot tell which one committed, and neither is checked; the run is
+incomplete in any case. The eight histories have no violation with the new checker, with or without their final reads.
+
+Dropping the old rule for complete histories too would have been looser: a final read of the predecessor's set can begin before the first call that shows the successor has ended.
+
 ### The closing of a cluster during a restore
 
 The simulation does not cover S8, so the audit now does. Two mutations were built into the nodes, for one run each with 14 s of traffic. Both were reported: an agent
