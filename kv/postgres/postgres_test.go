@@ -64,18 +64,7 @@ func TestConformance(t *testing.T) {
 func TestLinearizableAcrossCrashes(t *testing.T) {
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
-	stores := []kv.Store{openStore(t, newConfig(server)), openStore(t, newConfig(server))}
-	load := kvtest.StartLoad(kvtest.LoadConfig{Stores: stores, ShardCount: shardCount, Interval: time.Millisecond})
-	defer load.Stop()
-	for range 2 {
-		require.NoError(t, load.WaitForWrites(50))
-		server.Crash()
-		server.Start()
-	}
-	require.NoError(t, load.WaitForWrites(50))
-	summary, err := load.StopAndCheck()
-	require.NoError(t, err)
-	require.Positive(t, summary.FailedRequestCount)
+	server.CheckLinearizabilityAcrossCrashes(shardCount, openStore(t, newConfig(server)), openStore(t, newConfig(server)))
 }
 
 func TestUnsafeSettingsAreRefusedAtOpenAndAfterReload(t *testing.T) {
