@@ -8,23 +8,19 @@
 set -euo pipefail
 binary=$1
 shift
-item_count=${ITEMS:-3000000} directory=$(mktemp -d) up_pids=()
+item_count=${ITEMS:-3000000}
+# shellcheck source=benchmarks/cluster.sh
+source "$(dirname "$0")/cluster.sh"
 stop_clusters() {
   [ ${#up_pids[@]} = 0 ] || { kill "${up_pids[@]}"; wait "${up_pids[@]}" || true; }
   up_pids=()
   rm -rf "$directory/data" "$directory/target"
 }
-trap 'stop_clusters; rm -rf "$directory"' EXIT
 target_cores=$(($(nproc) * 3 / 4))-$(($(nproc) - 1))
 export JUBILEE_CONFIG=$directory/data/cluster.yaml JUBILEE_JSON=true JUBILEE_LOG_LEVEL=warn
 
-# start_cluster NAME SHARD_COUNT [WRAPPER...]
-start_cluster() {
-  : >"$directory/up.json"
-  "${@:3}" "$binary" up --data-dir "$directory/$1" --storage-nodes 6 --shards "$2" --coordinators 0 --base-port 0 >"$directory/up.json" &
-  up_pids+=($!)
-  until [ -s "$directory/up.json" ]; do kill -0 "${up_pids[-1]}"; sleep 0.1; done
-}
+# start_six_nodes NAME SHARD_COUNT
+start_six_nodes() { start_cluster "$1" --storage-nodes 6 --shards "$2" --coordinators 0 --base-port 0; }
 
 # print_rate COMMAND PATH [WRAPPER...]
 print_rate() {
@@ -34,12 +30,12 @@ print_rate() {
 measure_latency() {
   if [ "$1" = restore ]; then
     head -n 1000000 "$directory/items.jsonl" >"$directory/restored.jsonl"
-    start_cluster target 24
+    start_six_nodes target 24
     "$binary" import --config "$directory/target/cluster.yaml" "$directory/restored.jsonl" >/dev/null
     "$binary" backup --config "$directory/target/cluster.yaml" "$directory/output" >/dev/null
     stop_clusters
-    start_cluster data 30
-    start_cluster target 24 taskset -c "$target_cores"
+    start_six_nodes data 30
+    CORES=$target_cores start_six_nodes target 24
   fi
   : >"$directory/bench.log"
   "$binary" bench --config "$JUBILEE_CONFIG" --workload boards --keys 200000 --rate "${RATE:-25000}" --warmup 2s --duration 10s >"$directory/bench.json" 2>"$directory/bench.log" &
@@ -59,7 +55,7 @@ awk -v count="$item_count" 'BEGIN { for (i = 0; i < count; i++) printf "{\"key\"
 for case in "$@"; do
   rm -rf "$directory/output"
   stop_clusters
-  start_cluster data 30
+  start_six_nodes data 30
   case $case in
     commits)
       for shape in commits:1 commits:5 peer-write:1; do
@@ -73,7 +69,7 @@ for case in "$@"; do
       rm "$directory/output"
       print_rate backup "$directory/output"
       stop_clusters
-      start_cluster data 24
+      start_six_nodes data 24
       print_rate restore "$directory/output" ;;
     none | import | export | backup | restore) measure_latency "$case" ;;
     *) echo "case $case is unknown" >&2; exit 2 ;;

@@ -5,14 +5,10 @@
 set -euo pipefail
 binary=$1 minute_count=${2:-30} rate=${3:-3000} metrics_port=${METRICS_BASE_PORT:-9600}
 [ "$minute_count" -ge 4 ] || { echo "MINUTES $minute_count is below the minimum 4, so no shard would be cut off" >&2; exit 2; }
-directory=$(mktemp -d)
-export JUBILEE_CONFIG
-"$binary" up --data-dir "$directory/data" --storage-nodes 6 --shards 102 --coordinators 0 --base-port 0 --id-retention 1m \
-  --enable-fault-hooks --metrics-base-port "$metrics_port" --log-level warn --json >"$directory/up.json" &
-up_pid=$!
-trap 'kill $(jobs -p); wait; rm -rf "$directory"' EXIT
-until [ -s "$directory/up.json" ]; do kill -0 "$up_pid"; sleep 0.1; done
-JUBILEE_CONFIG=$(jq -r .config "$directory/up.json")
+# shellcheck source=benchmarks/cluster.sh
+source "$(dirname "$0")/cluster.sh"
+start_cluster data --storage-nodes 6 --shards 102 --coordinators 0 --base-port 0 --id-retention 1m --enable-fault-hooks --metrics-base-port "$metrics_port"
+export JUBILEE_CONFIG=$directory/data/cluster.yaml
 
 print_row() {
   local counts heap_mib disk_mib

@@ -5,25 +5,12 @@
 set -euo pipefail
 binary=$1 node_count=${2:-400} shard_count=${3:-2000}
 settle_seconds=${SETTLE_SECONDS:-15} sample_seconds=${SAMPLE_SECONDS:-15}
-directory=$(mktemp -d)
+# shellcheck source=benchmarks/cluster.sh
+source "$(dirname "$0")/cluster.sh"
 start_ms=$(date +%s%3N)
-"$binary" up --json --data-dir "$directory/cluster" --storage-nodes "$node_count" --shards "$shard_count" \
-  --coordinators 1 --base-port "${BASE_PORT:-11000}" >"$directory/up.json" 2>"$directory/up.log" &
-up_pid=$!
-trap 'kill "$up_pid" 2>/dev/null && wait "$up_pid"; rm -rf "$directory"' EXIT
-
-# `up` prints its JSON object once every shard serves requests.
-until [ -s "$directory/up.json" ]; do
-  kill -0 "$up_pid" 2>/dev/null || break
-  sleep 0.1
-done
+start_cluster data --storage-nodes "$node_count" --shards "$shard_count" --coordinators 1 --base-port "${BASE_PORT:-11000}"
 ready_ms=$(date +%s%3N)
-mapfile -t processes < <(jq -r '"/proc/\(.storage_nodes[].pid)"' "$directory/up.json")
-if [ "${#processes[@]}" -ne "$node_count" ]; then
-  echo "jubilee up started ${#processes[@]} of $node_count storage nodes:" >&2
-  tail -n 3 "$directory/up.json" "$directory/up.log" >&2
-  exit 1
-fi
+mapfile -t processes < <(jq -r '"/proc/\(.storage_nodes[].pid)"' "$directory/data.json")
 
 read_cpu_ticks() { awk '{ print $14 + $15 }' "${processes[@]/%//stat}"; }
 print_median_and_maximum() { jq -sj --arg name "$1" 'sort | map(. * 100 | round / 100) | "; \($name): median \(.[length / 2 | floor]), maximum \(.[-1])"'; }
