@@ -51,3 +51,22 @@ transactions) and the lost host (23,294) had no failure.
 - A drain of a failed node stalled on two moves in which that node was a voter that stayed.
 - A wrong guess in a test: a commit whose status shard is cut off does not block its keys. The writer has sent no Commit, so it withdraws its
   versions. Only a crashed writer leaves a blocker.
+
+## The units, the dashboard and a collector
+
+The units ran under systemd 252, in a Debian 12 container of `systemd-nspawn`, installed with the commands of `docs/operations.md`.
+
+| Trial | Result |
+|---|---|
+| Three storage nodes and a coordinator, under `boards` | They serve, with a read-only root, no capabilities and the seccomp filters. The container capped the open files at 20,000. |
+| SIGKILL; `systemctl stop` | A restart after 1 s; exit code 0 within 0.2 s |
+| A missing certificate or API token | Exit code 2, and no restart |
+| Three agent nodes, started while PostgreSQL is down | They stay up, fail `/readyz`, and serve when it returns. |
+| A second instance on the host | **It restarted for ever, because its metrics port was taken.** The agent unit had the storage unit's port, and now has its own. The page says what two instances of one kind need. |
+
+Prometheus 2.42 scraped them. All 25 queries of the dashboard returned series under load. As one, two and three nodes stopped, `JubileeProcessDown`, `JubileeShardsUnavailable`
+and `JubileeAllNodesDown` fired. **With every node down, the panels "Unavailable shards" and "Nodes not reporting" had no data.** They now use the last known size of the cluster, and gave 15 and 3.
+Grafana is in neither Debian nor conda-forge, so the dashboard has still not been rendered.
+
+The coordinator sent its spans to the OTLP/HTTP receiver of the OpenTelemetry Collector (the Go package, v0.165.0), which passed them on to Jaeger 1.31. Jaeger showed the five calls of a trace, with
+the failed condition as an error. The last batch arrived at shutdown. No span had a key, and an unsampled call left none.

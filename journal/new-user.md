@@ -50,7 +50,7 @@ The slowest packages are `placementtest` (211 s) and `storagetest` (166 s).
 - The examples of the first release pass against this library, and none of its flags or fields of `status --json` is gone. A cluster that it created
   opened with its own credentials and session token.
 
-The systemd units were only verified, not started, and the dashboard was not opened in Grafana.
+The systemd units were only verified then; [they ran later](monitoring.md#the-units-the-dashboard-and-a-collector). The dashboard was not opened in Grafana.
 
 ## Fixtures
 
