@@ -1,24 +1,40 @@
 #!/usr/bin/env bash
-# Prints the closed-loop rate of bench for several shapes of transaction, as the rows of a Markdown table.
-# Usage: benchmarks/width.sh JUBILEE_BINARY [CASE...]. It needs jq.
-# A case is WORKLOAD:KEYS_PER_TRANSACTION:VALUE_BYTES:KEY_COUNT:CONCURRENCY; 0 selects the workload's distribution.
-set -euo pipefail
+# Prints the closed-loop rate of each workload, shape of transaction and interface, as the rows of a Markdown table.
+# Usage: benchmarks/width.sh JUBILEE_BINARY [WORKLOAD...]. It needs Linux and jq.
+# A cell has the median of three runs on one cluster, their range, and the median CPU time per transaction in microseconds.
+# A shape is KEYS_PER_TRANSACTION:VALUE_BYTES:KEY_COUNT:CONCURRENCY; 0 selects the workload's distribution.
+set -uo pipefail
 binary=$1
 shift
-[ $# -gt 0 ] || set -- peer-uniform:1:{10,1000}:50000:256 peer-uniform:1:1048576:200:16 \
-  peer-uniform:20:{10,1000}:50000:128 peer-uniform:20:524288:400:4 peer-uniform:1000:{10,1000}:50000:8 peer-uniform:1000:15000:10000:4 \
-  boards:{1,20}:0:50000:256 boards:1000:0:50000:8 \
-  {boards,commits,reads,hot-list,hot-put,churn,peer-mix,peer-write,peer-uniform}:0:0:50000:256 hot-update:0:0:50000:16
+[ $# -gt 0 ] || set -- boards boards-low-skew commits reads hot-list hot-put hot-update churn peer-mix peer-write peer-uniform
+# A request holds 16 MiB, which bounds the values of 20 and 1,000 keys.
+shapes=${SHAPES:-0:0:20000:256 1:10:20000:256 1:1048576:100:8 20:10:20000:64 20:524288:100:2 1000:10:20000:4 1000:15000:4000:2}
 
-for case in "$@"; do
-  IFS=: read -r workload transaction_keys value_bytes key_count concurrency <<<"$case"
-  printf '| %s | %s | %s |' "$workload" "$transaction_keys" "$value_bytes"
-  for via in ${INTERFACES:-library grpc grpc-unary json}; do
-    "$binary" bench --json --workload "$workload" --via "$via" --keys-per-transaction "$transaction_keys" \
-      --value-bytes "$value_bytes" --keys "$key_count" --storage-nodes "${STORAGE_NODES:-6}" \
-      --rate 1 --warmup 0s --duration "${DURATION:-3s}" --closed-loop "$concurrency" 2>>"${LOG:-/dev/null}" |
-      jq -j '.closed_loops[0] | " \(.transactions_per_second | round); \(1e6 / .transactions_per_core_second | round)" +
-        (if .failed_fraction > 0.001 then "; \(.failed_fraction * 1000 | round / 10)% failed |" else " |" end)'
+# shellcheck disable=SC2016
+cell_filter='
+def format: if . >= 10 then round else . * 10 | round / 10 end;
+.closed_loops | sort_by(.transactions_per_second) | map(.transactions_per_second | format) as $rates | (map(.failed_fraction) | max) as $failed |
+  " \($rates[1]) (\($rates[0])-\($rates[2])); \(map(1e6 / ([.transactions_per_core_second, 0.001] | max)) | sort[1] | round)" +
+  if $failed > 0.001 then "; \($failed * 100 | format)% failed |" else " |" end'
+
+exit_code=0
+for workload in "$@"; do
+  for shape in $shapes; do
+    IFS=: read -r transaction_keys value_bytes key_count concurrency <<<"$shape"
+    # The commits of hot-update are serial, so more callers only wait longer.
+    if [ "$workload" = hot-update ] && [ "$concurrency" -gt 16 ]; then concurrency=16; fi
+    printf '| %s | %s | %s |' "$workload" "$transaction_keys" "$value_bytes"
+    for via in ${INTERFACES:-library grpc grpc-unary json}; do
+      if result=$("$binary" bench --json --workload "$workload" --via "$via" --keys-per-transaction "$transaction_keys" \
+        --value-bytes "$value_bytes" --keys "$key_count" --storage-nodes "${STORAGE_NODES:-6}" \
+        --rate 1 --warmup 0s --duration "${DURATION:-3s}" --closed-loop "$concurrency,$concurrency,$concurrency" 2>>"${LOG:-/dev/null}"); then
+        jq -j "$cell_filter" <<<"$result"
+      else
+        printf ' exit code %s |' $?
+        exit_code=1
+      fi
+    done
+    echo
   done
-  echo
 done
+exit $exit_code
