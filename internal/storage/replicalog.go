@@ -43,6 +43,7 @@ type replicaLog struct {
 	tail []*raftpb.Entry
 	// hasReadForFollower reports a read of applied entries in the current iteration of the Raft loop.
 	hasReadForFollower bool
+	catchUp            catchUpLimiter
 	tailBytes          int
 }
 
@@ -87,7 +88,9 @@ func (l *replicaLog) applyUpdate(update *raftlog.Update) {
 	}
 	if entries := update.Entries; len(entries) > 0 {
 		keptCount := len(l.tail) - int(min(l.last.Index+1-entries[0].GetIndex(), uint64(len(l.tail))))
-		l.tailBytes += getEntriesBytes(entries) - getEntriesBytes(l.tail[keptCount:])
+		sizeBytes := getEntriesBytes(entries)
+		l.catchUp.countAppend(sizeBytes)
+		l.tailBytes += sizeBytes - getEntriesBytes(l.tail[keptCount:])
 		l.tail = slices.Replace(l.tail, keptCount, len(l.tail), entries...)
 		l.last = getEntryPosition(entries[len(entries)-1])
 	}
@@ -122,8 +125,9 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	}
 	firstTailIndex := l.getFirstTailIndex()
 	if low < firstTailIndex {
-		if low <= l.applied.Index { // For a lagging follower. Raft asks again at its next response.
-			if l.hasReadForFollower {
+		isForFollower := low <= l.applied.Index
+		if isForFollower {
+			if l.hasReadForFollower || !l.catchUp.admitRead() { // Raft asks again at the follower's next response.
 				return nil, nil
 			}
 			l.hasReadForFollower, high, maxBytes = true, min(high, low+maxCatchUpEntries), min(maxBytes, maxCatchUpBytes)
@@ -131,6 +135,9 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 		entries, err := l.disk.ReadEntries(l.group, low, min(high, firstTailIndex), maxBytes)
 		if err != nil {
 			panic(logReadError{err})
+		}
+		if isForFollower {
+			l.catchUp.countRead(getEntriesBytes(entries))
 		}
 		return entries, nil
 	}

@@ -17,6 +17,7 @@ type tickSchedule struct {
 func (inc *incarnation) handleTickTimer() {
 	for range inc.ticks.tickCount {
 		inc.handleTick()
+		inc.refillCatchUpLimiters()
 	}
 	if inc.isIdle() {
 		inc.scheduleTicks(heartbeatTicks)
