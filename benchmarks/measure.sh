@@ -24,6 +24,7 @@ get_flags() {
     orphans) echo "$scenario $first --scenario orphans --rate $second --slow-writer-delay 2s" ;;
     cut-shard) echo "$scenario boards --scenario cut-shard --shards 102 --rate 20000 --ids $first" ;;
     client-crash | overload | kill | pause) echo "$scenario $first --scenario $kind --rate $second" ;;
+    wipe) echo "$scenario boards --scenario wipe --keys 1200000 --rate $first --storage-flag=--rebuild-mib-per-second=$second" ;;
     *) echo "unknown case $1" >&2 && return 1 ;;
   esac
 }
@@ -38,6 +39,8 @@ def list_scenario_cells: .phases as $phases | $phases[1] as $during | [$phases[]
   $during.max_undecided_seconds, ($phases | map(.max_node_resident_mib)),
   if .name == "overload" then [$during.unaffected | .refusal_p50_ms, .refusal_p99_ms, .failures.overloaded]
   elif .name == "client-crash" then .commits_in_flight_at_kills | [min, max]
+  elif .catch_up then [.outage_seconds, ([$phases[].affected.failed] | add), $phases[2].affected.commit_p99_ms],
+    (.catch_up | [if .is_complete then .duration_seconds else "incomplete" end, .commit_p99_ms, .read_p99_ms])
   elif .name == "orphans" then $during.unaffected.abandoned
   else [.outage_seconds, ([$phases[].affected.failed] | add), .unnamed_errors, .max_deadline_overrun_ms, $during.max_blocked_keys, $during.last_blocked_keys] end];
 def list_load_cells: [.transactions_per_second, .commits_per_second, .transactions_per_core_second,

@@ -55,7 +55,7 @@ type benchCommand struct {
 
 	AbandonRate     *float64      `group:"Faults" placeholder:"R" help:"Commits abandoned per second (default: one transaction in 1,000, none in peer workloads)."`
 	SlowWriterDelay time.Duration `group:"Faults" placeholder:"DURATION" help:"Turn half of the abandoned commits into live writers that stall for up to this long."`
-	Scenario        string        `group:"Faults" placeholder:"NAME" help:"One of overload, orphans, client-crash, cut-shard, kill, pause: apply it to the middle third of the timed run, and compare the thirds."`
+	Scenario        string        `group:"Faults" placeholder:"NAME" help:"One of overload, orphans, client-crash, cut-shard, kill, pause, wipe: apply it to the middle third of the timed run, and compare the thirds."`
 	Faults          []string      `group:"Faults" placeholder:"KIND" help:"all, or any of kill, kill-all, kill-coordinator, pause, wipe, old-disk, cut-shard, partition, one-way-partition, drop, delay, duplicate, reorder."`
 	FaultInterval   time.Duration `group:"Faults" default:"2s" help:"Mean duration of a fault."`
 	RecoveryTimeout time.Duration `group:"Faults" default:"2m" help:"Longest wait for the cluster before and after the load, and after a fault."`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -32,9 +33,11 @@ const (
 	// ScenarioKill and ScenarioPause stop one storage node, with SIGKILL and SIGSTOP.
 	ScenarioKill  = "kill"
 	ScenarioPause = "pause"
+	// ScenarioWipe is ScenarioKill that deletes the node's data, so that the last third has a rebuild.
+	ScenarioWipe = "wipe"
 )
 
-var scenarioNames = []string{ScenarioOverload, ScenarioOrphans, ScenarioClientCrash, ScenarioCutShard, ScenarioKill, ScenarioPause}
+var scenarioNames = []string{ScenarioOverload, ScenarioOrphans, ScenarioClientCrash, ScenarioCutShard, ScenarioKill, ScenarioPause, ScenarioWipe}
 
 const (
 	defaultScenarioAbandonRate = 300
@@ -49,10 +52,12 @@ type scenario struct {
 	runner *runner
 	timed  *meter
 	phases [3]scenarioPhase
-	// node is the target of ScenarioKill and ScenarioPause.
+	// node is the target of ScenarioKill, ScenarioPause and ScenarioWipe.
 	node           *localcluster.Node
 	affectedShards []int
 	isAffected     shardSet
+	// catchUp is nil unless node is set.
+	catchUp *catchUpMeter
 
 	// nextCrashTime belongs to the goroutine that schedules transactions, which also fills bursts.
 	nextCrashTime time.Time
@@ -74,7 +79,7 @@ func (r *runner) newScenario(ctx context.Context) *scenario {
 	switch r.options.Scenario {
 	case ScenarioCutShard:
 		s.affectedShards = []int{int(seed % uint64(shardCount))}
-	case ScenarioKill, ScenarioPause:
+	case ScenarioKill, ScenarioPause, ScenarioWipe:
 		nodes := r.cluster.local.StorageNodes
 		s.node = nodes[seed%uint64(len(nodes))]
 		for _, shard := range r.cluster.administrator.GetClusterStatus(ctx, nil).Shards {
@@ -93,6 +98,9 @@ func (s *scenario) attachTo(timed *meter) {
 	for index := range s.phases {
 		start := timed.start.Add(time.Duration(index) * duration)
 		s.phases[index] = scenarioPhase{newMeter(start, duration), newMeter(start, duration)}
+	}
+	if s.node != nil {
+		s.catchUp = &catchUpMeter{meter: newMeter(s.getFaultWindow().end, duration)}
 	}
 	timed.scenario, s.timed, s.nextCrashTime = s, timed, s.getFaultWindow().start
 }
@@ -140,6 +148,9 @@ func (s *scenario) addReply(transaction *workload.Transaction, result *reply, sc
 		if target.isInWindow(scheduledTime) || target.isInWindow(endTime) {
 			target.addReply(transaction, result, scheduledTime, endTime)
 		}
+	}
+	if s.catchUp != nil {
+		s.catchUp.addReply(transaction, result, scheduledTime, endTime)
 	}
 	if len(shards) == 0 || transaction.IsAbandoned {
 		return
@@ -194,6 +205,8 @@ func (s *scenario) injectFault(ctx context.Context) error {
 		return s.crashClients(ctx)
 	case ScenarioKill:
 		start, end = s.node.Kill, s.node.Start
+	case ScenarioWipe:
+		start, end = func() error { return errors.Join(s.node.Kill(), os.RemoveAll(s.node.DataDirectory)) }, s.node.Start
 	case ScenarioPause:
 		start, end = s.node.Pause, s.node.Resume
 	case ScenarioCutShard:
@@ -231,7 +244,11 @@ func (s *scenario) sampleCluster(ctx context.Context, phase *PhaseResult) {
 	ctx, cancel := context.WithTimeout(ctx, scenarioSampleInterval)
 	defer cancel()
 	phase.LastBlockedKeys = 0
-	for _, node := range s.runner.cluster.administrator.GetClusterStatus(ctx, nil).Nodes {
+	sampleTime, status := time.Now(), s.runner.cluster.administrator.GetClusterStatus(ctx, nil)
+	if s.catchUp != nil {
+		s.catchUp.observeStatus(status, sampleTime)
+	}
+	for _, node := range status.Nodes {
 		for _, replica := range node.Status.GetReplicas() {
 			if agent := replica.GetAgent(); !s.isAffected[replica.Shard] {
 				phase.LastBlockedKeys += int(agent.GetBlockedKeys())
@@ -262,6 +279,9 @@ func (s *scenario) summarize() *ScenarioResult {
 	for index, phase := range s.phases {
 		result.Phases[index].Name = [...]string{"before", "during", "after"}[index]
 		result.Phases[index].Unaffected, result.Phases[index].Affected = phase.unaffected.summarize(), phase.affected.summarize()
+	}
+	if s.catchUp != nil {
+		result.CatchUp = s.catchUp.summarize()
 	}
 	for _, shard := range s.affectedShards {
 		servedTime := cmp.Or(s.servedTimes[shard], time.Now())

@@ -9,6 +9,8 @@ type ScenarioResult struct {
 	// OutageSeconds is the time from the fault until each affected shard has taken part in a
 	// successful transaction that was scheduled after the fault.
 	OutageSeconds float64 `json:"outage_seconds"`
+	// CatchUp is set if a storage node returns for the last phase.
+	CatchUp *CatchUpResult `json:"catch_up,omitempty"`
 	// UnnamedErrorCount counts the errors of affected transactions that name no affected shard.
 	UnnamedErrorCount   int    `json:"unnamed_errors"`
 	UnnamedErrorExample string `json:"unnamed_error_example,omitempty"`
@@ -54,5 +56,9 @@ func (r *ScenarioResult) addRows(addRow func(name, format string, arguments ...a
 	if len(r.AffectedShards) > 0 {
 		addRow("outage", "%.2f s on shards %v; errors at most %.0f ms after the deadline; %d name no such shard  %s",
 			r.OutageSeconds, r.AffectedShards, r.MaxDeadlineOverrunMs, r.UnnamedErrorCount, r.UnnamedErrorExample)
+	}
+	if r.CatchUp != nil {
+		addRow("catch-up", "%s", r.CatchUp.formatLine())
+		addRow("", "  %.1f s from the node's return; complete: %t", r.CatchUp.DurationSeconds, r.CatchUp.IsComplete)
 	}
 }
