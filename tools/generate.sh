@@ -16,7 +16,12 @@ for package in "${packages[@]}"; do
   else
     features=marshal+unmarshal+size
     [ "$package" != record ] || features+=+unmarshal_unsafe
-    plugin=$(format_plugin protoc-gen-go-vtproto ",\"features=$features\"")
+    options=",\"features=$features\""
+    # With "pool", a repeated field decodes into the elements within its capacity. message.Decode supplies them.
+    for name in ReadRequest ReadReply PrepareRequest KeyPrepare StatusRequest StatusReply; do
+      options+=",\"pool=$module/internal/message.$name\""
+    done
+    plugin=$(format_plugin protoc-gen-go-vtproto "$options")
   fi
   "$(get_tool_path buf)" generate --path "proto/jubilee/$package" \
     --template "{\"version\":\"v2\",\"plugins\":[$(format_plugin protoc-gen-go),$plugin]}"

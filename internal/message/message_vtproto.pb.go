@@ -3334,7 +3334,14 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keys = append(m.Keys, &KeyRead{})
+			if len(m.Keys) == cap(m.Keys) {
+				m.Keys = append(m.Keys, &KeyRead{})
+			} else {
+				m.Keys = m.Keys[:len(m.Keys)+1]
+				if m.Keys[len(m.Keys)-1] == nil {
+					m.Keys[len(m.Keys)-1] = &KeyRead{}
+				}
+			}
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3650,7 +3657,14 @@ func (m *ReadReply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.States = append(m.States, &KeyState{})
+			if len(m.States) == cap(m.States) {
+				m.States = append(m.States, &KeyState{})
+			} else {
+				m.States = m.States[:len(m.States)+1]
+				if m.States[len(m.States)-1] == nil {
+					m.States[len(m.States)-1] = &KeyState{}
+				}
+			}
 			if err := m.States[len(m.States)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3787,7 +3801,14 @@ func (m *KeyPrepare) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Conditions = append(m.Conditions, &record.Condition{})
+			if len(m.Conditions) == cap(m.Conditions) {
+				m.Conditions = append(m.Conditions, &record.Condition{})
+			} else {
+				m.Conditions = m.Conditions[:len(m.Conditions)+1]
+				if m.Conditions[len(m.Conditions)-1] == nil {
+					m.Conditions[len(m.Conditions)-1] = &record.Condition{}
+				}
+			}
 			if unmarshal, ok := interface{}(m.Conditions[len(m.Conditions)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
@@ -3829,7 +3850,14 @@ func (m *KeyPrepare) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Operations = append(m.Operations, &record.Operation{})
+			if len(m.Operations) == cap(m.Operations) {
+				m.Operations = append(m.Operations, &record.Operation{})
+			} else {
+				m.Operations = m.Operations[:len(m.Operations)+1]
+				if m.Operations[len(m.Operations)-1] == nil {
+					m.Operations[len(m.Operations)-1] = &record.Operation{}
+				}
+			}
 			if unmarshal, ok := interface{}(m.Operations[len(m.Operations)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
@@ -3966,7 +3994,14 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keys = append(m.Keys, &KeyPrepare{})
+			if len(m.Keys) == cap(m.Keys) {
+				m.Keys = append(m.Keys, &KeyPrepare{})
+			} else {
+				m.Keys = m.Keys[:len(m.Keys)+1]
+				if m.Keys[len(m.Keys)-1] == nil {
+					m.Keys[len(m.Keys)-1] = &KeyPrepare{}
+				}
+			}
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4844,7 +4879,14 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Queries = append(m.Queries, &StatusQuery{})
+			if len(m.Queries) == cap(m.Queries) {
+				m.Queries = append(m.Queries, &StatusQuery{})
+			} else {
+				m.Queries = m.Queries[:len(m.Queries)+1]
+				if m.Queries[len(m.Queries)-1] == nil {
+					m.Queries[len(m.Queries)-1] = &StatusQuery{}
+				}
+			}
 			if err := m.Queries[len(m.Queries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5131,7 +5173,14 @@ func (m *StatusReply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Outcomes = append(m.Outcomes, &Outcome{})
+			if len(m.Outcomes) == cap(m.Outcomes) {
+				m.Outcomes = append(m.Outcomes, &Outcome{})
+			} else {
+				m.Outcomes = m.Outcomes[:len(m.Outcomes)+1]
+				if m.Outcomes[len(m.Outcomes)-1] == nil {
+					m.Outcomes[len(m.Outcomes)-1] = &Outcome{}
+				}
+			}
 			if err := m.Outcomes[len(m.Outcomes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

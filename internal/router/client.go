@@ -159,8 +159,8 @@ func DecodeFrames(connection *transport.Connection, frames []transport.Frame, co
 		if frame.Channel != transport.ChannelProtocol {
 			continue
 		}
-		decoded := &message.Message{}
-		if err := decoded.UnmarshalVT(frame.Payload); err != nil {
+		decoded, err := message.Decode(frame.Payload)
+		if err != nil {
 			connection.Refuse(fmt.Errorf("decode protocol message: %w", err))
 			break
 		}
