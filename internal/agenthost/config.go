@@ -18,7 +18,9 @@ type Outbox interface {
 	SendRequest(request *message.Message, isRetry bool)
 	// SendReply sends reply to an address that was passed to Host.Deliver.
 	SendReply(to agent.Address, reply *message.Message)
-	// Flush ends an iteration of the loop. Messages may be buffered until then.
+	// Defer passes the buffered messages to the next Flush of any Outbox of the Host.
+	Defer()
+	// Flush transmits the buffered messages, and all deferred ones.
 	Flush()
 }
 
@@ -37,7 +39,7 @@ type Config struct {
 	Store       kv.Store
 	ShardCount  int
 	IDRetention time.Duration
-	// NewOutbox is called once per event loop.
+	// NewOutbox is called once per goroutine of the Host.
 	NewOutbox func() Outbox
 
 	// ExpectedAgentCount is the usual number of running agents. The default is ShardCount.
@@ -47,6 +49,8 @@ type Config struct {
 	// LoopCount is the number of event loops, at most 64. The default is one plus one per 4 of GOMAXPROCS,
 	// and at most ExpectedAgentCount.
 	LoopCount int
+	// MinPacedRate is the number of messages per second from which the loops run in rounds. With 0 they never do.
+	MinPacedRate int
 	// MaxInboxMessages and MaxInboxBytes bound the queue of one loop; the defaults are 16384 and
 	// 128 MiB. At the bound, requests that start new work fail as OVERLOADED. Messages that finish
 	// work are accepted up to twice the bound. Store completions are always accepted.

@@ -26,6 +26,7 @@ type Host struct {
 	slots      []atomic.Pointer[slot] // By shard; nil unless the shard is started.
 	settled    *SettledTable
 	requesters requesterTable
+	pacer      pacer
 
 	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent; guards loop.assignedCount.
 	cancel          context.CancelFunc
@@ -41,6 +42,7 @@ func New(config Config) *Host {
 		startTime: time.Now(),
 		slots:     make([]atomic.Pointer[slot], config.ShardCount),
 		settled:   NewSettledTable(config.ShardCount),
+		pacer:     pacer{activations: make(chan struct{}, 1)},
 		cancel:    cancel,
 	}
 	for index := range config.LoopCount {
@@ -49,6 +51,7 @@ func New(config Config) *Host {
 	for _, eventLoop := range host.loops {
 		host.loopGroup.Go(func() { eventLoop.run(ctx) })
 	}
+	host.loopGroup.Go(func() { host.runPacer(ctx) })
 	return host
 }
 

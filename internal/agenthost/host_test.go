@@ -119,6 +119,7 @@ func newHostFixture(t *testing.T) *hostFixture {
 
 func (f *hostFixture) SendRequest(request *message.Message, _ bool)      { f.requests <- request }
 func (f *hostFixture) SendReply(_ agent.Address, reply *message.Message) { f.replies <- reply }
+func (f *hostFixture) Defer()                                            {}
 func (f *hostFixture) Flush()                                            {}
 
 func (f *hostFixture) Submit(_ int, _ kv.Batch, done func([]kv.Result, error)) { f.completions <- done }

@@ -51,6 +51,8 @@ func (o inProcessOutbox) SendReply(to agent.Address, reply *message.Message) {
 	}
 }
 
+func (inProcessOutbox) Defer() {}
+
 func (inProcessOutbox) Flush() {}
 
 type inProcessRouter struct {

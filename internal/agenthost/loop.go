@@ -33,7 +33,7 @@ func (h *Host) wakeLoops(loops *loopSet) {
 }
 
 // loop is one goroutine that runs several agents. Each iteration handles all queued events, flushes
-// each agent that received one or whose deadline has passed, and then flushes the outbox.
+// each agent that received one or whose deadline has passed. The loop then flushes the outbox.
 type loop struct {
 	host          *Host
 	index         int
@@ -46,6 +46,7 @@ type loop struct {
 
 	// Only the loop's goroutine uses the remaining fields.
 	outbox         Outbox
+	events         []event
 	slots          []*slot
 	touchedSlots   []*slot
 	pendingWakeups loopSet
@@ -58,10 +59,10 @@ func newLoop(host *Host, index int) *loop {
 	return &loop{host: host, index: index, wakeups: make(chan struct{}, 1), outbox: host.config.NewOutbox(), nextDeadline: noDeadline}
 }
 
+// wake makes the loop handle the queued events, at once or in the next round.
 func (l *loop) wake() {
-	select {
-	case l.wakeups <- struct{}{}:
-	default:
+	if !l.host.pacer.isActive.Load() {
+		signalChannel(l.wakeups)
 	}
 }
 
@@ -98,7 +99,6 @@ func (l *loop) run(ctx context.Context) {
 	timer := time.NewTimer(noDeadline)
 	defer timer.Stop()
 	timerDeadline := noDeadline
-	var events []event
 	for {
 		select {
 		case <-l.wakeups:
@@ -107,27 +107,34 @@ func (l *loop) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		l.inboxMutex.Lock()
-		events, l.inbox, l.inboxBytes = l.inbox, events[:0], 0
-		l.inboxMutex.Unlock()
-		l.runIteration(events)
-		clear(events)
-		if l.nextDeadline < timerDeadline {
+		l.runIteration()
+		if l.host.pacer.isActive.Load() {
+			l.runIteration() // A read of the store's cache has completed inside the first.
+		}
+		l.finishRound()
+		if l.nextDeadline < timerDeadline && !l.host.pacer.isActive.Load() {
 			timerDeadline = l.nextDeadline
 			timer.Reset(timerDeadline - time.Since(l.host.startTime))
 		}
 	}
 }
 
-func (l *loop) runIteration(events []event) {
+func (l *loop) runIteration() {
+	l.inboxMutex.Lock()
+	l.events, l.inbox, l.inboxBytes = l.inbox, l.events[:0], 0
+	l.inboxMutex.Unlock()
 	l.elapsed = time.Since(l.host.startTime)
-	for _, event := range events {
+	messageCount := 0
+	for _, event := range l.events {
 		if event.call != nil {
 			event.call()
 		} else {
+			messageCount++
 			event.target.receive(event.from, event.message)
 		}
 	}
+	clear(l.events)
+	l.host.countMessages(messageCount, l.elapsed)
 	if l.nextDeadline <= l.elapsed {
 		l.nextDeadline = noDeadline
 		for _, slot := range l.slots {
@@ -144,7 +151,6 @@ func (l *loop) runIteration(events []event) {
 	}
 	l.touchedSlots = l.touchedSlots[:0]
 	l.host.wakeLoops(&l.pendingWakeups)
-	l.outbox.Flush()
 }
 
 func (l *loop) sendReply(to agent.Address, reply *message.Message) {

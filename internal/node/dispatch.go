@@ -59,8 +59,9 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 
 // outbox implements agenthost.Outbox. An agent.Address is the ID of a connection, or the return address of a relayed request.
 type outbox struct {
-	node  *Node
-	batch transport.Batch
+	node     *Node
+	batch    transport.Batch
+	deferred *transport.SharedBatch
 }
 
 func (o *outbox) SendRequest(request *message.Message, isRetry bool) {
@@ -75,7 +76,9 @@ func (o *outbox) SendReply(to agent.Address, reply *message.Message) {
 	}
 }
 
-func (o *outbox) Flush() { o.batch.Flush() }
+func (o *outbox) Defer() { o.deferred.Take(&o.batch) }
+
+func (o *outbox) Flush() { o.deferred.Flush(&o.batch) }
 
 func (n *Node) handleUnreachableNode(peer topology.NodeID) {
 	n.membership.controller.HandleConnectionLoss(peer)

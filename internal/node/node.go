@@ -32,6 +32,9 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 // minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
 const minBalancedRatePerCore = 2000
 
+// minPacedRate is agenthost.Config.MinPacedRate. Below it a round would have too few messages to repay its delay.
+const minPacedRate = 30_000
+
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
 	Cluster       *topology.Config
@@ -73,6 +76,9 @@ type Node struct {
 	encoder     replyEncoder
 	membership  membership
 	candidates  []shardCandidate // Of an agent node.
+
+	// deferredFrames holds the output of the agent loops until the end of their round.
+	deferredFrames transport.SharedBatch
 
 	leaders      []atomic.Uint32 // By shard; 0 if unknown.
 	cutOffShards []atomic.Bool   // By shard.
@@ -174,7 +180,8 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		Store:              n.getAgentStore(),
 		ShardCount:         cluster.ShardCount,
 		IDRetention:        cluster.IDRetention,
-		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n} },
+		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n, deferred: &n.deferredFrames} },
+		MinPacedRate:       minPacedRate,
 		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
 		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
