@@ -52,7 +52,13 @@ type Operation struct {
 	Key             string
 	ExpectedVersion Version
 	Value           []byte
+	// Headroom is optional. It is the len(Key) + HeaderBytes bytes directly before Value, and has the capacity
+	// for Value. The store may overwrite it, to keep Value without a copy. Only one Submit may receive it.
+	Headroom []byte
 }
+
+// HeaderBytes is the size of Operation.Headroom beyond that of the key.
+const HeaderBytes = 10
 
 // Result is the result of one Operation.
 type Result struct {

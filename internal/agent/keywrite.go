@@ -73,10 +73,7 @@ func (a *Agent) writeKeys() {
 func (a *Agent) writeKey(k *keyState) {
 	k.isDirty, k.isWriteRequested = false, false
 	data := a.buildDataRecord(k)
-	var value []byte
-	if data.Exists || len(data.Versions) > 0 || !a.canDeleteTombstone(k) {
-		value = record.Encode(data)
-	}
+	isDeletion := !data.Exists && len(data.Versions) == 0 && a.canDeleteTombstone(k)
 	if len(data.Versions) == 0 && k.storeVersion == 0 { // The key's versions ended before their first CAS.
 		a.completeWrite(k, k.markWrittenVersions())
 		return
@@ -84,7 +81,7 @@ func (a *Agent) writeKey(k *keyState) {
 	k.startedWrites++
 	k.writingRuns = data.ChunkRuns
 	versionCount := k.markWrittenVersions()
-	a.writeRecord(k.storeKey, k.storeVersion, value, func(result kv.Result) {
+	done := func(result kv.Result) {
 		runs := k.writingRuns
 		k.completedWrites, k.writingRuns = k.startedWrites, nil
 		if result.Mismatch {
@@ -93,12 +90,17 @@ func (a *Agent) writeKey(k *keyState) {
 		}
 		a.collectReplacedRuns(k, runs)
 		k.storeVersion, k.storedEpoch, k.storedRuns = result.Version, a.getEpoch(), runs
-		if k.isCollected = value == nil; k.isCollected {
+		if k.isCollected = isDeletion; k.isCollected {
 			a.countPath(pathTombstoneDeleted)
 			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetSettled().GetSettledTs())
 		}
 		a.completeWrite(k, versionCount)
-	})
+	}
+	if isDeletion {
+		a.writeRecord(k.storeKey, k.storeVersion, nil, done)
+	} else {
+		a.encodeAndWriteRecord(k.storeKey, k.storeVersion, data, done)
+	}
 }
 
 // buildDataRecord returns the record for the state of k. It is valid until the next call.

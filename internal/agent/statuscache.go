@@ -91,7 +91,7 @@ func (a *Agent) writeStatus(t *task, status *statusState, next *record.Status) {
 	next.Epoch = a.getEpoch()
 	horizonMs := a.storedShard.IdHorizonMs
 	status.isBusy, status.inFlightCommitTs, status.watchers = true, next.CommitTs, append(status.watchers, t)
-	a.writeRecord(record.GetStatusKey(status.id), status.storeVersion, record.Encode(next), func(result kv.Result) {
+	a.encodeAndWriteRecord(record.GetStatusKey(status.id), status.storeVersion, next, func(result kv.Result) {
 		if status.inFlightCommitTs = 0; result.Mismatch {
 			a.countPath(pathStatusReloaded)
 			a.loadStatus(status)

@@ -47,6 +47,13 @@ func (a *Agent) writeRecord(storeKey string, expected kv.Version, value []byte, 
 	a.queuedWrites = append(a.queuedWrites, storeOperation{operation, done})
 }
 
+// encodeAndWriteRecord is writeRecord for a value that the store may keep without a copy.
+func (a *Agent) encodeAndWriteRecord(storeKey string, expected kv.Version, next record.Record, done func(kv.Result)) {
+	operation := kv.Operation{Kind: kv.CompareAndSwap, Key: storeKey, ExpectedVersion: expected}
+	operation.Headroom, operation.Value = record.EncodeWithHeadroom(next, len(storeKey)+kv.HeaderBytes)
+	a.queuedWrites = append(a.queuedWrites, storeOperation{operation, done})
+}
+
 // passOwnershipCheck reports whether a check that began after the first call for t has passed (O3).
 // If not, t is woken when it has.
 func (a *Agent) passOwnershipCheck(t *task) bool {
@@ -108,6 +115,7 @@ func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done fu
 	batch := kv.Batch{Operations: make([]kv.Operation, len(operations), len(operations)+1), HasFinalGet: isChecked}
 	for index := range operations {
 		batch.Operations[index] = operations[index].Operation
+		operations[index].Headroom = nil // The store may be using it when the operation is repeated.
 	}
 	if isChecked {
 		batch.Operations = append(batch.Operations, kv.Operation{Kind: kv.Get, Key: record.ShardKey})

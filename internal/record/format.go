@@ -30,12 +30,19 @@ type Record interface {
 
 // Encode returns the stored value of r.
 func Encode(r Record) []byte {
-	value := make([]byte, 1+r.SizeVT())
+	_, value := EncodeWithHeadroom(r, 0)
+	return value
+}
+
+// EncodeWithHeadroom also returns headroomBytes that directly precede the value, for kv.Operation.
+func EncodeWithHeadroom(r Record, headroomBytes int) (headroom, value []byte) {
+	buffer := make([]byte, headroomBytes+1+r.SizeVT())
+	headroom, value = buffer[:headroomBytes], buffer[headroomBytes:]
 	value[0] = FormatVersion
 	if _, err := r.MarshalToSizedBufferVT(value[1:]); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", r, err))
 	}
-	return value
+	return headroom, value
 }
 
 // Decode parses a stored value into r, which keeps no reference to value.

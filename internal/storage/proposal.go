@@ -93,11 +93,13 @@ func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *com
 		case !isDeltaBase:
 			found = nil
 		}
-		var value []byte
+		var record engine.Record
 		if operation.Kind == kv.CompareAndSwap {
-			batch.results[index].Version, value = getWriteVersion(current.index, len(current.records)), operation.Value
+			batch.results[index].Version = getWriteVersion(current.index, len(current.records))
+			record = engine.AdoptRecord(&operation, batch.results[index].Version)
+		} else {
+			record = engine.NewRecord(operation.Key, 0, 0)
 		}
-		record := append(engine.NewRecord(operation.Key, batch.results[index].Version, len(value)), value...)
 		encoder.appendWrite(record, found)
 		current.records, current.latest[operation.Key] = append(current.records, record), record
 	}

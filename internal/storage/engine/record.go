@@ -26,6 +26,16 @@ func NewRecord(key string, version kv.Version, valueBytes int) Record {
 	return startRecord(make([]byte, 0, keyLengthBytes+len(key)+versionBytes+valueBytes), key, version)
 }
 
+// AdoptRecord returns the record that a CAS stores. It uses the memory of the value if that has headroom.
+func AdoptRecord(operation *kv.Operation, version kv.Version) Record {
+	headroom, value := operation.Headroom, operation.Value
+	offset := keyLengthBytes + len(operation.Key) + versionBytes
+	if len(headroom) != offset || len(value) == 0 || cap(headroom) < offset+len(value) || &headroom[:offset+1][offset] != &value[0] {
+		return append(NewRecord(operation.Key, version, len(value)), value...)
+	}
+	return startRecord(headroom[:0], operation.Key, version)[:offset+len(value)]
+}
+
 func startRecord(buffer []byte, key string, version kv.Version) Record {
 	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(key))), key...)
 	return binary.LittleEndian.AppendUint64(buffer, uint64(version))
