@@ -57,6 +57,9 @@ type keyState struct {
 	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
 	readRefresh, writeRefresh *refresh
 	watchedRefreshes          []*refresh
+	// refreshedTs is the largest timestamp of a completed readRefresh. Every version that is undecided
+	// now, or is added later, commits above it (R4).
+	refreshedTs hlc.Timestamp
 	// These back the slices above while a key has one request at a time.
 	inlineVersions [3]*version
 	inlineMask     [1]item.Mask
@@ -94,6 +97,7 @@ type keyCache struct {
 	keysToWrite                               []*keyState
 	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[*keyState]
 	scratchData                               record.Data
+	spareLoad                                 *keyLoad
 }
 
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.

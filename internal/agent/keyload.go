@@ -22,13 +22,19 @@ type keyLoad struct {
 
 func (a *Agent) loadKey(k *keyState) {
 	a.readRecord(k.storeKey, func(result kv.Result) {
-		load := &keyLoad{agent: a, key: k, storeVersion: result.Version}
+		load := a.spareLoad
+		if a.spareLoad = nil; load == nil {
+			load = &keyLoad{}
+		}
+		load.agent, load.key, load.storeVersion = a, k, result.Version
 		load.runner = load
 		if result.Version != 0 && (!a.decodeRecord(k.storeKey, result.Value, &load.data) || !a.verifyEpoch(load.data.Epoch)) {
 			return
 		}
 		load.readChunks()
-		load.advance()
+		if load.advance(); k.isLoaded { // It has waited for nothing, so nothing refers to it.
+			*load, a.spareLoad = keyLoad{}, load
+		}
 	})
 }
 
@@ -40,6 +46,7 @@ func (a *Agent) reloadKey(k *keyState) {
 		v.detach()
 	}
 	k.generation++
+	k.refreshedTs = 0
 	k.isLoaded, k.isDirty, k.isWriteRequested = false, false, false
 	k.base, k.undecided, k.committed, k.chunks = item.Base{}, nil, nil, nil
 	k.undecidedMasks, k.versionTotals, k.versionBytes = nil, item.Totals{}, 0

@@ -41,6 +41,7 @@ const (
 	pathStatusWait
 	pathStatusRewrotePending
 	pathReadAt
+	pathReadAtRefreshed
 	pathSnapshotTooOld
 	pathAbort
 	pathOrphanAborted
@@ -117,6 +118,7 @@ var pathNames = [pathCount]string{
 	pathStatusWait:                "R2 waited for a Get or CAS",
 	pathStatusRewrotePending:      "R2 PENDING of an older epoch rewritten",
 	pathReadAt:                    "R4 ReadAt",
+	pathReadAtRefreshed:           "R4 ReadAt covered by an earlier refresh",
 	pathSnapshotTooOld:            "R4 state no longer available",
 	pathAbort:                     "G1 abort CAS",
 	pathOrphanAborted:             "G1 orphan timed out",

@@ -149,6 +149,10 @@ func (r *readRequest) startRefresh() bool {
 		if len(k.undecided) == 0 {
 			continue
 		}
+		if r.body.SnapshotTs != 0 && r.body.SnapshotTs <= k.refreshedTs { // R4
+			r.agent.countPath(pathReadAtRefreshed)
+			continue
+		}
 		if r.body.Keys[index].Selection != message.KeyRead_NAMES || !k.isCertainToExist(r.refreshTs) {
 			footprint = &whole
 		}

@@ -15,6 +15,8 @@ type refresh struct {
 	key       *keyState
 	timestamp hlc.Timestamp
 	awaited   []*version
+	// coversKey reports that no undecided version of the key was left out of awaited, unless it commits above timestamp.
+	coversKey bool
 	// newestCommitTs is the largest commit timestamp among the versions that were awaited, and that may
 	// have committed before the requests arrived.
 	newestCommitTs hlc.Timestamp
@@ -54,7 +56,7 @@ func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSki
 		if started == nil {
 			started = r.addRefresh(k)
 		}
-		*shared = started
+		*shared, started.coversKey = started, isSkipped == nil
 	}
 }
 
@@ -96,6 +98,9 @@ func (r *keyRequest) waitForRefresh() bool {
 			return false
 		}
 		r.newestAwaitedTs = max(r.newestAwaitedTs, f.newestCommitTs)
+		if f.coversKey {
+			f.key.refreshedTs = max(f.key.refreshedTs, f.timestamp)
+		}
 	}
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/item"
@@ -154,9 +155,13 @@ func (a *Agent) foldVersions(k *keyState) {
 
 func (a *Agent) foldUnblockedVersions(k *keyState) {
 	unfolded := k.committed[:0]
+	var leastBoundTs hlc.Timestamp
+	if len(k.committed) > 1 && k.committed[0].Footprint.IsWhole() { // One pass then serves all puts.
+		leastBoundTs = k.findLeastLowerBound()
+	}
 	for _, v := range k.committed {
 		isBlocker := func(other *version) bool { return other.blocksFolding(v) }
-		if slices.ContainsFunc(unfolded, isBlocker) || k.hasFoldBlocker(v) {
+		if slices.ContainsFunc(unfolded, isBlocker) || v.CommitTs >= leastBoundTs && k.hasFoldBlocker(v) {
 			a.countPath(pathFoldBlocked)
 			unfolded = append(unfolded, v)
 			continue
@@ -181,6 +186,15 @@ func (k *keyState) iterateOverlapping(footprint *item.Footprint) iter.Seq[*versi
 			}
 		}
 	}
+}
+
+// findLeastLowerBound returns a timestamp below which no undecided version can commit.
+func (k *keyState) findLeastLowerBound() hlc.Timestamp {
+	leastTs := hlc.Infinity
+	for _, v := range k.undecided {
+		leastTs = min(leastTs, v.getLowerBound())
+	}
+	return leastTs
 }
 
 func (k *keyState) hasFoldBlocker(committed *version) bool {
@@ -211,7 +225,15 @@ func (a *Agent) refreshFoldBlockers(k *keyState) {
 
 // getStateAt returns the state of k at snapshotTs, as far as outcomes are known.
 func (k *keyState) getStateAt(snapshotTs hlc.Timestamp, footprint *item.Footprint) item.State {
-	return k.base.GetStateAt(snapshotTs, appendWrites(nil, k.committed), footprint)
+	visible := k.committed[:sort.Search(len(k.committed), func(index int) bool { return k.committed[index].CommitTs > snapshotTs })]
+	for index, v := range slices.Backward(visible) {
+		if v.Footprint.IsWhole() { // It replaces the earlier ones.
+			visible = visible[index:]
+			break
+		}
+	}
+	var buffer [4]*item.Write
+	return k.base.GetStateAt(snapshotTs, appendWrites(buffer[:0], visible), footprint)
 }
 
 func appendWrites(writes []*item.Write, versions []*version) []*item.Write {
