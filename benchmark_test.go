@@ -3,12 +3,14 @@ package jubilee_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/writerhost"
 )
 
@@ -55,6 +57,10 @@ func (r *echoRouter) Send(request *message.Message, _ bool) bool {
 }
 
 func (*echoRouter) Flush(int, int) {}
+
+func (*echoRouter) GetLeader(shard int) (topology.NodeID, time.Duration) {
+	return topology.NodeID(shard % 6), 0
+}
 
 func (r *echoRouter) Close() error {
 	for _, queue := range r.queues {

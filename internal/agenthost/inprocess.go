@@ -2,10 +2,12 @@ package agenthost
 
 import (
 	"sync"
+	"time"
 
 	"jubilee.example/jubilee/internal/agent"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/router"
+	"jubilee.example/jubilee/internal/topology"
 )
 
 // InProcess is a Host that runs the agents of all shards, for clients in the same process.
@@ -65,6 +67,8 @@ func (r inProcessRouter) Send(request *message.Message, _ bool) bool {
 }
 
 func (inProcessRouter) Flush(int, int) {}
+
+func (inProcessRouter) GetLeader(int) (topology.NodeID, time.Duration) { return 0, 0 }
 
 func (r inProcessRouter) Close() error {
 	r.cluster.mutex.Lock()

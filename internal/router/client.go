@@ -89,6 +89,11 @@ func (c *Client) Flush(requestCount, callCount int) {
 	c.relays.AdaptToLoad(c.coalescer.GetLoad())
 }
 
+// GetLeader implements Router.
+func (c *Client) GetLeader(shard int) (topology.NodeID, time.Duration) {
+	return c.table.GetLeader(shard)
+}
+
 // Close implements Router.
 func (c *Client) Close() error {
 	c.follower.Close()

@@ -1,7 +1,12 @@
 // Package router sends protocol messages to the node that leads their shard.
 package router
 
-import "jubilee.example/jubilee/internal/message"
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/message"
+	"jubilee.example/jubilee/internal/topology"
+)
 
 // Router carries requests and notifications to shard agents, and their replies to a Receiver. It
 // may lose, repeat, delay and reorder messages, and it never retransmits. Its methods are safe for
@@ -17,6 +22,8 @@ type Router interface {
 	// the caller's goroutine. If callCount, the number of the client's calls in progress, is high,
 	// requests may wait for a few milliseconds, and Resolves longer, to share their writes with later ones.
 	Flush(requestCount, callCount int)
+	// GetLeader returns the node that last served shard, and the silence that the rate of its replies explains.
+	GetLeader(shard int) (node topology.NodeID, normalSilence time.Duration)
 	// Close releases the connections. The Receiver is not called after Close returns.
 	Close() error
 }

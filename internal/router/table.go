@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -9,14 +8,6 @@ import (
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/transport"
-)
-
-const (
-	// silenceThreshold is how long a node must have sent no reply for a timeout to count against it.
-	// It is also the least time between two moves of a route that timeouts cause.
-	silenceThreshold = 50 * time.Millisecond
-	// probeInterval is the least time between two copies of a shard's requests to a suspect.
-	probeInterval = 10 * time.Millisecond
 )
 
 // Network is the part of transport.Transport that a Table uses.
@@ -36,21 +27,23 @@ type route struct {
 }
 
 type shardState struct {
-	route    atomic.Pointer[route]
-	probedAt atomic.Int64
+	route atomic.Pointer[route]
+	// leader belongs to the node that last served the shard.
+	leader atomic.Pointer[activity]
 }
 
 // view is the part of a Table that one version of the placement determines.
 type view struct {
 	*topology.Placement
-	repliedAt map[topology.NodeID]*atomic.Int64 // The keys are immutable.
+	activities map[topology.NodeID]*activity // The keys are immutable.
 }
 
-func (v *view) getReplyTime(node topology.NodeID) time.Duration {
-	if repliedAt := v.repliedAt[node]; repliedAt != nil {
-		return time.Duration(repliedAt.Load())
+// getActivity returns a temporary value for a node that is not in the placement.
+func (v *view) getActivity(node topology.NodeID) *activity {
+	if found := v.activities[node]; found != nil {
+		return found
 	}
-	return 0
+	return newActivity(node)
 }
 
 // Table chooses the replica for each request, and learns from replies. It is lock-free.
@@ -80,14 +73,15 @@ func (t *Table) GetPlacement() *topology.Placement { return t.view.Load().Placem
 // SetPlacement routes each shard whose target is no holder in placement to its preferred leader, and
 // returns those shards. Calls must be sequential.
 func (t *Table) SetPlacement(placement *topology.Placement) (reroutedShards []int) {
-	previous, next := t.view.Load(), &view{Placement: placement, repliedAt: map[topology.NodeID]*atomic.Int64{}}
+	previous, next := t.view.Load(), &view{Placement: placement, activities: map[topology.NodeID]*activity{}}
 	for _, node := range placement.GetNodes() {
-		next.repliedAt[node.ID] = cmp.Or(previous.repliedAt[node.ID], new(atomic.Int64))
+		next.activities[node.ID] = previous.getActivity(node.ID)
 	}
 	t.view.Store(next)
 	for shard := range t.shards {
 		if current := t.shards[shard].route.Load(); current == nil || !slices.Contains(placement.GetHolders(shard), current.target) {
 			t.shards[shard].route.Store(&route{target: placement.GetReplicas(shard)[0]})
+			t.shards[shard].leader.Store(next.getActivity(placement.GetReplicas(shard)[0]))
 			reroutedShards = append(reroutedShards, shard)
 		}
 	}
@@ -107,19 +101,28 @@ func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Ba
 		// A target that answers anything would say NOT_OWNER if it were not the leader.
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.target)
 	}
-	if current.suspect != 0 && t.takeProbe(shard) {
-		t.network.Send(current.suspect, transport.ChannelProtocol, request, batch)
+	if ExpectsReply(request) {
+		if current.suspect != 0 && t.view.Load().getActivity(current.suspect).takeProbe(t.getElapsed()) {
+			t.network.Send(current.suspect, transport.ChannelProtocol, request, batch)
+		}
+		if target := t.view.Load().getActivity(current.target); target.unansweredAt.Load() == 0 {
+			target.unansweredAt.Store(int64(t.getElapsed()))
+		}
 	}
 	return t.network.Send(current.target, transport.ChannelProtocol, request, batch)
 }
 
-func (t *Table) isSilent(current *route) bool {
-	return t.getElapsed()-max(current.changedAt, t.view.Load().getReplyTime(current.target)) >= message.ScaleTimeout(silenceThreshold, len(t.shards))
+// GetLeader is Router.GetLeader.
+func (t *Table) GetLeader(shard int) (topology.NodeID, time.Duration) {
+	leader := t.shards[shard].leader.Load()
+	return leader.node, leader.getNormalSilence()
 }
 
-func (t *Table) takeProbe(shard int) bool {
-	now, probedAt := int64(t.getElapsed()), t.shards[shard].probedAt.Load()
-	return now-probedAt >= int64(message.ScaleTimeout(probeInterval, len(t.shards))) && t.shards[shard].probedAt.CompareAndSwap(probedAt, now)
+// isSilent also keeps two moves of a route that timeouts cause a silence threshold apart.
+func (t *Table) isSilent(current *route) bool {
+	target := t.view.Load().getActivity(current.target)
+	unansweredAt := time.Duration(target.unansweredAt.Load())
+	return unansweredAt != 0 && t.getElapsed()-max(current.changedAt, unansweredAt) >= target.getSilenceThreshold()
 }
 
 // findNextReplica returns the first reachable replica after the target, preferring one that is not
@@ -150,29 +153,32 @@ func (t *Table) replaceRoute(shard int, current *route, target, suspect topology
 
 // Observe learns from the replies among messages, which the storage node from sent.
 func (t *Table) Observe(from topology.NodeID, messages []*message.Message) {
-	repliedAt := t.view.Load().repliedAt[from]
-	if repliedAt == nil {
+	sender := t.view.Load().activities[from]
+	if sender == nil {
 		return
 	}
 	hasReply := false
 	for _, m := range messages {
 		if shard := int(m.Shard); IsReply(m) && shard < len(t.shards) {
 			hasReply = true
-			t.observeReply(from, shard, m.GetFailure())
+			t.observeReply(sender, shard, m.GetFailure())
 		}
 	}
 	if hasReply {
-		repliedAt.Store(int64(t.getElapsed()))
+		sender.recordReply(t.getElapsed())
 	}
 }
 
-func (t *Table) observeReply(from topology.NodeID, shard int, failure *message.Failure) {
+func (t *Table) observeReply(sender *activity, shard int, failure *message.Failure) {
 	current, replicas := t.shards[shard].route.Load(), t.view.Load().GetHolders(shard)
-	hint := failure.GetOwnerNode()
+	from, hint := sender.node, failure.GetOwnerNode()
 	switch {
 	case !slices.Contains(replicas, from) && from != current.target:
 	case failure.GetReason() != message.Failure_NOT_OWNER:
 		t.replaceRoute(shard, current, from, 0)
+		if leader := &t.shards[shard].leader; leader.Load() != sender {
+			leader.Store(sender)
+		}
 	case from == current.suspect:
 		t.replaceRoute(shard, current, current.target, 0)
 	case from != current.target: // The route has changed since the request was sent.
@@ -181,7 +187,7 @@ func (t *Table) observeReply(from topology.NodeID, shard int, failure *message.F
 		if next := t.findNextReplica(shard, current); next != current.suspect {
 			t.replaceRoute(shard, current, next, current.suspect)
 		}
-	case hint == current.suspect && t.view.Load().getReplyTime(hint) < current.changedAt:
+	case hint == current.suspect && time.Duration(t.view.Load().getActivity(hint).repliedAt.Load()) < current.changedAt:
 	case t.network.GetFailure(hint) == nil:
 		t.replaceRoute(shard, current, hint, current.suspect)
 	}

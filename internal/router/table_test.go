@@ -25,10 +25,8 @@ type tableFixture struct {
 	destinations []topology.NodeID
 }
 
-func newTableFixture(t *testing.T) *tableFixture { return newTableFixtureWithShards(t, 12) }
-
-func newTableFixtureWithShards(t *testing.T, shardCount int) *tableFixture {
-	cluster := &topology.Config{ShardCount: shardCount}
+func newTableFixture(t *testing.T) *tableFixture {
+	cluster := &topology.Config{ShardCount: 12}
 	for _, id := range []topology.NodeID{1, 4, 2, 5, 3, 6} {
 		cluster.StorageNodes = append(cluster.StorageNodes, topology.Node{ID: id, Zone: string(rune('a' + len(cluster.StorageNodes)))})
 	}
@@ -48,7 +46,10 @@ func (n fakeNetwork) Send(node topology.NodeID, _ transport.Channel, _ transport
 
 func (n fakeNetwork) GetFailure(node topology.NodeID) error { return n.fixture.failures[node] }
 
-const firstCopy, afterTimeout = false, true
+const (
+	firstCopy, afterTimeout = false, true
+	denseThreshold          = minSilenceThreshold + time.Microsecond
+)
 
 // expectDestinations sends a request for shard 0.
 func (f *tableFixture) expectDestinations(isRetry bool, expected ...topology.NodeID) {
@@ -60,6 +61,25 @@ func (f *tableFixture) expectDestinations(isRetry bool, expected ...topology.Nod
 
 func (f *tableFixture) observeSuccess(from topology.NodeID, shard uint32) {
 	f.Observe(from, []*message.Message{{Shard: shard, Body: &message.Message_Outcome{Outcome: &message.Outcome{}}}})
+}
+
+// observeTraffic makes each replica of shard 0 send replies that are gap apart.
+func (f *tableFixture) observeTraffic(gap time.Duration) {
+	for range 200 {
+		f.elapsed += gap
+		for _, node := range f.GetPlacement().GetReplicas(0) {
+			f.observeSuccess(node, 1) // They do not hold that shard, so no route moves.
+		}
+	}
+}
+
+// suspectLeader lets a request to node 1 time out, after dense traffic.
+func (f *tableFixture) suspectLeader() {
+	f.t.Helper()
+	f.observeTraffic(0)
+	f.expectDestinations(firstCopy, 1)
+	f.elapsed += denseThreshold
+	f.expectDestinations(afterTimeout, 2, 1)
 }
 
 func (f *tableFixture) observeNotOwner(from, hint topology.NodeID) {
@@ -107,34 +127,64 @@ func TestKilledLeaderIsSkipped(t *testing.T) {
 
 func TestManyTimeoutsMoveTheRouteOnce(t *testing.T) {
 	f := newTableFixture(t)
-	f.expectDestinations(afterTimeout, 2, 1)
+	f.suspectLeader()
 	for range 1000 {
 		f.expectDestinations(afterTimeout, 2)
 	}
-	f.elapsed += silenceThreshold
+	f.elapsed += denseThreshold
 	f.expectDestinations(afterTimeout, 3, 2)
 }
 
 func TestTimeoutKeepsATargetThatAnswersOtherShards(t *testing.T) {
 	f := newTableFixture(t)
+	f.expectDestinations(firstCopy, 1)
+	f.elapsed += time.Second
 	f.observeSuccess(1, 6)
 	f.expectDestinations(afterTimeout, 1)
 }
 
-func TestLargeClusterToleratesALongerSilence(t *testing.T) {
-	f := newTableFixtureWithShards(t, 2004)
-	f.observeSuccess(1, 0)
-	f.elapsed += 4 * silenceThreshold
-	f.expectDestinations(afterTimeout, 1)
-	f.elapsed += silenceThreshold
-	f.expectDestinations(afterTimeout, 1, 2)
+func TestSilenceThresholdFollowsTheTraffic(t *testing.T) {
+	for gap, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: 54 * time.Millisecond, 50 * time.Millisecond: 250 * time.Millisecond, time.Minute: 500 * time.Millisecond,
+	} {
+		f := newTableFixture(t)
+		f.observeTraffic(gap)
+		f.elapsed += time.Minute // A node that was asked nothing is not silent.
+		f.expectDestinations(afterTimeout, 1)
+		f.elapsed += expected - time.Microsecond
+		f.expectDestinations(afterTimeout, 1)
+		f.elapsed += 2 * time.Microsecond
+		f.expectDestinations(afterTimeout, 1, 2)
+	}
+}
+
+func TestSuspectGetsFewCopies(t *testing.T) {
+	f := newTableFixture(t)
+	f.suspectLeader()
+	f.destinations = nil
+	for range 2000 {
+		f.elapsed += time.Millisecond
+		f.Send(&message.Message{}, firstCopy, nil)
+	}
+	require.Len(t, f.destinations, 2000+5)
+}
+
+func TestLeaderChangesOnlyWithAResult(t *testing.T) {
+	f := newTableFixture(t)
+	f.suspectLeader()
+	f.observeNotOwner(2, 3)
+	leader, _ := f.GetLeader(0)
+	require.EqualValues(t, 1, leader)
+	f.observeSuccess(3, 0)
+	leader, _ = f.GetLeader(0)
+	require.EqualValues(t, 3, leader)
 }
 
 func TestPausedLeaderDoesNotAttractRequests(t *testing.T) {
 	f := newTableFixture(t)
-	f.expectDestinations(afterTimeout, 2, 1)
+	f.suspectLeader()
 	for range 5 {
-		f.elapsed += probeInterval
+		f.elapsed += maxProbeInterval
 		f.observeNotOwner(2, 1)
 		f.expectDestinations(firstCopy, 2, 1)
 	}
@@ -143,7 +193,7 @@ func TestPausedLeaderDoesNotAttractRequests(t *testing.T) {
 	f.observeNotOwner(3, 0)
 	f.expectDestinations(firstCopy, 2)
 	f.observeSuccess(2, 0)
-	f.elapsed += probeInterval
+	f.elapsed += maxProbeInterval
 	f.expectDestinations(firstCopy, 2)
 }
 
@@ -154,8 +204,8 @@ func TestWronglySuspectedLeaderIsRestored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTableFixture(t)
-			f.expectDestinations(afterTimeout, 2, 1)
-			f.elapsed += probeInterval
+			f.suspectLeader()
+			f.elapsed += time.Millisecond
 			proveAlive(f)
 			f.expectDestinations(firstCopy, 1)
 		})

@@ -200,7 +200,7 @@ func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
 	c.attemptNumber = max(c.attemptNumber, outcome.RecordAttemptNumber)
 	if outcome.IsSuperseded && c.pollUntil == 0 {
 		w.countPath("T4 attempt superseded")
-		wait := max(latenciesPerWait*w.latency.mean, w.config.MinTimeout)
+		wait := max(latenciesPerWait*w.latency.mean.load(), w.config.MinTimeout)
 		c.pollUntil, c.pollCount = w.now+doubleDuration(wait, c.supersededCount, w.config.MaxTimeout), 0
 		c.supersededCount++
 	}
@@ -210,7 +210,7 @@ func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
 	}
 	c.resolveAttempt(0)
 	c.enterPhase(phasePolling)
-	c.sleepUntil(w.now + doubleDuration(w.latency.mean, c.pollCount, w.config.MinTimeout))
+	c.sleepUntil(w.now + doubleDuration(w.latency.mean.load(), c.pollCount, w.config.MinTimeout))
 	c.pollCount++
 }
 

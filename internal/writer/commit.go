@@ -308,7 +308,7 @@ func (c *Commit) finishRefused(cause error) {
 func (c *Commit) finish(err error) {
 	c.Result.ID, c.Err = c.id, err
 	if c.transaction != nil {
-		c.transaction.identity, c.transaction.longestWait = c.identity, c.longestWait
+		c.transaction.identity = c.identity
 		c.releaseReservations()
 	}
 	c.finishTask()

@@ -28,8 +28,10 @@ type Config struct {
 	FirstRequestID, RequestIDStride uint64
 	// IDClock supplies the time in new IDs. Writers with one origin of elapsed time may share it.
 	IDClock *IDClock
-	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the measured
-	// latency. MinTimeout also bounds the backoff between attempts.
+	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
+	FindPeer PeerFinder
+	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
+	// traffic of each Peer. MinTimeout also bounds the backoff between attempts.
 	MinTimeout, MaxTimeout time.Duration
 	// DownTimeout is the least time that a probe stays unanswered before its shard counts as down.
 	DownTimeout time.Duration
@@ -47,9 +49,10 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		FirstRequestID:    firstRequestID,
 		RequestIDStride:   1,
 		IDClock:           idClock,
-		MinTimeout:        message.ScaleTimeout(50*time.Millisecond, shardCount),
+		MinTimeout:        50 * time.Millisecond,
+		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,
-		DownTimeout:       message.ScaleTimeout(150*time.Millisecond, shardCount),
+		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,
 		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},
 	}
@@ -63,6 +66,8 @@ type Call struct {
 	Done func()
 	// CancelCause, if set, cancels the operation before it sends a request.
 	CancelCause error
+	// Refusal, if set, ends a Read or Commit with that error, as a call that had no effect.
+	Refusal error
 	// SendRequest, if set, replaces that of the Environment for the messages of this operation.
 	SendRequest func(request *message.Message, isRetry bool)
 }

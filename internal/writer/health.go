@@ -46,7 +46,7 @@ func (p *probe) start() {
 	w := p.writer
 	w.countPath("shard probed")
 	p.sendStatusQuery(w.getProbeAttempt(p.shard), false, 0)
-	p.sleepUntil(w.now + max(w.config.DownTimeout, 2*w.getTimeout()))
+	p.sleepUntil(w.now + max(w.config.DownTimeout, 2*w.getTimeout(p.shard)))
 }
 
 func (p *probe) wakeUp() {
@@ -122,19 +122,4 @@ func (w *Writer) HandleConnectionLoss(shards []int) {
 			}
 		}
 	}
-}
-
-// latencyEstimator keeps exponentially weighted averages of the time from the first copy of a
-// request to its result. Counting from the first copy errs toward longer timeouts.
-type latencyEstimator struct{ mean, deviation time.Duration }
-
-func (e *latencyEstimator) addSample(sample time.Duration) {
-	difference := sample - e.mean
-	e.mean += difference / 8
-	e.deviation += (difference.Abs() - e.deviation) / 4
-}
-
-// getTimeout returns the timeout of the first copy of a request.
-func (w *Writer) getTimeout() time.Duration {
-	return min(max(2*w.latency.mean+4*w.latency.deviation, w.config.MinTimeout), w.config.MaxTimeout)
 }

@@ -35,8 +35,8 @@ func newIDRangeError(id record.ID, clusterTimeMs int64, isFromFuture bool) error
 	return &IDRangeError{IsFromFuture: isFromFuture, IDTime: time.UnixMilli(id.GetTimeMs()), ClusterTime: time.UnixMilli(clusterTimeMs)}
 }
 
-// NewID returns an ID whose status key is on the shard of the hottest of homeKeys, or of the first
-// if none is known to be hot. A busy list is the last choice (T3). Without a non-empty key, the shard is random.
+// NewID returns an ID whose status key is on the shard of the hottest of homeKeys, or else of the first
+// whose node is not congested. A busy list is the last choice (T3). Without a non-empty key, the shard is random.
 func (w *Writer) NewID(homeKeys ...string) record.ID {
 	w.now = w.environment.GetElapsed()
 	return w.moveID(w.generateID(), w.chooseHomeKey(homeKeys))
@@ -59,7 +59,11 @@ func (w *Writer) moveID(id record.ID, homeKey string) record.ID {
 func (w *Writer) chooseHomeKey(keys []string) (homeKey string) {
 	bestScore := math.MinInt
 	for _, key := range keys {
-		if score := w.hotKeys.getScore(key, w.now); score > bestScore {
+		score := 2 * w.hotKeys.getScore(key, w.now)
+		if peer, _ := w.config.FindPeer(record.GetKeyShard(key, w.config.ShardCount)); peer.Observer != nil && peer.Observer.IsCongested(w.now) {
+			score-- // Readers of the other keys would wait for that node.
+		}
+		if score > bestScore {
 			homeKey, bestScore = key, score
 		}
 	}

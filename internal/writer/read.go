@@ -290,7 +290,7 @@ func (r *Read) cancel(cause error) {
 func (r *Read) finish(err error) {
 	_ = r.setReplyBytes(0) // A decrease cannot fail.
 	if r.Err = err; r.transaction != nil {
-		r.transaction.err, r.transaction.longestWait = err, r.longestWait
+		r.transaction.err = err
 	}
 	r.finishTask()
 }

@@ -15,22 +15,27 @@ const transferTimePerByte = 40 * time.Nanosecond
 // are caused by an outdated route; this many, by an election.
 const maxRedirectCount = 3
 
+// maxRedirectTimeouts, times MinTimeout, bounds the timeout from which the delay after NOT_OWNER is derived.
+const maxRedirectTimeouts = 5
+
 // request is a message that is retransmitted until it is retired. While its shard is down it is
 // parked instead, and the shard's probe is retransmitted on behalf of all such requests.
 type request struct {
 	message message.Message
 	task    *task
+	transmission
 	// index has a meaning for the operation only.
-	index     int
-	byteCount int
+	index int
 
 	firstSentAt, lastSentAt, retransmitAt time.Duration
 	timeoutCount, failureCount            int
-	isLive, isParked, wasParked, isSent   bool
+	isLive, isParked, wasParked           bool
+	// isPostponed means that the timeout of the latest copy was extended, because its timer ran late.
+	isPostponed bool
 	// hasFailed means that the latest copy was answered, by a failure.
 	hasFailed bool
-	// hasWaited means that the time to the reply is not a sample of the latency.
-	hasWaited bool
+	// isResumed means that no copy was sent since the request was parked.
+	isResumed bool
 }
 
 func (r *request) getShard() int { return int(r.message.Shard) }
@@ -40,10 +45,11 @@ func (t *task) sendRequest(r *request, shard int) {
 	w := t.writer
 	r.message.Shard, r.message.RequestId, r.message.Clock = uint32(shard), w.nextRequestID, w.clock
 	w.nextRequestID += w.config.RequestIDStride
-	r.task, r.isLive, r.firstSentAt = t, true, w.now
+	r.task, r.isLive, r.firstSentAt, r.isWrite = t, true, w.now, t.isCommit()
 	w.requests[r.message.RequestId] = r
 	t.requests = append(t.requests, r)
 	t.liveCount++
+	w.observeRequest(shard)
 	if !w.shards[shard].isDown || r.isProbe() {
 		r.transmit(false)
 		return
@@ -78,16 +84,18 @@ func (t *task) sendResolve(shards []int, attempt *record.AttemptRef, commitTs ui
 
 func (r *request) transmit(isRetry bool) {
 	w := r.task.writer
-	r.lastSentAt, r.isSent, r.hasFailed = w.now, true, false
-	r.hasWaited = r.hasWaited || r.wasParked // A reply to a copy from before the parking shows a slow shard.
-	timeout := w.getTimeout()
+	peer, timeout := w.findPeer(r.getShard())
+	if peer != r.peer || r.isResumed {
+		r.measuredFrom = w.now
+	}
+	r.peer, r.lastSentAt, r.hasFailed, r.isPostponed, r.isResumed = peer, w.now, false, false, false
 	if !r.isProbe() {
-		timeout = doubleDuration(timeout, r.timeoutCount, w.config.MaxTimeout)
+		timeout = doubleDuration(timeout, r.timeoutCount, max(timeout, w.config.MaxTimeout))
 	}
 	if r.timeoutCount > 0 {
 		timeout += w.drawDuration(timeout / 4)
 	}
-	r.scheduleRetransmission(timeout + time.Duration(r.byteCount)*transferTimePerByte)
+	r.scheduleRetransmission(timeout + r.getTransferTime())
 	r.task.sendMessage(&r.message, isRetry)
 }
 
@@ -96,8 +104,31 @@ func (r *request) scheduleRetransmission(delay time.Duration) {
 	r.task.scheduleTimer(r.retransmitAt)
 }
 
+// getExtension returns how much longer r, whose timer is due, should wait for its reply. A node gets a copy
+// only if it is silent or has answered a later request, so a node with a backlog gets none.
+func (r *request) getExtension() time.Duration {
+	w := r.task.writer
+	peer, timeout := w.findPeer(r.getShard())
+	if r.hasFailed || peer != r.peer {
+		return 0
+	}
+	if lateness := w.now - r.retransmitAt; lateness > timeout/8 && !r.isPostponed {
+		r.isPostponed = true // This process has stalled, and the reply may be in its socket.
+		return min(lateness, timeout)
+	}
+	if isOvertaken := peer.answeredSentAt.load() > r.lastSentAt+timeout/4; isOvertaken {
+		return 0
+	}
+	return min(peer.repliedAt.load()+timeout-w.now, timeout/2)
+}
+
 func (r *request) retransmit() {
 	w := r.task.writer
+	if delay := r.getExtension(); delay > 0 {
+		w.countPath("request timeout extended")
+		r.scheduleRetransmission(delay)
+		return
+	}
 	isSilent := w.shards[r.getShard()].lastResultAt <= r.lastSentAt
 	if !r.hasFailed {
 		w.countPath("request timed out")
@@ -119,20 +150,22 @@ func (r *request) handleFailure(failure *message.Failure) {
 		return
 	}
 	w := r.task.writer
-	r.task.sample.IsRefused = r.task.sample.IsRefused || failure.Reason == message.Failure_OVERLOADED
 	if !r.isParked && !r.hasFailed {
 		delay := doubleDuration(w.config.MinTimeout/8, r.failureCount, w.config.MaxTimeout)
 		if failure.Reason == message.Failure_NOT_OWNER {
 			// The router has another replica to try. This polling finds a new leader, and it ends when
 			// the shard is marked down, except for the probe.
-			delay = min(time.Duration(r.failureCount), 3) * (w.config.MinTimeout/8 + 1)
+			delay = min(time.Duration(r.failureCount), 3) * (min(w.getTimeout(r.getShard()), maxRedirectTimeouts*w.config.MinTimeout)/8 + 1)
 		}
 		r.failureCount++
-		r.hasFailed, r.hasWaited = true, true
+		// After a follower's NOT_OWNER, a result from the same leader shows how slow that is.
+		r.hasFailed, r.hasWaited = true, r.hasWaited || failure.Reason != message.Failure_NOT_OWNER
 		r.scheduleRetransmission(delay/2 + w.drawDuration(delay/2))
 	}
 	if failure.Reason != message.Failure_NOT_OWNER {
-		r.task.operation.handleFailure(r, failure)
+		if r.task.operation.handleFailure(r, failure); r.isLive {
+			w.observeRequest(r.getShard()) // The retransmission starts the work again.
+		}
 	} else if r.failureCount >= maxRedirectCount && w.shards[r.getShard()].lastResultAt <= r.firstSentAt {
 		w.markShardDown(r.getShard())
 		w.startProbe(r.getShard())
@@ -149,11 +182,12 @@ func (r *request) park() {
 func (r *request) unpark(spread time.Duration) {
 	w := r.task.writer
 	r.setParked(false)
+	r.isResumed = true
 	if r.message.GetRead() == nil && r.message.GetStatus() == nil {
 		spread = 0
 	}
-	if spread = min(spread, max(0, r.task.call.Deadline-w.now)/2); r.isSent {
-		spread = max(spread, w.getTimeout())
+	if spread = min(spread, max(0, r.task.call.Deadline-w.now)/2); r.peer != nil {
+		spread = max(spread, w.getTimeout(r.getShard()))
 	}
 	if spread == 0 {
 		r.transmit(false)
@@ -179,6 +213,9 @@ func (r *request) retire() {
 	if r.isLive {
 		if r.wasParked {
 			r.task.longestWait.addRequest(r)
+		}
+		if r.peer != nil {
+			r.task.writer.abandonedRequests.Add(r.message.RequestId, r.transmission)
 		}
 		r.setParked(false)
 		r.isLive, r.retransmitAt = false, Never

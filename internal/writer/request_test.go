@@ -145,15 +145,17 @@ func TestBacklogOfAnOutageResumesGradually(t *testing.T) {
 	require.Equal(t, readCount, countResumed(testTimeout/2))
 }
 
-func TestLatencySampleOmitsWaitsForOtherTransactions(t *testing.T) {
+func TestLatencySampleIsOfTheFastestRequestThatDidNotWait(t *testing.T) {
 	h := newHarness(t)
 	commit := h.startCommit(CommitRequest{Writes: newPuts(0, 1)})
 	round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
 	h.advanceTime(5 * time.Millisecond)
-	h.acceptFirstRound(round[:2])
-	h.advanceTime(20 * time.Millisecond)
 	h.sendReply(round[2], &message.Message{HasWaited: true, Body: &message.Message_PrepareReply{PrepareReply: &message.PrepareReply{MinCommitTs: 9}}})
-	require.Equal(t, LatencySample{Latency: 5 * time.Millisecond, IsWrite: true}, GetLatencySample(commit))
+	h.advanceTime(20 * time.Millisecond)
+	h.acceptFirstRound(round[:1])
+	h.advanceTime(5 * time.Millisecond)
+	h.acceptFirstRound(round[1:2])
+	require.Equal(t, LatencySample{Latency: 25 * time.Millisecond, IsWrite: true}, GetLatencySample(commit))
 }
 
 // FuzzReceive sends one reply to every request of a read and a commit, twice over. Each operation

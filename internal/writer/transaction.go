@@ -64,7 +64,7 @@ func NewTransaction(shardCount int, session *Session, options TransactionOptions
 }
 
 func (t *Transaction) newTask() task {
-	return task{session: t.session, waitTracker: waitTracker{longestWait: t.longestWait}}
+	return task{session: t.session, waitTracker: waitTracker{longestWait: &t.longestWait}}
 }
 
 // Err returns the first error of a read or write in this run, which may be ErrRestart.

@@ -22,7 +22,11 @@ func (w *shardWait) keepLongest(cause *ShardError, duration time.Duration) {
 }
 
 func (w *shardWait) addRequest(r *request) {
-	w.keepLongest(&ShardError{Shard: r.getShard()}, r.task.writer.now-r.firstSentAt)
+	duration := r.task.writer.now - r.firstSentAt
+	if !r.wasParked {
+		duration-- // A shard with no known fault loses a tie.
+	}
+	w.keepLongest(&ShardError{Shard: r.getShard()}, duration)
 }
 
 // waitTracker attributes a cancellation to the shard that delayed the call most.
@@ -31,8 +35,10 @@ type waitTracker struct {
 	blockage     *ShardError
 	blockedShard int
 	blockedAt    time.Duration
-	// longestWait covers the outages and blockages that have ended, also in a closure's earlier operations.
-	longestWait shardWait
+	// longestWait covers the outages and blockages that have ended. It points to ownLongestWait, or to that
+	// of the Transaction, which also covers the closure's earlier operations.
+	longestWait    *shardWait
+	ownLongestWait shardWait
 }
 
 // startBlockage records that the agent of r is waiting for the shard that failure names.
@@ -70,17 +76,12 @@ func (t *task) explainCancellation(cause error) error {
 }
 
 func (t *task) findLongestWait() shardWait {
-	longest := t.longestWait
+	longest := *t.longestWait
 	if t.blockage != nil {
 		longest.keepLongest(t.blockage, t.writer.now-t.blockedAt)
 	}
 	for _, r := range t.requests {
-		if r.isLive && r.wasParked {
-			longest.addRequest(r)
-		}
-	}
-	for _, r := range t.requests { // A shard with no known fault loses a tie.
-		if r.isLive && t.blockage == nil {
+		if r.isLive && (r.wasParked || t.blockage == nil) {
 			longest.addRequest(r)
 		}
 	}

@@ -8,15 +8,20 @@
 package writer
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/message"
 )
+
+const maxAbandonedRequests = 256
 
 // Writer runs any number of concurrent operations.
 type Writer struct {
@@ -29,6 +34,9 @@ type Writer struct {
 	nextRequestID uint64
 	// requests holds the requests that await a reply, by request ID. It is never iterated.
 	requests map[uint64]*request
+	// abandonedRequests holds some requests that were retired without a reply, by request ID. Their
+	// late replies are the only samples of a node that is too slow for any call to finish.
+	abandonedRequests *simplelru.LRU[uint64, transmission]
 	// tasks holds every running operation.
 	tasks       taskHeap
 	shards      []shardHealth
@@ -40,16 +48,18 @@ type Writer struct {
 
 // New returns an idle Writer.
 func New(config Config, environment Environment) *Writer {
-	return &Writer{
+	w := &Writer{
 		config:        config,
 		environment:   environment,
 		nextRequestID: config.FirstRequestID,
 		requests:      make(map[uint64]*request),
 		shards:        make([]shardHealth, config.ShardCount),
-		latency:       latencyEstimator{mean: config.MinTimeout / 16},
 		hotKeys:       newHotKeyCache(),
 		pathCounts:    make(map[string]uint64),
 	}
+	w.abandonedRequests, _ = simplelru.NewLRU[uint64, transmission](maxAbandonedRequests, nil) // Fails only for a capacity below 1.
+	w.latency.mean.store(config.MinTimeout / 16)
+	return w
 }
 
 // Start begins operation.
@@ -62,6 +72,7 @@ func (w *Writer) startTask(operation Operation, call Call) {
 	t := operation.getTask()
 	t.writer, t.operation, t.call = w, operation, call
 	t.wakeAt, t.timerAt = Never, call.Deadline
+	t.longestWait = cmp.Or(t.longestWait, &t.ownLongestWait)
 	heap.Push(&w.tasks, t)
 	if t.session != nil {
 		w.clock = max(w.clock, t.session.GetToken())
@@ -71,6 +82,8 @@ func (w *Writer) startTask(operation Operation, call Call) {
 		operation.cancel(t.explainCancellation(call.CancelCause))
 	case call.Deadline <= w.now:
 		operation.cancel(t.explainCancellation(context.DeadlineExceeded))
+	case call.Refusal != nil:
+		operation.(admittedOperation).refuse(call.Refusal)
 	default:
 		operation.start()
 	}
@@ -101,23 +114,27 @@ func (w *Writer) CancelAll(cause error) {
 // Receive handles a reply, which it retains. It ignores one that is late, repeated or malformed.
 func (w *Writer) Receive(reply *message.Message) {
 	r := w.requests[reply.GetRequestId()]
-	if r == nil {
-		return
-	}
-	if !isValidReply(&r.message, reply) {
+	if int(reply.Shard) >= w.config.ShardCount || r != nil && !isValidReply(&r.message, reply) {
 		w.countPath("malformed reply ignored")
 		return
 	}
 	w.now = w.environment.GetElapsed()
+	if r == nil {
+		w.observeReply(nil, reply)
+		return
+	}
+	if latency := w.observeReply(&r.transmission, reply).Latency; latency > 0 {
+		r.task.leastLatency = min(cmp.Or(r.task.leastLatency, latency), latency)
+	}
 	w.clock = max(w.clock, reply.Clock)
 	if failure := reply.GetFailure(); failure != nil {
 		r.handleFailure(failure)
 		return
 	}
-	r.recordLatency(reply)
 	if r.task.blockedShard == r.getShard() && getOutcome(reply) == nil {
 		r.task.endBlockage()
 	}
+	r.peer = nil // It is not abandoned.
 	r.retire()
 	w.markShardUp(r.getShard(), r.task)
 	r.task.operation.handleReply(r, reply)
@@ -154,7 +171,7 @@ func (w *Writer) drawBackoff(failureCount int) time.Duration {
 	if failureCount <= 1 {
 		return 0
 	}
-	return w.drawDuration(doubleDuration(w.latency.mean, failureCount-2, w.config.MinTimeout))
+	return w.drawDuration(doubleDuration(w.latency.mean.load(), failureCount-2, w.config.MinTimeout))
 }
 
 // doubleDuration doubles duration count times, up to limit. The result is positive.

@@ -3,6 +3,7 @@ package writerhost
 import (
 	"container/list"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -11,84 +12,91 @@ import (
 )
 
 const (
-	// slotIntervalCount is the number of control intervals for which a call occupies a slot. A call
-	// that takes longer usually waits for a down shard, a contended key or its own closure, and must
-	// not delay other calls.
-	slotIntervalCount = 6
 	// minQueueBound is the least number of calls that may wait for a slot before shedding starts.
 	minQueueBound = 6144
 	// minSheddingWait is the least wait that starts shedding in a queue below its bound.
 	minSheddingWait = time.Second
 	// sheddingWait is the wait of the oldest call above which new calls are refused while shedding.
 	sheddingWait = 50 * time.Millisecond
-	// sheddingDuration is how long shedding continues after a refusal.
-	sheddingDuration = time.Second
+	// maxSheddingWait bounds the wait of a call that joins the queue while shedding.
+	maxSheddingWait = 200 * time.Millisecond
+	// A queue sheds for this long after a refusal. One node's refusals are fewer and further apart.
+	clientSheddingDuration, nodeSheddingDuration = time.Second, 5 * time.Second
 )
 
 var (
-	errShed = fmt.Errorf("%w: calls arrive faster than the cluster completes them", writer.ErrOverloaded)
+	errShed = fmt.Errorf("%w: calls arrive faster than they complete", writer.ErrOverloaded)
 	// errQueueTimeout leaves the caller time for a retry elsewhere, and starts no call that is unlikely to finish.
 	errQueueTimeout = fmt.Errorf("%w: the call waited for admission for three quarters of its timeout", writer.ErrOverloaded)
 )
 
-// admission bounds the calls that run concurrently by a concurrencyLimit. Further calls wait in
-// arrival order, which absorbs a burst. A queue that reaches its bound, or a quarter of a call's
-// timeout, indicates sustained overload: then new calls are refused, so that the queue stays short.
-type admission struct {
-	getElapsed func() time.Duration
-	queueBound int
+// capacity decides how many calls may start. The mutex of its admission guards it.
+type capacity interface {
+	// tryAcquire takes the capacity for one call, if there is any. ticket identifies it.
+	tryAcquire(now time.Duration) (ticket int64, isAcquired bool)
+}
 
-	mutex sync.Mutex
-	limit concurrencyLimit
-	// interval numbers the current control interval. slotCounts holds the calls in progress by the
-	// interval of their admission, and slotCount is its sum.
-	interval   int64
-	slotCounts [slotIntervalCount]int
-	slotCount  int
-	queue      list.List // Of *queuedCall.
-	// timer starts the next interval while calls wait and none arrives or ends.
+// admission starts calls as its capacity allows. Further calls wait in arrival order, which absorbs a
+// burst. A queue that reaches its bound, or a quarter of a call's timeout, indicates sustained overload:
+// then new calls are refused, so that the queue stays short.
+type admission struct {
+	getElapsed       func() time.Duration
+	queueBound       int
+	sheddingDuration time.Duration
+
+	mutex    sync.Mutex
+	capacity capacity
+	queue    list.List // Of *queuedCall.
+	isClosed bool
+	// timer polls the capacity while calls wait.
 	timer         *time.Timer
 	sheddingUntil time.Duration
 }
 
 type queuedCall struct {
-	queuedAt, timeout time.Duration
-	// admitted receives the interval of the admission.
+	arrivedAt, timeout time.Duration
+	// admitted receives the ticket.
 	admitted chan int64
 }
 
-func newAdmission(maxInFlight int, getElapsed func() time.Duration) *admission {
-	a := &admission{getElapsed: getElapsed, queueBound: max(minQueueBound, maxInFlight/32*3), limit: newConcurrencyLimit()}
+func newAdmission(capacity capacity, maxInFlight int, sheddingDuration time.Duration, getElapsed func() time.Duration) *admission {
+	a := &admission{getElapsed: getElapsed, queueBound: max(minQueueBound, maxInFlight/32*3), capacity: capacity, sheddingDuration: sheddingDuration}
 	a.timer = time.AfterFunc(writer.Never, a.runTimer)
 	return a
 }
 
-// acquireSlot waits for a slot, and returns the value to pass to releaseSlot.
-func (a *admission) acquireSlot(ctx context.Context, now, deadline time.Duration) (interval int64, err error) {
+// waitForCapacity returns the ticket of the capacity that it has acquired. arrivedAt precedes any wait in
+// another queue, so that a burst that passes through one is still a burst in the next.
+func (a *admission) waitForCapacity(ctx context.Context, arrivedAt, now, deadline time.Duration) (ticket int64, err error) {
 	a.mutex.Lock()
-	if a.admitCalls(now); a.slotCount < a.limit.callCount {
-		defer a.mutex.Unlock()
-		return a.takeSlot(), nil
+	if a.admitCalls(now); a.queue.Len() == 0 {
+		if ticket, isAcquired := a.tryAcquire(now); isAcquired {
+			a.mutex.Unlock()
+			return ticket, nil
+		}
 	}
-	if a.shouldShed(now) {
-		a.sheddingUntil = now + sheddingDuration
+	if a.tryShed(arrivedAt, now) {
 		a.mutex.Unlock()
 		return 0, errShed
 	}
-	call := &queuedCall{queuedAt: now, timeout: deadline - now, admitted: make(chan int64, 1)}
+	call := &queuedCall{arrivedAt: arrivedAt, timeout: deadline - arrivedAt, admitted: make(chan int64, 1)}
 	element := a.queue.PushBack(call)
 	if a.queue.Len() == 1 {
 		a.timer.Reset(controlInterval)
 	}
+	maxWait, timeoutError := call.timeout/4*3-(now-arrivedAt), errQueueTimeout
+	if now < a.sheddingUntil && maxWait > maxSheddingWait {
+		maxWait, timeoutError = maxSheddingWait, errShed
+	}
 	a.mutex.Unlock()
 
-	timer := time.NewTimer(call.timeout / 4 * 3)
+	timer := time.NewTimer(maxWait)
 	defer timer.Stop()
 	select {
-	case interval = <-call.admitted:
-		return interval, nil
+	case ticket = <-call.admitted:
+		return ticket, nil
 	case <-timer.C:
-		err = errQueueTimeout
+		err = timeoutError
 	case <-ctx.Done():
 	}
 	if ctx.Err() != nil {
@@ -99,11 +107,14 @@ func (a *admission) acquireSlot(ctx context.Context, now, deadline time.Duration
 	if len(call.admitted) > 0 {
 		return <-call.admitted, nil
 	}
-	a.queue.Remove(element)
+	if a.queue.Remove(element); errors.Is(err, errShed) {
+		a.sheddingUntil = now + maxWait + a.sheddingDuration
+	}
 	return 0, err
 }
 
-func (a *admission) shouldShed(now time.Duration) bool {
+// tryShed reports whether a new call is refused. The caller holds the mutex.
+func (a *admission) tryShed(arrivedAt, now time.Duration) bool {
 	if a.queue.Len() == 0 {
 		return false
 	}
@@ -112,40 +123,34 @@ func (a *admission) shouldShed(now time.Duration) bool {
 	if now < a.sheddingUntil {
 		maxWait = sheddingWait
 	}
-	return now-oldest.queuedAt > maxWait || a.queue.Len() >= a.queueBound
+	if arrivedAt-oldest.arrivedAt <= maxWait && a.queue.Len() < a.queueBound {
+		return false
+	}
+	a.sheddingUntil = now + a.sheddingDuration
+	return true
 }
 
-// releaseSlot ends a call that was admitted in interval.
-func (a *admission) releaseSlot(interval int64, sample writer.LatencySample) {
-	now := a.getElapsed()
+// updateCapacity runs update under the mutex, and then admits waiting calls.
+func (a *admission) updateCapacity(now time.Duration, update func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if interval > a.interval-slotIntervalCount {
-		a.slotCounts[interval%slotIntervalCount]--
-		a.slotCount--
-	}
-	a.limit.addSample(sample)
+	update()
 	a.admitCalls(now)
 }
 
-func (a *admission) takeSlot() int64 {
-	a.slotCounts[a.interval%slotIntervalCount]++
-	a.slotCount++
-	return a.interval
+func (a *admission) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
+	ticket, isAcquired = a.capacity.tryAcquire(now)
+	return ticket, isAcquired || a.isClosed
 }
 
-// admitCalls advances the interval to now, and gives the free slots to the oldest waiting calls.
+// admitCalls gives the free capacity to the oldest waiting calls.
 func (a *admission) admitCalls(now time.Duration) {
-	if current := int64(now / controlInterval); current > a.interval {
-		for expired := max(a.interval, current-slotIntervalCount) + 1; expired <= current; expired++ {
-			a.slotCount -= a.slotCounts[expired%slotIntervalCount]
-			a.slotCounts[expired%slotIntervalCount] = 0
+	for a.queue.Len() > 0 {
+		ticket, isAcquired := a.tryAcquire(now)
+		if !isAcquired {
+			return
 		}
-		a.interval = current
-		a.limit.endInterval(now, a.slotCount)
-	}
-	for a.queue.Len() > 0 && a.slotCount < a.limit.callCount {
-		a.queue.Remove(a.queue.Front()).(*queuedCall).admitted <- a.takeSlot()
+		a.queue.Remove(a.queue.Front()).(*queuedCall).admitted <- ticket
 	}
 }
 
@@ -157,11 +162,7 @@ func (a *admission) runTimer() {
 	}
 }
 
-// admitAll empties the queue of a closed Host, which cancels each call as it starts.
+// admitAll ends the waiting in a closed Host, which cancels each call as it starts.
 func (a *admission) admitAll() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for a.queue.Len() > 0 {
-		a.queue.Remove(a.queue.Front()).(*queuedCall).admitted <- a.takeSlot()
-	}
+	a.updateCapacity(a.getElapsed(), func() { a.isClosed = true })
 }

@@ -17,6 +17,7 @@ import (
 // modelCluster is a FIFO server in virtual time, behind the admission of one client.
 type modelCluster struct {
 	admission                *admission
+	limit                    concurrencyLimit
 	origin                   time.Time
 	serviceTime, baseLatency time.Duration
 	busyUntil                atomic.Int64
@@ -28,10 +29,11 @@ type modelCluster struct {
 func runModel(t *testing.T, callsPerSecond int, baseLatency time.Duration, body func(*testing.T, *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &modelCluster{origin: time.Now(), serviceTime: time.Second / time.Duration(callsPerSecond), baseLatency: baseLatency}
-		c.admission = newAdmission(defaultMaxInFlight, c.getElapsed)
+		c.limit = concurrencyLimit{callCount: headroomCallCount, load: minLoad}
+		c.admission = newAdmission(&c.limit, defaultMaxInFlight, clientSheddingDuration, c.getElapsed)
 		body(t, c)
 		require.NoError(t, c.group.Wait())
-		assert.Zero(t, c.admission.slotCount)
+		assert.Zero(t, c.limit.slotCount)
 	})
 }
 
@@ -56,9 +58,10 @@ func (c *modelCluster) serveCall() writer.LatencySample {
 func (c *modelCluster) startCall(run func() writer.LatencySample) {
 	c.group.Go(func() error {
 		now := c.getElapsed()
-		slot, err := c.admission.acquireSlot(context.Background(), now, now+defaultTimeout)
+		slot, err := c.admission.waitForCapacity(context.Background(), now, now, now+defaultTimeout)
 		if err == nil {
-			c.admission.releaseSlot(slot, run())
+			sample := run()
+			c.admission.updateCapacity(c.getElapsed(), func() { c.limit.releaseSlot(slot, sample, c.getElapsed()) })
 		} else if c.refusedCount.Add(1); c.getElapsed() > now {
 			c.delayedRefusalCount.Add(1)
 		}
@@ -81,7 +84,7 @@ func TestSustainedOverloadIsRefusedAtOnceAndKeepsTheClusterBusy(t *testing.T) {
 		assert.Greater(t, c.completedCount.Load(), int64(19_000))
 		assert.Greater(t, c.refusedCount.Load(), int64(15_000))
 		assert.Zero(t, c.delayedRefusalCount.Load())
-		assert.Less(t, c.getQueueDelay(), 2*targetDelay)
+		assert.Less(t, c.getQueueDelay(), 2*clientTargetDelay)
 
 		c.offerLoad(1000, 2*time.Second)
 		refusedCount := c.refusedCount.Load()
@@ -99,7 +102,7 @@ func TestBurstWaitsInTheClientAndIsNotRefused(t *testing.T) {
 			c.startCall(c.serveCall)
 		}
 		time.Sleep(3 * time.Second)
-		assert.Less(t, c.getQueueDelay(), 4*targetDelay)
+		assert.Less(t, c.getQueueDelay(), 4*clientTargetDelay)
 		require.NoError(t, c.group.Wait())
 		assert.Zero(t, c.refusedCount.Load())
 	})
@@ -126,18 +129,17 @@ func TestStalledCallsDoNotThrottleOthers(t *testing.T) {
 
 func TestWaitingCallEndsByCancellationTimeoutOrClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(defaultMaxInFlight, func() time.Duration { return 0 })
-		a.limit.callCount = 0
+		a := newAdmission(&concurrencyLimit{}, defaultMaxInFlight, clientSheddingDuration, func() time.Duration { return 0 })
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, err := a.acquireSlot(canceled, 0, time.Second)
+		_, err := a.waitForCapacity(canceled, 0, 0, time.Second)
 		require.ErrorIs(t, err, context.Canceled)
-		_, err = a.acquireSlot(t.Context(), 0, time.Second)
+		_, err = a.waitForCapacity(t.Context(), 0, 0, time.Second)
 		require.ErrorIs(t, err, writer.ErrOverloaded)
 		require.Zero(t, a.queue.Len())
 
 		time.AfterFunc(time.Millisecond, a.admitAll)
-		_, err = a.acquireSlot(t.Context(), 0, time.Second)
+		_, err = a.waitForCapacity(t.Context(), 0, 0, time.Second)
 		require.NoError(t, err)
 	})
 }

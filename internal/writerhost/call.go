@@ -3,7 +3,6 @@ package writerhost
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"jubilee.example/jubilee/internal/commitfault"
@@ -15,6 +14,8 @@ import (
 type Call struct {
 	stripe   *stripe
 	deadline time.Duration
+	// readyAt is the arrival of the call, and then the end of its latest operation.
+	readyAt time.Duration
 	// slot identifies the admission, and sample is that of the latest operation that has one.
 	slot   int64
 	sample writer.LatencySample
@@ -24,12 +25,14 @@ type Call struct {
 type waiter struct {
 	done   chan struct{}
 	signal func()
+	// shards is a buffer.
+	shards []int
 }
 
-var waiters = sync.Pool{New: func() any {
+func newWaiter() any {
 	done := make(chan struct{}, 1)
 	return &waiter{done: done, signal: func() { done <- struct{}{} }}
-}}
+}
 
 // BeginCall admits a call, which must then End, or refuses it with ErrClosed, writer.ErrOverloaded or
 // the error of ctx. It waits while the cluster is congested.
@@ -42,13 +45,14 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 		return Call{}, fmt.Errorf("%w: the client has MaxInFlight %d calls in progress", writer.ErrOverloaded, h.options.MaxInFlight)
 	}
 	call, now := Call{stripe: h.chooseStripe()}, h.getElapsed()
+	call.readyAt = now
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.deadline = deadline.Sub(h.origin)
 	} else {
 		call.deadline = now + min(h.options.DefaultTimeout, writer.Never-now)
 	}
 	var err error
-	if call.slot, err = h.admission.acquireSlot(ctx, now, call.deadline); err != nil {
+	if call.slot, err = h.admission.waitForCapacity(ctx, now, now, call.deadline); err != nil {
 		h.inFlightCount.Add(-1)
 	}
 	return call, err
@@ -56,20 +60,27 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 
 // End releases the capacity that the call took.
 func (c *Call) End() {
-	c.stripe.host.admission.releaseSlot(c.slot, c.sample)
-	c.stripe.host.inFlightCount.Add(-1)
+	h := c.stripe.host
+	now := h.getElapsed()
+	h.admission.updateCapacity(now, func() { h.limit.releaseSlot(c.slot, c.sample, now) })
+	h.inFlightCount.Add(-1)
 }
 
 // Run returns when operation has finished: with its result, at the call's deadline, or when ctx ends.
+// It first waits while a node that operation uses is congested, and may refuse it with writer.ErrOverloaded.
 func (c *Call) Run(ctx context.Context, operation writer.Operation) {
-	s, w := c.stripe, waiters.Get().(*waiter)
+	s, w := c.stripe, c.stripe.host.waiters.Get().(*waiter)
 	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
+	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
+	var congestedNodes []nodeShard
+	congestedNodes, call.Refusal = s.host.waitForNodes(ctx, w.shards, c.readyAt, c.deadline)
 	if _, isCommit := operation.(*writer.Commit); isCommit {
 		if filter := commitfault.NewFilter(ctx); filter != nil {
 			call.SendRequest = s.newFilteredSender(filter, operation)
 		}
 	}
 	s.start(operation, call)
+	returnCredits(congestedNodes)
 	select {
 	case <-w.done:
 	case <-ctx.Done():
@@ -78,8 +89,9 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 		s.unlock()
 		<-w.done
 	}
-	waiters.Put(w)
-	if sample := writer.GetLatencySample(operation); sample.Latency > 0 || sample.IsRefused {
+	c.readyAt = s.GetElapsed()
+	s.host.waiters.Put(w)
+	if sample := writer.GetLatencySample(operation); sample.Latency > 0 {
 		c.sample = sample
 	}
 }

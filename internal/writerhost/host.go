@@ -23,6 +23,7 @@ import (
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/router"
 	"jubilee.example/jubilee/internal/token"
+	"jubilee.example/jubilee/internal/topology"
 	"jubilee.example/jubilee/internal/writer"
 )
 
@@ -63,9 +64,13 @@ type Host struct {
 	isClosed      atomic.Bool
 	inFlightCount atomic.Int64
 	admission     *admission
+	limit         concurrencyLimit // The capacity of admission.
+	nodes         nodeTable
 	tracer        trace.Tracer // nil without a TracerProvider.
 	stopWatcher   context.CancelFunc
 	watcher       sync.WaitGroup
+	// waiters is not global, because a channel must not pass between the bubbles of testing/synctest.
+	waiters sync.Pool
 
 	timeMutex sync.Mutex
 	timeQuery *timeQuery
@@ -83,11 +88,17 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	if options.MaxInFlight == 0 {
 		options.MaxInFlight = defaultMaxInFlight
 	}
-	h := &Host{options: options, cluster: cluster, origin: time.Now()}
-	h.admission = newAdmission(options.MaxInFlight, h.getElapsed)
+	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
+	h.limit = concurrencyLimit{callCount: headroomCallCount, load: minLoad}
+	h.admission = newAdmission(&h.limit, options.MaxInFlight, clientSheddingDuration, h.getElapsed)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
+	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byID: map[topology.NodeID]*node{}}
+	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
+		found, normalSilence := h.findNode(shard)
+		return &found.peer, normalSilence
+	}
 	config.RequestIDStride = uint64(stripeCount)
 	// Calls that wait for down shards leave at least half of the capacity to the others.
 	config.MaxParkedRequests = max(1, options.MaxInFlight/2/stripeCount)
@@ -118,6 +129,9 @@ func (h *Host) Close() error {
 	h.stopWatcher()
 	h.watcher.Wait()
 	h.admission.admitAll()
+	for _, known := range h.nodes.listNodes() {
+		known.admission.admitAll()
+	}
 	for _, s := range h.stripes {
 		s.mutex.Lock()
 		s.writer.CancelAll(ErrClosed)

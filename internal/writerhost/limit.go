@@ -8,20 +8,19 @@ import (
 
 const (
 	controlInterval = 50 * time.Millisecond
-	// targetDelay is the queueing that a request may meet, besides twice the least recent latency. It
+	// clientTargetDelay is the queueing that the fastest request of a call may meet, besides twice the least recent latency. It
 	// is well below the timeouts after which writers retransmit and agents abort.
-	targetDelay = 50 * time.Millisecond
-	// maxLoadSample caps one call's ratio of latency to target. Slow shards that fewer than a quarter
-	// of the calls touch therefore do not throttle the others.
-	maxLoadSample = 4
+	clientTargetDelay = 50 * time.Millisecond
 	// minLoad limits the growth to half per interval.
 	minLoad = 0.5
 	// additiveCallCount is added in each interval, which makes the limits of several clients converge.
 	additiveCallCount = 16
 	// headroomCallCount is the initial limit, and how far the limit may exceed twice the slots in use.
 	headroomCallCount = 512
-	// baseLatencyWindow is the least time for which the least latency is remembered.
-	baseLatencyWindow = 15 * time.Second
+	// slotIntervalCount is the number of control intervals for which a call occupies a slot. A call
+	// that takes longer usually waits for a down shard, a contended key or its own closure, and must
+	// not delay other calls.
+	slotIntervalCount = 6
 )
 
 // concurrencyLimit is a delay-based congestion window, in calls. Each interval moves it halfway to the
@@ -32,46 +31,58 @@ type concurrencyLimit struct {
 	load, loadSum float64
 	sampleCount   int
 
-	readBase, writeBase windowedMinimum
-	windowStartedAt     time.Duration
+	base baseLatency
+
+	// interval numbers the current control interval. slotCounts holds the calls in progress by the
+	// interval of their admission, and slotCount is its sum.
+	interval   int64
+	slotCounts [slotIntervalCount]int
+	slotCount  int
 }
 
-// windowedMinimum is the least sample of the current and the previous window.
-type windowedMinimum struct{ current, previous time.Duration }
-
-func newConcurrencyLimit() concurrencyLimit {
-	empty := windowedMinimum{writer.Never, writer.Never}
-	return concurrencyLimit{callCount: headroomCallCount, load: minLoad, readBase: empty, writeBase: empty}
-}
-
-func (l *concurrencyLimit) addSample(sample writer.LatencySample) {
-	load := float64(maxLoadSample)
-	if !sample.IsRefused {
-		if sample.Latency <= 0 {
-			return
-		}
-		base := &l.readBase
-		if sample.IsWrite {
-			base = &l.writeBase
-		}
-		base.current = min(base.current, sample.Latency)
-		load = min(load, float64(sample.Latency)/float64(targetDelay+2*min(base.current, base.previous)))
+// tryAcquire implements capacity. The ticket is the interval of the admission.
+func (l *concurrencyLimit) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
+	if l.advanceInterval(now); l.slotCount >= l.callCount {
+		return 0, false
 	}
-	l.loadSum += load
-	l.sampleCount++
+	l.slotCounts[l.interval%slotIntervalCount]++
+	l.slotCount++
+	return l.interval, true
+}
+
+// releaseSlot ends a call that was admitted in interval.
+func (l *concurrencyLimit) releaseSlot(interval int64, sample writer.LatencySample, now time.Duration) {
+	if interval > l.interval-slotIntervalCount {
+		l.slotCounts[interval%slotIntervalCount]--
+		l.slotCount--
+	}
+	if load, isSampled := l.base.computeLoad(sample, clientTargetDelay, now); isSampled {
+		l.loadSum += load
+		l.sampleCount++
+	}
+	l.advanceInterval(now)
+}
+
+func (l *concurrencyLimit) advanceInterval(now time.Duration) {
+	current := int64(now / controlInterval)
+	if current <= l.interval {
+		return
+	}
+	for expired := max(l.interval, current-slotIntervalCount) + 1; expired <= current; expired++ {
+		l.slotCount -= l.slotCounts[expired%slotIntervalCount]
+		l.slotCounts[expired%slotIntervalCount] = 0
+	}
+	l.interval = current
+	l.endInterval()
 }
 
 // endInterval updates callCount. Without samples it continues to grow, but not to shrink.
-func (l *concurrencyLimit) endInterval(now time.Duration, slotCount int) {
+func (l *concurrencyLimit) endInterval() {
 	if l.sampleCount > 0 {
 		l.load = max(l.loadSum/float64(l.sampleCount), minLoad)
 	}
 	if l.sampleCount > 0 || l.load < 1 {
-		l.callCount = min(int(float64(l.callCount)*(1+1/l.load)/2)+additiveCallCount, 2*slotCount+headroomCallCount)
+		l.callCount = min(int(float64(l.callCount)*(1+1/l.load)/2)+additiveCallCount, 2*l.slotCount+headroomCallCount)
 	}
 	l.loadSum, l.sampleCount = 0, 0
-	if now-l.windowStartedAt >= baseLatencyWindow {
-		l.windowStartedAt = now
-		l.readBase, l.writeBase = windowedMinimum{writer.Never, l.readBase.current}, windowedMinimum{writer.Never, l.writeBase.current}
-	}
 }

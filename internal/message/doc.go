@@ -1,0 +1,2 @@
+// Package message holds the protocol messages.
+package message

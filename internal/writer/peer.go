@@ -1,0 +1,70 @@
+package writer
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// maxPeerTimeouts, times MaxTimeout, bounds the timeout of a node whose own latency is that high.
+const maxPeerTimeouts = 4
+
+// Peer is what the Writers of one process know about one storage node. They may use it concurrently;
+// an update that is lost to a concurrent one only costs a sample.
+type Peer struct {
+	Observer PeerObserver // May be nil.
+
+	latency latencyEstimator
+	// repliedAt is the time of the latest reply. answeredSentAt is the latest time at which a request
+	// that has its result was first sent.
+	repliedAt, answeredSentAt atomicDuration
+}
+
+// PeerObserver follows the requests to one node. It must not call back into a Writer.
+type PeerObserver interface {
+	IsCongested(now time.Duration) bool
+	// ObserveRequest reports a new request, even one that is parked.
+	ObserveRequest(now time.Duration)
+	// ObserveReply reports a reply that ends the node's work on a request, even one that is no longer awaited.
+	ObserveReply(sample LatencySample, now time.Duration)
+}
+
+// PeerFinder returns the Peer of the node that last served shard, and the silence that the rate of that
+// node's replies explains.
+type PeerFinder func(shard int) (peer *Peer, normalSilence time.Duration)
+
+// newPeerPerShard returns a PeerFinder for shards that share no node.
+func newPeerPerShard(shardCount int) PeerFinder {
+	peers := make([]Peer, shardCount)
+	return func(shard int) (*Peer, time.Duration) { return &peers[shard], 0 }
+}
+
+type atomicDuration struct{ nanoseconds atomic.Int64 }
+
+func (d *atomicDuration) load() time.Duration { return time.Duration(d.nanoseconds.Load()) }
+
+func (d *atomicDuration) store(value time.Duration) { d.nanoseconds.Store(int64(value)) }
+
+// latencyEstimator keeps exponentially weighted averages of the time from the first copy of a
+// request to its result, as in RFC 6298. Counting from the first copy errs toward longer timeouts.
+type latencyEstimator struct{ mean, deviation atomicDuration }
+
+func (e *latencyEstimator) addSample(sample time.Duration) {
+	mean, deviation := e.mean.load(), e.deviation.load()
+	e.mean.store(mean + (sample-mean)/8)
+	e.deviation.store(deviation + ((sample-mean).Abs()-deviation)/4)
+}
+
+func (e *latencyEstimator) getTimeout() time.Duration { return 2*e.mean.load() + 4*e.deviation.load() }
+
+// findPeer returns the Peer of shard, and the timeout of the first copy of a request to it. The latency
+// of all peers is a lower bound, because it follows a slowdown of this process sooner than that of one.
+func (w *Writer) findPeer(shard int) (*Peer, time.Duration) {
+	peer, normalSilence := w.config.FindPeer(shard)
+	timeout := max(min(peer.latency.getTimeout(), maxPeerTimeouts*w.config.MaxTimeout), min(w.latency.getTimeout(), w.config.MaxTimeout))
+	return peer, max(timeout, w.config.MinTimeout) + normalSilence
+}
+
+func (w *Writer) getTimeout(shard int) time.Duration {
+	_, timeout := w.findPeer(shard)
+	return timeout
+}

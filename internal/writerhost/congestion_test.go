@@ -1,0 +1,144 @@
+package writerhost
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+var (
+	modelNodeCount   = flag.Int("nodes", 18, "number of storage nodes in the model")
+	modelClientCount = flag.Int("clients", 9, "number of clients in the model")
+	modelRate        = flag.Int("rate", 600, "calls per second in the model")
+)
+
+const (
+	baselineDuration = 2 * time.Second
+	// A saturation needs this long to reach its steady state.
+	saturationTransient = 10 * time.Second
+	steadyDuration      = 6 * time.Second
+)
+
+// steadyState describes the load after the transient of a fault.
+type steadyState struct {
+	affected, others *callGroup
+	// targetCounts and nodeCounts hold the messages that the target and all nodes received.
+	targetCounts, nodeCounts map[string]int
+}
+
+// runFault injects a fault into a loaded model. inject receives the mean time between the messages that each
+// process received before, and returns the target.
+func runFault(t *testing.T, transientDuration time.Duration, inject func(m *model, messageGaps map[*process]time.Duration) *process) (result steadyState) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, *modelNodeCount, *modelClientCount)
+		m.offerLoad(*modelRate, baselineDuration, nil)
+		messageGaps := map[*process]time.Duration{}
+		for _, p := range slices.Concat(m.nodes, m.clients) {
+			messageGaps[p] = baselineDuration / time.Duration(sumCounts(p.takeMessageCounts()))
+		}
+		target := inject(m, messageGaps)
+		affected, others := m.offerLoad(*modelRate, transientDuration, target)
+		for p := range messageGaps {
+			p.takeMessageCounts()
+		}
+		result.affected, result.others = m.offerLoad(*modelRate, steadyDuration, target)
+		result.nodeCounts = map[string]int{}
+		for p := range messageGaps {
+			counts := p.takeMessageCounts()
+			if p == target {
+				result.targetCounts = counts
+			}
+			for kind, count := range counts {
+				if p.agents != nil {
+					result.nodeCounts[kind] += count
+				}
+			}
+		}
+		m.group.Wait()
+		t.Logf("transient, affected: %v\ntransient, others: %v\naffected: %v\nothers: %v\ntarget: %v\nall nodes: %v",
+			affected, others, result.affected, result.others, result.targetCounts, result.nodeCounts)
+	})
+	return result
+}
+
+func sumCounts(counts map[string]int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
+func (g *callGroup) getDoneShare() float64 {
+	return float64(len(g.latencies)) / float64(len(g.latencies)+len(g.refusalLatencies)+g.failureCount)
+}
+
+// requireNoCollapse checks calls that were offered at twice the capacity.
+func (g *callGroup) requireNoCollapse(t *testing.T) {
+	t.Helper()
+	assert.Greater(t, g.getDoneShare(), 0.3)
+	assert.Less(t, g.failureCount, len(g.refusalLatencies)/20, "the excess is refused")
+	assert.Less(t, getPercentile(g.refusalLatencies, 50), 2*maxSheddingWait)
+}
+
+func (g *callGroup) requireUnaffected(t *testing.T) {
+	t.Helper()
+	assert.Equal(t, 1.0, g.getDoneShare())
+	assert.Less(t, getPercentile(g.latencies, 90), 10*modelStoreDelay)
+}
+
+func TestSaturatedNodeGetsOnlyWhatItCanServe(t *testing.T) {
+	result := runFault(t, saturationTransient, func(m *model, messageGaps map[*process]time.Duration) *process {
+		m.nodes[0].messageCost.Store(int64(2 * messageGaps[m.nodes[0]]))
+		return m.nodes[0]
+	})
+	result.affected.requireNoCollapse(t)
+	result.others.requireUnaffected(t)
+	assert.Less(t, result.targetCounts["Copy"], sumCounts(result.targetCounts)/20)
+}
+
+func TestSaturatedClientDoesNotCollapse(t *testing.T) {
+	result := runFault(t, saturationTransient, func(m *model, messageGaps map[*process]time.Duration) *process {
+		m.clients[0].messageCost.Store(int64(2 * messageGaps[m.clients[0]]))
+		return m.clients[0]
+	})
+	result.affected.requireNoCollapse(t)
+	result.others.requireUnaffected(t)
+}
+
+func TestSaturatedClusterDoesNotCollapse(t *testing.T) {
+	result := runFault(t, saturationTransient, func(m *model, messageGaps map[*process]time.Duration) *process {
+		var gapSum time.Duration
+		for _, node := range m.nodes {
+			gapSum += messageGaps[node]
+		}
+		for _, node := range m.nodes {
+			node.messageCost.Store(int64(2*gapSum) / int64(len(m.nodes)))
+		}
+		return nil
+	})
+	result.others.requireNoCollapse(t)
+	assert.Less(t, result.nodeCounts["Copy"], sumCounts(result.nodeCounts)/20)
+}
+
+func TestStallingNodeCausesNoFailure(t *testing.T) {
+	result := runFault(t, 0, func(m *model, messageGaps map[*process]time.Duration) *process {
+		m.nodes[0].messageCost.Store(int64(messageGaps[m.nodes[0]] / 3))
+		m.nodes[0].stallTime.Store(int64(modelStallTime))
+		return m.nodes[0]
+	})
+	assert.Equal(t, 1.0, result.affected.getDoneShare())
+	result.others.requireUnaffected(t)
+}
+
+func TestStallingClientCausesNoFailure(t *testing.T) {
+	result := runFault(t, 0, func(m *model, _ map[*process]time.Duration) *process {
+		m.clients[0].stallTime.Store(int64(modelStallTime))
+		return m.clients[0]
+	})
+	assert.Equal(t, 1.0, result.affected.getDoneShare())
+	result.others.requireUnaffected(t)
+}

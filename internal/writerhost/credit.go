@@ -1,0 +1,72 @@
+package writerhost
+
+import (
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/writer"
+)
+
+// journal/node-admission.md has the measurements behind these values.
+const (
+	// nodeTargetDelay is the queueing that a request may meet at one node, besides twice its least recent
+	// latency. It is below the timeouts after which agents abort.
+	nodeTargetDelay = 150 * time.Millisecond
+	// loadSmoothing is the time over which the load is averaged. With sparse traffic it is that of the latest reply.
+	loadSmoothing = 100 * time.Millisecond
+	// congestionDuration is how long credits are required after the load has exceeded 1.
+	congestionDuration = 5 * time.Second
+	// A reply earns the inverse of the load, within these bounds.
+	minReplyCredit, maxReplyCredit = 0.25, 1.5
+	// Credits also accrue with time. That replaces lost replies, makes the shares of several clients converge,
+	// and keeps a light load going while the latency has another cause. The nodes that a client uses share
+	// clientCreditRate per second, since a cluster with more nodes has more clients. The load divides it too.
+	clientCreditRate, minNodeCreditRate = 64.0, 1.0
+)
+
+// creditWindow is the capacity of one node. It is unlimited until the node's latency exceeds its target.
+// Then each request costs a credit and each reply earns about one, so the node gets requests only as fast as
+// it answers them, and slower while it is above its target. A share of less than one request in flight works too.
+type creditWindow struct {
+	// congestedUntil is a time.Duration. It may be read without the mutex of the admission.
+	congestedUntil atomic.Int64
+	credits        float64
+	creditedAt     time.Duration
+	nodeCount      *atomic.Int64
+
+	// load is the mean ratio of latency to target.
+	load      float64
+	sampledAt time.Duration
+	base      baseLatency
+}
+
+func (w *creditWindow) isCongested(now time.Duration) bool {
+	return int64(now) < w.congestedUntil.Load()
+}
+
+// tryAcquire implements capacity. The caller returns the credit once it has sent its requests.
+func (w *creditWindow) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
+	if now > w.creditedAt {
+		rate := max(clientCreditRate/float64(w.nodeCount.Load())/max(w.load, 1), minNodeCreditRate)
+		w.credits, w.creditedAt = w.credits+rate*(now-w.creditedAt).Seconds(), now
+	}
+	if w.credits <= 0 && w.isCongested(now) {
+		return 0, false
+	}
+	w.credits--
+	return 0, true
+}
+
+func (w *creditWindow) addReply(sample writer.LatencySample, now time.Duration) {
+	if load, isSampled := w.base.computeLoad(sample, nodeTargetDelay, now); isSampled {
+		gap := max(now-w.sampledAt, time.Microsecond)
+		w.load += (load - w.load) * min(float64(gap)/float64(loadSmoothing), 1)
+		if w.sampledAt = max(now, w.sampledAt); w.load > 1 {
+			if !w.isCongested(now) || w.credits > 0 {
+				w.credits, w.creditedAt = 0, now
+			}
+			w.congestedUntil.Store(int64(now + congestionDuration))
+		}
+	}
+	w.credits += min(max(1/w.load, minReplyCredit), maxReplyCredit)
+}

@@ -1,0 +1,50 @@
+package writerhost
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/writer"
+)
+
+// newCongestedWindow returns a window whose last reply, at 2 s, took twice the target.
+func newCongestedWindow(nodeCount int64) *creditWindow {
+	w := &creditWindow{nodeCount: &atomic.Int64{}}
+	w.nodeCount.Store(nodeCount)
+	w.addReply(writer.LatencySample{Latency: time.Millisecond}, time.Second)
+	w.addReply(writer.LatencySample{Latency: 2 * (nodeTargetDelay + 2*time.Millisecond)}, 2*time.Second)
+	return w
+}
+
+// drainCredits returns the number of calls that may start at now, up to 1,000.
+func (w *creditWindow) drainCredits(now time.Duration) (callCount int) {
+	for ; callCount < 1000; callCount++ {
+		if _, isAcquired := w.tryAcquire(now); !isAcquired {
+			break
+		}
+	}
+	return callCount
+}
+
+func TestRepliesEarnTheInverseOfTheLoad(t *testing.T) {
+	w := newCongestedWindow(400)
+	require.Equal(t, 1, w.drainCredits(2*time.Second))
+	callCount := 0
+	for range 100 {
+		w.addReply(writer.LatencySample{}, 2*time.Second)
+		callCount += w.drainCredits(2 * time.Second)
+	}
+	require.Equal(t, 50, callCount)
+}
+
+func TestSilentNodeGetsItsShareOfTheCreditRateUntilCongestionExpires(t *testing.T) {
+	for nodeCount, expected := range map[int64]int{1: 32, 8: 4, 400: 1} {
+		w := newCongestedWindow(nodeCount)
+		w.drainCredits(2 * time.Second)
+		require.Equal(t, expected, w.drainCredits(3*time.Second))
+		require.Equal(t, 1000, w.drainCredits(2*time.Second+congestionDuration))
+	}
+}
