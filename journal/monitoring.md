@@ -64,7 +64,7 @@ The units ran under systemd 252, in a Debian 12 container of `systemd-nspawn`, i
 | Three agent nodes, started while PostgreSQL is down | They stay up, fail `/readyz`, and serve when it returns. |
 | A second instance on the host | **It restarted for ever, because its metrics port was taken.** The agent unit had the storage unit's port, and now has its own. The page says what two instances of one kind need. |
 
-Prometheus 2.42 scraped them. All 25 queries of the dashboard returned series under load. As one, two and three nodes stopped, `JubileeProcessDown`, `JubileeShardsUnavailable`
+Prometheus 2.42 scraped them. All 24 queries of the dashboard returned series under load. As one, two and three nodes stopped, `JubileeProcessDown`, `JubileeShardsUnavailable`
 and `JubileeAllNodesDown` fired. **With every node down, the panels "Unavailable shards" and "Nodes not reporting" had no data.** They now use the last known size of the cluster, and gave 15 and 3.
 Grafana is in neither Debian nor conda-forge, so the dashboard has still not been rendered.
 
