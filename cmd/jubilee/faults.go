@@ -29,18 +29,14 @@ func (c *setFaultsCommand) Run(ctx context.Context, env *environment) error {
 	if err := protojson.Unmarshal([]byte(c.Faults), faults); err != nil {
 		return withExitCode(exitUsage, fmt.Errorf("parse faults: %w", err))
 	}
-	client, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	for _, nodeID := range c.NodeIDs {
-		err = errors.Join(err, client.SetFaults(ctx, nodeID, faults))
-	}
-	if err != nil {
-		return err
-	}
-	return env.printResult(map[string]any{"node_ids": c.NodeIDs}, fmt.Sprintf("set the faults of storage nodes %v", c.NodeIDs))
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		var err error
+		for _, nodeID := range c.NodeIDs {
+			err = errors.Join(err, client.SetFaults(ctx, nodeID, faults))
+		}
+		if err != nil {
+			return err
+		}
+		return env.printResult(map[string]any{"node_ids": c.NodeIDs}, fmt.Sprintf("set the faults of storage nodes %v", c.NodeIDs))
+	})
 }

@@ -51,24 +51,6 @@ type waitFlags struct {
 	Timeout time.Duration `default:"1h" help:"Longest time to wait."`
 }
 
-// runAdministration calls action with an admin client. A refusal has the exit code exitUsage.
-func (f changeFlags) runAdministration(ctx context.Context, action func(context.Context, *admin.Client) error) error {
-	if err := checkFlagMinimum("timeout", &f.Timeout, time.Millisecond); err != nil {
-		return withExitCode(exitUsage, err)
-	}
-	client, err := f.newAdminClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	if err = action(ctx, client); errors.Is(err, admin.ErrRefused) {
-		return withExitCode(exitUsage, err)
-	}
-	return err
-}
-
 type listenHostFlag struct {
 	ListenHost string `placeholder:"HOST" help:"Host that the node binds, such as 0.0.0.0. By default it binds its own host."`
 }
@@ -99,7 +81,7 @@ func (c *nodeAddCommand) Run(ctx context.Context, env *environment) error {
 func (c *nodeAddCommand) addNodes(ctx context.Context, env *environment, replacedID topology.NodeID) error {
 	var added []addedNode
 	text := "Copy cluster.yaml and the listed credentials to each host, and run:\n"
-	err := c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	err := c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		for _, host := range c.Hosts {
 			node, err := client.AddNode(ctx, c.parseHost(host), replacedID)
 			if err != nil {
@@ -134,13 +116,12 @@ type nodeIDArguments struct {
 }
 
 func (a nodeIDArguments) setStates(ctx context.Context, env *environment, flags changeFlags, state topologypb.Node_State, waitTimeout time.Duration) error {
-	err := flags.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	err := flags.runAdministration(ctx, flags.Timeout, func(ctx context.Context, client *admin.Client) error {
 		return client.SetNodeState(ctx, state, a.IDs...)
 	})
 	stateName := strings.ToLower(state.String())
 	if err == nil && waitTimeout > 0 {
-		flags.Timeout = waitTimeout
-		if err = flags.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error { return client.WaitUntilEmpty(ctx, a.IDs) }); err != nil {
+		if err = flags.runAdministration(ctx, waitTimeout, func(ctx context.Context, client *admin.Client) error { return client.WaitUntilEmpty(ctx, a.IDs) }); err != nil {
 			return fmt.Errorf("nodes %v are still %s: %w", a.IDs, stateName, err)
 		}
 		stateName = map[topologypb.Node_State]string{topologypb.Node_DRAINING: "drained", topologypb.Node_LEAVING: "removed"}[state]
@@ -188,7 +169,7 @@ func (c *nodeSetAddressCommand) Run(ctx context.Context, env *environment) error
 	if node.Zone != "" {
 		return withExitCode(exitUsage, fmt.Errorf("host %q has a zone, but only `node replace` changes the zone", c.Host))
 	}
-	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		request := &topologypb.Change_SetAddress{Id: c.ID, Address: node.Address, ListenAddress: node.ListenAddress}
 		if err := client.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_SetAddress_{SetAddress: request}}); err != nil {
 			return err
@@ -211,7 +192,7 @@ func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error 
 		}
 		request.DeadNodeTimeoutMs = new(uint64(timeout.Milliseconds()))
 	}
-	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		if err := client.Configure(ctx, request); err != nil {
 			return err
 		}
@@ -225,7 +206,7 @@ func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error 
 type nodeWaitBalancedCommand struct{ waitFlags }
 
 func (c *nodeWaitBalancedCommand) Run(ctx context.Context, env *environment) error {
-	return changeFlags(c.waitFlags).runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		if err := client.WaitUntilBalanced(ctx); err != nil {
 			return fmt.Errorf("wait until the placement is balanced: %w", err)
 		}
@@ -240,7 +221,7 @@ type nodeWaitStoppableCommand struct {
 }
 
 func (c *nodeWaitStoppableCommand) Run(ctx context.Context, env *environment) error {
-	return changeFlags(c.waitFlags).runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		if err := client.WaitUntilStoppable(ctx, c.IDs); err != nil {
 			return fmt.Errorf("wait until nodes %v can stop: %w", c.IDs, err)
 		}
@@ -251,7 +232,7 @@ func (c *nodeWaitStoppableCommand) Run(ctx context.Context, env *environment) er
 type nodeBootstrapCommand struct{ changeFlags }
 
 func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error {
-	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		shards, err := client.Bootstrap(ctx)
 		if err != nil {
 			return fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
@@ -263,7 +244,7 @@ func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error 
 type nodePrintConfigCommand struct{ changeFlags }
 
 func (c *nodePrintConfigCommand) Run(ctx context.Context, env *environment) error {
-	return c.runAdministration(ctx, func(ctx context.Context, client *admin.Client) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		config, err := c.loadConfig()
 		if err != nil {
 			return err

@@ -46,7 +46,7 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 	switch c.Kind {
 	case "certificates":
 		files, err = credentials.RotateCertificates(cluster, c.Step, func(fingerprint string) ([]topology.NodeID, error) {
-			return c.waitForNodes(ctx, cluster, fingerprint)
+			return c.waitForNodes(ctx, fingerprint)
 		})
 	case "api-token":
 		files, err = credentials.RotateAPIToken(cluster, c.Step)
@@ -65,26 +65,22 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 }
 
 // waitForNodes returns the IDs of the storage nodes once the step can disconnect none of them.
-func (c *rotateCommand) waitForNodes(ctx context.Context, cluster *topology.Config, fingerprint string) (nodes []topology.NodeID, err error) {
+func (c *rotateCommand) waitForNodes(ctx context.Context, fingerprint string) (nodes []topology.NodeID, err error) {
 	if c.Force {
 		return nil, nil
 	}
-	client, err := admin.NewClient(cluster)
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	var status *admin.ClusterStatus
-	if err := wait.ForSuccess(ctx, rotationPollInterval, func() error {
-		status = client.GetClusterStatus(ctx, nil)
-		return status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish)
-	}); err != nil {
-		return nil, fmt.Errorf("step %s changed nothing within --timeout %s (--force skips this check): %w", c.Step, c.Timeout, err)
-	}
-	for _, node := range status.Nodes {
-		nodes = append(nodes, node.ID)
-	}
-	return nodes, nil
+	err = c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		var status *admin.ClusterStatus
+		if err := wait.ForSuccess(ctx, rotationPollInterval, func() error {
+			status = client.GetClusterStatus(ctx, nil)
+			return status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish)
+		}); err != nil {
+			return fmt.Errorf("step %s changed nothing within --timeout %s (--force skips this check): %w", c.Step, c.Timeout, err)
+		}
+		for _, node := range status.Nodes {
+			nodes = append(nodes, node.ID)
+		}
+		return nil
+	})
+	return nodes, err
 }

@@ -19,15 +19,6 @@ func init() {
 	registerCommand[profileCommand]("profile", "Save a pprof profile of one storage node.")
 }
 
-func (f configFlag) newAdminClient() (*admin.Client, error) {
-	cluster, err := f.loadConfig()
-	if err != nil {
-		return nil, err
-	}
-	client, err := admin.NewClient(cluster)
-	return client, withExitCode(exitUsage, err)
-}
-
 type statusCommand struct {
 	configFlag
 	StatusRecords bool          `default:"true" negatable:"" help:"Count the status records, which scans all of them."`
@@ -42,18 +33,13 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 			return withExitCode(exitUsage, fmt.Errorf("--key: %w", err))
 		}
 	}
-	client, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	status := client.GetClusterStatus(ctx, &admin.StatusOptions{CountStatusRecords: c.StatusRecords, IncludePathCounts: c.Verbose, Key: getFlagValue(c.Key, "")})
-	if status.ReachableNodeCount == 0 {
-		return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
-	}
-	return env.printResult(status, status.Format(c.Verbose))
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		status := client.GetClusterStatus(ctx, &admin.StatusOptions{CountStatusRecords: c.StatusRecords, IncludePathCounts: c.Verbose, Key: getFlagValue(c.Key, "")})
+		if status.ReachableNodeCount == 0 {
+			return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
+		}
+		return env.printResult(status, status.Format(c.Verbose))
+	})
 }
 
 type profileCommand struct {
@@ -65,19 +51,17 @@ type profileCommand struct {
 }
 
 func (c *profileCommand) Run(ctx context.Context, env *environment) error {
-	client, err := c.newAdminClient()
-	if err != nil {
-		return err
+	if err := checkFlagMinimum("duration", &c.Duration, time.Millisecond); err != nil {
+		return withExitCode(exitUsage, err)
 	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, c.Duration+profileTransferTimeout)
-	defer cancel()
-	profile, err := client.GetProfile(ctx, c.NodeID, c.Kind, c.Duration)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(c.Output, profile, 0o600); err != nil {
-		return err
-	}
-	return env.printResult(map[string]any{"output": c.Output, "byte_count": len(profile)}, "wrote "+c.Output)
+	return c.runAdministration(ctx, c.Duration+profileTransferTimeout, func(ctx context.Context, client *admin.Client) error {
+		profile, err := client.GetProfile(ctx, c.NodeID, c.Kind, c.Duration)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(c.Output, profile, 0o600); err != nil {
+			return err
+		}
+		return env.printResult(map[string]any{"output": c.Output, "byte_count": len(profile)}, "wrote "+c.Output)
+	})
 }

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"jubilee.example/jubilee/internal/admin"
+)
+
+// runAdministration calls action with an admin client, and with timeout as its deadline. A refusal has the exit code exitUsage.
+func (f configFlag) runAdministration(ctx context.Context, timeout time.Duration, action func(context.Context, *admin.Client) error) error {
+	if err := checkFlagMinimum("timeout", &timeout, time.Millisecond); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	cluster, err := f.loadConfig()
+	if err != nil {
+		return err
+	}
+	client, err := admin.NewClient(cluster)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err = action(ctx, client); errors.Is(err, admin.ErrRefused) {
+		return withExitCode(exitUsage, err)
+	}
+	return err
+}
