@@ -58,7 +58,8 @@ func (s *Server) HandleRequest(connection *transport.Connection, payload []byte)
 	select {
 	case s.permits <- struct{}{}:
 	default:
-		connection.Send(transport.ChannelAdmin, &Reply{Error: fmt.Sprintf("%d admin requests are in progress, which is the limit", maxConcurrentRequests)}, nil)
+		message := fmt.Sprintf("%d admin requests are in progress, which is the limit", maxConcurrentRequests)
+		connection.Send(transport.ChannelAdmin, &Reply{Error: message, IsRetryable: true}, nil)
 		return
 	}
 	s.requests.Go(func() {
