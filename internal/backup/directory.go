@@ -31,7 +31,7 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err := readJSONFile(manifestPath, &d.Snapshot); err != nil {
 		return nil, err
 	}
-	if err := d.validate(); err != nil {
+	if err := d.validateFields(); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrInvalidInput, manifestPath, err)
 	}
 	return d, nil

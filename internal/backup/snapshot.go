@@ -91,7 +91,7 @@ func (r *snapshotReader) newLeaseRequest(action message.SnapshotRequest_Action, 
 
 // adoptSnapshot continues with the snapshot that the file at path names.
 func (r *snapshotReader) adoptSnapshot(snapshot Snapshot, path string) error {
-	if err := snapshot.validate(); err != nil {
+	if err := snapshot.validateFields(); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrInvalidInput, path, err)
 	}
 	if snapshot.ClusterID != r.id || snapshot.ShardCount != r.shardCount {
@@ -101,7 +101,7 @@ func (r *snapshotReader) adoptSnapshot(snapshot Snapshot, path string) error {
 	return nil
 }
 
-func (s Snapshot) validate() error {
+func (s Snapshot) validateFields() error {
 	switch {
 	case s.FormatVersion != FormatVersion:
 		return fmt.Errorf("format version %d is not the supported version %d", s.FormatVersion, FormatVersion)

@@ -22,8 +22,8 @@ const (
 	batchLogInterval   = 10 * time.Second
 )
 
-// preload commits the initial data. Each commit keeps its ID across retries, so it applies once.
-func (r *runner) preload(ctx context.Context, commits iter.Seq[*workload.Transaction]) error {
+// preloadKeys commits the initial data. Each commit keeps its ID across retries, so it applies once.
+func (r *runner) preloadKeys(ctx context.Context, commits iter.Seq[*workload.Transaction]) error {
 	return r.runBatches(ctx, "preload", commits, func(commit *workload.Transaction) func(context.Context) error {
 		var id uuid.UUID
 		return func(ctx context.Context) (err error) {

@@ -52,7 +52,7 @@ type Distribution struct {
 	Finish string
 }
 
-func (d *Distribution) validate(options *Options) error {
+func (d *Distribution) validateOptions(options *Options) error {
 	switch {
 	case len(d.Addresses) != options.Workload.ProcessCount:
 		return fmt.Errorf("peers has %d addresses, but the process count is %d", len(d.Addresses), options.Workload.ProcessCount)
@@ -123,7 +123,7 @@ func (r *runner) runDistributed(ctx context.Context) (*Result, error) {
 	if plan != nil {
 		return plan.runWithMember(ctx, m)
 	}
-	report, err := m.run(ctx)
+	report, err := m.runSteps(ctx)
 	if err == nil {
 		err = r.explainViolations(report, distribution.Directory)
 	}
@@ -186,7 +186,7 @@ func (l *leader) runWithMember(ctx context.Context, m *member) (*Result, error) 
 		return err
 	})
 	group.Go(func() (err error) {
-		report, err = m.run(ctx)
+		report, err = m.runSteps(ctx)
 		return err
 	})
 	err := group.Wait()
@@ -207,8 +207,8 @@ func (l *leader) runWithMember(ctx context.Context, m *member) (*Result, error) 
 	return &result, nil
 }
 
-// run joins the leader, executes its steps, and returns the report of the check if there is one.
-func (m *member) run(ctx context.Context) (*history.Report, error) {
+// runSteps joins the leader, executes its steps, and returns the report of the check if there is one.
+func (m *member) runSteps(ctx context.Context) (*history.Report, error) {
 	config, index := workload.Config{}, m.peers.GetIndex()
 	if err := m.callHub(ctx, "Join", JoinRequest{index, m.peers.GetCount()}, &config); err != nil {
 		return nil, err
@@ -253,7 +253,7 @@ func (m *member) recordSteps(ctx context.Context, paths []string) (lastStep step
 	}
 	ctx, m.abort = context.WithCancelCause(ctx)
 	defer m.abort(nil)
-	closeClients, err := m.connect(ctx)
+	closeClients, err := m.connectClients(ctx)
 	defer closeClients()
 	if err != nil {
 		return 0, err

@@ -73,7 +73,7 @@ func (m *member) executeSteps(ctx context.Context) (stepKind, error) {
 func (m *member) executeStep(ctx context.Context, step *Step, report *StepReport) error {
 	switch step.Kind {
 	case stepPreload:
-		return m.runInMode(false, func() error { return m.preload(ctx, m.groupByShard(m.generator.GeneratePreload())) })
+		return m.runInMode(false, func() error { return m.preloadKeys(ctx, m.groupByShard(m.generator.GeneratePreload())) })
 	case stepLoad:
 		return m.runInMode(step.Phase.IsWriteAhead, func() error { return m.runLoad(ctx, step, report) })
 	case stepSettle:

@@ -186,7 +186,7 @@ func (o *Options) validate() error {
 	case slices.Contains(o.Faults, faults.KillCoordinator) && len(o.Faults) == 1 && o.Cluster.CoordinatorCount == 0:
 		return fmt.Errorf("fault %s needs a coordinator, but the coordinator count is 0", faults.KillCoordinator)
 	case o.Distribution != nil:
-		return o.Distribution.validate(o)
+		return o.Distribution.validateOptions(o)
 	}
 	return nil
 }

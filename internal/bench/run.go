@@ -149,7 +149,7 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.close()) }()
-	closeClients, err := r.connect(ctx)
+	closeClients, err := r.connectClients(ctx)
 	defer closeClients()
 	if err != nil {
 		return nil, err
@@ -157,8 +157,8 @@ func (r *runner) runOnCluster(ctx context.Context) (result *Result, err error) {
 	return r.runSteps(ctx)
 }
 
-// connect opens the clients of r.cluster, which close when ctx ends. Call closeClients after an error too.
-func (r *runner) connect(ctx context.Context) (closeClients func(), err error) {
+// connectClients opens the clients of r.cluster, which close when ctx ends. Call closeClients after an error too.
+func (r *runner) connectClients(ctx context.Context) (closeClients func(), err error) {
 	closeClients = sync.OnceFunc(r.closeClients)
 	if err := r.openClients(); err != nil {
 		return closeClients, err
@@ -179,7 +179,7 @@ func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
 	defer heap.ReserveHeadroom(headroomBytes)()
 	defer r.stopBackgroundCalls()
 
-	if err := r.preload(ctx, r.generator.GeneratePreload()); err != nil {
+	if err := r.preloadKeys(ctx, r.generator.GeneratePreload()); err != nil {
 		return nil, err
 	}
 	rate := r.options.Rate

@@ -108,7 +108,7 @@ func (c *checker) sizePartitions(eventCount int) {
 	c.counts = append(c.counts, make([]workerCounts, c.workerCount-len(c.counts))...)
 }
 
-func (r *eventRow) initialize(event *Event, offset int) {
+func (r *eventRow) copyFromEvent(event *Event, offset int) {
 	r.offset, r.kind, r.outcome, r.hasAfter = uint32(offset), event.Kind, event.Outcome, len(event.After) > 0
 	r.high.Store(infinity)
 }
@@ -141,7 +141,7 @@ func (c *checker) loadEvents(ctx context.Context) error {
 		frame := &c.frames[frameIndex]
 		return frame.decodeEvents(func(index eventIndex, offset int, event *Event, elementOffsets []int) {
 			row := &c.rows[index]
-			row.initialize(event, offset)
+			row.copyFromEvent(event, offset)
 			row.start, _ = frame.file.clock.getBounds(event.Invoke)
 			_, row.end = frame.file.clock.getBounds(event.Return)
 			if event.Outcome == OutcomeOK {

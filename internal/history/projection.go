@@ -151,7 +151,7 @@ func (c *checker) importProjections(ctx context.Context, messages [][]byte) (row
 	return rowCounts, runParallel(ctx, c.workerCount, len(c.frames)-firstFrame, func(worker, offset int) error {
 		frameIndex := firstFrame + offset
 		return c.frames[frameIndex].decodeEvents(func(index eventIndex, offset int, event *Event, elementOffsets []int) {
-			c.rows[index].initialize(event, offset)
+			c.rows[index].copyFromEvent(event, offset)
 			c.addAccesses(worker, frameIndex, index, event, elementOffsets)
 		})
 	})

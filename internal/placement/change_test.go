@@ -16,7 +16,7 @@ func newAddressChange(id uint32, address string) *topologypb.Change {
 func TestInvalidChangesAreRefused(t *testing.T) {
 	m := newModel(t, 1, 4, 4, 1)
 	require.NoError(t, m.tryChange(newStateChange(4, topologypb.Node_LEAVING)))
-	m.settle()
+	m.runUntilFinal()
 	for expected, change := range map[string]*topologypb.Change{
 		"no known body":                            {},
 		"has no node with id 9":                    newStateChange(9, topologypb.Node_DRAINING),
@@ -51,7 +51,7 @@ func TestRepeatedChangesHaveNoEffect(t *testing.T) {
 		require.NoError(t, m.tryChange(change))
 		require.NoError(t, m.tryChange(change))
 		require.Equal(t, version+1, m.current.GetVersion())
-		m.settle()
+		m.runUntilFinal()
 		settled := m.current
 		require.NoError(t, m.tryChange(change))
 		require.Same(t, settled, m.current)

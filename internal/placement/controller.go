@@ -171,7 +171,7 @@ func (c *Controller) runWhileLeader(ctx context.Context) {
 }
 
 func (c *Controller) sendProbes(active *monitor) {
-	dueNodes := active.advance(c.config.Follower.GetPlacement())
+	dueNodes := active.advanceClock(c.config.Follower.GetPlacement())
 	probe := active.newProbe()
 	var batch transport.Batch
 	defer batch.Flush()

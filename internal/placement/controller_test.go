@@ -92,7 +92,7 @@ func TestMonitorProbesRarelyAndNoticesSilence(t *testing.T) {
 	const nodeCount, silentNode, duration = 400, 7, 2 * time.Minute
 	current, active, probeCount := newModel(t, 1, nodeCount, 2000, 1).current, newMonitor(nil), 0
 	for range duration / tickInterval {
-		for _, node := range active.advance(current) {
+		for _, node := range active.advanceClock(current) {
 			if probeCount++; node != silentNode || active.now < duration/2 {
 				active.recordReport(node, &topologypb.Message{Report: &topologypb.Report{IsHealthy: node != silentNode+1}})
 			}
@@ -124,7 +124,7 @@ func TestOutageTimersSurviveChangesOfTheController(t *testing.T) {
 		active := newMonitor(controllers[holders[termCount%len(holders)]].getInheritedOutages())
 		require.Zero(t, active.getObservation().Health[silentNode].Duration, "the node has had no time to answer")
 		for range tenure / tickInterval {
-			for _, node := range active.advance(current) {
+			for _, node := range active.advanceClock(current) {
 				// returningNode answers only at the end of every fourth term.
 				if node != silentNode && (node != returningNode || termCount%4 == 3 && active.now > tenure-time.Second) {
 					controllers[node].HandleProbe(active.newProbe())

@@ -62,8 +62,8 @@ func (m *monitor) getProbeInterval() time.Duration {
 	return min(cmp.Or(getDeadNodeTimeout(m.placement.GetTable())/5, maxProbeInterval), maxProbeInterval)
 }
 
-// advance counts one tick and returns the nodes to probe.
-func (m *monitor) advance(current *topology.Placement) (dueNodes []topology.NodeID) {
+// advanceClock counts one tick and returns the nodes to probe.
+func (m *monitor) advanceClock(current *topology.Placement) (dueNodes []topology.NodeID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.now += tickInterval
@@ -110,7 +110,7 @@ func (m *monitor) updateOutages() {
 	m.outageDurationsMs = durationsMs
 }
 
-// newProbe returns the message for the nodes that advance has returned.
+// newProbe returns the message for the nodes that advanceClock has returned.
 func (m *monitor) newProbe() *topologypb.Message {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -72,8 +72,8 @@ func (m *model) addNode(zone string, replacedID topology.NodeID) topology.NodeID
 	return id
 }
 
-// step lets stepDuration pass, ends about half of the moves whose target is in service, and plans once.
-func (m *model) step() (isChanged bool) {
+// runStep lets stepDuration pass, ends about half of the moves whose target is in service, and plans once.
+func (m *model) runStep() (isChanged bool) {
 	for id, health := range m.health {
 		health.Duration += stepDuration
 		m.health[id] = health
@@ -125,11 +125,11 @@ func (m *model) checkTransition(previous, next *topologypb.Table, convergences m
 	}
 }
 
-// settle plans until the placement is final, and returns the number of moves.
-func (m *model) settle() int {
+// runUntilFinal plans until the placement is final, and returns the number of moves.
+func (m *model) runUntilFinal() int {
 	m.t.Helper()
 	firstMoveCount := m.moveCount
-	for stepCount := 0; m.step() || m.pendingWork != ""; stepCount++ {
+	for stepCount := 0; m.runStep() || m.pendingWork != ""; stepCount++ {
 		require.Less(m.t, stepCount, 20_000, m.pendingWork)
 	}
 	return m.moveCount - firstMoveCount
@@ -137,7 +137,7 @@ func (m *model) settle() int {
 
 func (m *model) runSteps(count int) {
 	for range count {
-		m.step()
+		m.runStep()
 	}
 }
 
@@ -145,8 +145,8 @@ func (m *model) getRetainedNodes() (nodes []*topologypb.Node) {
 	return slices.DeleteFunc(slices.Clone(m.current.GetTable().Nodes), func(node *topologypb.Node) bool { return node.State != topologypb.Node_ACTIVE || node.IsDead })
 }
 
-// measure returns one value per retained node, in ascending order.
-func (m *model) measure(getValue func(topology.NodeID) int) (values []int) {
+// measureNodes returns one value per retained node, in ascending order.
+func (m *model) measureNodes(getValue func(topology.NodeID) int) (values []int) {
 	for _, node := range m.getRetainedNodes() {
 		values = append(values, getValue(node.Id))
 	}
@@ -216,7 +216,7 @@ func TestRandomHistoriesEndInABalancedPlacement(t *testing.T) {
 			for id := range m.health {
 				m.setInService(id, true)
 			}
-			m.settle()
+			m.runUntilFinal()
 			m.checkFinal()
 		})
 	}
@@ -228,12 +228,12 @@ func TestInitialTableStaysUntilANodeDies(t *testing.T) {
 	m.runSteps(int(topology.DefaultDeadNodeTimeout/stepDuration) - 1)
 	require.EqualValues(t, topology.InitialVersion, m.current.GetVersion())
 	require.Equal(t, "node 7 is not in service", m.pendingWork)
-	m.settle()
+	m.runUntilFinal()
 	require.Empty(t, m.current.GetShards(7))
 	m.checkFinal()
 
 	m.setInService(7, true)
-	m.settle()
+	m.runUntilFinal()
 	require.NotEmpty(t, m.current.GetShards(7))
 	m.checkFinal()
 }
@@ -247,7 +247,7 @@ func TestWideOutageMovesNothing(t *testing.T) {
 	require.EqualValues(t, topology.InitialVersion, m.current.GetVersion())
 	require.Equal(t, "the automatic rebuild is suspended: 7 nodes are out of service, limit 6", m.pendingWork)
 	m.setInService(1, true)
-	require.Equal(t, 6*15, m.settle())
+	require.Equal(t, 6*15, m.runUntilFinal())
 	m.checkFinal()
 }
 
@@ -281,7 +281,7 @@ func TestSettingsPauseMovesAndDisableTheRebuild(t *testing.T) {
 func TestMoveToAFailedTargetIsUndone(t *testing.T) {
 	m := newModel(t, 1, 3, 6, 1)
 	added := m.addNode("0", 0)
-	m.step()
+	m.runStep()
 	require.Len(t, m.current.GetShards(added), maxIncomingMoves)
 	m.setInService(added, false)
 	m.runSteps(15)
@@ -294,7 +294,7 @@ func TestReplacementInheritsExactlyTheShardsOfItsPredecessor(t *testing.T) {
 		m := newModel(t, 1, 12, 60, 3)
 		m.setInService(5, isInService)
 		successor := m.addNode("", 5)
-		require.Equal(t, 15, m.settle())
+		require.Equal(t, 15, m.runUntilFinal())
 		for shard := range m.current.GetShardCount() {
 			expected := m.initial.GetReplicas(shard)
 			if position := slices.Index(expected[:], 5); position >= 0 {
@@ -312,15 +312,15 @@ func TestLargeClusterMovesLittleAndKeepsFewPeers(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, 1, 399, 1995, 3)
 	check := func(description string, maxMoveCount, maxMeanPeerCount int) {
-		moveCount, peerCounts, peerSum := m.settle(), m.measure(m.countPeers), 0
+		moveCount, peerCounts, peerSum := m.runUntilFinal(), m.measureNodes(m.countPeers), 0
 		for _, count := range peerCounts {
 			peerSum += count
 		}
 		t.Logf("%s: %d moves; peers mean %.2f, max %d; spread of replicas %d, of leaders %d", description, moveCount,
-			float64(peerSum)/float64(len(peerCounts)), slices.Max(peerCounts), getSpread(m.measure(m.countReplicas)), getSpread(m.measure(m.countLeaders)))
+			float64(peerSum)/float64(len(peerCounts)), slices.Max(peerCounts), getSpread(m.measureNodes(m.countReplicas)), getSpread(m.measureNodes(m.countLeaders)))
 		require.LessOrEqual(t, moveCount, maxMoveCount, description)
 		require.LessOrEqual(t, peerSum, maxMeanPeerCount*len(peerCounts), description)
-		require.LessOrEqual(t, getSpread(m.measure(m.countReplicas)), 1, description)
+		require.LessOrEqual(t, getSpread(m.measureNodes(m.countReplicas)), 1, description)
 	}
 	m.setInService(10, false)
 	check("one node dies", 15, 3)
@@ -335,9 +335,9 @@ func TestLargeClusterMovesLittleAndKeepsFewPeers(t *testing.T) {
 		victim := nodes[m.random.IntN(len(nodes))]
 		m.setInService(victim.Id, false)
 		require.NoError(t, m.tryChange(newStateChange(victim.Id, topologypb.Node_LEAVING)))
-		m.settle()
+		m.runUntilFinal()
 		if m.addNode(victim.Zone, 0); round < 39 {
-			m.settle()
+			m.runUntilFinal()
 		}
 	}
 	check("40 nodes die and join in turn", 15, 4)
@@ -346,7 +346,7 @@ func TestLargeClusterMovesLittleAndKeepsFewPeers(t *testing.T) {
 func BenchmarkIdlePlan(b *testing.B) {
 	m := newModel(b, 1, 400, 2000, 3)
 	m.addNode("0", 0)
-	m.settle()
+	m.runUntilFinal()
 	for b.Loop() {
 		ComputePlan(m.current.GetTable(), Observation{Health: m.health})
 	}

@@ -139,7 +139,7 @@ func (c *Config) Validate() error {
 	case len(c.StorageNodes) < ReplicaCount && (len(c.StorageNodes) > 0 || len(c.Seeds) == 0):
 		return fmt.Errorf("storage_nodes has %d nodes, below the minimum %d", len(c.StorageNodes), ReplicaCount)
 	}
-	if err := c.Store.validate(c.ShardCount); err != nil {
+	if err := c.Store.validateFields(c.ShardCount); err != nil {
 		return err
 	}
 	if len(c.Seeds) > maxSeedCount {

@@ -63,8 +63,8 @@ func ParseServerURL(server string) (*url.URL, error) {
 	return parsed, nil
 }
 
-// validate accepts a nil Store.
-func (s *Store) validate(shardCount int) error {
+// validateFields accepts a nil Store.
+func (s *Store) validateFields(shardCount int) error {
 	switch {
 	case s == nil:
 		return nil
