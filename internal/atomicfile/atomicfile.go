@@ -1,4 +1,4 @@
-// Package atomicfile replaces small files atomically and durably.
+// Package atomicfile replaces files atomically and durably.
 package atomicfile
 
 import (
@@ -22,10 +22,20 @@ func Write(path string, content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(temporaryPath, path); err != nil {
+	return Rename(temporaryPath, path)
+}
+
+// Rename renames a file within its directory, and syncs that directory.
+func Rename(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(newPath))
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

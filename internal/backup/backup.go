@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"jubilee.example/jubilee/internal/atomicfile"
 	"jubilee.example/jubilee/internal/message"
 )
 
@@ -58,7 +59,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, directory string, shards Shar
 	}
 	if result.MissingShardCount = len(w.listMissingShards(listShards(0, c.shardCount))); result.MissingShardCount == 0 {
 		manifestPath := filepath.Join(directory, manifestName)
-		if err = renameDurably(w.getIncompletePath(), manifestPath); errors.Is(err, os.ErrNotExist) && mayExist(manifestPath) {
+		if err = atomicfile.Rename(w.getIncompletePath(), manifestPath); errors.Is(err, os.ErrNotExist) && mayExist(manifestPath) {
 			err = nil // Another process has completed the backup.
 		}
 	}

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/gofrs/flock"
+
+	"jubilee.example/jubilee/internal/atomicfile"
 )
 
 // partialSuffix ends the name of a file that is not complete.
@@ -57,7 +58,7 @@ func (f *partialFile) publishFile() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	return renameDurably(f.Name(), f.path)
+	return atomicfile.Rename(f.Name(), f.path)
 }
 
 func (f *partialFile) publishJSON(value any) error {
@@ -71,17 +72,6 @@ func (f *partialFile) publishJSON(value any) error {
 func (f *partialFile) closeFile() {
 	_ = f.Close()
 	_ = f.lock.Close()
-}
-
-func renameDurably(oldPath, newPath string) error {
-	if err := os.Rename(oldPath, newPath); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(newPath))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // writeJSONFile replaces the file at path atomically.

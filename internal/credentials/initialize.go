@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"jubilee.example/jubilee/internal/atomicfile"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -56,13 +57,5 @@ func (f fileSet) writeFiles(directory string, mode fs.FileMode) error {
 			return err
 		}
 	}
-	return syncDirectory(directory)
-}
-
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return atomicfile.SyncDirectory(directory)
 }

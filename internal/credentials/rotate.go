@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"jubilee.example/jubilee/internal/atomicfile"
 	"jubilee.example/jubilee/internal/topology"
 )
 
@@ -156,7 +157,7 @@ func reissueCertificates(config *topology.Config, trusted authorities, nodes []t
 	if err != nil {
 		return nil, err
 	}
-	return names, errors.Join(os.Rename(nextKeyPath, filepath.Join(directory, authorityName+keySuffix)), syncDirectory(directory))
+	return names, atomicfile.Rename(nextKeyPath, filepath.Join(directory, authorityName+keySuffix))
 }
 
 // replaceFiles durably replaces each file by a rename, and returns the sorted names. All are written
@@ -176,5 +177,5 @@ func (f fileSet) replaceFiles(directory string) ([]string, error) {
 			return nil, err
 		}
 	}
-	return names, syncDirectory(directory)
+	return names, atomicfile.SyncDirectory(directory)
 }
