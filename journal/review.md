@@ -174,3 +174,38 @@ Left as they are:
 - Its check of an export covers the sets and accounts, but not the boards or unexpected keys.
 - PostgreSQL evaluates a condition in `benchmarks/peers` without a lock, which is weaker and cheaper than Jubilee's conditions.
 - `width.sh` discards the benchmark's errors unless `LOG` is set.
+
+# Fourth review: the packages around the protocol, read whole
+
+This is also a model's review, made independently of the writing, at 561a021 and the commits that followed it within the hour. It read this non-test code in full: `internal/admin`, `backup`, `externalstore`, `lease`,
+`monitoring`, `peergroup`, `placement` and `remotestore`; `kv/adapter` and `kv/etcd`; the TypeScript client; and the example application. Of `cmd/jubilee`, `kv/postgres`, `internal/audit`, `bench`,
+`credentials` and `history` it read most of what is new since a4de8f6. It did not read the store, the transport, the agent, the writer, the coordinator or the simulator, which were being changed. Tests were only searched.
+
+| Finding | Result |
+|---|---|
+| A node with 32 admin requests in progress turned a membership change away with a reply that the client took for a final refusal: exit code 2, and no repetition. | Fixed. `TestRequestBeyondTheConcurrencyLimitIsRetryable` fails without the fix. |
+| The audit's checker gave two false alarms in a history without final reads. | [Fixed](audit.md#the-uncommitted-predecessor) |
+| `agent` had no `--shutdown-timeout`, so a store that hangs could delay its exit. `storage` accepted one of 0, and then always failed to stop. | Both commands use `runNode`. |
+| `status`, `set-faults`, `rotate` and `profile` accepted a timeout or duration of 0. | They share `runAdministration` with the `node` commands, and refuse it. |
+| The agent unit's metrics port, and two panels of the dashboard | [Fixed](monitoring.md#the-units-the-dashboard-and-a-collector) |
+| Logic that stood several times: the start of a node, the opening of an admin client, the adapters' crash test, the cluster start of three benchmark scripts, the sync of a directory | Each stands once. |
+| `agent.go` also held the flags of an outside store. | They are in `store.go`. |
+| Eleven functions had a name of one word. | Renamed |
+
+| Search | Result |
+|---|---|
+| `deadcode -test ./...` | Nothing |
+| Other runs of six equal or similar lines, outside generated code | Imports, constants, tables and the cases of type switches. They stay. |
+| Test functions with no assertion and no helper that takes `t` | None |
+| Functions above 70 lines; files above 500 | None; one test file of 523 lines |
+| Queues in the code that was read | Each has a bound. |
+
+Wrong guesses: that `jubileetest` could drop another client's message because it keys losses by request ID (the IDs start at a random value), that `bench --report` could hide the run's error (a failed run has no result),
+and that `status` would starve behind unresponsive nodes (each holds one of 64 slots for at most 5 s).
+
+Left as they are:
+
+- `lease` and `placement` each wrap one store operation in a few lines, with different errors.
+- `admin.Member` is an optional interface that the one real node always implements.
+- `adapter.New` does not check that `Servers` is not empty.
+- Some methods of the agent, the coordinator, the transport and the store still have a name of one word.
