@@ -16,6 +16,8 @@ type keyRequest struct {
 	refreshes []*refresh
 	// newestAwaitedTs is the largest newestCommitTs of the completed refreshes.
 	newestAwaitedTs hlc.Timestamp
+	// doubtfulStatusCount is that field of the agent before the request's ownership check began.
+	doubtfulStatusCount uint64
 }
 
 type keyPin struct {
@@ -45,6 +47,11 @@ func (r *keyRequest) wasReloaded() bool {
 		}
 	}
 	return false
+}
+
+// hasDoubtfulStatus reports whether the agent has used a doubtful status since the check began (O6).
+func (r *keyRequest) hasDoubtfulStatus() bool {
+	return r.doubtfulStatusCount != r.agent.doubtfulStatusCount
 }
 
 // waitForKey suspends the request until k changes. blocker is the attempt that it waits for, or nil.

@@ -13,9 +13,10 @@ type preparePhase uint8
 
 const (
 	prepareLoading preparePhase = iota
-	prepareRefreshing
+	prepareLoaded
 	prepareQueued
 	prepareWriting
+	prepareRefreshing
 	prepareConfirming
 )
 
@@ -74,12 +75,16 @@ func (r *prepareRequest) advance() {
 		r.leaveQueues()
 		r.removeGuards()
 		r.phase = prepareLoading
+		for index := range r.keys {
+			r.keys[index].version = nil
+		}
 	}
 	if r.phase == prepareLoading && r.waitForLoads() {
-		r.startRefresh()
-		r.phase = prepareRefreshing
+		if r.refreshTs, r.phase = r.agent.flushTs, prepareLoaded; r.meetsLateQuery() {
+			r.startRefresh() // The request will probably fail, and should not store its versions first.
+		}
 	}
-	if r.phase == prepareRefreshing && r.waitForRefresh() && r.waitForOtherTurn() {
+	if r.phase == prepareLoaded && r.waitForRefresh() && r.waitForOtherTurn() {
 		r.joinQueues()
 		r.phase = prepareQueued
 	}
@@ -88,7 +93,11 @@ func (r *prepareRequest) advance() {
 		r.execute()
 	}
 	if r.phase == prepareWriting && r.waitForWrites() {
-		r.phase = prepareConfirming
+		r.startRefresh()
+		r.phase = prepareRefreshing
+	}
+	if r.phase == prepareRefreshing && r.waitForRefresh() {
+		r.phase, r.isCheckedByWrite = prepareConfirming, r.isCheckedByWrite && !r.hasDoubtfulStatus() // O6
 	}
 	if r.phase == prepareConfirming {
 		r.confirm()
@@ -117,14 +126,26 @@ func (r *prepareRequest) start() bool {
 	return true
 }
 
-// startRefresh implements C2. A status key on this shard needs no query: every commit timestamp
-// issued for this shard, in any epoch up to this one, is already at or below the clock.
+// meetsLateQuery reports whether a write overlaps a version whose status shard is not answering.
+func (r *prepareRequest) meetsLateQuery() bool {
+	for index := 0; index < len(r.keys) && r.agent.lateQueryCount > 0; index++ {
+		for v := range r.keys[index].key.iterateOverlapping(&r.keys[index].write.Footprint) {
+			if v.attempt.hasLateQuery() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// startRefresh implements C2. It runs after the CAS, when Resolves have decided most versions that
+// preceded the request. A status key on this shard needs no query: every commit timestamp issued for
+// this shard, in any epoch up to this one, is already at or below the clock.
 func (r *prepareRequest) startRefresh() {
-	r.refreshTs = r.agent.flushTs
 	for index := range r.keys {
 		k, write := r.keys[index].key, &r.keys[index].write
 		var shared **refresh
-		if write.Footprint.IsWhole() && len(r.attempt.versions) == 0 {
+		if own := r.keys[index].version; write.Footprint.IsWhole() && own != nil && own.getLowerBound() > r.refreshTs {
 			shared = &k.writeRefresh
 		}
 		r.awaitVersions(k, &write.Footprint, func(v *version) bool {
@@ -144,7 +165,7 @@ func (r *prepareRequest) execute() {
 		r.phase, r.maxCommitTs, r.isCheckedByWrite = prepareConfirming, 0, false
 		return
 	}
-	r.phase = prepareWriting
+	r.phase, r.doubtfulStatusCount = prepareWriting, a.doubtfulStatusCount
 	for index := range r.keys {
 		key := &r.keys[index]
 		if key.guard != nil {

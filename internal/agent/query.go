@@ -46,6 +46,8 @@ type queryTable struct {
 	// sendableQueues have attempts and no query in flight.
 	sendableQueues []*queryQueue
 	lastQueryID    uint64
+	// lateQueryCount counts the queries that have been retransmitted.
+	lateQueryCount int
 	// queryRoundTrip is a moving average over all status shards.
 	queryRoundTrip time.Duration
 }
@@ -139,7 +141,9 @@ func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
 		}
 		a.countPath(pathQueryRetransmitted)
 		a.environment.SendRequest(q.message, !q.isAcknowledged)
-		q.retryCount, q.isAcknowledged = q.retryCount+1, false
+		if q.retryCount, q.isAcknowledged = q.retryCount+1, false; q.retryCount == 1 {
+			a.lateQueryCount++
+		}
 		a.scheduleRetransmission(id, a.getQueryTimeout(q))
 		for _, attempt := range waiting {
 			a.markAttemptKeysChanged(attempt) // Waiters may give up.
@@ -150,6 +154,7 @@ func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
 // endQuery lets the queue of q send its next query.
 func (a *Agent) endQuery(q *query) {
 	delete(a.queries, q.message.RequestId)
+	a.lateQueryCount -= min(q.retryCount, 1)
 	if q.queue.inFlight = nil; len(q.queue.attempts) > 0 {
 		a.sendableQueues = append(a.sendableQueues, q.queue)
 	} else {

@@ -34,9 +34,7 @@ type readRequest struct {
 	isReservationEnded bool
 	// isCheckOutdated reports that the reply depends on something that the started ownership check does not cover.
 	isCheckOutdated bool
-	// doubtfulStatusCount is that field of the agent at the start of the check.
-	doubtfulStatusCount uint64
-	reply               *message.Message
+	reply           *message.Message
 }
 
 func newReadRequest(body *message.ReadRequest) *request {
@@ -85,11 +83,6 @@ func (r *readRequest) passCheck() bool {
 		r.doubtfulStatusCount = r.agent.doubtfulStatusCount
 	}
 	return r.agent.passOwnershipCheck(&r.task)
-}
-
-// hasDoubtfulStatus reports whether the agent has used a doubtful status since the check began.
-func (r *readRequest) hasDoubtfulStatus() bool {
-	return r.doubtfulStatusCount != r.agent.doubtfulStatusCount
 }
 
 // extendValidity raises validUntilTs as far as the states are known to hold (R3). The keys of a

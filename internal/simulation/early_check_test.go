@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"jubilee.example/jubilee/internal/agent"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/internal/writer"
 	"jubilee.example/jubilee/kv"
 )
 
-// In each test of this file, an agent is deposed after the first ownership check of a read has passed (O6).
+// In each test of this file, an agent is deposed after the first ownership check of a read or a Prepare has passed (O6).
 
 func (s *scenario) holdQueries(host *agentHost) *messageFilter {
 	return s.holdMessages(func(e envelope) bool { return isStatus(e) && e.sender == host.process })
@@ -59,6 +60,27 @@ func TestRaceEarlyCheckDoesNotCoverRecreatedStatus(t *testing.T) {
 		s.recreatePendingStatus(beginCAS)
 		queries.deliverAll()
 		s.requireIncrementIsRead(waitForRead, retransmissions)
+	})
+}
+
+// TestRaceCheckOfWriteDoesNotCoverRecreatedStatus examines the reply itself. The collection that the race
+// needs takes so long that the clocks pass the earlier commit, which would hide a minCommitTs below it.
+func TestRaceCheckOfWriteDoesNotCoverRecreatedStatus(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.holdMessages(isResolve)
+		beginCAS, commits := s.startWithLateBeginCAS(s.newIncrement())
+		commits.deliverAll()
+		s.runFor(10 * time.Millisecond)
+		owner := s.getNewestHost(0)
+		queries := s.holdQueries(owner)
+		s.startCommit(s.addWaitingClient(), writer.CommitRequest{ID: s.newID(1), Writes: []writer.Write{putCounter(s.keys[0], 7)}})
+		queries.waitForMessage()
+		s.recreatePendingStatus(beginCAS)
+		replies := s.copyMessages(func(e envelope) bool { return e.message.GetPrepareReply() != nil && e.sender == owner.process })
+		queries.deliverAll()
+		s.runFor(10 * time.Millisecond)
+		s.Empty(replies.envelopes)
+		s.ErrorIs(owner.agent.Err(), agent.ErrDeposed)
 	})
 }
 

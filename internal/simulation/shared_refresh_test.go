@@ -63,3 +63,19 @@ func TestRaceRepeatedPrepareSharesNoRefresh(t *testing.T) {
 		s.NoError(waitForCommit().Err)
 	})
 }
+
+func TestBlockedWriteStoresNoVersion(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.commitUnresolved(addCounter(s.keys[0], 1))
+		queries := s.holdQueries(s.getNewestHost(0))
+		waitForRead := s.startRead(s.addWaitingClient(), s.keys[0])
+		s.runFor(2 * s.agentConfig.RetryInterval)
+		waitForCommit := s.startCommit(s.addWaitingClient(), writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{addCounter(s.keys[0], 1)}})
+		s.runFor(10 * time.Millisecond)
+		s.Len(s.loadDataRecord(s.keys[0]).Versions, 1)
+		queries.deliverAll()
+		s.NoError(waitForRead().Err)
+		s.NoError(waitForCommit().Err)
+		s.requireCounters(2)
+	})
+}
