@@ -19,6 +19,10 @@ type Config struct {
 	// CommitWindow is how far the maxCommitTs of a version is above its prepareTs (C4). It should exceed
 	// OrphanTimeout, and CeilingLead, by which a takeover advances the clocks.
 	CommitWindow time.Duration
+	// ValidityLeadPercent is how far the validUntilTs of a read may exceed the clock, in percent of the
+	// time from a Prepare reply to its Resolve (R3). MaxValidityLead bounds it.
+	ValidityLeadPercent int
+	MaxValidityLead     time.Duration
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
 	RequestTimeout time.Duration
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
@@ -59,30 +63,32 @@ type Config struct {
 // NewConfig returns the default configuration of the agent of shard.
 func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) Config {
 	return Config{
-		Shard:              shard,
-		ShardCount:         shardCount,
-		Owner:              owner,
-		IDRetention:        idRetention,
-		IDFutureTolerance:  min(max(idRetention, time.Minute), 10*time.Minute),
-		CeilingLead:        time.Second,
-		GuardWindow:        400 * time.Millisecond,
-		CommitWindow:       1500 * time.Millisecond,
-		RequestTimeout:     2 * time.Second,
-		RetryInterval:      100 * time.Millisecond,
-		MinBlockerTimeout:  10 * time.Millisecond,
-		OrphanTimeout:      time.Second,
-		RewriteDelay:       500 * time.Millisecond,
-		HistoryRetention:   time.Second,
-		CollectInterval:    2 * time.Second,
-		ScanInterval:       10 * time.Minute,
-		ScanPageInterval:   10 * time.Millisecond,
-		ScanPageSize:       256,
-		MaxPendingRequests: 16384,
-		MaxPendingBytes:    128 << 20,
-		MaxKeyVersions:     1024,
-		MaxExceptions:      1024,
-		CacheBytes:         64 << 20,
-		MaxInlineBytes:     4 << 10,
-		ChunkBytes:         256 << 10,
+		Shard:               shard,
+		ShardCount:          shardCount,
+		Owner:               owner,
+		IDRetention:         idRetention,
+		IDFutureTolerance:   min(max(idRetention, time.Minute), 10*time.Minute),
+		CeilingLead:         time.Second,
+		GuardWindow:         400 * time.Millisecond,
+		CommitWindow:        1500 * time.Millisecond,
+		ValidityLeadPercent: 50,
+		MaxValidityLead:     25 * time.Millisecond,
+		RequestTimeout:      2 * time.Second,
+		RetryInterval:       100 * time.Millisecond,
+		MinBlockerTimeout:   10 * time.Millisecond,
+		OrphanTimeout:       time.Second,
+		RewriteDelay:        500 * time.Millisecond,
+		HistoryRetention:    time.Second,
+		CollectInterval:     2 * time.Second,
+		ScanInterval:        10 * time.Minute,
+		ScanPageInterval:    10 * time.Millisecond,
+		ScanPageSize:        256,
+		MaxPendingRequests:  16384,
+		MaxPendingBytes:     128 << 20,
+		MaxKeyVersions:      1024,
+		MaxExceptions:       1024,
+		CacheBytes:          64 << 20,
+		MaxInlineBytes:      4 << 10,
+		ChunkBytes:          256 << 10,
 	}
 }

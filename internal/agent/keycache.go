@@ -48,6 +48,9 @@ type keyState struct {
 	isPreserving bool
 	preservedTs  hlc.Timestamp
 
+	// validUntilTs is at least that of every read reply. No Prepare of a write replies before the clock has reached it (R3).
+	validUntilTs hlc.Timestamp
+
 	guards       []*guard      // C3
 	waiters      []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
 	reservations []*reservation
@@ -98,6 +101,8 @@ type keyCache struct {
 	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[*keyState]
 	scratchData                               record.Data
 	spareLoad                                 *keyLoad
+	// evictedValidUntilTs is the largest validUntilTs of the evicted keys.
+	evictedValidUntilTs hlc.Timestamp
 }
 
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.
@@ -105,7 +110,7 @@ func (a *Agent) pinKey(key string) *keyState {
 	k := a.keys[key]
 	if k == nil {
 		storeKey := record.GetDataKey(key)
-		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey}
+		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey, validUntilTs: a.evictedValidUntilTs}
 		k.resetSlices()
 		a.activeKeys.pushBack(&k.node, k)
 		a.keys[k.key] = k
@@ -216,6 +221,7 @@ func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 		a.countPath(pathKeyEvicted)
 		k.leaveIdleList()
 		delete(a.keys, k.key)
+		a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)
 		k.base = item.Base{} // trimQueue may still refer to k.
 	}
 }

@@ -40,6 +40,8 @@ const (
 	pathStatusUndecided
 	pathStatusWait
 	pathStatusRewrotePending
+	pathWriteWaitedForValidity
+	pathReadTimestampRaised
 	pathReadAt
 	pathReadAtRefreshed
 	pathSnapshotTooOld
@@ -117,6 +119,8 @@ var pathNames = [pathCount]string{
 	pathStatusUndecided:           "R2 undecided",
 	pathStatusWait:                "R2 waited for a Get or CAS",
 	pathStatusRewrotePending:      "R2 PENDING of an older epoch rewritten",
+	pathWriteWaitedForValidity:    "R3 write waited for the validUntilTs of a read",
+	pathReadTimestampRaised:       "R3 read timestamp raised",
 	pathReadAt:                    "R4 ReadAt",
 	pathReadAtRefreshed:           "R4 ReadAt covered by an earlier refresh",
 	pathSnapshotTooOld:            "R4 state no longer available",

@@ -246,6 +246,9 @@ func (r *prepareRequest) confirm() {
 		r.finish(r.refusal)
 		return
 	}
+	if !r.waitForReadValidity() {
+		return
+	}
 	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4
 	for index := range r.keys {
 		key := &r.keys[index]
@@ -263,6 +266,20 @@ func (r *prepareRequest) confirm() {
 		}
 	}
 	r.finish(wrapPrepareReply(reply))
+}
+
+// waitForReadValidity reports whether the clock has reached the validUntilTs of every written key (R3).
+// Moving the clock there instead would spread to other shards, and expire their guards.
+func (r *prepareRequest) waitForReadValidity() bool {
+	a := r.agent
+	for index := range r.keys {
+		if key := &r.keys[index]; key.version != nil && key.key.validUntilTs > a.clock.Read() {
+			a.countPath(pathWriteWaitedForValidity)
+			a.wakeTaskAt(&r.task, a.now+a.clock.GetTimeUntil(key.key.validUntilTs))
+			return false
+		}
+	}
+	return true
 }
 
 func (r *prepareRequest) release() {

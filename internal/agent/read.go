@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/hlc"
 	"jubilee.example/jubilee/internal/item"
@@ -18,6 +19,8 @@ type readPhase uint8
 const (
 	readLoading readPhase = iota
 	readRefreshing
+	// readRaising is the refresh at a raised read timestamp, if there is one.
+	readRaising
 	readConfirming
 )
 
@@ -28,7 +31,7 @@ type readRequest struct {
 	phase           readPhase
 	footprints      []item.Footprint
 	inlineFootprint [1]item.Footprint
-	// minSnapshotTs covers the writes whose outcome was known when the read timestamp was fixed.
+	// minSnapshotTs covers the writes that may have been acknowledged before the read arrived.
 	minSnapshotTs hlc.Timestamp
 	// isReservationEnded reports that the reader's transaction ended while the read was queued.
 	isReservationEnded bool
@@ -49,7 +52,7 @@ func (r *readRequest) advance() {
 	if r.pins == nil {
 		r.pinKeys()
 	}
-	if r.phase == readRefreshing && r.wasReloaded() {
+	if (r.phase == readRefreshing || r.phase == readRaising) && r.wasReloaded() {
 		r.phase = readLoading
 	}
 	if r.phase == readLoading {
@@ -60,6 +63,13 @@ func (r *readRequest) advance() {
 		r.passCheck()
 	}
 	if r.phase == readRefreshing {
+		if !r.waitForRefresh() {
+			return
+		}
+		r.raiseTimestamp()
+		r.phase = readRaising
+	}
+	if r.phase == readRaising {
 		if !r.waitForRefresh() || !r.checkHistory() {
 			return
 		}
@@ -92,9 +102,13 @@ func (r *readRequest) extendValidity() {
 	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() || r.hasDoubtfulStatus() {
 		return
 	}
-	untilTs := min(r.agent.clock.Read(), r.agent.storedShard.CeilingTs)
+	a := r.agent
+	untilTs := min(a.clock.Read()+hlc.ConvertDuration(a.getValidityLead()), a.storedShard.CeilingTs)
 	for _, pin := range r.pins {
 		k := pin.key
+		if len(k.undecided) > 0 { // A Prepare may be waiting for the clock to pass validUntilTs.
+			untilTs = min(untilTs, a.clock.Read())
+		}
 		if k.base.GetTs() > r.refreshTs || k.base.GetFloorTs() > r.refreshTs || len(k.committed) > 0 {
 			return
 		}
@@ -105,6 +119,15 @@ func (r *readRequest) extendValidity() {
 		}
 	}
 	reply.ValidUntilTs = max(reply.ValidUntilTs, untilTs)
+	for _, pin := range r.pins {
+		pin.key.validUntilTs = max(pin.key.validUntilTs, untilTs)
+	}
+}
+
+// getValidityLead returns how far validUntilTs may exceed the clock (R3). A write that follows the
+// read spends about that long on its CAS anyway. journal/hot-cards.md has the measurements.
+func (a *Agent) getValidityLead() time.Duration {
+	return min(a.commitLatency*time.Duration(a.config.ValidityLeadPercent)/100, a.config.MaxValidityLead)
 }
 
 func (r *readRequest) pinKeys() {
@@ -132,13 +155,32 @@ func (r *readRequest) startRefresh() bool {
 	if !r.checkHistory() {
 		return false
 	}
-	whole := item.NewWholeFootprint()
-	for index, pin := range r.pins {
-		k, footprint := pin.key, &r.footprints[index]
+	for _, pin := range r.pins {
+		k := pin.key
 		r.minSnapshotTs = max(r.minSnapshotTs, k.base.GetTs(), k.base.GetFloorTs()) // R3
 		if len(k.committed) > 0 {
 			r.minSnapshotTs = max(r.minSnapshotTs, k.committed[len(k.committed)-1].CommitTs)
 		}
+	}
+	r.awaitOverlappingVersions(r.body.SnapshotTs == 0)
+	return true
+}
+
+// raiseTimestamp completes minSnapshotTs (R3). If that is above the read timestamp, it starts the ReadAt
+// that the reader would otherwise have to send.
+func (r *readRequest) raiseTimestamp() {
+	if r.minSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs); r.body.SnapshotTs == 0 && r.minSnapshotTs > r.refreshTs {
+		r.agent.countPath(pathReadTimestampRaised)
+		r.refreshTs = r.minSnapshotTs
+		r.awaitOverlappingVersions(false)
+	}
+}
+
+// awaitOverlappingVersions starts the refresh at the read timestamp.
+func (r *readRequest) awaitOverlappingVersions(canShare bool) {
+	whole := item.NewWholeFootprint()
+	for index, pin := range r.pins {
+		k, footprint := pin.key, &r.footprints[index]
 		if len(k.undecided) == 0 {
 			continue
 		}
@@ -150,12 +192,11 @@ func (r *readRequest) startRefresh() bool {
 			footprint = &whole
 		}
 		var shared **refresh
-		if footprint.IsWhole() && r.body.SnapshotTs == 0 {
+		if footprint.IsWhole() && canShare {
 			shared = &k.readRefresh
 		}
 		r.awaitVersions(k, footprint, nil, shared)
 	}
-	return true
 }
 
 // isCertainToExist reports whether k exists at snapshotTs, whatever its undecided versions do. If
@@ -195,7 +236,7 @@ func (r *readRequest) buildReply() *message.Message {
 	parts.message.Body, parts.body.ReadReply = &parts.body, reply
 	reply.ValidUntilTs, reply.States = r.refreshTs, makeSlice(&parts.pointer, len(r.pins))
 	if r.body.SnapshotTs == 0 {
-		reply.MinSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs) // R3
+		reply.MinSnapshotTs = r.minSnapshotTs // R3
 	}
 	sizeBytes := 0
 	for index, pin := range r.pins {

@@ -50,6 +50,11 @@ func (c *Clock) Observe(timestamp Timestamp) { c.current = max(c.current, timest
 // Read returns the current timestamp.
 func (c *Clock) Read() Timestamp { return c.current }
 
+// GetTimeUntil returns a positive elapsed time after which the clock exceeds timestamp, which it has not reached.
+func (c *Clock) GetTimeUntil(timestamp Timestamp) time.Duration {
+	return time.Duration((timestamp-c.current)>>shardBits+1) * time.Microsecond
+}
+
 // Tick returns a timestamp above every earlier reading.
 func (c *Clock) Tick() Timestamp {
 	c.current++

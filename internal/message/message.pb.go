@@ -342,9 +342,9 @@ type Message struct {
 	// of that process has a new one, and processes start from random values.
 	RequestId uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The sender's clock (T1). An agent's reply also covers every timestamp in its body except
-	// max_commit_ts. A writer sends the highest clock or session token that it has received.
+	// max_commit_ts and valid_until_ts. A writer sends the highest clock or session token that it has received.
 	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	// In a reply: the request waited for a conflicting transaction, so its latency is no sign of overload.
+	// In a reply: the request waited for a conflicting transaction or another shard, so its latency is no sign of overload.
 	HasWaited bool `protobuf:"varint,15,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
 	// In a request.
 	TrafficClass TrafficClass `protobuf:"varint,40,opt,name=traffic_class,json=trafficClass,proto3,enum=jubilee.message.v1.TrafficClass" json:"traffic_class,omitempty"`
@@ -886,8 +886,8 @@ type ReadReply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	States       []*KeyState            `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
 	ValidUntilTs uint64                 `protobuf:"fixed64,2,opt,name=valid_until_ts,json=validUntilTs,proto3" json:"valid_until_ts,omitempty"`
-	// At least the commit timestamp of every returned state, absent ones included. It can exceed
-	// valid_until_ts. The states hold in every snapshot in [min_snapshot_ts, valid_until_ts].
+	// At least the commit timestamp of every returned state, absent ones included.
+	// The states hold in every snapshot in [min_snapshot_ts, valid_until_ts].
 	MinSnapshotTs uint64 `protobuf:"fixed64,3,opt,name=min_snapshot_ts,json=minSnapshotTs,proto3" json:"min_snapshot_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

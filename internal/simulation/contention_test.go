@@ -19,7 +19,7 @@ func TestContendedFieldDoesNotSaturate(t *testing.T) {
 	t.Parallel()
 	for _, boardsRate := range []float64{70_000, 300_000} {
 		const writeShare, conditionShare = 0.007 / 3 / 4, 0.001 / 4
-		m := newLatencyModel(1, 30, 8)
+		m := newLatencyModel(30, 8)
 		load := m.offerLoad(boardsRate*(writeShare+conditionShare), 10*time.Second, func() *workload.Transaction {
 			commit := &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{{Operation: workload.Put, Key: fmt.Sprint("card", m.random.Uint64())}}}
 			if m.drawChance(conditionShare / (writeShare + conditionShare)) {
@@ -44,7 +44,7 @@ func TestStatusQueriesDoNotGrowWithBacklog(t *testing.T) {
 	t.Parallel()
 	const shardCount, duration, extraLatency = 8, 10 * time.Second, 300 * time.Millisecond
 	for _, rate := range []float64{100, 1000} {
-		m := newLatencyModel(1, shardCount, 4)
+		m := newLatencyModel(shardCount, 4)
 		slowShard, queryCount := record.GetKeyShard("home", shardCount), 0
 		m.agents[slowShard].extraLatency = extraLatency
 		m.countRequest = func(sender *modelProcess, request *message.Message) {
@@ -64,4 +64,17 @@ func TestStatusQueriesDoNotGrowWithBacklog(t *testing.T) {
 			rate, queryCount, getPercentile(load.commitLatencies, 50), getPercentile(load.readLatencies, 99), load.failureCount)
 		assert.Less(t, queryCount, 3*shardCount*int(duration/extraLatency)/2, "%.0f/s", rate)
 	}
+}
+
+func TestReadsDoNotStarveWrite(t *testing.T) {
+	t.Parallel()
+	m := newLatencyModel(1, 2)
+	load := m.offerLoad(2000, 2*time.Second, func() *workload.Transaction {
+		if m.drawChance(0.01) {
+			return &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{{Operation: workload.Put, Key: "card"}}}
+		}
+		return &workload.Transaction{Kind: workload.Read, Reads: []workload.Selector{{Key: "card"}}}
+	})
+	assert.Less(t, getPercentile(load.commitLatencies, 100), 100*time.Millisecond)
+	assert.Equal(t, len(load.readLatencies), load.oneRoundReadCount)
 }

@@ -132,11 +132,15 @@ func newBoardsGenerator(t testing.TB, shardCount int) *workload.Generator {
 // BenchmarkBoardsModel reports the latencies and the requests of the workload boards in the latency model.
 func BenchmarkBoardsModel(b *testing.B) {
 	for b.Loop() {
-		m := newLatencyModel(1, *modelShardsFlag, 70)
+		m := newLatencyModel(*modelShardsFlag, 70)
 		kindCounts, shardCounts := map[string]float64{}, make([]float64, len(m.agents)) // A shard's count includes its own queries.
 		m.countRequest = func(sender *modelProcess, request *message.Message) {
 			body := request.ProtoReflect()
-			kindCounts[strings.ToLower(string(body.WhichOneof(body.Descriptor().Oneofs().Get(0)).Name()))]++
+			kind := strings.ToLower(string(body.WhichOneof(body.Descriptor().Oneofs().Get(0)).Name()))
+			if request.GetRead().GetSnapshotTs() != 0 {
+				kind = "read-at"
+			}
+			kindCounts[kind]++
 			if shardCounts[request.Shard]++; sender.agent != nil {
 				shardCounts[sender.address]++
 			}
@@ -150,6 +154,7 @@ func BenchmarkBoardsModel(b *testing.B) {
 		b.ReportMetric(shardCounts[len(shardCounts)/2]/modelDurationFlag.Seconds(), "median-shard-requests/s")
 		b.ReportMetric(float64(load.oneRoundReadCount)/float64(len(load.readLatencies)), "one-round-reads")
 		b.ReportMetric(float64(load.failureCount), "failures")
+		b.ReportMetric(float64(m.countAgentPath("R3 write waited for the validUntilTs of a read"))/float64(len(load.commitLatencies)), "validity-waits/commit")
 		for name, latencies := range map[string][]time.Duration{"commit": load.commitLatencies, "read": load.readLatencies} {
 			b.ReportMetric(getPercentile(latencies, 50).Seconds()*1000, name+"-p50-ms")
 			b.ReportMetric(getPercentile(latencies, 99).Seconds()*1000, name+"-p99-ms")

@@ -42,8 +42,8 @@ type modelProcess struct {
 	lastVersion  kv.Version
 }
 
-func newLatencyModel(seed uint64, shardCount, writerCount int) *latencyModel {
-	m := &latencyModel{scheduler: newScheduler(seed, nil), countRequest: func(*modelProcess, *message.Message) {}}
+func newLatencyModel(shardCount, writerCount int) *latencyModel {
+	m := &latencyModel{scheduler: newScheduler(1, nil), countRequest: func(*modelProcess, *message.Message) {}}
 	for index := range shardCount + writerCount {
 		p := &modelProcess{latencyModel: m, address: agent.Address(index), flushAt: never, lastArrivals: map[agent.Address]time.Duration{}}
 		if index < shardCount {
