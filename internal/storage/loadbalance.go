@@ -86,7 +86,16 @@ func (s *session) reportLoad(frame *storagepb.Frame) {
 
 func (s *session) observeLoad(frame *storagepb.Frame) {
 	s.peerLoad = nodeLoad{requestRate: float64(frame.RequestRate), delay: time.Duration(frame.DelayUs) * time.Microsecond, acceptsLeaders: frame.AcceptsLeaders}
+	if !frame.AcceptsLeaders {
+		s.refusalTick = s.incarnation.tickCount
+	}
 	s.roundTrips.observeFrame(frame, s.incarnation.balancer.getTimestamp())
+}
+
+// acceptsMovedLeaders waits until a peer that has just returned has taken back its own shards and measured
+// them. Until then it reports no load.
+func (s *session) acceptsMovedLeaders() bool {
+	return s.peerLoad.acceptsLeaders && s.incarnation.tickCount >= s.refusalTick+moveCooldownTicks
 }
 
 // getMovePeak returns the higher of the two nodes' request rates after a shard has moved between them,
@@ -182,7 +191,7 @@ func (inc *incarnation) moveLeader() bool {
 			peakRate, isWorthwhile := getMovePeak(b.requestRate, s.peerLoad.requestRate, r.leadership.requestRate, inc.config.MinBalancedRate)
 			isWorthwhile = isWorthwhile || inc.shouldEvacuateTo(s.peerLoad, r.leadership.requestRate)
 			isBest := bestReplica == nil || peakRate < bestPeakRate || peakRate == bestPeakRate && s.peerLoad.requestRate < bestSession.peerLoad.requestRate
-			if isWorthwhile && isBest && s.peerLoad.acceptsLeaders && r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
+			if isWorthwhile && isBest && s.acceptsMovedLeaders() && r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
 				bestReplica, bestSession, bestPeakRate = r, s, peakRate
 			}
 		}

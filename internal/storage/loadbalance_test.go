@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -169,4 +170,15 @@ func TestEvacuationIsBoundedByTheRatesOfLivePeers(t *testing.T) {
 	}
 	require.True(t, inc.shouldEvacuateTo(healthy, 3000))
 	require.False(t, inc.shouldEvacuateTo(healthy, 4000))
+}
+
+func TestReturningPeerReceivesNoMovedLeaderUntilItHasMeasuredItsOwn(t *testing.T) {
+	inc := &incarnation{tickCount: 1000}
+	s := &session{incarnation: inc}
+	s.observeLoad(&storagepb.Frame{})
+	for elapsedTicks := 1; elapsedTicks <= moveCooldownTicks; elapsedTicks++ {
+		inc.tickCount++
+		s.observeLoad(&storagepb.Frame{AcceptsLeaders: true})
+		require.Equal(t, elapsedTicks == moveCooldownTicks, s.acceptsMovedLeaders())
+	}
 }

@@ -34,8 +34,8 @@ type session struct {
 	refusedIncarnation uint64
 	peerLoad           nodeLoad
 	roundTrips         roundTripMeter
-	// heardTick is the tick of the last accepted frame.
-	heardTick uint64
+	// heardTick is the tick of the last accepted frame, and refusalTick that of the last one without acceptsLeaders.
+	heardTick, refusalTick uint64
 
 	// frame collects the output of the current loop iteration. It is nil if there is none.
 	frame      *storagepb.Frame
