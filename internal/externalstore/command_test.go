@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee/internal/externalstore"
 	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/remotestore"
 	"jubilee.example/jubilee/internal/storeserver"
 	"jubilee.example/jubilee/internal/testbinary"
 	"jubilee.example/jubilee/internal/topology"
@@ -118,7 +119,7 @@ func TestBundledStoreConformanceThroughTheNetwork(t *testing.T) {
 	}, nil)
 	require.NoError(t, err)
 	defer store.Close()
-	kvtest.Run(t, kvtest.Config{Store: store, ShardCount: shardCount})
+	kvtest.Run(t, kvtest.Config{Store: store, ShardCount: shardCount, GetResendCount: store.(*remotestore.Client).GetResendCount})
 }
 
 func TestBundledStoreClientFollowsTheReplacementOfEveryNode(t *testing.T) {

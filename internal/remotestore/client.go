@@ -31,6 +31,7 @@ type Client struct {
 	transport     *transport.Transport
 	follower      *placement.Follower
 	lastRequestID atomic.Uint64
+	resendCount   atomic.Uint64
 	calls         sync.Map // From request ID to call.
 }
 
@@ -68,6 +69,9 @@ func (c *Client) Close() {
 	c.follower.Close()
 	c.transport.Close()
 }
+
+// GetResendCount returns the number of times that a request was sent again.
+func (c *Client) GetResendCount() uint64 { return c.resendCount.Load() }
 
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	for _, frame := range frames {
@@ -140,7 +144,7 @@ type shardClient struct {
 // callLeader repeats request until the leader answers it, or ctx ends. It uses no reply from an earlier route.
 func (s *shardClient) callLeader(ctx context.Context, request *Request) (*Reply, error) {
 	request.Shard = s.shard
-	for {
+	for ; ; s.client.resendCount.Add(1) {
 		current := s.route.Load()
 		isConfirmed := current.isConfirmed.Load()
 		for _, item := range request.Operations {

@@ -5,6 +5,7 @@
 package kvtest
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"testing"
@@ -25,6 +26,9 @@ type Config struct {
 	ShardCount int
 	// Timeout bounds the wait for one completion. The default is one minute.
 	Timeout time.Duration
+	// GetResendCount is for a store that sends a request again by itself, as after a change of leader. It
+	// returns how often it has done so. Only a CAS during which the count rises may apply and report a mismatch.
+	GetResendCount func() uint64
 }
 
 // clause is one named check. Each check uses keys under its own prefix.
@@ -66,6 +70,9 @@ func Run(t *testing.T, config Config) {
 
 func (c clause) run(t require.TestingT, config Config) {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	if config.GetResendCount == nil {
+		config.GetResendCount = func() uint64 { return 0 }
+	}
 	s := &session{Assertions: require.New(t), config: config, prefix: c.name + "/", shard: config.ShardCount - 1}
 	s.caller.timeout = config.Timeout
 	c.check(s)
@@ -95,18 +102,31 @@ func (s *session) submitOperations(operations ...kv.Operation) []kv.Result {
 	return s.submitBatch(kv.Batch{Operations: operations})
 }
 
+// mustApply submits CAS operations on distinct keys that are all expected to apply, and returns the new versions.
+func (s *session) mustApply(operations ...kv.Operation) (versions []kv.Version) {
+	resendCount := s.config.GetResendCount()
+	results := s.submitOperations(operations...)
+	isResent := s.config.GetResendCount() > resendCount
+	for index, result := range results {
+		operation := operations[index]
+		if result.Mismatch && isResent { // Then an earlier copy must have applied.
+			result = s.submitOperations(newGet(operation.Key))[0]
+			s.True(bytes.Equal(operation.Value, result.Value) && result.Version != operation.ExpectedVersion, "effect of a resent CAS of key %.80q", operation.Key)
+		}
+		s.False(result.Mismatch, "CAS of key %.80q with its current version %d", operation.Key, operation.ExpectedVersion)
+		s.Equal(operation.Kind == kv.CompareAndDelete, result.Version == 0, "version %d of key %.80q after a CAS", result.Version, operation.Key)
+		versions = append(versions, result.Version)
+	}
+	return versions
+}
+
 // mustSwap performs a CompareAndSwap that is expected to apply, and returns the new version.
 func (s *session) mustSwap(key string, expectedVersion kv.Version, value string) kv.Version {
-	result := s.submitOperations(newSwap(key, expectedVersion, value))[0]
-	s.False(result.Mismatch, "CompareAndSwap of key %.80q with its current version %d", key, expectedVersion)
-	s.NotZero(result.Version, "version of key %.80q after CompareAndSwap", key)
-	return result.Version
+	return s.mustApply(newSwap(key, expectedVersion, value))[0]
 }
 
 func (s *session) mustDelete(key string, expectedVersion kv.Version) {
-	result := s.submitOperations(newDelete(key, expectedVersion))[0]
-	s.False(result.Mismatch, "CompareAndDelete of key %.80q with its current version %d", key, expectedVersion)
-	s.Zero(result.Version, "version of key %.80q after CompareAndDelete", key)
+	s.mustApply(newDelete(key, expectedVersion))
 }
 
 func (s *session) requireMismatch(operation kv.Operation) {

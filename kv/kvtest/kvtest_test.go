@@ -219,6 +219,34 @@ func TestSuiteFailsOnBrokenStores(t *testing.T) {
 	require.Len(t, testedClauses, len(clauses), "each clause needs a store that fails it")
 }
 
+func TestMismatchOfTheLargestBatchNeedsAReportedResend(t *testing.T) {
+	for _, isReported := range []bool{false, true} {
+		store := &brokenStore{inner: memory.NewStore(1), submit: func(s *brokenStore, shard int, batch kv.Batch, done func([]kv.Result, error)) {
+			if len(batch.Operations[0].Value) == kv.MaxValueBytes {
+				s.counter.Add(1)
+				s.inner.Submit(shard, batch, func([]kv.Result, error) {})
+			}
+			s.inner.Submit(shard, batch, done)
+		}}
+		config := Config{Store: store, ShardCount: 1}
+		if isReported {
+			config.GetResendCount = func() uint64 { return uint64(store.counter.Load()) }
+		}
+		require.Equal(t, isReported, getFailure("LargestRequests", config) == "")
+	}
+}
+
+func TestSuiteFailsOnAResentSwapWithoutEffect(t *testing.T) {
+	store := &brokenStore{inner: memory.NewStore(1), execute: func(s *brokenStore, shard int, operation kv.Operation) kv.Result {
+		if s.counter.Add(1); operation.Kind == kv.CompareAndSwap {
+			return kv.Result{Mismatch: true}
+		}
+		return s.executeCorrectly(shard, operation)
+	}}
+	config := Config{Store: store, ShardCount: 1, GetResendCount: func() uint64 { return uint64(store.counter.Load()) }}
+	require.Contains(t, getFailure("ResultsAreStable", config), "effect of a resent CAS")
+}
+
 func TestSuiteFailsOnMissingCompletion(t *testing.T) {
 	store := &brokenStore{submit: func(*brokenStore, int, kv.Batch, func([]kv.Result, error)) {}}
 	require.Contains(t, getFailure("AbsentKey", Config{Store: store, ShardCount: 1, Timeout: time.Millisecond}), "done was not called")

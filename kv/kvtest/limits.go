@@ -25,19 +25,15 @@ func (s *session) newLargestBatch() []kv.Operation {
 
 func checkLargestRequests(s *session) {
 	operations := s.newLargestBatch()
-	results := s.submitOperations(operations...)
+	versions := s.mustApply(operations...)
 	entries := s.scanAll(operations[0].Key, s.getPrefixEnd(), 1)
 	s.Equal(len(operations), len(entries), "number of scanned entries")
 	for index, operation := range operations {
 		read := s.submitOperations(newGet(operation.Key))[0]
 		s.True(bytes.Equal(operation.Value, read.Value), "Get of a value of %d bytes", len(operation.Value))
 		s.True(bytes.Equal(operation.Value, entries[index].Value), "Scan of a value of %d bytes", len(operation.Value))
-		// A batch of this size can cause an election on a slow machine. A store that then repeats it
-		// reports a mismatch although the value is stored, as kv.Result permits.
-		if !results[index].Mismatch {
-			s.Equal(results[index].Version, read.Version, "version of a value of %d bytes", len(operation.Value))
-		}
-		s.mustDelete(operation.Key, read.Version)
+		s.Equal(versions[index], read.Version, "version of a value of %d bytes", len(operation.Value))
+		s.mustDelete(operation.Key, versions[index])
 	}
 
 	expected := s.createKeys(kv.MaxBatchOperations)

@@ -223,9 +223,8 @@ func (s *session) createKeys(count int) []kv.Entry {
 		operations[index] = newSwap(s.formatKey(index), 0, s.formatKey(index))
 	}
 	entries := make([]kv.Entry, count)
-	for index, result := range s.submitOperations(operations...) {
-		s.False(result.Mismatch, "creation of key %q", operations[index].Key)
-		entries[index] = kv.Entry{Key: operations[index].Key, Value: operations[index].Value, Version: result.Version}
+	for index, version := range s.mustApply(operations...) {
+		entries[index] = kv.Entry{Key: operations[index].Key, Value: operations[index].Value, Version: version}
 	}
 	return entries
 }
