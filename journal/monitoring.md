@@ -60,6 +60,7 @@ The units ran under systemd 252, in a Debian 12 container of `systemd-nspawn`, i
 |---|---|
 | Three storage nodes and a coordinator, under `boards` | They serve, with a read-only root, no capabilities and the seccomp filters. The container capped the open files at 20,000. |
 | SIGKILL; `systemctl stop` | A restart after 1 s; exit code 0 within 0.2 s |
+| A new cluster with the bootstrap marker, then a rotation of the certificates and a restart | The nodes write the marker, and serve after the restart. |
 | A missing certificate or API token | Exit code 2, and no restart |
 | Three agent nodes, started while PostgreSQL is down | They stay up, fail `/readyz`, and serve when it returns. |
 | A second instance on the host | **It restarted for ever, because its metrics port was taken.** The agent unit had the storage unit's port, and now has its own. The page says what two instances of one kind need. |
