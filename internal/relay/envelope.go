@@ -68,8 +68,8 @@ func (e *envelope) parse(payload []byte, sender credentials.Role) error {
 
 // decodeBody returns nil if the body is malformed. That is no fault of the relay, which does not read it.
 func (e *envelope) decodeBody() *message.Message {
-	decoded := &message.Message{}
-	if decoded.UnmarshalVT(e.encoded) != nil {
+	decoded, err := message.Decode(e.encoded)
+	if err != nil {
 		return nil
 	}
 	return decoded

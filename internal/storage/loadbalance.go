@@ -37,6 +37,10 @@ const (
 	slowMemoryTicks = 30 * loadSampleTicks
 	// A slow node raises no peer's rate above maxEvacuationRatio times the mean of itself and its peers.
 	maxEvacuationRatio = 1.65
+	// A shard with minHotShare of that mean may raise it to maxHotRateFactor times Config.MinBalancedRate, about
+	// what a healthy node can serve, if two peers are healthy. The recipient then moves its other leaders.
+	minHotShare      = 0.5
+	maxHotRateFactor = 5.5
 )
 
 // nodeLoad is what a node tells its peers in each frame.
@@ -211,14 +215,21 @@ func (inc *incarnation) moveLeader() bool {
 // shouldEvacuateTo reports whether this node is slow, and peer has the capacity for a shard with shardRate.
 func (inc *incarnation) shouldEvacuateTo(peer nodeLoad, shardRate float64) bool {
 	b := &inc.balancer
-	totalRate, nodeCount := b.requestRate, 1.0
+	totalRate, nodeCount, healthyPeerCount := b.requestRate, 1.0, 0
 	for _, s := range inc.sessions {
 		if s.peerLoad.delay > 0 { // Otherwise the peer is down, or no longer shares a shard.
 			totalRate, nodeCount = totalRate+s.peerLoad.requestRate, nodeCount+1
+			if s.peerLoad.acceptsLeaders && b.isSlowerThan(s.peerLoad) {
+				healthyPeerCount++
+			}
 		}
 	}
-	return b.isSlow() && b.isSlowerThan(peer) && !inc.isIdleWith(peer) &&
-		peer.requestRate+shardRate <= maxEvacuationRatio*totalRate/nodeCount
+	meanRate := totalRate / nodeCount
+	maxRate := maxEvacuationRatio * meanRate
+	if shardRate >= minHotShare*meanRate && healthyPeerCount >= 2 {
+		maxRate = max(maxRate, maxHotRateFactor*inc.config.MinBalancedRate)
+	}
+	return b.isSlow() && b.isSlowerThan(peer) && !inc.isIdleWith(peer) && peer.requestRate+shardRate <= maxRate
 }
 
 // isMovable reports whether this replica leads, has measured its shard, and is not moving replicas.

@@ -172,6 +172,19 @@ func TestEvacuationIsBoundedByTheRatesOfLivePeers(t *testing.T) {
 	require.False(t, inc.shouldEvacuateTo(healthy, 4000))
 }
 
+func TestSlowNodeGivesUpAHotShardOnlyToOneOfTwoHealthyPeers(t *testing.T) {
+	healthy := nodeLoad{requestRate: 10_000, delay: time.Millisecond, acceptsLeaders: true}
+	inc := &incarnation{
+		config:   &Config{MinBalancedRate: 4000},
+		balancer: loadBalancer{nodeLoad: nodeLoad{requestRate: 11_000, delay: 20 * time.Millisecond}, slowSamples: 0xff},
+		sessions: map[NodeID]*session{2: {peerLoad: healthy}, 3: {peerLoad: healthy}},
+	}
+	require.True(t, inc.shouldEvacuateTo(healthy, 11_000))
+	require.False(t, inc.shouldEvacuateTo(healthy, 13_000))
+	inc.sessions[3].peerLoad.acceptsLeaders = false
+	require.False(t, inc.shouldEvacuateTo(healthy, 11_000))
+}
+
 func TestReturningPeerReceivesNoMovedLeaderUntilItHasMeasuredItsOwn(t *testing.T) {
 	inc := &incarnation{tickCount: 1000}
 	s := &session{incarnation: inc}
