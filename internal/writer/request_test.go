@@ -242,3 +242,16 @@ func TestDeadlineNamesTheShardThatDelayedTheClosureMost(t *testing.T) {
 	require.ErrorAs(t, read.Err, &shardError)
 	require.Equal(t, &ShardError{Shard: 1}, shardError)
 }
+
+func TestBriefBlockageAfterAnOutageDoesNotHideTheOutage(t *testing.T) {
+	h := newHarness(t)
+	h.markShardOneDown()
+	read := h.startRead(1)
+	h.advanceTime(testTimeout / 2)
+	probes := h.takeMessages("Probe 1")
+	h.replyOutcome(probes[len(probes)-1], &message.Outcome{State: message.Outcome_EXPIRED})
+	h.replyFailure(h.expectMessages("Read 1")[0], &message.Failure{Reason: message.Failure_IN_PROGRESS, Key: findKey(1), BlockingShard: 3})
+	h.advanceTime(time.Millisecond)
+	h.writer.Cancel(read, context.DeadlineExceeded)
+	require.ErrorContains(t, read.Err, "no result from shard 1")
+}

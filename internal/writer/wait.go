@@ -45,7 +45,7 @@ type waitTracker struct {
 func (t *task) startBlockage(r *request, failure *message.Failure) {
 	if shard := int(failure.BlockingShard); t.blockage == nil || t.blockage.Shard != shard {
 		t.endBlockage()
-		t.blockage, t.blockedAt = &ShardError{Shard: shard}, r.firstSentAt
+		t.blockage, t.blockedAt = &ShardError{Shard: shard}, r.measuredFrom
 	}
 	t.blockage.BlockedKey, t.blockedShard = failure.Key, r.getShard()
 }
