@@ -22,6 +22,8 @@ type keyState struct {
 	isLoaded      bool
 	// generation counts reloads. Each discards base, undecided and committed, so requests restart.
 	generation uint32
+	// loadCheckCount is the number of ownership checks that had started when the key was loaded (O7).
+	loadCheckCount uint64
 
 	base      item.Base
 	undecided []*version // In arrival order. It includes expired versions (G3).

@@ -128,7 +128,7 @@ func (l *keyLoad) install() {
 	}
 	k.base = item.NewBase(state, data.BaseTs, a.GetSettled().GetSettledTs())
 	k.isLoaded, k.storeVersion, k.storedEpoch, k.storedRuns = true, l.storeVersion, data.Epoch, data.ChunkRuns
-	k.unsettled = resetSlice(k.unsettled)
+	k.unsettled, k.loadCheckCount = resetSlice(k.unsettled), a.startedCheckCount
 	a.clock.Observe(data.BaseTs) // T1
 	for _, stored := range data.Versions {
 		a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))

@@ -44,6 +44,7 @@ const (
 	pathReadTimestampRaised
 	pathReadAt
 	pathReadAtRefreshed
+	pathCheckAdopted
 	pathSnapshotTooOld
 	pathAbort
 	pathOrphanAborted
@@ -122,6 +123,7 @@ var pathNames = [pathCount]string{
 	pathWriteWaitedForValidity:    "R3 write waited for the validUntilTs of a read",
 	pathReadTimestampRaised:       "R3 read timestamp raised",
 	pathReadAt:                    "R4 ReadAt",
+	pathCheckAdopted:              "O7 ReadAt used an earlier check",
 	pathReadAtRefreshed:           "R4 ReadAt covered by an earlier refresh",
 	pathSnapshotTooOld:            "R4 state no longer available",
 	pathAbort:                     "G1 abort CAS",

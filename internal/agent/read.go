@@ -60,6 +60,7 @@ func (r *readRequest) advance() {
 			return
 		}
 		r.phase, r.isCheckOutdated = readRefreshing, r.isChecking
+		r.adoptPassedCheck()
 		r.passCheck()
 	}
 	if r.phase == readRefreshing {
@@ -80,6 +81,17 @@ func (r *readRequest) advance() {
 	if r.passCheck() && isCovered {
 		r.extendValidity()
 		r.finish(r.reply)
+	}
+}
+
+// adoptPassedCheck lets a ReadAt use a check that has passed since its keys were loaded (O7). Only a Read
+// must show that the agent still owned the shard after the request arrived.
+func (r *readRequest) adoptPassedCheck() {
+	check := r.agent.passedCheck
+	isUnchecked := func(pin keyPin) bool { return pin.key.loadCheckCount >= check.number }
+	if r.body.SnapshotTs != 0 && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
+		r.agent.countPath(pathCheckAdopted)
+		r.isChecking, r.isPassed, r.doubtfulStatusCount = true, true, check.doubtfulStatusCount
 	}
 }
 

@@ -29,6 +29,15 @@ type storeOperation struct {
 type storeQueue struct {
 	queuedReads, queuedWrites []storeOperation
 	queuedChecks              []*task
+	startedCheckCount         uint64
+	// passedCheck is the newest ownership check that has passed (O7).
+	passedCheck checkStart
+}
+
+// checkStart is the state of the agent when it submitted an ownership check.
+type checkStart struct {
+	// number is startedCheckCount, including that check.
+	number, doubtfulStatusCount uint64
 }
 
 // readRecord queues a relaxed Get. That suffices: it reflects the takeover and every completed
@@ -117,11 +126,17 @@ func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done fu
 		batch.Operations[index] = operations[index].Operation
 		operations[index].Headroom = nil // The store may be using it when the operation is repeated.
 	}
+	var check checkStart
 	if isChecked {
 		batch.Operations = append(batch.Operations, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
+		a.startedCheckCount++
+		check = checkStart{a.startedCheckCount, a.doubtfulStatusCount}
 	}
 	a.environment.Submit(batch, func(results []kv.Result, err error) {
 		if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(operations)])) {
+			if check.number > a.passedCheck.number {
+				a.passedCheck = check
+			}
 			done(results)
 		}
 	})
