@@ -33,9 +33,13 @@ func (a *Agent) dropOverwrittenVersions(k *keyState) bool {
 	var blockers []*version
 	for _, committed := range k.committed {
 		for _, v := range k.undecided {
-			if v.blocksFolding(committed) && !slices.Contains(blockers, v) {
-				blockers = append(blockers, v)
+			if !v.blocksFolding(committed) || slices.Contains(blockers, v) {
+				continue
 			}
+			if v.stored.MaxCommitTs >= newestTs { // No committed version overwrites it.
+				return false
+			}
+			blockers = append(blockers, v)
 		}
 		if len(blockers) == 0 || slices.ContainsFunc(blockers, func(v *version) bool { return !v.isOverwrittenBy(&committed.Write, committed.CommitTs) }) {
 			continue
