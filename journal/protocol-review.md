@@ -22,6 +22,14 @@ above the ceiling, which covers r. So only what the agent learns after the check
 
 The local case is real but needs three agents: the first stores the version, the second begins and commits before it loads the key, and the third collects.
 
+**O7** was added after this review, with this argument by its author. The check in O6 does two things. It validates the loaded keys, which a relaxed Get
+may have read after a successor collected them; an earlier check does that too, if it started after the load. And it shows that no successor had acknowledged a write when the
+request arrived. Only a Read needs that: the timestamp of a ReadAt is given, and a successor's versions commit above the stored ceiling, which the reply waits for. Between the
+earlier check and the reply the key changes only as in the table, or by a CAS, which completes only with a check. The mutations are `O7.read`, `O7.loaded`, `O7.doubtful` and `O7.ceiling`.
+
+**A covered ReadAt (R4).** When a refresh of the whole key at t has completed, each version that is still undecided commits above t, and so does each one that
+is acknowledged later. A ReadAt at or below t therefore awaits nothing. A reload forgets t. The refresh of a Prepare skips versions, and does not count (`R4.coversKey`).
+
 **One timestamp per flush.** It is above every earlier reading of the clock, so "undecided at it" was learned after the requests arrived. Each
 load renews it. Within a flush no outcome arrives, and a version added in it is unacknowledged. So requests that select the same versions await the same
 ones. Reads of named fields, writes of fields, ReadAt and repeated Prepares select differently, and do not share.
