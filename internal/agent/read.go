@@ -174,7 +174,7 @@ func (r *readRequest) startRefresh() bool {
 			r.minSnapshotTs = max(r.minSnapshotTs, k.committed[len(k.committed)-1].CommitTs)
 		}
 	}
-	r.awaitOverlappingVersions(r.body.SnapshotTs == 0)
+	r.awaitOverlappingVersions(r.body.SnapshotTs != 0)
 	return true
 }
 
@@ -184,19 +184,19 @@ func (r *readRequest) raiseTimestamp() {
 	if r.minSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs); r.body.SnapshotTs == 0 && r.minSnapshotTs > r.refreshTs {
 		r.agent.countPath(pathReadTimestampRaised)
 		r.refreshTs = r.minSnapshotTs
-		r.awaitOverlappingVersions(false)
+		r.awaitOverlappingVersions(true)
 	}
 }
 
 // awaitOverlappingVersions starts the refresh at the read timestamp.
-func (r *readRequest) awaitOverlappingVersions(canShare bool) {
+func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 	whole := item.NewWholeFootprint()
 	for index, pin := range r.pins {
 		k, footprint := pin.key, &r.footprints[index]
 		if len(k.undecided) == 0 {
 			continue
 		}
-		if r.body.SnapshotTs != 0 && r.body.SnapshotTs <= k.refreshedTs { // R4
+		if isReadAt && r.refreshTs <= k.refreshedTs { // R4
 			r.agent.countPath(pathReadAtRefreshed)
 			continue
 		}
@@ -204,7 +204,7 @@ func (r *readRequest) awaitOverlappingVersions(canShare bool) {
 			footprint = &whole
 		}
 		var shared **refresh
-		if footprint.IsWhole() && canShare {
+		if footprint.IsWhole() && !isReadAt {
 			shared = &k.readRefresh
 		}
 		r.awaitVersions(k, footprint, nil, shared)

@@ -32,7 +32,7 @@ func TestCommitTakesTwoRounds(t *testing.T) {
 	request := h.expectMessages("Commit 0")[0]
 	require.Equal(t, []uint64{41, 90}, []uint64{request.GetCommit().MinCommitTs, request.GetCommit().MaxCommitTs})
 	h.replyOutcome(request, newCommittedOutcome(50))
-	h.expectMessages("Resolve 0", "Resolve 1")
+	h.expectMessages("Resolve 1")
 	require.NoError(t, commit.Err)
 	require.Equal(t, []uint64{50, 50}, []uint64{commit.Result.CommitTs, h.session.GetToken()})
 	h.requireIdle()
@@ -165,8 +165,10 @@ func TestAbortedAttemptIsRetriedWithAHigherNumber(t *testing.T) {
 	h.replyPrepare(round[2], &message.PrepareReply{MinCommitTs: 20, MaxCommitTs: 19})
 	h.advanceTime(10 * time.Millisecond)
 	h.acceptFirstRound(h.expectMessages("Retract 0", "Begin 0", "Prepare 0"))
-	h.replyOutcome(h.expectMessages("Commit 0")[0], newCommittedOutcome(50))
-	require.EqualValues(t, 6, h.expectMessages("Resolve 0")[0].GetResolve().Attempt.Number)
+	request := h.expectMessages("Commit 0")[0]
+	require.EqualValues(t, 6, request.GetCommit().Attempt.Number)
+	h.replyOutcome(request, newCommittedOutcome(50))
+	h.expectMessages()
 	require.NoError(t, commit.Err)
 }
 

@@ -123,7 +123,7 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	require.True(t, attempt.ID == id && attempt.Number == 2)
 	h.acceptFirstRound(round)
 	h.replyOutcome(h.expectMessages("Commit 0")[0], newCommittedOutcome(40))
-	h.expectMessages("Resolve 0") // It also ends the reservation.
+	h.expectMessages() // The commit CAS has ended the reservation on its shard.
 }
 
 func TestClosureWithoutCommitReleasesItsReservations(t *testing.T) {

@@ -72,10 +72,14 @@ func (t *task) sendStatusQuery(attempt record.Attempt, shouldAbort bool, index i
 }
 
 // sendResolve notifies shards of the outcome of attempt (C7, C8). commitTs is 0 unless it committed.
+// The status shard has learned a commit from its own CAS.
 func (t *task) sendResolve(shards []int, attempt *record.AttemptRef, commitTs uint64) {
 	body := &message.Message_Resolve{Resolve: &message.Resolve{Attempt: attempt, CommitTs: commitTs}}
-	messages := make([]message.Message, len(shards))
+	messages, statusShard := make([]message.Message, len(shards)), attempt.Decode().ID.GetShard(t.writer.config.ShardCount)
 	for index, shard := range shards {
+		if commitTs != 0 && shard == statusShard {
+			continue
+		}
 		m := &messages[index]
 		m.Shard, m.Clock, m.Body = uint32(shard), t.writer.clock, body
 		t.sendMessage(m, false)

@@ -93,7 +93,7 @@ func TestSlowAgentsCauseNoLastingRetransmissions(t *testing.T) {
 	for _, latency := range []time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
 		h := newHarness(t)
 		t.Logf("latency %s: the first commit sent %d messages", latency, runSlowCommits(h, latency, 1))
-		require.Equal(t, 4, runSlowCommits(h, latency, 2), "Begin, Prepare, Commit and Resolve")
+		require.Equal(t, 3, runSlowCommits(h, latency, 2), "Begin, Prepare and Commit")
 	}
 }
 
