@@ -178,6 +178,7 @@ func (r *prepareRequest) execute() {
 		if key.version == nil {
 			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
 			key.key.writeRate.countEvent(a.now)
+			key.markTurnWritten()
 		} else {
 			a.countPath(pathPrepareRepeated)
 		}

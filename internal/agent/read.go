@@ -256,6 +256,7 @@ func (r *readRequest) buildReply() *message.Message {
 		state := pin.key.getStateAt(r.refreshTs, footprint)
 		selected := &states[index]
 		selectState(selected, state, r.body.Keys[index], footprint)
+		selected.IsContended = !r.body.Keys[index].IsReserved && pin.key.isContended(footprint)
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
 		if len(r.pins) <= maxUnmeasuredKeys {
 			continue

@@ -21,8 +21,11 @@ type reservation struct {
 	key       *keyState
 	footprint item.Footprint
 	hasTurn   bool
-	turnEndAt time.Duration
-	reader    *readRequest // The newest read that uses this reservation.
+	// hasWritten reports that the transaction has prepared a write of the reserved part, and
+	// followsWrite that the one with the previous turn had.
+	hasWritten, followsWrite bool
+	turnEndAt                time.Duration
+	reader                   *readRequest // The newest read that uses this reservation.
 }
 
 // waitForTurns reports whether the read may proceed on each of its reserved keys.
@@ -91,6 +94,24 @@ func (r *prepareRequest) waitForOtherTurn() bool {
 	return true
 }
 
+// markTurnWritten notes the write of a Prepare in the reservations of its transaction.
+func (p *prepareKey) markTurnWritten() {
+	if len(p.key.reservations) == 0 {
+		return
+	}
+	for _, own := range p.request.agent.reservations[p.request.attempt.ID] {
+		own.hasWritten = own.hasWritten || own.key == p.key && own.footprint.Overlaps(&p.write.Footprint)
+	}
+}
+
+// isContended reports whether updates of footprint are taking turns. A turn without a write ends that, so
+// transactions that only read the key do not keep each other in the queue.
+func (k *keyState) isContended(footprint *item.Footprint) bool {
+	return slices.ContainsFunc(k.reservations, func(other *reservation) bool {
+		return other.hasTurn && other.followsWrite && other.footprint.Overlaps(footprint)
+	})
+}
+
 // reserveKey finds or adds a reservation. It returns nil if the key has too many.
 func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint) *reservation {
 	for _, own := range a.reservations[id] {
@@ -106,12 +127,12 @@ func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint) 
 	index, _ := slices.BinarySearchFunc(k.reservations, id, func(other *reservation, id record.ID) int { return other.id.Compare(id) })
 	k.pinCount++
 	k.reservations, a.reservations[id] = slices.Insert(k.reservations, index, own), append(a.reservations[id], own)
-	a.assignTurns(k, index)
+	a.assignTurns(k, index, k.isContended(&footprint))
 	return own
 }
 
 // assignTurns updates the reservations of k from firstIndex on.
-func (a *Agent) assignTurns(k *keyState, firstIndex int) {
+func (a *Agent) assignTurns(k *keyState, firstIndex int, followsWrite bool) {
 	for index := firstIndex; index < len(k.reservations); index++ {
 		own := k.reservations[index]
 		hasTurn := !slices.ContainsFunc(k.reservations[:index], func(older *reservation) bool {
@@ -121,7 +142,7 @@ func (a *Agent) assignTurns(k *keyState, firstIndex int) {
 			continue
 		}
 		a.markChanged(k)
-		if own.hasTurn = hasTurn; hasTurn {
+		if own.hasTurn, own.followsWrite = hasTurn, followsWrite; hasTurn {
 			a.startTurn(own)
 		}
 	}
@@ -148,7 +169,7 @@ func (a *Agent) releaseReservations(id record.ID) {
 		k.pinCount--
 		k.reservations, released.hasTurn = slices.Delete(k.reservations, index, index+1), false
 		a.markChanged(k)
-		a.assignTurns(k, index)
+		a.assignTurns(k, index, released.hasWritten)
 		if released.reader != nil {
 			released.reader.isReservationEnded = true
 			a.wakeTask(&released.reader.task)

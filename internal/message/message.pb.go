@@ -811,7 +811,10 @@ type KeyState struct {
 	// In name order. Names that do not exist are omitted.
 	Entries []*record.Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// For RANGE: entries remain after the last one.
-	HasMore       bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// For a key that is not reserved: other transactions are taking turns to update the selected part, so
+	// a commit on this state would fail. It affects only progress.
+	IsContended   bool `protobuf:"varint,6,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +880,13 @@ func (x *KeyState) GetEntries() []*record.Entry {
 func (x *KeyState) GetHasMore() bool {
 	if x != nil {
 		return x.HasMore
+	}
+	return false
+}
+
+func (x *KeyState) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
 	}
 	return false
 }
@@ -1927,13 +1937,14 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x129\n" +
-	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\"\xa1\x01\n" +
+	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\"\xc4\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
-	"\bhas_more\x18\x05 \x01(\bR\ahasMore\"\x8f\x01\n" +
+	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12!\n" +
+	"\fis_contended\x18\x06 \x01(\bR\visContended\"\x8f\x01\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +

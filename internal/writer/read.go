@@ -207,6 +207,9 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	for offset, state := range result.States {
 		target := &s.slots[r.roundSlots[request.index+offset]]
 		switch {
+		case snapshotTs == 0 && state.IsContended && r.transaction.shouldReserve(target.selection.Key):
+			r.writer.countPath("contended key read again with a reservation")
+			r.transaction.markContended(target.selection.Key)
 		case snapshotTs == 0:
 			s.timestamp = max(s.timestamp, result.MinSnapshotTs, state.Version)
 			replyBytes += state.SizeVT()

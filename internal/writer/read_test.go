@@ -126,6 +126,28 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	h.expectMessages() // The commit CAS has ended the reservation on its shard.
 }
 
+func TestClosureReadsContendedKeyAgainWithReservation(t *testing.T) {
+	h := newHarness(t)
+	transaction := newTestTransaction(h, TransactionOptions{})
+	h.extendSnapshot(transaction, 3)
+	replyContended := func(request *message.Message) {
+		states := []*message.KeyState{{IsContended: true}}
+		h.writer.Receive(&message.Message{
+			Shard: request.Shard, RequestId: request.RequestId, Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{States: states, ValidUntilTs: 10}},
+		})
+	}
+	replyContended(h.expectMessages("Read 3")[0])
+	reserved := h.expectMessages("Read 3")[0]
+	require.True(t, reserved.GetRead().Keys[0].IsReserved)
+	replyContended(reserved)
+	h.expectMessages()
+
+	transaction.AddWrite(newPuts(0)[0])
+	h.startOperation(transaction.NewCommit(), nil)
+	begin := h.expectMessages("Begin 3", "Prepare 0", "Prepare 3")[0].GetBegin()
+	require.Equal(t, reserved.GetRead().Reserver.Decode().ID, begin.Attempt.Decode().ID)
+}
+
 func TestClosureWithoutCommitReleasesItsReservations(t *testing.T) {
 	for _, cause := range []error{nil, errors.New("closure failed")} {
 		h := newHarness(t)

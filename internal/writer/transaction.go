@@ -137,13 +137,22 @@ func (t *Transaction) startRead(w *Writer) time.Duration {
 // reserveKeys makes a Read of a read-write transaction wait for its turn on contended keys.
 func (t *Transaction) reserveKeys(read *message.ReadRequest, shard int) {
 	for index, key := range read.Keys {
-		if !t.isReadOnly && (t.restartCount >= reserveAllRestartCount || slices.Contains(t.contendedKeys, key.Key)) {
+		if !t.isReadOnly && t.isReserving(key.Key) {
 			reserveKey(read, index, t.reserver)
 		}
 	}
 	if read.Reserver != nil && !slices.Contains(t.reservedShards, shard) {
 		t.reservedShards = append(t.reservedShards, shard)
 	}
+}
+
+func (t *Transaction) isReserving(key string) bool {
+	return t.restartCount >= reserveAllRestartCount || slices.Contains(t.contendedKeys, key)
+}
+
+// shouldReserve reports whether a contended key should be read again with a reservation. t is nil for a one-shot read.
+func (t *Transaction) shouldReserve(key string) bool {
+	return t != nil && !t.isReadOnly && !t.isReserving(key)
 }
 
 func (t *Transaction) markContended(key string) {

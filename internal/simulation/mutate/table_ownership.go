@@ -37,7 +37,7 @@ var timestampMutations = []mutation{
 	newMutation("T3.statusShard", "all", "agent/attempt.go",
 		"decoded.ID.GetShard(a.config.ShardCount)", "a.config.Shard"),
 	newMutation("T3.fixedHome", "all", "writer/attempt.go",
-		"c.isGenerated && c.attemptNumber == 0 {", "c.attemptNumber == 0 {"),
+		"c.isGenerated && c.attemptNumber == 0 && !hasReservation {", "c.attemptNumber == 0 && !hasReservation {"),
 	newMutation("T4.nonce", "all", "writer/attempt.go",
 		"Nonce: w.environment.GetRandom()", "Nonce: 1"),
 	newMutation("T4.order", "all", "record/identifier.go",
