@@ -82,9 +82,11 @@ func TestFrameAfterTornFrameIsNeverReplayed(t *testing.T) {
 // Frames of equal length align the end of the new frames with the start of an intact stale one.
 func TestStaleFramesOfRecycledSegmentAreIgnored(t *testing.T) {
 	disk := faultfs.NewDisk(1)
-	log := openLog(t, disk)
+	options := newOptions(disk)
+	options.SegmentBytes = pageBytes - 1 // No write is padded, as in a log of the first release.
+	log := openWithOptions(t, options)
 	for index := uint64(1); index <= 30; index++ {
-		appendEntries(t, log, 1, index, index, testSegmentBytes/4)
+		appendEntries(t, log, 1, index, index, pageBytes/4)
 		truncateEntries(t, log, 1, index, true)
 	}
 	active := log.getActiveSegment()

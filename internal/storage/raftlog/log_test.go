@@ -239,3 +239,22 @@ func BenchmarkWrite(b *testing.B) {
 		})
 	}
 }
+
+func TestWriteToRecycledSegmentCompletesItsLastPage(t *testing.T) {
+	disk := faultfs.NewDisk(1)
+	options := newOptions(disk)
+	options.SegmentBytes = 4 * pageBytes
+	log, paddedCount := openWithOptions(t, options), 0
+	for index := uint64(1); index <= 100; index++ {
+		appendEntries(t, log, 1, index, index, 1000)
+		truncateEntries(t, log, 1, index, true)
+		if active := log.getActiveSegment(); active.number > 3 && active.length < options.SegmentBytes {
+			padding := make([]byte, -active.length&(pageBytes-1))
+			require.NoError(t, readFully(active.file, padding, active.length))
+			require.Equal(t, zeroFill[:len(padding)], padding)
+			paddedCount++
+		}
+	}
+	require.Positive(t, paddedCount)
+	require.Equal(t, readModel(t, log), readModel(t, openLog(t, disk)))
+}

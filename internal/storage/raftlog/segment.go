@@ -16,6 +16,9 @@ import (
 // See journal/raft-log.md.
 const zeroFillBytes = 256 << 10
 
+// pageBytes is the block size of common file systems.
+const pageBytes = 4 << 10
+
 var zeroFill [zeroFillBytes]byte
 
 // segment is one live segment file.
@@ -46,10 +49,16 @@ func initializeSegment(file vfs.File, number uint64, previousLength int64, check
 	return s, s.syncFrames()
 }
 
-// appendFrame seals and writes frame. It extends the file with zeros, but not beyond fillLimit.
+// appendFrame seals and writes frame. It completes the last page or extends the file with zeros, but not
+// beyond fillLimit.
 func (s *segment) appendFrame(frame []byte, fillLimit int64) error {
 	sealFrame(frame, s.salt, s.length, s.syncedLength)
-	if _, err := s.file.WriteAt(frame, s.length); err != nil {
+	// The kernel reads a page that is not cached before it overwrites a part of it.
+	paddingLength := -(s.length + int64(len(frame))) & (pageBytes - 1)
+	if s.length+int64(len(frame))+paddingLength > min(s.fileSize, fillLimit) {
+		paddingLength = 0
+	}
+	if _, err := s.file.WriteAt(append(frame, zeroFill[:paddingLength]...), s.length); err != nil {
 		return err
 	}
 	s.length += int64(len(frame))
