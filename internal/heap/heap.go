@@ -18,7 +18,7 @@ const (
 )
 
 // GetBudgetBytes returns the memory that the Go runtime may use: GOMEMLIMIT if that is set, and
-// otherwise two thirds of the memory of the cgroup or of the machine, whichever is less.
+// otherwise three quarters of the memory of the cgroup or of the machine, whichever is less.
 func GetBudgetBytes() int64 {
 	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
 		return limit
@@ -29,7 +29,7 @@ func GetBudgetBytes() int64 {
 			availableBytes = min(availableBytes, limit)
 		}
 	}
-	return int64(availableBytes / 3 * 2)
+	return int64(availableBytes / 4 * 3)
 }
 
 // Configure sets the collector's target and memory limit, unless GOGC and GOMEMLIMIT do, and asks for

@@ -12,9 +12,9 @@ const MaxDefaultCacheBytes = 1536 << 20
 // CacheSizes holds the sizes of the store's write-back tables, its block cache and the agents' caches.
 type CacheSizes struct{ KeyBytes, BlockBytes, AgentBytes int64 }
 
-// GetCacheSizes divides totalBytes among the caches of a storage node. If it is 0, they get a third of
+// GetCacheSizes divides totalBytes among the caches of a storage node. If it is 0, they get half of
 // the memory budget, and at most MaxDefaultCacheBytes.
 func GetCacheSizes(totalBytes int64) CacheSizes {
-	twelfthBytes := cmp.Or(totalBytes, min(heap.GetBudgetBytes()/3, MaxDefaultCacheBytes)) / 12
-	return CacheSizes{KeyBytes: 7 * twelfthBytes, BlockBytes: 2 * twelfthBytes, AgentBytes: 3 * twelfthBytes}
+	twelfthBytes := cmp.Or(totalBytes, min(heap.GetBudgetBytes()/2, MaxDefaultCacheBytes)) / 12
+	return CacheSizes{KeyBytes: 9 * twelfthBytes, BlockBytes: twelfthBytes, AgentBytes: 2 * twelfthBytes}
 }

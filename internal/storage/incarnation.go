@@ -248,6 +248,7 @@ func (inc *incarnation) handleTick() {
 	for _, r := range inc.replicas {
 		r.handleTick()
 	}
+	inc.resizeCaches()
 	inc.balanceLoad()
 	inc.advanceCheckpoint()
 	inc.truncateLog()

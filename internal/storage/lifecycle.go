@@ -10,9 +10,6 @@ import (
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
-// maxCacheShrinkBytes bounds what the Raft loop evicts from one shard's table in one tick.
-const maxCacheShrinkBytes = 1 << 20
-
 // openReplicas runs before the Raft loop. It opens what is on disk and what the node should host.
 func (inc *incarnation) openReplicas() error {
 	self, groups := inc.config.NodeID, inc.log.ListGroups()
@@ -196,17 +193,4 @@ func (r *replica) finishDeletion() {
 		})
 		return nil
 	})
-}
-
-func (inc *incarnation) getCacheShare(shardCount int) int {
-	return int(inc.config.KeyCacheBytes) / shardCount
-}
-
-// resizeCache moves the capacity of the shard's table toward an equal share of KeyCacheBytes.
-func (r *replica) resizeCache() {
-	share := r.incarnation.getCacheShare(len(r.incarnation.replicas))
-	if capacity := max(share, r.cacheBytes-maxCacheShrinkBytes); capacity != r.cacheBytes {
-		r.cacheBytes = capacity
-		r.applier.store.SetCapacity(capacity)
-	}
 }

@@ -153,7 +153,6 @@ func (r *replica) stepRaft(message *raftpb.Message) {
 
 func (r *replica) handleTick() {
 	r.markDirty()
-	r.resizeCache()
 	r.searchForGroup()
 	if !r.recovery.isCaughtUp {
 		r.advanceRecovery()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -40,6 +41,8 @@ type Engine struct {
 	database      *pebble.DB
 	failure       atomic.Pointer[error]
 	stagedCount   atomic.Uint64
+	// helperCount is the number of goroutines that help callers of Load.
+	helperCount atomic.Int64
 }
 
 // Open opens or creates the database, and deletes incomplete snapshots.
@@ -61,6 +64,7 @@ func Open(options Options) (*Engine, error) {
 	return e, nil
 }
 
+// newPebbleOptions returns the settings that journal/data-beyond-cache.md measures.
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                         e.fs,
@@ -69,10 +73,10 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  e.options.BlockCacheBytes,
 		MemTableSize:               64 << 10, // Unused: all writes are ingestions.
-		L0CompactionThreshold:      12,       // Six sublevels.
+		L0CompactionThreshold:      20,       // Ten sublevels.
 		TargetFileSizes:            [7]int64{16 << 20, 16 << 20},
 		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              4 * e.options.KeyCacheBytes,
+		LBaseMaxBytes:              16 * e.options.KeyCacheBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -88,12 +92,16 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Inherited by the other levels, like the block size.
-	options.Levels[0].BlockSize = 8 << 10
+	options.Levels[0].BlockSize = 4 << 10
 	// Most records of a flush are overwritten soon, so only compactions compress.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	// An ingestion that is queued behind the memtables would need the write-ahead log to be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// The kernel's own readahead can take 16 MiB for each input of a compaction. A small page cache evicts
+	// those pages before they are used.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.EnsureDefaults()
 	return options
 }

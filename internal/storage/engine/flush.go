@@ -52,6 +52,7 @@ func (s *Shard) Flush() error {
 		}
 		s.mutex.Unlock()
 	}
+	s.evictFlushedRecords()
 	return nil
 }
 

@@ -6,14 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// SetCapacity changes the capacity of the shard's table, and evicts the clean records that exceed it.
-func (s *Shard) SetCapacity(capacityBytes int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.table.capacityBytes = capacityBytes
-	s.table.enforceLimits()
-}
-
 // Delete durably and atomically removes the keys and the state of the shard. It must not overlap with
 // Apply or InstallSnapshot. Until one of them is called again, the handle writes nothing.
 func (s *Shard) Delete() error {

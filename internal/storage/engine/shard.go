@@ -2,7 +2,6 @@ package engine
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -57,7 +56,7 @@ type Shard struct {
 
 // OpenShard returns the handle of a shard, with a table of about capacityBytes. A shard must have only one handle.
 func (e *Engine) OpenShard(number uint32, capacityBytes int) (*Shard, error) {
-	s := &Shard{engine: e, number: number, table: recordTable{capacityBytes: capacityBytes}}
+	s := &Shard{engine: e, number: number, table: newRecordTable(TableLimits{capacityBytes, capacityBytes, capacityBytes})}
 	return s, s.resetMemory()
 }
 
@@ -78,7 +77,7 @@ func (s *Shard) resetMemory() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.table, s.state, s.lastKeys = newRecordTable(s.table.capacityBytes), nil, lastKeys
+	s.table, s.state, s.lastKeys = newRecordTable(s.table.TableLimits), nil, lastKeys
 	s.newKeys, s.flushingKeys = &keySet{}, &keySet{}
 	s.generation++
 	return nil
@@ -135,44 +134,6 @@ func (s *Shard) FindCached(set *LookupSet) bool {
 	return isComplete
 }
 
-// Load sets each lookup to a state that its key had during the call.
-func (s *Shard) Load(set *LookupSet) error {
-	s.generationMutex.RLock()
-	defer s.generationMutex.RUnlock()
-	if s.FindCached(set) {
-		return nil
-	}
-	var storedKey []byte
-	for index := range set.Lookups {
-		lookup := &set.Lookups[index]
-		if lookup.Record != nil {
-			continue
-		}
-		storedKey = appendKey(storedKey[:0], s.number, dataTag, lookup.Key)
-		record, err := s.readRecord(storedKey, lookup.Key)
-		if err != nil {
-			return s.engine.recordCorruption(err)
-		}
-		s.mutex.Lock()
-		lookup.Record, lookup.IsRecentWrite = s.table.putClean(record, lookup.hash), false
-		s.mutex.Unlock()
-	}
-	return s.engine.getFailure()
-}
-
-// readRecord reads key from the files. Get stops at the newest level that has the key, whereas an
-// iterator would read a block from each of them.
-func (s *Shard) readRecord(storedKey []byte, key string) (Record, error) {
-	encoded, closer, err := s.engine.database.Get(storedKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return NewRecord(key, 0, 0), nil
-	} else if err != nil {
-		return nil, err
-	}
-	stored, err := s.parseValue(encoded)
-	return append(NewRecord(key, stored.Version, len(stored.Value)), stored.Value...), errors.Join(err, closer.Close())
-}
-
 // decodeValue returns a value that is valid until the iterator moves.
 func (s *Shard) decodeValue(iterator *pebble.Iterator) (kv.Result, error) {
 	encoded, err := iterator.ValueAndErr()
@@ -225,7 +186,7 @@ func (s *Shard) applyChunk(records []Record, isPrivate bool) {
 			s.newKeys.addKey(record.GetKey())
 		}
 		if isUnused {
-			s.pool.releaseRecord(previous, s.table.capacityBytes)
+			s.pool.releaseRecord(previous, s.table.ShareBytes)
 		}
 	}
 }
@@ -236,5 +197,5 @@ func (s *Shard) GetPressure() (shouldFlush, isFull bool) {
 	defer s.mutex.Unlock()
 	t := &s.table
 	dirtyBytes := t.dirtyBytes + s.newKeys.sizeBytes
-	return dirtyBytes > t.capacityBytes/2, dirtyBytes+t.flushingBytes > t.capacityBytes
+	return dirtyBytes > t.ShareBytes/2, dirtyBytes+t.flushingBytes > t.ShareBytes
 }

@@ -7,9 +7,15 @@ const (
 	recordOverheadBytes = 160
 	minSlotCount        = 16
 	maxReadCount        = 3
+	// maxExtraEvictedBytes bounds what an insertion evicts in addition to its own size.
+	maxExtraEvictedBytes = 32 << 10
 	// clockStride is odd, so the clock hand visits every slot. A hand that moved to the adjacent slot
 	// would leave the slots ahead of it much fuller than the average, and make probes long.
-	clockStride = 0x9E3779B1
+	clockStride    = 0x9E3779B1
+	epochsPerShare = 16
+	// A record is a recent write for recentEpochCount epochs after its own. A follower's epochs do not
+	// coincide with its leader's, so it retains the record for one more.
+	recentEpochCount = 1
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -24,7 +30,7 @@ type slot struct {
 	// was read from the files.
 	sequence uint64
 	hash     uint32
-	// writeEpoch is the evictionEpoch in which the record was written.
+	// writeEpoch is the table's writeEpoch at the last write of the record.
 	writeEpoch uint16
 	// readCount is the number of passes of the clock hand that the record survives.
 	readCount uint8
@@ -38,14 +44,15 @@ type slot struct {
 // It is not a Go map because a lookup is bound by memory latency: a slot takes one cache miss, and
 // the misses of a batch overlap.
 type recordTable struct {
-	capacityBytes int
+	TableLimits
 
 	slots                   []slot
 	recordCount, totalBytes int
 	clockHand               uint32
-	// evictionEpoch advances each time that an eighth of the records has been evicted.
-	evictionEpoch      uint16
-	epochEvictionCount int
+	// writeEpoch advances each time that ShareBytes/epochsPerShare have become dirty, but only while
+	// a follower cannot hold all records. epochBytes is the progress of the current epoch.
+	writeEpoch uint16
+	epochBytes int
 
 	// dirty holds the records with the sequences after flushingSequence. Those through cleanSequence are clean.
 	dirty                           []Record
@@ -56,8 +63,8 @@ type recordTable struct {
 	prefetchSum byte
 }
 
-func newRecordTable(capacityBytes int) recordTable {
-	return recordTable{capacityBytes: capacityBytes, slots: make([]slot, minSlotCount)}
+func newRecordTable(limits TableLimits) recordTable {
+	return recordTable{TableLimits: limits, slots: make([]slot, minSlotCount)}
 }
 
 func (t *recordTable) getMask() uint32 { return uint32(len(t.slots) - 1) }
@@ -96,9 +103,9 @@ func (t *recordTable) prefetchRecords(lookups []Lookup) {
 	t.prefetchSum = sum
 }
 
-// isRecentWrite reports whether another table that received the same writes probably still has the record of s.
+// isRecentWrite reports whether the table of a follower probably still has the record of s.
 func (t *recordTable) isRecentWrite(s *slot) bool {
-	return s.sequence != 0 && t.evictionEpoch-s.writeEpoch <= 1
+	return s.sequence != 0 && t.writeEpoch-s.writeEpoch <= recentEpochCount
 }
 
 // putClean caches a record from the files unless its key is present, and returns the key's record.
@@ -111,7 +118,7 @@ func (t *recordTable) putClean(record Record, hash uint32) Record {
 	*s = slot{record: record, hash: hash}
 	t.recordCount++
 	t.totalBytes += getRecordBytes(record)
-	t.enforceLimits()
+	t.enforceLimits(getRecordBytes(record) + maxExtraEvictedBytes)
 	return record
 }
 
@@ -132,12 +139,22 @@ func (t *recordTable) putDirty(record Record, hash uint32, isPrivate bool) (prev
 	} else {
 		t.dirty = append(t.dirty, record)
 		s.sequence = t.flushingSequence + uint64(len(t.dirty))
+		t.advanceEpoch(getRecordBytes(record))
 	}
-	s.record, s.hash, s.writeEpoch, s.isPrivate = record, hash, t.evictionEpoch, isPrivate
+	s.record, s.hash, s.writeEpoch, s.isPrivate = record, hash, t.writeEpoch, isPrivate
 	t.totalBytes += getRecordBytes(record)
 	t.dirtyBytes += getRecordBytes(record)
-	t.enforceLimits()
+	t.enforceLimits(getRecordBytes(record) + maxExtraEvictedBytes)
 	return previous, isUnused
+}
+
+func (t *recordTable) advanceEpoch(writtenBytes int) {
+	if t.totalBytes < t.FollowerCapacityBytes/8*7 {
+		return
+	}
+	if t.epochBytes += writtenBytes; t.epochBytes > t.ShareBytes/epochsPerShare {
+		t.writeEpoch, t.epochBytes = t.writeEpoch+1, 0
+	}
 }
 
 // startFlush returns the dirty records, which stay in the table at least until finishFlush.
@@ -150,10 +167,11 @@ func (t *recordTable) startFlush() []Record {
 
 func (t *recordTable) finishFlush() { t.cleanSequence, t.flushingBytes = t.flushingSequence, 0 }
 
-// enforceLimits evicts and grows after an insertion. Clean records always get a quarter of the
-// capacity, so that the clock hand finds one soon.
-func (t *recordTable) enforceLimits() {
-	for t.totalBytes > max(t.capacityBytes, t.dirtyBytes+t.flushingBytes+t.capacityBytes/4) {
+// enforceLimits grows the table, and evicts until it fits or maxEvictedBytes are free. Clean records
+// always get a quarter of the share, so that the clock hand finds one soon.
+func (t *recordTable) enforceLimits(maxEvictedBytes int) {
+	targetBytes := max(t.CapacityBytes, t.dirtyBytes+t.flushingBytes+t.ShareBytes/4, t.totalBytes-maxEvictedBytes)
+	for t.totalBytes > targetBytes {
 		t.clockHand += clockStride
 		switch s := &t.slots[t.clockHand&t.getMask()]; {
 		case s.record == nil || s.sequence > t.cleanSequence:
@@ -161,13 +179,23 @@ func (t *recordTable) enforceLimits() {
 			s.readCount--
 		default:
 			t.removeSlot(t.clockHand & t.getMask())
-			if t.epochEvictionCount++; t.epochEvictionCount > t.recordCount/8 {
-				t.evictionEpoch, t.epochEvictionCount = t.evictionEpoch+1, 0
-			}
 		}
 	}
 	if 3*t.recordCount > 2*len(t.slots) {
 		t.growSlots()
+	}
+}
+
+// evictOldRecords evicts the clean records in the slots [start, end) that are not recent writes. It reads
+// no record, so it is much faster than the clock hand.
+func (t *recordTable) evictOldRecords(start, end int) {
+	for index := start; index < min(end, len(t.slots)); {
+		s := &t.slots[index]
+		if s.record != nil && s.sequence <= t.cleanSequence && (s.sequence == 0 || t.writeEpoch-s.writeEpoch > recentEpochCount+1) {
+			t.removeSlot(uint32(index)) // Another record may take the slot.
+		} else {
+			index++
+		}
 	}
 }
 

@@ -1,0 +1,53 @@
+package storage
+
+import "jubilee.example/jubilee/internal/storage/engine"
+
+// maxCacheShrinkBytes bounds what the Raft loop evicts from one shard's table in one tick.
+const maxCacheShrinkBytes = 1 << 20
+
+// tableUsage sums up the write-back tables of a node's leaders, or of its other replicas.
+type tableUsage struct{ count, usedBytes int }
+
+// divideKeyCache returns the limits of the table of each leader and of each other replica. Only leaders
+// serve reads, so they take the memory of the others as they need it. Those keep the average size of
+// their unflushed records and recent writes. journal/data-beyond-cache.md has the measurements.
+func divideKeyCache(totalBytes int, leaders, followers tableUsage) (leader, follower engine.TableLimits) {
+	shareBytes := totalBytes / (leaders.count + followers.count)
+	// The extra eighth lets a full leader grow.
+	spareBytes := (totalBytes - leaders.usedBytes - leaders.usedBytes/8) / max(followers.count, 1)
+	followerBytes := min(max(spareBytes, shareBytes*3/8), shareBytes)
+	leaderBytes := (totalBytes - max(followers.usedBytes, followers.count*followerBytes)) / max(leaders.count, 1)
+	follower = engine.TableLimits{ShareBytes: shareBytes, CapacityBytes: followerBytes, FollowerCapacityBytes: followerBytes}
+	leader = follower
+	leader.CapacityBytes = max(leaderBytes, shareBytes)
+	return leader, follower
+}
+
+func (inc *incarnation) getCacheShare(shardCount int) int {
+	return int(inc.config.KeyCacheBytes) / shardCount
+}
+
+// resizeCaches divides KeyCacheBytes among the tables.
+func (inc *incarnation) resizeCaches() {
+	if len(inc.checkpointOrder) == 0 {
+		return
+	}
+	var leaders, followers tableUsage
+	for _, r := range inc.checkpointOrder {
+		usage := &followers
+		if r.leadership != nil {
+			usage = &leaders
+		}
+		usage.count++
+		usage.usedBytes += r.applier.store.GetTableBytes()
+	}
+	leader, follower := divideKeyCache(int(inc.config.KeyCacheBytes), leaders, followers)
+	for _, r := range inc.checkpointOrder {
+		limits := follower
+		if r.leadership != nil {
+			limits = leader
+		}
+		r.cacheBytes = limits.ShareBytes
+		r.applier.store.SetLimits(limits, maxCacheShrinkBytes)
+	}
+}
