@@ -22,7 +22,7 @@ type storageCommand struct {
 	LostNodes           []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
 	CacheMiB            int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or half of the memory budget if that is less)."`
 	LeaseReads          bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
-	RebuildMiBPerSecond int64             `name:"rebuild-mib-per-second" default:"256" help:"Limit on the replica data that the node sends, and on what it receives, to move or rebuild shards."`
+	RebuildMiBPerSecond int64             `name:"rebuild-mib-per-second" default:"128" help:"Limit on the replica data that the node sends, and on what it receives, to move or rebuild shards."`
 	ListenAddress       string            `placeholder:"HOST:PORT" help:"Address to bind instead of the one in cluster.yaml or in the placement table."`
 	ExternalAgents      bool              `help:"Run no agents, and serve raw store operations to agent nodes. Set it on all nodes or none."`
 }

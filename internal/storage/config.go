@@ -92,7 +92,7 @@ type Config struct {
 	// SnapshotChunkBytes is the target size of one snapshot message. The default is 1 MiB.
 	SnapshotChunkBytes int64
 	// RebuildBytesPerSecond bounds the snapshot data that the node sends, and separately the data that it
-	// receives. The default is 256 MiB.
+	// receives. The default is 128 MiB.
 	RebuildBytesPerSecond int64
 
 	// deferredApplyRate is the operations per second above which followers apply beside the Raft loop.
@@ -123,7 +123,7 @@ func (c *Config) applyDefaults() {
 	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
 	c.deferredApplyRate = cmp.Or(c.deferredApplyRate, 32_000)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
-	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 256<<20)
+	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 128<<20)
 }
 
 func (c *Config) validate() error {

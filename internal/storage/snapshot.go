@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxOutgoingTransfers bounds the snapshots that a node sends at once. Raft retries the others.
-	maxOutgoingTransfers = 4
+	// maxOutgoingTransfers bounds the snapshots that a node sends at once. Raft retries the others. They
+	// share its rate limit, and each must end before the log that follows it is truncated.
+	maxOutgoingTransfers = 2
 	// transferTimeoutTicks is the silence of a follower after which its transfer is abandoned.
 	transferTimeoutTicks = 10 * electionTicks
 	// An unacknowledged chunk is sent again after a delay that doubles between these bounds.
