@@ -23,8 +23,8 @@ import (
 	"jubilee.example/jubilee/internal/workload"
 )
 
-// headroomBytes gives a few collections per second at 100,000 transactions/s.
-const headroomBytes = 128 << 20
+// headroomBytes gives about one collection per second at 100,000 transactions/s.
+const headroomBytes = 512 << 20
 
 const checkerGCPercent = 50
 
