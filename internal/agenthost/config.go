@@ -24,6 +24,12 @@ type Outbox interface {
 	Flush()
 }
 
+// Input is the source of the messages of a Host, as transport.Transport implements it.
+type Input interface {
+	// SuspendReading may hold arriving messages until resume is called. Each call of read delivers those held.
+	SuspendReading() (read, resume func())
+}
+
 // StateMachine is the part of agent.Agent that a Host uses.
 type StateMachine interface {
 	Receive(from agent.Address, m *message.Message)
@@ -51,6 +57,8 @@ type Config struct {
 	LoopCount int
 	// MinPacedRate is the number of messages per second from which the loops run in rounds. With 0 they never do.
 	MinPacedRate int
+	// Input is read at the start of each round. MinPacedRate requires it.
+	Input Input
 	// MaxInboxMessages and MaxInboxBytes bound the queue of one loop; the defaults are 16384 and
 	// 128 MiB. At the bound, requests that start new work fail as OVERLOADED. Messages that finish
 	// work are accepted up to twice the bound. Store completions are always accepted.

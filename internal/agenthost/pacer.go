@@ -53,14 +53,17 @@ func (h *Host) runPacer(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		readInput, resumeInput := h.config.Input.SuspendReading()
 		for isActive := true; isActive && wait.ForDuration(ctx, roundInterval) == nil; {
 			isActive = p.isActive.Load()
 			outbox.Flush() // A long iteration of one loop does not hold the messages of the others.
+			readInput()
 			p.runningLoops.Store(1<<len(h.loops) - 1)
 			for _, eventLoop := range h.loops {
 				signalChannel(eventLoop.wakeups)
 			}
 		}
+		resumeInput()
 	}
 }
 

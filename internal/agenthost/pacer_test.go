@@ -2,6 +2,7 @@ package agenthost
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,19 @@ type pacedFixture struct {
 	mutex      sync.Mutex
 	deferred   int
 	writeSizes []int
+	// heldReads has the shards of the reads that the next round finds in the Input.
+	heldReads   []uint32
+	isSuspended atomic.Bool
+}
+
+func (f *pacedFixture) SuspendReading() (read, resume func()) {
+	f.isSuspended.Store(true)
+	return func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.deliverReads(f.heldReads...)
+		f.heldReads = nil
+	}, func() { f.isSuspended.Store(false) }
 }
 
 type countingOutbox struct {
@@ -50,7 +64,7 @@ func (o *countingOutbox) Flush() {
 func newPacedFixture(t *testing.T) *pacedFixture {
 	f := &pacedFixture{}
 	f.Host = New(Config{
-		ShardCount: 2, LoopCount: 2, MinPacedRate: 100,
+		ShardCount: 2, LoopCount: 2, MinPacedRate: 100, Input: f,
 		NewOutbox: func() Outbox { return &countingOutbox{fixture: f} },
 		NewAgent: func(_ agent.Config, environment agent.Environment) StateMachine {
 			f.agents = append(f.agents, &fakeAgent{Environment: environment, slot: environment.(*slot)})
@@ -92,7 +106,10 @@ func TestLoopsOfBusyHostShareOneWritePerRound(t *testing.T) {
 			f.deliverReads(shard)
 			require.Empty(t, f.takeWritesAfter(0))
 		}
-		require.Equal(t, []int{3}, f.takeWritesAfter(roundInterval/2))
+		f.mutex.Lock()
+		f.heldReads = []uint32{1}
+		f.mutex.Unlock()
+		require.Equal(t, []int{4}, f.takeWritesAfter(roundInterval/2))
 	})
 }
 
@@ -112,7 +129,10 @@ func TestIdleHostStopsItsRoundsAndKeepsDeadlines(t *testing.T) {
 		f := newPacedFixture(t)
 		f.agents[0].runOnLoop(t, func() { f.agents[0].deadline = time.Second })
 		f.deliverReads(0)
+		require.Empty(t, f.takeWritesAfter(roundInterval))
+		require.True(t, f.isSuspended.Load())
 		require.Empty(t, f.takeWritesAfter(2*rateSamplePeriod))
+		require.False(t, f.isSuspended.Load())
 		f.deliverReads(1)
 		require.Equal(t, []int{1}, f.takeWritesAfter(0))
 		require.Equal(t, []int{1}, f.takeWritesAfter(time.Second))

@@ -182,6 +182,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		IDRetention:        cluster.IDRetention,
 		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n, deferred: &n.deferredFrames} },
 		MinPacedRate:       minPacedRate,
+		Input:              n.transport,
 		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
 		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -34,6 +35,9 @@ const (
 type pollerSet struct {
 	mutex   sync.Mutex
 	pollers map[uint64]*poller
+	// suspension is held from SuspendReading to ResumeReading. wasSuspended stays set.
+	suspension   sync.RWMutex
+	wasSuspended atomic.Bool
 }
 
 // poller reads many connections on one goroutine, in rounds. With few connections, each read returns
@@ -57,8 +61,8 @@ type polledConnection struct {
 
 // shouldAdopt reports whether a poller should take over the reading of connection. Raft messages must
 // not wait for a round.
-func (*pollerSet) shouldAdopt(connection *Connection, session *session) bool {
-	return session.lane == laneProtocol && connection.transport.hasManyConnections()
+func (s *pollerSet) shouldAdopt(connection *Connection, session *session) bool {
+	return session.lane == laneProtocol && (s.wasSuspended.Load() || connection.transport.hasManyConnections())
 }
 
 // serveConnection has a poller read connection, and returns when that is closed.
@@ -183,22 +187,28 @@ func (p *poller) run(t *Transport) error {
 	var meter eventMeter
 	isNode := t.config.Credentials.Identity.Role == credentials.RoleStorage
 	for t.ctx.Err() == nil {
+		t.pollers.waitUntilResumed()
 		if events = pollEvents(sockets, buffer); len(events) == 0 {
 			if err := errors.Join(notifier.Read(pollOrArm), armErr); err != nil {
 				return err
 			}
 		}
-		startTime, frameCount := time.Now(), 0
-		for _, event := range events {
-			if polled, isFound := p.connections.Load(event.Fd); isFound {
-				frameCount += polled.(*polledConnection).readFrames(event.Events&unix.EPOLLRDHUP != 0)
-			}
-		}
-		if isNode && meter.addEvents(startTime, len(events), frameCount) && len(events) < len(buffer) {
+		startTime := time.Now()
+		frameCount := p.handleEvents(events)
+		if isNode && meter.addEvents(startTime, len(events), frameCount) && len(events) < len(buffer) && t.hasManyConnections() {
 			time.Sleep(roundInterval - time.Since(startTime))
 		}
 	}
 	return nil
+}
+
+func (p *poller) handleEvents(events []unix.EpollEvent) (frameCount int) {
+	for _, event := range events {
+		if polled, isFound := p.connections.Load(event.Fd); isFound {
+			frameCount += polled.(*polledConnection).readFrames(event.Events&unix.EPOLLRDHUP != 0)
+		}
+	}
+	return frameCount
 }
 
 // eventMeter counts the events of a poller in the period that began at startTime.
