@@ -46,6 +46,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [data-beyond-cache.md](data-beyond-cache.md) | Data ten times the caches: point reads, compaction and value separation |
 | [storage-recovery.md](storage-recovery.md) | How a replica with an empty, old or corrupt disk rejoins safely |
 | [bootstrap.md](bootstrap.md) | Why empty disks start a shard only once |
+| [large-records.md](large-records.md) | Why values of tens of MiB caused elections |
 | [storage-membership.md](storage-membership.md) | Moving replicas: configurations, ghost groups and dead voters |
 | [storage-disk-failures.md](storage-disk-failures.md) | Disk errors with Pebble inside the process |
 | [failover-under-load.md](failover-under-load.md) | The loss and return of a storage node under load |

@@ -106,9 +106,9 @@ The same run then had no failure, but I stopped it after 7 minutes with `TestCra
 So such records can cost an election on a contended machine, and the shard continues. The runs do not separate the Raft loop's own work from the contention.
 `TestLargestValueIsRebuilt` checks that a snapshot carries a 32 MiB value.
 
-## Open: the largest value can starve its own snapshot
+## The largest value can starve its own snapshot
 
 `TestLargestValueIsRebuilt` failed once under the race detector, while two test suites shared the machine. The term had reached 14 and the empty replica had
 received nothing. A snapshot starts again with each leader, and we suspect that handling the 32 MiB chunk caused the elections. That chunk was resent after 4 ticks, like
 a small one; the first delay now grows by one tick per MiB. Five of five runs then passed, but they still take 73 to 84 s under the detector (6 s without), and the
-old code also passed most runs. So the cause is not established. The test is unchanged.
+old code also passed most runs. So the cause was not established. [large-records.md](large-records.md) has it, and the fix.

@@ -21,8 +21,8 @@ const (
 // A deferred batch of entries waits for the next tick, or until maxDeferredApplies are queued.
 const maxDeferredApplies = 8
 
-// errNeedsDisk means that an entry cannot be applied without I/O.
-var errNeedsDisk = errors.New("entry needs disk I/O")
+// errWouldBlock means that an entry cannot be applied without I/O or a long copy.
+var errWouldBlock = errors.New("entry needs disk I/O or has large values")
 
 // applier applies the committed entries of one replica. The Raft loop calls it directly while that
 // needs no I/O. Otherwise it passes the work to the applier's goroutine, which runs its tasks in
@@ -41,6 +41,8 @@ type applier struct {
 	// appliedIndex is the last entry whose effect every read observes. A snapshot can put it ahead of Raft.
 	appliedIndex atomic.Uint64
 	incoming     incomingSnapshot
+	// isDeleted is set before the replica's log is discarded.
+	isDeleted atomic.Bool
 
 	// These buffers are reused for each entry.
 	writes  []commandWrite
@@ -130,15 +132,20 @@ func (r *replica) finishApply(message *raftpb.Message) {
 }
 
 // applyEntries applies the entries that are not yet applied, and completes the requests of
-// proposals, which belong to some of them. Unless canBlock is set, it stops at errNeedsDisk.
+// proposals, which belong to some of them. Unless canBlock is set, it stops at errWouldBlock.
 func (a *applier) applyEntries(entries []*raftpb.Entry, proposals []*proposal, canBlock bool) error {
+	if a.isDeleted.Load() { // An earlier entry may have been skipped.
+		return nil
+	}
 	for _, entry := range entries {
 		var own *proposal
 		if len(proposals) > 0 && proposals[0].index == entry.GetIndex() {
 			own, proposals = proposals[0], proposals[1:]
 		}
 		if entry.GetIndex() > a.appliedIndex.Load() {
-			if err := a.applyEntry(entry, own, canBlock); err != nil {
+			if err := a.applyEntry(entry, own, canBlock); errors.Is(err, errEntryRemoved) && a.isDeleted.Load() {
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), a.replica.shard, err)
 			}
 		}
@@ -156,7 +163,7 @@ func (a *applier) applyEntries(entries []*raftpb.Entry, proposals []*proposal, c
 func (a *applier) applyEntry(entry *raftpb.Entry, own *proposal, canBlock bool) error {
 	if _, isFull := a.store.GetPressure(); isFull {
 		if !canBlock {
-			return errNeedsDisk
+			return errWouldBlock
 		}
 		if err := a.store.Flush(); err != nil {
 			return err
@@ -196,19 +203,27 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 	if entry.GetType() != raftpb.EntryNormal {
 		return fmt.Errorf("entry type %v is not supported", entry.GetType())
 	}
+	if isPlaceholder(entry) && !canBlock {
+		return errWouldBlock
+	}
+	if entry, err = a.replica.loadEntry(entry); err != nil {
+		return err
+	}
 	if a.writes, err = decodeCommand(a.writes, entry.Data); err != nil {
 		return err
 	}
 	bases := engine.LookupSet{Lookups: a.bases, IsBorrowed: true}
+	var targetBytes uint64
 	for index := range a.writes {
 		if a.writes[index].kind == writeDelta {
 			bases.AddKey(a.writes[index].key)
+			targetBytes += a.writes[index].valueBytes
 		}
 	}
 	if a.bases = bases.Lookups; canBlock {
 		err = a.store.Load(&bases)
-	} else if !a.store.FindCached(&bases) {
-		err = errNeedsDisk
+	} else if targetBytes > uint64(a.replica.incarnation.config.LargeValueBytes) || !a.store.FindCached(&bases) {
+		err = errWouldBlock
 	}
 	for index := 0; index < len(a.writes) && err == nil; index++ {
 		var base, record engine.Record

@@ -24,7 +24,12 @@ type Network interface {
 // MaxMessageBytes bounds the size of a message between storage nodes.
 const MaxMessageBytes = 64 << 20
 
-const maxSnapshotChunkBytes = 16 << 20
+const (
+	maxSnapshotChunkBytes = 16 << 20
+	// Configuration entries are smaller than minLargeValueBytes. One entry above maxLargeValueBytes fills Raft's window.
+	minLargeValueBytes = 256
+	maxLargeValueBytes = maxInflightBytes
+)
 
 // Config configures a Node. A zero tuning parameter selects its default.
 type Config struct {
@@ -94,6 +99,9 @@ type Config struct {
 	// RebuildBytesPerSecond bounds the snapshot data that the node sends, and separately the data that it
 	// receives. The default is 128 MiB.
 	RebuildBytesPerSecond int64
+	// LargeValueBytes is the size above which a batch, an entry or a snapshot chunk is handled beside the Raft
+	// loop and sent in fragments. It is the same on all nodes. The default and the limit are 4 MiB.
+	LargeValueBytes int
 
 	// deferredApplyRate is the operations per second above which followers apply beside the Raft loop.
 	deferredApplyRate float64
@@ -122,6 +130,7 @@ func (c *Config) applyDefaults() {
 	c.BlockCacheBytes = cmp.Or(c.BlockCacheBytes, 256<<20)
 	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
 	c.deferredApplyRate = cmp.Or(c.deferredApplyRate, 32_000)
+	c.LargeValueBytes = cmp.Or(c.LargeValueBytes, maxLargeValueBytes)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
 	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 128<<20)
 }
@@ -136,6 +145,8 @@ func (c *Config) validate() error {
 		return errors.New("parameter DataDirectory is empty")
 	case c.SnapshotChunkBytes > maxSnapshotChunkBytes:
 		return fmt.Errorf("parameter SnapshotChunkBytes is %d, limit %d", c.SnapshotChunkBytes, maxSnapshotChunkBytes)
+	case c.LargeValueBytes < minLargeValueBytes || c.LargeValueBytes > maxLargeValueBytes:
+		return fmt.Errorf("parameter LargeValueBytes is %d, expected %d to %d", c.LargeValueBytes, minLargeValueBytes, maxLargeValueBytes)
 	case slices.Contains(c.LostNodes, c.NodeID):
 		return fmt.Errorf("parameter LostNodes %v contains this node's ID %d", c.LostNodes, c.NodeID)
 	}

@@ -59,8 +59,10 @@ type incarnation struct {
 	// queuedWrites holds the log writes of the current loop iteration.
 	queuedWrites  []logWrite
 	unsyncedBytes int
-	commands      commandEncoder
-	frameBuffer   []byte
+	// largeWriteEndTick is the tick by which a slow but healthy disk has written the large entries so far.
+	largeWriteEndTick uint64
+	commands          commandEncoder
+	frameBuffer       []byte
 	// checkpointCreditBytes is the log growth that no flush has answered yet, and checkpointCount
 	// selects the replica of checkpointOrder that is next in turn.
 	checkpointCreditBytes int64
@@ -249,6 +251,9 @@ func (inc *incarnation) handleTick() {
 		r.handleTick()
 	}
 	inc.resizeCaches()
+	for _, s := range inc.sessions {
+		s.advanceFragments()
+	}
 	inc.balanceLoad()
 	inc.advanceCheckpoint()
 	inc.truncateLog()

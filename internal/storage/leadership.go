@@ -138,7 +138,8 @@ func (r *replica) isSendingSnapshot() bool {
 	return slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return peer.transfer != nil })
 }
 
-// isDiskStalled reports whether a log write or an apply has taken half of the request timeout.
+// isDiskStalled reports whether a log write or an apply has taken half of the request timeout, not
+// counting the time that large entries may take.
 func (r *replica) isDiskStalled() bool {
 	inc := r.incarnation
 	if r.dispatchedIndex == r.log.applied.Index {
@@ -148,6 +149,7 @@ func (r *replica) isDiskStalled() bool {
 	if len(r.unsynced) > 0 {
 		startTick = min(startTick, r.unsynced[0].startTick)
 	}
+	startTick = max(startTick, min(inc.largeWriteEndTick, inc.tickCount))
 	return inc.tickCount-startTick > max(electionTicks, uint64(inc.config.RequestTimeout/2/inc.config.TickInterval))
 }
 

@@ -90,6 +90,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if r.log, err = openReplicaLog(inc.log, group, applied); err != nil {
 		return nil, nil, err
 	}
+	r.log.placeholderData = inc.config.getPlaceholderData()
 	r.applier = &applier{replica: r, store: store, initialVoters: initial.Voters, configuration: state.Configuration, tasks: newMailbox[func() error]()}
 	r.applier.appliedIndex.Store(applied.Index)
 	r.synced, r.dispatchedIndex, r.flushedIndex = r.log.last, applied.Index, applied.Index
@@ -169,6 +170,7 @@ func (r *replica) startDeletion() {
 		peer.cancelTransfer()
 	}
 	r.raft, r.leadership, r.isDeleted = nil, nil, true
+	r.applier.isDeleted.Store(true)
 	delete(inc.replicas, r.shard)
 	inc.checkpointOrder = slices.DeleteFunc(inc.checkpointOrder, func(other *replica) bool { return other == r })
 	inc.busyShards[r.shard] = true

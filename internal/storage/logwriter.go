@@ -2,6 +2,7 @@ package storage
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -39,6 +40,10 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 	hasTruncation := false
 	for _, batch := range batches {
 		for _, write := range batch {
+			var err error
+			if write.update.Entries, err = write.replica.loadEntries(write.update.Entries); err != nil {
+				return err
+			}
 			updates = append(updates, write.update)
 			replicas = append(replicas, write.replica)
 			hasTruncation = hasTruncation || write.update.Truncate != nil
@@ -70,6 +75,9 @@ func (r *replica) writeUpdate(update raftlog.Update) {
 	}
 	r.unsynced = append(r.unsynced, write)
 	inc.unsyncedBytes += write.sizeBytes
+	if slices.ContainsFunc(update.Entries, r.isLargeEntry) {
+		inc.allowLargeWrite(write.sizeBytes)
+	}
 	inc.checkpointCreditBytes += int64(write.sizeBytes - len(update.Entries)*entryOverheadBytes)
 	inc.queuedWrites = append(inc.queuedWrites, logWrite{replica: r, update: update})
 }

@@ -13,7 +13,7 @@ const silentTicks = 4 * electionTicks
 // leader has committed an entry of its own term, as Raft requires before a change.
 func (r *replica) advanceMove() {
 	l := r.leadership
-	if !r.isReadyLeader() || l.configurationIndex > r.log.applied.Index {
+	if !r.isReadyLeader() || l.isEvaluating || l.configurationIndex > r.log.applied.Index {
 		return
 	}
 	next := r.planConfiguration()

@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -249,16 +250,21 @@ func (n *Node) admitRequest(shard int, r *request, validationErr error) *replica
 // Receive accepts a message that the authenticated node from passed to Network.Send. It does not
 // block, and it does not retain message.
 func (n *Node) Receive(from NodeID, message []byte) {
+	frame := n.decodeReceivedFrame(from, message)
+	if current := n.current.Load(); frame != nil && current != nil && from != 0 && from != n.config.NodeID && n.config.Network != nil {
+		current.enqueueFrame(from, frame, len(message))
+	}
+}
+
+// decodeReceivedFrame returns nil if message is invalid.
+func (n *Node) decodeReceivedFrame(from NodeID, message []byte) *storagepb.Frame {
 	frame, err := decodeFrame(message)
 	if err != nil {
 		if count := n.invalidFrameCount.Add(1); count&(count-1) == 0 {
 			n.config.Logger.Warn("dropped an invalid storage message", "from_node", from, "error", err, "total_count", count)
 		}
-		return
 	}
-	if current := n.current.Load(); current != nil && from != 0 && from != n.config.NodeID && n.config.Network != nil {
-		current.enqueueFrame(from, frame, len(message))
-	}
+	return frame
 }
 
 // HandlePeerLoss reports that the connection to peer has broken, as it does when its process ends.

@@ -21,6 +21,8 @@ type pipeline struct {
 	// proposals is in log order.
 	proposals     []*proposal
 	spareProposal *proposal
+	// isEvaluating means that a worker has the next proposal.
+	isEvaluating bool
 	// readRounds is in the order of the ReadIndex calls, which is also the order of confirmation.
 	readRounds     []readRound
 	readRoundCount uint64
@@ -73,7 +75,7 @@ func (r *replica) startWaitingRequests() {
 		l.pruneTick = inc.tickCount
 	}
 	// The evaluation of a write needs the effects of all earlier terms.
-	for len(l.waitingWrites) > 0 && len(l.proposals) < maxProposalsInFlight && inc.unsyncedBytes <= maxUnsyncedBytes && r.log.applied.Term == l.term {
+	for r.canProposeWrites() && inc.unsyncedBytes <= maxUnsyncedBytes && r.log.applied.Term == l.term {
 		inc.pacer.hasStartedRound = true
 		r.proposeWrites()
 	}

@@ -24,10 +24,31 @@ type proposal struct {
 	latest map[string]engine.Record
 }
 
+func (r *replica) isLargeBatch(batch *request) bool {
+	return batch.sizeBytes > r.incarnation.config.LargeValueBytes
+}
+
+// canProposeWrites makes a large batch wait for all earlier proposals.
+func (r *replica) canProposeWrites() bool {
+	l := r.leadership
+	if len(l.waitingWrites) == 0 || l.isEvaluating {
+		return false
+	}
+	return len(l.proposals) == 0 || (len(l.proposals) < maxProposalsInFlight && !r.isLargeBatch(l.waitingWrites[0]))
+}
+
 // proposeWrites evaluates the oldest waiting writes that fit one entry, and proposes it. A batch with
 // a key that is not in memory returns to waitingWrites after a reader has loaded it.
 func (r *replica) proposeWrites() {
 	l, encoder := r.leadership, &r.incarnation.commands
+	if first := l.waitingWrites[0]; r.isLargeBatch(first) {
+		if l.waitingWrites = slices.Delete(l.waitingWrites, 0, 1); r.applier.store.FindCached(&first.keys) {
+			r.startLargeProposal(first)
+		} else {
+			r.queueDiskRead(first)
+		}
+		return
+	}
 	p := l.newProposal(r.log.last.Index)
 	encoder.startCommand()
 	count, totalBytes, mutationCount := 0, 0, 0
@@ -45,15 +66,18 @@ func (r *replica) proposeWrites() {
 		}
 	}
 	l.waitingWrites = slices.Delete(l.waitingWrites, 0, count)
-	if len(p.requests) == 0 {
-		return
+	if len(p.requests) > 0 {
+		r.proposeCommand(p, encoder.finishCommand())
 	}
-	// Propose copies the command.
-	if err := r.raft.Propose(encoder.finishCommand()); err != nil {
+}
+
+// proposeCommand does not retain command.
+func (r *replica) proposeCommand(p *proposal, command []byte) {
+	if err := r.raft.Propose(command); err != nil {
 		r.hosted.requests.failRequests(p.requests, "leadership is being transferred")
 		return
 	}
-	l.proposals = append(l.proposals, p)
+	r.leadership.proposals = append(r.leadership.proposals, p)
 }
 
 // newProposal returns the proposal that follows those in progress. lastIndex is the end of the log

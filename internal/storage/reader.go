@@ -22,11 +22,20 @@ type diskRead struct {
 // startRead serves a scan or a batch of reads from the applied state. It is safe for concurrent use
 // and performs no I/O.
 func (r *replica) startRead(read *request) {
-	if read.onScanDone == nil && r.applier.store.FindCached(&read.keys) {
+	if read.onScanDone == nil && r.applier.store.FindCached(&read.keys) && !r.hasLargeResult(read) {
 		r.completeRead(read)
 	} else {
 		r.queueDiskRead(read)
 	}
+}
+
+// hasLargeResult keeps a callback that copies the result off the Raft loop.
+func (r *replica) hasLargeResult(read *request) bool {
+	totalBytes := 0
+	for index := range read.keys.Lookups {
+		totalBytes += len(read.keys.Lookups[index].Record)
+	}
+	return totalBytes > r.incarnation.config.LargeValueBytes
 }
 
 func (r *replica) completeRead(read *request) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"io"
 	"log"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -78,6 +79,8 @@ type replica struct {
 	campaignTick, lostTerm uint64
 	// leadership is nil unless this replica is the leader.
 	leadership *leadership
+	// largeCommand is nil except during proposeLargeCommand.
+	largeCommand []byte
 }
 
 // replicaPeer is what a replica knows of another replica of its shard.
@@ -101,6 +104,10 @@ type replicaPeer struct {
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
 	deferredHeartbeatResponse *raftpb.Message
 	transfer                  *snapshotTransfer
+	// hasLargeAppend means that one is in the session's queue. deliveredPosition is the end of the last one
+	// that arrived, unless the peer has rejected an append since.
+	hasLargeAppend    bool
+	deliveredPosition position
 }
 
 func (r *replica) startRaft() {
@@ -218,7 +225,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 		}
 	case raftpb.MsgAppResp:
 		if peer.acceptedTerm = encoded.Term; encoded.Reject {
-			peer.acceptedTerm = 0
+			peer.acceptedTerm, peer.deliveredPosition = 0, position{}
 		}
 	case raftpb.MsgHeartbeatResp:
 		// While probing, Raft answers each with up to maxAppendBytes. Every round of reads causes one, so a
@@ -244,6 +251,9 @@ func (r *replica) processReady() {
 			break
 		}
 		ready := r.raft.Ready()
+		if r.largeCommand != nil {
+			r.insertLargeCommand(ready.Messages)
+		}
 		for _, message := range ready.Messages {
 			r.routeMessage(message)
 		}
@@ -290,12 +300,18 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgApp:
+		if peer.hasLargeAppend {
+			return
+		}
 		// An empty append announces a commit index or probes for a lost append. The next one does both.
 		if len(message.Entries) == 0 {
 			peer.deferredAppend = message
 			return
 		}
-		peer.deferredAppend = nil
+		if peer.deferredAppend = nil; slices.ContainsFunc(message.Entries, r.isLargeEntry) {
+			r.sendLargeAppend(peer, message)
+			return
+		}
 	}
 	r.sendRaftMessage(peer, message)
 }

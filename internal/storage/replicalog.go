@@ -33,6 +33,8 @@ const (
 type replicaLog struct {
 	disk  *raftlog.Log
 	group uint64
+	// placeholderData stands for the data of an entry on disk that is at least as long. See largeentry.go.
+	placeholderData []byte
 	// configuration may be later than the log.
 	configuration *configuration
 
@@ -132,7 +134,7 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 			}
 			l.hasReadForFollower, high, maxBytes = true, min(high, low+maxCatchUpEntries), min(maxBytes, maxCatchUpBytes)
 		}
-		entries, err := l.disk.ReadEntries(l.group, low, min(high, firstTailIndex), maxBytes)
+		entries, err := l.readEntries(low, min(high, firstTailIndex), maxBytes)
 		if err != nil {
 			panic(logReadError{err})
 		}
@@ -150,6 +152,15 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 		}
 	}
 	return slices.Clone(entries), nil
+}
+
+// readEntries returns only a placeholder if the first entry is large. A later one must fit maxBytes.
+func (l *replicaLog) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if sizeBytes, err := l.disk.GetEntryBytes(l.group, low); err != nil || sizeBytes < len(l.placeholderData) {
+		return l.disk.ReadEntries(l.group, low, high, maxBytes)
+	}
+	term, err := l.disk.GetTerm(l.group, low)
+	return []*raftpb.Entry{{Index: &low, Term: &term, Type: raftpb.EntryNormal.Enum(), Data: l.placeholderData}}, err
 }
 
 func (l *replicaLog) Term(index uint64) (uint64, error) {

@@ -36,6 +36,7 @@ type session struct {
 	roundTrips         roundTripMeter
 	// heardTick is the tick of the last accepted frame, and refusalTick that of the last one without acceptsLeaders.
 	heardTick, refusalTick uint64
+	fragmentState
 
 	// frame collects the output of the current loop iteration. It is nil if there is none.
 	frame      *storagepb.Frame
@@ -94,6 +95,7 @@ func (s *session) acceptFrame(frame *storagepb.Frame) bool {
 		// What Raft produced from its knowledge of the old incarnation must not reach the new one.
 		inc.processReplicas()
 		s.flushFrame()
+		s.resetFragments()
 		s.epoch++
 		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
 		s.getFrame(0) // Lets the peer accept this incarnation.
@@ -107,11 +109,19 @@ func (s *session) acceptFrame(frame *storagepb.Frame) bool {
 	return true
 }
 
+// reserveInbox is safe for concurrent use.
+func (inc *incarnation) reserveInbox(sizeBytes int64) bool {
+	if inc.inboxBytes.Add(sizeBytes) > maxInboxBytes {
+		inc.inboxBytes.Add(-sizeBytes)
+		return false
+	}
+	return true
+}
+
 // enqueueFrame is safe for concurrent use.
 func (inc *incarnation) enqueueFrame(from NodeID, frame *storagepb.Frame, encodedBytes int) {
 	sizeBytes := int64(encodedBytes + frameOverheadBytes)
-	if inc.inboxBytes.Add(sizeBytes) > maxInboxBytes {
-		inc.inboxBytes.Add(-sizeBytes)
+	if !inc.reserveInbox(sizeBytes) {
 		return
 	}
 	inc.events.pushItem(func() {
@@ -146,6 +156,17 @@ func (inc *incarnation) admitMessage(s *session, shard uint32, generation uint64
 func (inc *incarnation) dispatchFrame(s *session, frame *storagepb.Frame) {
 	s.heardTick = inc.tickCount
 	s.observeLoad(frame)
+	for _, fragment := range frame.Fragments {
+		s.handleFragment(fragment)
+	}
+	for _, ack := range frame.FragmentAcks {
+		s.handleFragmentAck(ack)
+	}
+	inc.dispatchPayload(s, frame)
+}
+
+// dispatchPayload delivers the messages of frame to their shards.
+func (inc *incarnation) dispatchPayload(s *session, frame *storagepb.Frame) {
 	for _, notice := range frame.Notices {
 		if int(notice.Shard) < len(inc.node.shards) {
 			inc.handleNotice(s, inc.node.shards[notice.Shard], notice)

@@ -24,8 +24,6 @@ const (
 	// An unacknowledged chunk is sent again after a delay that doubles between these bounds.
 	minResendTicks = 4
 	maxResendTicks = 64
-	// resendBytesPerTick extends the first delay for a large chunk, each copy of which occupies both Raft loops.
-	resendBytesPerTick = 1 << 20
 )
 
 // snapshotTransfer is a snapshot being sent. It has one unacknowledged chunk at a time.
@@ -124,7 +122,8 @@ func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer 
 	sizeBytes := chunk.SizeVT()
 	senderDelay, _ := inc.node.sendLimiter.reserveBytes(sizeBytes, inc.config.RebuildBytesPerSecond)
 	resend := time.After(max(senderDelay, transfer.receiverDelay))
-	for delayTicks := min(minResendTicks+sizeBytes/resendBytesPerTick, maxResendTicks); ; {
+	outgoing := &outgoingChunk{chunk: chunk, sizeBytes: sizeBytes}
+	for delayTicks := minResendTicks; ; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -137,15 +136,42 @@ func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer 
 		case <-resend:
 			inc.events.pushItem(func() {
 				if peer.transfer == transfer {
-					frame := peer.session.getFrame(sizeBytes)
-					chunk.Generation = r.configuration.Generation
-					frame.SnapshotChunks = append(frame.SnapshotChunks, chunk)
+					r.sendChunk(peer, outgoing)
 				}
 			})
 			resend = time.After(time.Duration(delayTicks) * inc.config.TickInterval)
 			delayTicks = min(2*delayTicks, maxResendTicks)
 		}
 	}
+}
+
+// outgoingChunk belongs to the Raft loop.
+type outgoingChunk struct {
+	chunk     *storagepb.SnapshotChunk
+	sizeBytes int
+	// A large chunk is not sent again while it is queued, nor before resendTick.
+	isQueued   bool
+	resendTick uint64
+}
+
+func (r *replica) sendChunk(peer *replicaPeer, outgoing *outgoingChunk) {
+	inc, chunk := r.incarnation, outgoing.chunk
+	if outgoing.isQueued || inc.tickCount < outgoing.resendTick {
+		return
+	}
+	if chunk.Generation = r.configuration.Generation; outgoing.sizeBytes <= inc.config.LargeValueBytes {
+		frame := peer.session.getFrame(outgoing.sizeBytes)
+		frame.SnapshotChunks = append(frame.SnapshotChunks, chunk)
+		return
+	}
+	outgoing.isQueued = true
+	peer.session.sendLargeFrame(func() (*storagepb.Frame, error) {
+		return &storagepb.Frame{SnapshotChunks: []*storagepb.SnapshotChunk{chunk}}, nil
+	}, func(isDelivered bool) {
+		if outgoing.isQueued = false; isDelivered { // The follower is staging it.
+			outgoing.resendTick = inc.tickCount + maxResendTicks
+		}
+	})
 }
 
 // handleSnapshotChunk stages a chunk on the applier. A snapshot is committed state, so the engine

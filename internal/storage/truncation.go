@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"math"
-
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
@@ -73,7 +71,7 @@ func (r *replica) startFlush() {
 func (r *replica) rewriteUnappliedEntries() {
 	var update raftlog.Update
 	for index := r.log.applied.Index + 1; index <= r.log.last.Index; {
-		entries, _ := r.log.Entries(index, r.log.last.Index+1, math.MaxUint64) // The range is within the log.
+		entries, _ := r.log.Entries(index, r.log.last.Index+1, maxAppendBytes) // The range is within the log.
 		update.Entries = append(update.Entries, entries...)
 		index += uint64(len(entries))
 	}

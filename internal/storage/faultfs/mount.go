@@ -81,6 +81,8 @@ type writableFile struct {
 	path  string
 	// offset is where the next sequential write starts.
 	offset int64
+	// appendOffset is the position of File, which only extendFile moves.
+	appendOffset int64
 }
 
 func (f *writableFile) Write(data []byte) (int, error) {
@@ -107,6 +109,20 @@ func (f *writableFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.mount.mutex.Lock()
 	defer f.mount.mutex.Unlock()
 	f.mount.lastWrite = write{path: f.path, offset: offset, data: bytes.Clone(data)}
+	if err := f.extendFile(info.Size(), offset+int64(len(data))); err != nil {
+		return 0, err
+	}
 	count, err := f.File.WriteAt(data, offset)
 	return count, cmp.Or(err, spaceErr)
+}
+
+// extendFile appends zeros in one call. WriteAt of MemFS would append them one at a time, which takes
+// seconds for a large value under the race detector.
+func (f *writableFile) extendFile(oldBytes, newBytes int64) error {
+	if newBytes <= oldBytes || f.appendOffset != oldBytes {
+		return nil
+	}
+	f.appendOffset = newBytes
+	_, err := f.File.Write(make([]byte, newBytes-oldBytes))
+	return err
 }

@@ -361,9 +361,11 @@ type Frame struct {
 	RequestRate    uint32 `protobuf:"varint,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	AcceptsLeaders bool   `protobuf:"varint,9,opt,name=accepts_leaders,json=acceptsLeaders,proto3" json:"accepts_leaders,omitempty"`
 	// The sender's queueing delay, which it estimates from the two timestamps. See roundtrip.go.
-	DelayUs       uint32 `protobuf:"varint,10,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
-	SendTimeUs    uint64 `protobuf:"varint,11,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
-	EchoTimeUs    uint64 `protobuf:"varint,12,opt,name=echo_time_us,json=echoTimeUs,proto3" json:"echo_time_us,omitempty"`
+	DelayUs       uint32         `protobuf:"varint,10,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	SendTimeUs    uint64         `protobuf:"varint,11,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
+	EchoTimeUs    uint64         `protobuf:"varint,12,opt,name=echo_time_us,json=echoTimeUs,proto3" json:"echo_time_us,omitempty"`
+	Fragments     []*Fragment    `protobuf:"bytes,13,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	FragmentAcks  []*FragmentAck `protobuf:"bytes,14,rep,name=fragment_acks,json=fragmentAcks,proto3" json:"fragment_acks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,152 @@ func (x *Frame) GetEchoTimeUs() uint64 {
 	return 0
 }
 
+func (x *Frame) GetFragments() []*Fragment {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
+func (x *Frame) GetFragmentAcks() []*FragmentAck {
+	if x != nil {
+		return x.FragmentAcks
+	}
+	return nil
+}
+
+// Fragment is one part of an encoded Frame that holds a large entry or snapshot chunk. See fragment.go.
+type Fragment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with each large frame of a session.
+	FrameNumber   uint64 `protobuf:"varint,1,opt,name=frame_number,json=frameNumber,proto3" json:"frame_number,omitempty"`
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	TotalBytes    uint32 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Fragment) GetFrameNumber() uint64 {
+	if x != nil {
+		return x.FrameNumber
+	}
+	return 0
+}
+
+func (x *Fragment) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Fragment) GetTotalBytes() uint32 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *Fragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// FragmentAck answers a Fragment.
+type FragmentAck struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FrameNumber uint64                 `protobuf:"varint,1,opt,name=frame_number,json=frameNumber,proto3" json:"frame_number,omitempty"`
+	Index       uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The recipient needs no further fragment of the frame.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentAck) Reset() {
+	*x = FragmentAck{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentAck) ProtoMessage() {}
+
+func (x *FragmentAck) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentAck.ProtoReflect.Descriptor instead.
+func (*FragmentAck) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FragmentAck) GetFrameNumber() uint64 {
+	if x != nil {
+		return x.FrameNumber
+	}
+	return 0
+}
+
+func (x *FragmentAck) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FragmentAck) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // Endpoint is one side of a session between two nodes.
 type Endpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -495,7 +643,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +655,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +668,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Endpoint) GetIncarnation() uint64 {
@@ -559,7 +707,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +719,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +732,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetShard() uint32 {
@@ -676,7 +824,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +836,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +849,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -741,7 +889,7 @@ type ConfigurationNotice struct {
 
 func (x *ConfigurationNotice) Reset() {
 	*x = ConfigurationNotice{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +901,7 @@ func (x *ConfigurationNotice) String() string {
 func (*ConfigurationNotice) ProtoMessage() {}
 
 func (x *ConfigurationNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +914,7 @@ func (x *ConfigurationNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationNotice.ProtoReflect.Descriptor instead.
 func (*ConfigurationNotice) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfigurationNotice) GetShard() uint32 {
@@ -817,7 +965,7 @@ type StateReport struct {
 
 func (x *StateReport) Reset() {
 	*x = StateReport{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +977,7 @@ func (x *StateReport) String() string {
 func (*StateReport) ProtoMessage() {}
 
 func (x *StateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +990,7 @@ func (x *StateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReport.ProtoReflect.Descriptor instead.
 func (*StateReport) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StateReport) GetShard() uint32 {
@@ -913,7 +1061,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1073,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1086,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetShard() uint32 {
@@ -1009,7 +1157,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1169,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1182,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotRecord) GetKey() []byte {
@@ -1075,7 +1223,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1235,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1248,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotAck) GetShard() uint32 {
@@ -1167,7 +1315,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xfa\x04\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xfc\x05\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1183,7 +1331,20 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fsend_time_us\x18\v \x01(\x04R\n" +
 	"sendTimeUs\x12 \n" +
 	"\fecho_time_us\x18\f \x01(\x04R\n" +
-	"echoTimeUs\"B\n" +
+	"echoTimeUs\x12:\n" +
+	"\tfragments\x18\r \x03(\v2\x1c.jubilee.storage.v1.FragmentR\tfragments\x12D\n" +
+	"\rfragment_acks\x18\x0e \x03(\v2\x1f.jubilee.storage.v1.FragmentAckR\ffragmentAcks\"x\n" +
+	"\bFragment\x12!\n" +
+	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
+	"\vtotal_bytes\x18\x03 \x01(\rR\n" +
+	"totalBytes\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"g\n" +
+	"\vFragmentAck\x12!\n" +
+	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"B\n" +
 	"\bEndpoint\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc0\x02\n" +
@@ -1259,7 +1420,7 @@ func file_jubilee_storage_v1_storage_proto_rawDescGZIP() []byte {
 	return file_jubilee_storage_v1_storage_proto_rawDescData
 }
 
-var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_jubilee_storage_v1_storage_proto_goTypes = []any{
 	(*LogPosition)(nil),         // 0: jubilee.storage.v1.LogPosition
 	(*ShardState)(nil),          // 1: jubilee.storage.v1.ShardState
@@ -1267,14 +1428,16 @@ var file_jubilee_storage_v1_storage_proto_goTypes = []any{
 	(*Member)(nil),              // 3: jubilee.storage.v1.Member
 	(*ReplicaMetadata)(nil),     // 4: jubilee.storage.v1.ReplicaMetadata
 	(*Frame)(nil),               // 5: jubilee.storage.v1.Frame
-	(*Endpoint)(nil),            // 6: jubilee.storage.v1.Endpoint
-	(*RaftMessage)(nil),         // 7: jubilee.storage.v1.RaftMessage
-	(*RaftEntry)(nil),           // 8: jubilee.storage.v1.RaftEntry
-	(*ConfigurationNotice)(nil), // 9: jubilee.storage.v1.ConfigurationNotice
-	(*StateReport)(nil),         // 10: jubilee.storage.v1.StateReport
-	(*SnapshotChunk)(nil),       // 11: jubilee.storage.v1.SnapshotChunk
-	(*SnapshotRecord)(nil),      // 12: jubilee.storage.v1.SnapshotRecord
-	(*SnapshotAck)(nil),         // 13: jubilee.storage.v1.SnapshotAck
+	(*Fragment)(nil),            // 6: jubilee.storage.v1.Fragment
+	(*FragmentAck)(nil),         // 7: jubilee.storage.v1.FragmentAck
+	(*Endpoint)(nil),            // 8: jubilee.storage.v1.Endpoint
+	(*RaftMessage)(nil),         // 9: jubilee.storage.v1.RaftMessage
+	(*RaftEntry)(nil),           // 10: jubilee.storage.v1.RaftEntry
+	(*ConfigurationNotice)(nil), // 11: jubilee.storage.v1.ConfigurationNotice
+	(*StateReport)(nil),         // 12: jubilee.storage.v1.StateReport
+	(*SnapshotChunk)(nil),       // 13: jubilee.storage.v1.SnapshotChunk
+	(*SnapshotRecord)(nil),      // 14: jubilee.storage.v1.SnapshotRecord
+	(*SnapshotAck)(nil),         // 15: jubilee.storage.v1.SnapshotAck
 }
 var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: jubilee.storage.v1.ShardState.applied:type_name -> jubilee.storage.v1.LogPosition
@@ -1283,23 +1446,25 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	3,  // 3: jubilee.storage.v1.Configuration.members:type_name -> jubilee.storage.v1.Member
 	2,  // 4: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
 	2,  // 5: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
-	6,  // 6: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	6,  // 7: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	7,  // 8: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	9,  // 9: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	10, // 10: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	11, // 11: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	13, // 12: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	8,  // 13: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	2,  // 14: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	0,  // 15: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 16: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	12, // 17: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 6: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	8,  // 7: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	9,  // 8: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	11, // 9: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	12, // 10: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	13, // 11: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	15, // 12: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	6,  // 13: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
+	7,  // 14: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
+	10, // 15: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	2,  // 16: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	0,  // 17: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 18: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	14, // 19: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }
@@ -1313,7 +1478,7 @@ func file_jubilee_storage_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_storage_v1_storage_proto_rawDesc), len(file_jubilee_storage_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

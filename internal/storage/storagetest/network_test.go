@@ -97,16 +97,9 @@ func (n *network) unblockLinks() {
 	clear(n.blocked)
 }
 
-// maxInspectedBytes is the size above which a message is neither copied nor decoded for the filters.
-// That work runs on the sender's Raft loop, and takes seconds for the largest batch under -race.
-const maxInspectedBytes = 16 << 20
-
 func (n *network) sendMessage(route link, data []byte) {
-	sent := message{link: route, data: data, frame: &storagepb.Frame{}}
-	var err error
-	if len(data) <= maxInspectedBytes {
-		sent.data, err = bytes.Clone(data), sent.frame.UnmarshalVT(data[frameHeaderBytes:])
-	}
+	sent := message{link: route, data: bytes.Clone(data), frame: &storagepb.Frame{}}
+	err := sent.frame.UnmarshalVT(data[frameHeaderBytes:])
 	if err != nil || len(data) > storage.MaxMessageBytes {
 		n.reportErrorf("node %d sent an invalid message of %d bytes: %v", route.from, len(data), err)
 	}
@@ -114,8 +107,7 @@ func (n *network) sendMessage(route link, data []byte) {
 		if delay == 0 {
 			n.receive(sent)
 		} else {
-			delayed := message{link: route, data: bytes.Clone(data), frame: sent.frame}
-			time.AfterFunc(delay, func() { n.receive(delayed) })
+			time.AfterFunc(delay, func() { n.receive(sent) })
 		}
 	}
 }

@@ -47,19 +47,26 @@ func TestRandomFaultsWithCacheMisses(t *testing.T) {
 		}})
 		injector, config := newFaultInjector(c), c.newLoadConfig("warm/")
 		config.KeyCount, config.ClientCount, config.Interval = 64, 24, time.Millisecond
-		warm := kvtest.StartLoad(config)
-		t.Cleanup(warm.Stop)
-		for range *faultCount {
-			injector.injectRandomFault()
-			injector.reportPeerLosses()
-		}
-		c.removeFaults()
-		require.NoError(t, warm.WaitForWrites(20))
-		summary, err := warm.StopAndCheck()
-		require.NoError(t, err)
-		t.Logf("%+v", summary)
-		injector.workload.finishAndCheck()
+		injector.injectFaultsDuringLoad(kvtest.StartLoad(config), false)
 	})
+}
+
+// injectFaultsDuringLoad checks load in addition to the workload.
+func (f *faultInjector) injectFaultsDuringLoad(load *kvtest.Load, movesShards bool) {
+	f.t.Cleanup(load.Stop)
+	for range *faultCount {
+		if movesShards {
+			f.reassignRandomly()
+		}
+		f.injectRandomFault()
+		f.reportPeerLosses()
+	}
+	f.removeFaults()
+	require.NoError(f.t, load.WaitForWrites(20))
+	summary, err := load.StopAndCheck()
+	require.NoError(f.t, err)
+	f.t.Logf("%+v", summary)
+	f.workload.finishAndCheck()
 }
 
 // runSeeds runs test in parallel for each selected seed.

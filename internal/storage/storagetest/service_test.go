@@ -24,9 +24,8 @@ func startLoadedCluster(t *testing.T) (*cluster, *workload) {
 // machine from causing an election, which the suite would report as a failed request.
 func TestConformanceOnThreeReplicas(t *testing.T) {
 	t.Parallel()
-	// The suite needs a store without elections. Under the race detector, the largest batch can occupy
-	// a node for longer than 5 s.
-	const conformanceTick = 2 * time.Second
+	// The suite needs a store without elections. The election timeout is 5 s.
+	const conformanceTick = 500 * time.Millisecond
 	directory := t.TempDir()
 	c := startCluster(t, clusterOptions{adjustConfig: func(config *storage.Config) {
 		*config = storage.Config{
