@@ -6,7 +6,7 @@
 # WARMUP_SECONDS and DURATION_SECONDS time the run, which needs --rate. STORAGE_FLAGS go to each node.
 # CGROUP_PARENT is a cgroup directory with the memory controller. The nodes use the ports from BASE_PORT.
 set -euo pipefail
-binary=$1 limit_mib=$2 node_count=${STORAGE_NODES:-6} base_port=${BASE_PORT:-11000}
+binary=$1 limit_mib=$2 node_count=${STORAGE_NODES:-6} base_port=${BASE_PORT:-7500}
 warmup_seconds=${WARMUP_SECONDS:-10} duration_seconds=${DURATION_SECONDS:-30}
 shift 2
 version_1_path=$(awk -F: '$2 == "memory" { print "/memory" $3 }' /proc/self/cgroup)

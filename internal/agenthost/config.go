@@ -60,7 +60,7 @@ type Config struct {
 	// Input is read at the start of each round. MinPacedRate requires it.
 	Input Input
 	// MaxInboxMessages and MaxInboxBytes bound the queue of one loop; the defaults are 16384 and
-	// 128 MiB. At the bound, requests that start new work fail as OVERLOADED. Messages that finish
+	// 128 MiB, or less under a small memory limit. At the bound, requests that start new work fail as OVERLOADED. Messages that finish
 	// work are accepted up to twice the bound. Store completions are always accepted.
 	MaxInboxMessages, MaxInboxBytes int
 
@@ -88,7 +88,7 @@ func (c *Config) applyDefaults() {
 	defaultLoopCount := min(1+runtime.GOMAXPROCS(0)/processorsPerLoop, c.ExpectedAgentCount)
 	c.LoopCount = min(cmp.Or(c.LoopCount, defaultLoopCount), maxLoopCount)
 	c.MaxInboxMessages = cmp.Or(c.MaxInboxMessages, 16384)
-	c.MaxInboxBytes = cmp.Or(c.MaxInboxBytes, 128<<20)
+	c.MaxInboxBytes = cmp.Or(c.MaxInboxBytes, min(128<<20, getBacklogLimitBytes(c.LoopCount)))
 	if c.GetClusterTimeMs == nil {
 		c.GetClusterTimeMs = func() int64 { return time.Now().UnixMilli() }
 	}

@@ -1,6 +1,7 @@
 package agenthost
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type slot struct {
 	// deadline is the time of the next Flush, or of the replacement.
 	deadline  time.Duration
 	isTouched bool
+	// writingBytes is the size of the values in the store requests of agent. Above maxWritingBytes, a Prepare is refused.
+	writingBytes, maxWritingBytes int
 
 	createdAt        time.Duration
 	replacementDelay time.Duration
@@ -45,6 +48,8 @@ func (s *slot) createAgent() {
 	s.createdAt, s.publishedVersion = s.loop.elapsed, SettledVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
+	s.writingBytes, s.maxWritingBytes = 0, getBacklogLimitBytes(config.ExpectedAgentCount)
+	agentConfig.MaxPendingBytes = min(agentConfig.MaxPendingBytes, s.maxWritingBytes)
 	s.agent = config.NewAgent(agentConfig, s)
 	s.markTouched()
 }
@@ -57,11 +62,15 @@ func (s *slot) markTouched() {
 }
 
 func (s *slot) receive(from agent.Address, m *message.Message) {
-	if s.agent != nil {
+	switch {
+	case s.agent != nil && s.writingBytes > s.maxWritingBytes && m.GetPrepare() != nil:
+		detail := fmt.Sprintf("shard %d has %d bytes of writes in progress, limit %d", s.shard, s.writingBytes, s.maxWritingBytes)
+		s.loop.sendReply(from, newRefusal(m, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: detail}))
+	case s.agent != nil:
 		s.messageCount.Add(1)
 		s.agent.Receive(from, m)
 		s.markTouched()
-	} else if !router.IsReply(m) {
+	case !router.IsReply(m):
 		s.loop.sendReply(from, s.loop.host.newNotOwnerRefusal(m))
 	}
 }
@@ -148,6 +157,13 @@ func (s *slot) SendReply(to agent.Address, reply *message.Message) {
 }
 
 func (s *slot) Submit(batch kv.Batch, done func([]kv.Result, error)) {
+	if sizeBytes, finish := sumValueBytes(batch), done; sizeBytes > 0 {
+		s.writingBytes += sizeBytes
+		done = func(results []kv.Result, err error) {
+			s.writingBytes -= sizeBytes
+			finish(results, err)
+		}
+	}
 	s.loop.host.config.Store.Submit(s.shard, batch, bindToAgent(s, done))
 }
 

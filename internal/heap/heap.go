@@ -13,12 +13,15 @@ import (
 const (
 	// gcPercent trades memory for collector time. journal/storage-heap.md has the measurements.
 	gcPercent = 200
+	// minReserveBytes covers the executable, the C heap and some page cache. journal/memory-limit.md has the measurements.
+	minReserveBytes = 128 << 20
 	// maxHugePageBytes bounds the address range that is prepared for huge pages.
 	maxHugePageBytes = 4 << 30
 )
 
 // GetBudgetBytes returns the memory that the Go runtime may use: GOMEMLIMIT if that is set, and
-// otherwise three quarters of the memory of the cgroup or of the machine, whichever is less.
+// otherwise three quarters of the memory of the cgroup or of the machine, whichever is less. Below
+// 512 MiB it leaves minReserveBytes, or half of the memory.
 func GetBudgetBytes() int64 {
 	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
 		return limit
@@ -29,7 +32,11 @@ func GetBudgetBytes() int64 {
 			availableBytes = min(availableBytes, limit)
 		}
 	}
-	return int64(availableBytes / 4 * 3)
+	return deriveBudgetBytes(int64(availableBytes))
+}
+
+func deriveBudgetBytes(availableBytes int64) int64 {
+	return availableBytes - min(max(availableBytes/4, minReserveBytes), availableBytes/2)
 }
 
 // Configure sets the collector's target and memory limit, unless GOGC and GOMEMLIMIT do, and asks for

@@ -18,6 +18,12 @@ func TestDefaultBudgetIsBelowTheMachineMemory(t *testing.T) {
 	require.Less(t, GetBudgetBytes(), int64(machineBytes))
 }
 
+func TestBudgetLeavesAReserve(t *testing.T) {
+	for availableMiB, expectedMiB := range map[int64]int64{128: 64, 320: 192, 512: 384, 8192: 6144} {
+		require.Equal(t, expectedMiB<<20, deriveBudgetBytes(availableMiB<<20))
+	}
+}
+
 func TestConfigureKeepsExplicitSettings(t *testing.T) {
 	const limitBytes, percent = 64 << 20, 50
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
