@@ -64,6 +64,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | Entry | Subject |
 |---|---|
 | [small-machines.md](small-machines.md) | Packets, syncs and wake-ups on two-core machines |
+| [relays.md](relays.md) | Every packet by kind; relays through cells of nodes; the lazy follower |
 | [hot-nodes.md](hot-nodes.md) | Moving leaders and status keys away from hot and slow nodes |
 | [transport.md](transport.md) | Which goroutine writes to a socket |
 | [routing.md](routing.md) | How a request finds a new leader |

@@ -76,7 +76,7 @@ On 400 nodes the list reached about 1,170 writes/s for five minutes, and [other 
 
 ## What remains
 
-- A slow node keeps a hot shard, since no peer has room for it.
+- A slow node keeps a hot shard unless both peers are healthy. [relays.md](relays.md#hot-nodes) has the later runs, which reached 5,000 list commits/s.
 - Two hot shards in one group of three leave only one node for the other thirteen. Replicas do not move by load.
 - Not tried for the hot node: relieving it of its follower replicas, and moving the hot shard to the fastest node of its group.
 - A slow client machine delays its own calls, and the readers of its undecided versions.

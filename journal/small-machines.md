@@ -65,5 +65,7 @@ whatever `TCP_QUICKACK` says. The poller therefore reads with `MSG_PEEK`, and di
 
 ## What bounds the rate
 
+[relays.md](relays.md) has since removed this bound.
+
 A transaction needs about 12 packets whatever the code does, since its keys are on different nodes. With Raft that is over 11,000 packets/s at 750 transactions/s,
 which on these VMs takes more than a core. The node of the hot list needs about three times the requests. So we expect the target to need a cheaper network, or less work on the hot nodes.

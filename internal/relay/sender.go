@@ -26,7 +26,7 @@ const (
 	intervalUnit = 100 * time.Microsecond
 	// Relays add latency, so a client starts to use them only when it sends many packets and its calls are
 	// slow anyway. It stops when either figure falls below stopShare of these.
-	startFrameRate = 12000
+	startFrameRate = 15000
 	startInterval  = 3 * time.Millisecond
 	stopShare      = 0.7
 )
