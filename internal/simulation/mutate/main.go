@@ -8,7 +8,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,6 +24,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/sourceedit"
 )
 
 var (
@@ -137,29 +138,12 @@ func getSearchArguments(profile, seed string, count uint64) []string {
 }
 
 // buildTests compiles the simulation's tests with edits applied, and returns the executable's path.
-func buildTests(ctx context.Context, directory string, edits []edit) (string, error) {
-	sources, err := applyEdits(".", edits)
+func buildTests(ctx context.Context, directory string, edits []sourceedit.Edit) (string, error) {
+	overlayPath, err := sourceedit.WriteOverlay(".", directory, edits)
 	if err != nil {
 		return "", err
 	}
-	if err := os.Mkdir(directory, 0o700); err != nil {
-		return "", err
-	}
-	replacements := map[string]string{}
-	for path, source := range sources {
-		replacements[path] = filepath.Join(directory, strconv.Itoa(len(replacements))+".go")
-		if err := os.WriteFile(replacements[path], []byte(source), 0o600); err != nil {
-			return "", err
-		}
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	if err != nil {
-		return "", err
-	}
-	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "simulation.test")
-	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
-		return "", err
-	}
+	executable := filepath.Join(directory, "simulation.test")
 	build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executable, "./internal/simulation")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the tests: %w\n%s", err, output)

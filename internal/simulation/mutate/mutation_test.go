@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/simulation"
+	"jubilee.example/jubilee/internal/sourceedit"
 )
 
 const moduleDirectory = "../../.."
@@ -23,7 +23,7 @@ func TestEveryMutationApplies(t *testing.T) {
 		isNameUsed[m.name] = true
 		hasDetector := strings.HasPrefix(m.detector, "Test") || slices.Contains(simulation.GetProfileNames(), m.detector)
 		assert.NotEqual(t, hasDetector, m.redundancy != "", "%s needs either a valid detector or a redundancy", m.name)
-		sources, err := applyEdits(moduleDirectory, m.edits)
+		sources, err := sourceedit.Apply(moduleDirectory, m.edits)
 		assert.NoError(t, err, m.name)
 		for path, source := range sources {
 			_, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution)
@@ -40,11 +40,4 @@ func TestEveryRuleHasDetectedMutation(t *testing.T) {
 			assert.True(t, slices.ContainsFunc(listMutations(), isDetected), "rule %s has no mutation", prefix)
 		}
 	}
-}
-
-func TestEditThatDoesNotMatchOnceIsRefused(t *testing.T) {
-	_, err := applyEdits(moduleDirectory, []edit{{"agent/agent.go", "no such text", ""}})
-	require.ErrorContains(t, err, "0 times instead of once")
-	_, err = applyEdits(moduleDirectory, []edit{{"agent/agent.go", "func ", ""}})
-	require.ErrorContains(t, err, "times instead of once")
 }
