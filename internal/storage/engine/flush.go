@@ -81,6 +81,9 @@ func listUnlikelyReads(records []Record, previousLastKeys *[256]string) (keys []
 func (w *SnapshotWriter) writeSorted(records []Record, lastKeys *[256]string) error {
 	splitCount, deletionRunLength := 0, 0
 	for index, record := range records {
+		if index%prefetchCount == 0 {
+			loadFirstBytes(records[index:min(index+prefetchCount+1, len(records))])
+		}
 		key, isDeletion := record.GetKey(), record.GetVersion() == 0
 		if err := writeRecord(w, dataTag, key, record.getStoredValue(), isDeletion); err != nil {
 			return err
@@ -109,6 +112,9 @@ func sortRecords(records []Record) []Record {
 	var buffer []byte
 	keys := make([]sortKey, len(records))
 	for index, record := range records {
+		if index%prefetchCount == 0 {
+			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
+		}
 		start := len(buffer)
 		buffer = append(buffer, record.GetKey()...)
 		keys[index] = sortKey{start: start, end: len(buffer), index: index}

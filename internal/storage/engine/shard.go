@@ -113,7 +113,9 @@ func (l *LookupSet) AddKey(key string) {
 func (s *Shard) FindCached(set *LookupSet) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.table.prefetchRecords(set.Lookups)
+	for chunk := range slices.Chunk(set.Lookups, prefetchCount) {
+		s.table.prefetchRecords(chunk)
+	}
 	isComplete := true
 	for index := range set.Lookups {
 		lookup := &set.Lookups[index]

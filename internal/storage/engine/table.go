@@ -88,19 +88,35 @@ func (t *recordTable) evictIfClean(key string) {
 	}
 }
 
-// prefetchRecords loads the first slot of each lookup and then its record. The loads of one loop are
-// independent, so the processor waits for them together.
+// prefetchRecords loads the first slot of each lookup and then its record. The loads of one loop
+// are independent, so the processor waits for them together. There are at most prefetchCount lookups.
 func (t *recordTable) prefetchRecords(lookups []Lookup) {
 	mask, sum := t.getMask(), byte(0)
 	for index := range lookups {
 		sum += byte(t.slots[lookups[index].hash&mask].hash)
 	}
+	var records [prefetchCount]Record
 	for index := range lookups {
-		if record := t.slots[lookups[index].hash&mask].record; len(record) > 0 {
+		hash := lookups[index].hash
+		probe := hash
+		for t.slots[probe&mask].record != nil && t.slots[probe&mask].hash != hash {
+			probe++
+		}
+		records[index] = t.slots[probe&mask].record
+	}
+	t.prefetchSum = sum + loadFirstBytes(records[:len(lookups)])
+}
+
+// loadFirstBytes brings the start of each record into the processor's cache. Loading more gained nothing.
+//
+//go:noinline
+func loadFirstBytes(records []Record) (sum byte) {
+	for _, record := range records {
+		if len(record) > 0 {
 			sum += record[0]
 		}
 	}
-	t.prefetchSum = sum
+	return sum
 }
 
 // isRecentWrite reports whether the table of a follower probably still has the record of s.

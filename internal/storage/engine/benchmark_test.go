@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// openBenchmarkShard returns a shard whose records are scattered over far more memory than a processor caches.
+func openBenchmarkShard(b *testing.B) (*Shard, []string) {
+	directory := b.TempDir()
+	engine, err := Open(Options{
+		FS: vfs.Default, Directory: filepath.Join(directory, "engine"), StagingDirectory: filepath.Join(directory, "staging"),
+		BlockCacheBytes: 1 << 20, KeyCacheBytes: 1 << 30, Logger: slog.Default(), OnFailure: func(err error) { b.Error(err) },
+	})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, engine.Close()) })
+	shard, err := engine.OpenShard(1, 1<<30)
+	require.NoError(b, err)
+	keys := make([]string, 600_000)
+	for _, index := range rand.Perm(len(keys)) {
+		key, value := fmt.Sprintf("dbench/0123456789ab/card/%d", index), make([]byte, 200+rand.IntN(900))
+		keys[index] = key
+		shard.ApplyPrivate([]Record{append(shard.AllocateRecord(key, 1, len(value)), value...)}, []byte("state"))
+	}
+	require.NoError(b, shard.Flush())
+	return shard, keys
+}
+
+// rewriteRandomKeys does what a follower does for an entry of deltas.
+func rewriteRandomKeys(b *testing.B, shard *Shard, keys []string) {
+	var lookups [16]Lookup
+	var records [len(lookups)]Record
+	set := LookupSet{Lookups: lookups[:0], IsBorrowed: true}
+	for range lookups {
+		set.AddKey(keys[rand.IntN(len(keys))])
+	}
+	require.True(b, shard.FindCached(&set))
+	for index, lookup := range set.Lookups {
+		value := lookup.Record.GetResult().Value
+		records[index] = append(shard.AllocateRecord(lookup.Key, 2, len(value)), value...)
+	}
+	shard.ApplyPrivate(records[:], []byte("state"))
+}
+
+func BenchmarkRewrite16Keys(b *testing.B) {
+	shard, keys := openBenchmarkShard(b)
+	for b.Loop() {
+		rewriteRandomKeys(b, shard, keys)
+	}
+}
+
+func BenchmarkFlush16000Keys(b *testing.B) {
+	shard, keys := openBenchmarkShard(b)
+	for b.Loop() {
+		b.StopTimer()
+		for range 1000 {
+			rewriteRandomKeys(b, shard, keys)
+		}
+		for range 20_000 { // It displaces the new records from the processor's cache.
+			shard.FindCached(newLookupSet(keys[rand.IntN(len(keys))]))
+		}
+		b.StartTimer()
+		require.NoError(b, shard.Flush())
+	}
+}
