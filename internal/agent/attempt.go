@@ -89,8 +89,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 		return
 	}
 	if commitTs != 0 && attempt.hasReplied {
-		sample := min(a.now-attempt.repliedAt, 2*a.commitLatency+a.config.MinBlockerTimeout)
-		a.commitLatency += (sample - a.commitLatency) / 16
+		addLatencySample(&a.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout)
 	}
 	for _, v := range attempt.versions {
 		a.resolveVersion(v, commitTs)

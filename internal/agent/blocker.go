@@ -128,6 +128,9 @@ func (p *prepareKey) findEarlierWaiter() (*attemptState, bool) {
 		return nil, false
 	}
 	for _, other := range p.key.waiters {
+		if other == p {
+			break
+		}
 		if other.write.Footprint.Overlaps(&p.conditionFootprint) && !r.tryOvertake(other.request) {
 			r.agent.countPath(pathConditionWaitedForWaiter)
 			return other.request.attempt, true

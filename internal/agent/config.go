@@ -20,7 +20,7 @@ type Config struct {
 	// OrphanTimeout, and CeilingLead, by which a takeover advances the clocks.
 	CommitWindow time.Duration
 	// ValidityLeadPercent is how far the validUntilTs of a read may exceed the clock, in percent of the
-	// time from a Prepare reply to its Resolve (R3). MaxValidityLead bounds it.
+	// mean duration of a CAS (R3). MaxValidityLead bounds it.
 	ValidityLeadPercent int
 	MaxValidityLead     time.Duration
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
@@ -71,7 +71,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		CeilingLead:         time.Second,
 		GuardWindow:         400 * time.Millisecond,
 		CommitWindow:        1500 * time.Millisecond,
-		ValidityLeadPercent: 50,
+		ValidityLeadPercent: 100,
 		MaxValidityLead:     25 * time.Millisecond,
 		RequestTimeout:      2 * time.Second,
 		RetryInterval:       100 * time.Millisecond,

@@ -197,7 +197,7 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 		return
 	}
 	q.queue.lastRoundTrip = a.now - q.sentAt
-	a.queryRoundTrip += (min(q.queue.lastRoundTrip, 2*a.queryRoundTrip+a.config.RetryInterval/4) - a.queryRoundTrip) / 16
+	addLatencySample(&a.queryRoundTrip, q.queue.lastRoundTrip, a.config.RetryInterval/4)
 	a.endQuery(q)
 	for index, attempt := range q.attempts {
 		if attempt.queryQueue = nil; attempt.isEnded {

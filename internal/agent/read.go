@@ -139,7 +139,7 @@ func (r *readRequest) extendValidity() {
 // getValidityLead returns how far validUntilTs may exceed the clock (R3). A write that follows the
 // read spends about that long on its CAS anyway. journal/hot-cards.md has the measurements.
 func (a *Agent) getValidityLead() time.Duration {
-	return min(a.commitLatency*time.Duration(a.config.ValidityLeadPercent)/100, a.config.MaxValidityLead)
+	return min(a.writeLatency*time.Duration(a.config.ValidityLeadPercent)/100, a.config.MaxValidityLead)
 }
 
 func (r *readRequest) pinKeys() {

@@ -90,6 +90,11 @@ func (a *Agent) addKeyStatistics(statistics *Statistics, k *keyState) {
 	}
 }
 
+// addLatencySample updates a moving average. It limits sample to twice the average plus margin, so that one stall has little effect.
+func addLatencySample(average *time.Duration, sample, margin time.Duration) {
+	*average += (min(sample, *average*2+margin) - *average) / 16
+}
+
 // rateMeter counts events in windows of one second.
 type rateMeter struct {
 	second                      int64

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/record"
 	"jubilee.example/jubilee/kv"
@@ -29,7 +30,9 @@ type storeOperation struct {
 type storeQueue struct {
 	queuedReads, queuedWrites []storeOperation
 	queuedChecks              []*task
-	startedCheckCount         uint64
+	// writeLatency is a moving average of the duration of a batch of writes.
+	writeLatency      time.Duration
+	startedCheckCount uint64
 	// passedCheck is the newest ownership check that has passed (O7).
 	passedCheck checkStart
 }
@@ -91,9 +94,12 @@ func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
 			sizeBytes += len(operations[count].Key) + len(operations[count].Value)
 			count++
 		}
-		submitted := operations[:count]
+		submitted, submittedAt := operations[:count], a.now
 		operations = operations[count:]
 		a.submitBatch(submitted, isChecked, func(results []kv.Result) {
+			if isChecked {
+				addLatencySample(&a.writeLatency, a.now-submittedAt, time.Millisecond)
+			}
 			for index, operation := range submitted {
 				if a.err == nil {
 					operation.done(results[index])

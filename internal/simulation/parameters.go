@@ -107,7 +107,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.GuardWindow = chooseMilliseconds(s, 6, 30, 200)
 	config.CeilingLead = config.GuardWindow + chooseMilliseconds(s, 10, 40, 300)
 	config.CommitWindow = chooseMilliseconds(s, 10, 30, 300)
-	config.ValidityLeadPercent, config.MaxValidityLead = choose(s, 0, 50, 1000), 4*time.Millisecond
+	config.ValidityLeadPercent, config.MaxValidityLead = choose(s, 0, 100, 1000), 4*time.Millisecond
 	config.RequestTimeout = chooseMilliseconds(s, 20, 100)
 	config.RetryInterval = chooseMilliseconds(s, 2, 6)
 	config.MinBlockerTimeout = chooseMilliseconds(s, 1, 4, 15)
