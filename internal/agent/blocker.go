@@ -32,6 +32,7 @@ func (r *prepareRequest) leaveQueues() {
 	r.isQueued = false
 	for index := range r.keys {
 		k := r.keys[index].key
+		r.keys[index].setRoomState(roomUnclaimed)
 		if k.waiters = removeElement(k.waiters, &r.keys[index]); len(k.waiters)+len(k.reservations) > 0 {
 			r.agent.markChanged(k)
 		}
@@ -64,14 +65,14 @@ func (a *Agent) wakeConditions(k *keyState) {
 // the first two searches. The last keeps earlier waiters from starving.
 func (r *prepareRequest) waitForBlockers() bool {
 	return r.waitForBlocker((*prepareKey).findConditionBlocker) && r.waitForBlocker((*prepareKey).findWriteBlocker) &&
-		r.waitForBlocker((*prepareKey).findEarlierWaiter)
+		r.waitForRoom() && r.waitForBlocker((*prepareKey).findEarlierWaiter)
 }
 
 func (r *prepareRequest) waitForBlocker(findBlocker func(*prepareKey) (*attemptState, bool)) bool {
 	for index := range r.keys {
 		key := &r.keys[index]
 		if blocker, isBlocked := findBlocker(key); isBlocked {
-			r.hasWaited = r.hasWaited || len(key.key.guards)+len(key.key.reservations) > 0 // Otherwise the record is full.
+			r.hasWaited = true
 			r.waitForKey(key.key, blocker)
 			r.superviseBlocker(r.attempt.ID, blocker)
 			return false
@@ -96,7 +97,7 @@ func (p *prepareKey) findConditionBlocker() (*attemptState, bool) {
 	return nil, false
 }
 
-// findWriteBlocker looks for an evaluated condition that overlaps the write, or a lack of room in the record.
+// findWriteBlocker looks for an evaluated condition that overlaps the write.
 func (p *prepareKey) findWriteBlocker() (*attemptState, bool) {
 	if p.write.Footprint.IsEmpty() {
 		return nil, false
@@ -108,11 +109,7 @@ func (p *prepareKey) findWriteBlocker() (*attemptState, bool) {
 			return g.attempt, true
 		}
 	}
-	if len(k.undecided) == 0 || p.hasRoom() || k.findVersion(r.attempt) != nil {
-		return nil, false
-	}
-	r.agent.countPath(pathRecordFull)
-	return k.undecided[0].attempt, true
+	return nil, false
 }
 
 // findEarlierWaiter looks for a conflicting Prepare that queued before this one, and may not be overtaken.
@@ -151,11 +148,6 @@ func (r *prepareRequest) tryOvertake(other *prepareRequest) bool {
 		other.lastOvertakerSequence = r.agent.lastSequence
 	}
 	return r.sequence <= other.lastOvertakerSequence
-}
-
-func (p *prepareKey) hasRoom() bool {
-	k := p.key
-	return len(k.undecided)+len(k.committed) < p.request.agent.config.MaxKeyVersions && k.versionBytes+p.sizeBytes <= maxVersionBytes
 }
 
 // superviseBlocker aborts a blocker that stays undecided for too long (G1). A blocker that itself

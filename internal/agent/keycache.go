@@ -53,10 +53,12 @@ type keyState struct {
 	// validUntilTs is at least that of every read reply. No Prepare of a write replies before the clock has reached it (R3).
 	validUntilTs hlc.Timestamp
 
-	guards       []*guard      // C3
-	waiters      []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
-	reservations []*reservation
-	watchers     []*task // Woken at the next change.
+	guards  []*guard      // C3
+	waiters []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
+	// roomWaiterCount counts the waiters that await room in the record.
+	roomWaiterCount int
+	reservations    []*reservation
+	watchers        []*task // Woken at the next change.
 	// writeWatchers are woken when a CAS ends.
 	writeWatchers []*task
 	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
@@ -148,6 +150,7 @@ func (a *Agent) processChangedKeys() {
 		a.foldVersions(k)
 		a.advanceRefreshes(k)
 		a.wakeConditions(k)
+		a.offerRoom(k)
 		a.wakeTasks(&k.watchers)
 		a.updateResidency(k)
 		k.isChanged = false

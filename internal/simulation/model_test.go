@@ -42,12 +42,16 @@ type modelProcess struct {
 	lastVersion  kv.Version
 }
 
-func newLatencyModel(shardCount, writerCount int) *latencyModel {
+func newLatencyModel(shardCount, writerCount int, adjustments ...func(*agent.Config)) *latencyModel {
 	m := &latencyModel{scheduler: newScheduler(1, nil), countRequest: func(*modelProcess, *message.Message) {}}
 	for index := range shardCount + writerCount {
 		p := &modelProcess{latencyModel: m, address: agent.Address(index), flushAt: never, lastArrivals: map[agent.Address]time.Duration{}}
 		if index < shardCount {
-			p.agent, p.records = agent.New(agent.NewConfig(index, shardCount, m.random.Uint64()|1, time.Hour), p), map[string]kv.Result{}
+			config := agent.NewConfig(index, shardCount, m.random.Uint64()|1, time.Hour)
+			for _, adjust := range adjustments {
+				adjust(&config)
+			}
+			p.agent, p.records = agent.New(config, p), map[string]kv.Result{}
 			m.agents = append(m.agents, p)
 		} else {
 			p.writer = writer.New(writer.NewConfig(shardCount, m.random.Uint64(), writer.NewIDClock(startTimeMs, 0)), p)

@@ -65,6 +65,8 @@ var commitMutations = []mutation{
 		"if key.version == nil {", "if true {"),
 	newMutation("C4.repeatedWrites", "TestRaceRepeatedPrepareFencesEarlierOwner", "agent/prepare.go",
 		"a.countPath(pathPrepareRepeated)", "if key.version.isStored { continue }"),
+	newMutation("C4.room", "TestFullRecordAdmitsWritesInOrder", "agent/keycache.go",
+		"a.offerRoom(k)", ""),
 	newMutation("C4.limits", "all", "agent/prepare.go",
 		"&key.write); err != nil {", "&key.write); false {"),
 	newMutation("C4.pendingLimits", "all", "agent/prepare.go",
