@@ -36,7 +36,7 @@ type attemptState struct {
 	undecidedAtTs, requiredTs hlc.Timestamp
 	// isOverdue reports that a waiter has asked for the outcome, before it may abort the attempt.
 	isOverdue, isAbortRequested bool
-	// queryQueue is set while the attempt is in that queue or in its query in flight, since queriedAt.
+	// queryQueue is set while the attempt is in that queue or in one of its queries, since queriedAt.
 	queryQueue *queryQueue
 	queriedAt  time.Duration
 }

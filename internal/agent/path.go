@@ -113,7 +113,7 @@ var pathNames = [pathCount]string{
 	pathCommitExpired:             "C6 refused below idHorizon",
 	pathVersionAborted:            "C7 aborted version removed",
 	pathQuerySent:                 "R1 status query sent",
-	pathQueryQueued:               "R1 status query waited for the one in flight",
+	pathQueryQueued:               "R1 status query waited for one in flight",
 	pathQueryRetransmitted:        "R1 status query retransmitted",
 	pathLocalStatus:               "R1 status answered from memory",
 	pathStatusUnreachable:         "R1 status shard unreachable",

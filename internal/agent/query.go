@@ -10,6 +10,8 @@ import (
 
 const (
 	maxQueryAttempts = 1024
+	// maxFastShardQueries bounds the queries in flight to a shard that answers well within RetryInterval.
+	maxFastShardQueries = 4
 	// maxQueryRedirects bounds the immediate retransmissions of a query after NOT_OWNER.
 	maxQueryRedirects = 3
 	// maxRetryDoublings bounds the backoff of an unanswered query.
@@ -29,12 +31,13 @@ type query struct {
 	isAcknowledged bool
 }
 
-// queryQueue holds the attempts to ask one status shard about. It has one query in flight, so the
-// queries that a slow shard receives do not grow with its backlog. journal/status-queries.md has the measurements.
+// queryQueue holds the attempts to ask one status shard about. A slow shard has one query in flight, so
+// its queries do not grow with its backlog. journal/status-queries.md has the measurements.
 type queryQueue struct {
-	shard    int
-	attempts []*attemptState // For the next query.
-	inFlight *query
+	shard      int
+	attempts   []*attemptState // For the next query.
+	inFlight   []*query        // Oldest first.
+	isSendable bool
 	// lastRoundTrip is the time from the first transmission of the last answered query to its reply.
 	lastRoundTrip time.Duration
 }
@@ -43,7 +46,7 @@ type queryTable struct {
 	queries map[uint64]*query
 	// queryQueues has, by shard, the queues that are in use or whose shard was slow.
 	queryQueues map[int]*queryQueue
-	// sendableQueues have attempts and no query in flight.
+	// sendableQueues may have attempts, and room for a query.
 	sendableQueues []*queryQueue
 	lastQueryID    uint64
 	// lateQueryCount counts the queries that have been retransmitted.
@@ -79,23 +82,41 @@ func (a *Agent) queueQuery(attempt *attemptState) {
 		queue = &queryQueue{shard: attempt.statusShard}
 		a.queryQueues[queue.shard] = queue
 	}
-	if queue.inFlight != nil {
-		a.countPath(pathQueryQueued)
-	} else if len(queue.attempts) == 0 {
-		a.sendableQueues = append(a.sendableQueues, queue)
-	}
 	queue.attempts, attempt.queryQueue, attempt.queriedAt = append(queue.attempts, attempt), queue, a.now
+	if a.canSendQuery(queue) {
+		a.markSendable(queue)
+	} else {
+		a.countPath(pathQueryQueued)
+	}
+}
+
+// canSendQuery permits several queries to a fast shard, because one may wait for a commit CAS.
+func (a *Agent) canSendQuery(queue *queryQueue) bool {
+	return len(queue.inFlight) == 0 ||
+		len(queue.inFlight) < maxFastShardQueries && a.isFast(max(queue.lastRoundTrip, a.now-queue.inFlight[0].sentAt))
+}
+
+// isFast reports whether roundTrip leaves the timeout of a query at its minimum.
+func (a *Agent) isFast(roundTrip time.Duration) bool {
+	return roundTripsPerTimeout*roundTrip <= a.config.RetryInterval
+}
+
+func (a *Agent) markSendable(queue *queryQueue) {
+	if !queue.isSendable {
+		queue.isSendable, a.sendableQueues = true, append(a.sendableQueues, queue)
+	}
 }
 
 func (s *attemptState) hasEnded() bool { return s.isEnded }
 
-// sendQueries sends one StatusRequest for each sendable queue.
+// sendQueries sends one StatusRequest for each sendable queue. It forgets the idle queues of fast shards.
 func (a *Agent) sendQueries() {
 	for _, queue := range a.sendableQueues {
-		if queue.attempts = slices.DeleteFunc(queue.attempts, (*attemptState).hasEnded); len(queue.attempts) > 0 {
+		queue.attempts, queue.isSendable = slices.DeleteFunc(queue.attempts, (*attemptState).hasEnded), false
+		if len(queue.attempts) > 0 && a.canSendQuery(queue) {
 			a.sendQuery(queue)
-		} else {
-			a.releaseQueue(queue)
+		} else if len(queue.inFlight) == 0 && a.isFast(queue.lastRoundTrip) {
+			delete(a.queryQueues, queue.shard)
 		}
 	}
 	a.sendableQueues = resetSlice(a.sendableQueues)
@@ -115,7 +136,7 @@ func (a *Agent) sendQuery(queue *queryQueue) {
 	for index, attempt := range q.attempts {
 		request.Queries[index] = &message.StatusQuery{Attempt: attempt.encoded, ShouldAbort: attempt.isAbortRequested}
 	}
-	queue.inFlight, queue.attempts = q, append([]*attemptState(nil), queue.attempts[count:]...)
+	queue.inFlight, queue.attempts = append(queue.inFlight, q), append([]*attemptState(nil), queue.attempts[count:]...)
 	a.queries[a.lastQueryID] = q
 	a.environment.SendRequest(q.message, false)
 	a.scheduleRetransmission(a.lastQueryID, a.getQueryTimeout(q))
@@ -155,18 +176,8 @@ func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
 func (a *Agent) endQuery(q *query) {
 	delete(a.queries, q.message.RequestId)
 	a.lateQueryCount -= min(q.retryCount, 1)
-	if q.queue.inFlight = nil; len(q.queue.attempts) > 0 {
-		a.sendableQueues = append(a.sendableQueues, q.queue)
-	} else {
-		a.releaseQueue(q.queue)
-	}
-}
-
-// releaseQueue forgets an idle queue, unless its round trip affects the next timeout.
-func (a *Agent) releaseQueue(queue *queryQueue) {
-	if roundTripsPerTimeout*queue.lastRoundTrip <= a.config.RetryInterval {
-		delete(a.queryQueues, queue.shard)
-	}
+	q.queue.inFlight = removeElement(q.queue.inFlight, q)
+	a.markSendable(q.queue)
 }
 
 func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
@@ -183,12 +194,12 @@ func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
 
 // getSilence returns how long attempt, which has a late query, has waited without any reply from its status shard.
 func (a *Agent) getSilence(attempt *attemptState) time.Duration {
-	return a.now - max(attempt.queriedAt, attempt.queryQueue.inFlight.sentAt)
+	return a.now - max(attempt.queriedAt, attempt.queryQueue.inFlight[0].sentAt)
 }
 
 // hasLateQuery reports whether s is in or behind a query that has been retransmitted. s may be nil.
 func (s *attemptState) hasLateQuery() bool {
-	return s != nil && s.queryQueue != nil && s.queryQueue.inFlight != nil && s.queryQueue.inFlight.retryCount > 0
+	return s != nil && s.queryQueue != nil && len(s.queryQueue.inFlight) > 0 && s.queryQueue.inFlight[0].retryCount > 0
 }
 
 func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
