@@ -53,7 +53,6 @@ type prepareKey struct {
 	guard              *guard
 	version            *version
 	requiredWrite      uint64
-	roomState          roomState
 }
 
 // newPrepareRequest tracks the attempt at once, so that a retraction before the next Flush ends it (C8).

@@ -12,12 +12,22 @@ const (
 	roomOffered
 )
 
+func (p *prepareKey) getRoomState() roomState { return p.request.agent.roomStates[p] }
+
 func (p *prepareKey) setRoomState(state roomState) {
-	if p.roomState == roomAwaited {
+	if p.getRoomState() == roomAwaited {
 		p.key.roomWaiterCount--
 	}
-	if p.roomState = state; state == roomAwaited {
+	if state == roomAwaited {
 		p.key.roomWaiterCount++
+	}
+	if a := p.request.agent; state == roomUnclaimed {
+		delete(a.roomStates, p)
+	} else {
+		if a.roomStates == nil {
+			a.roomStates = map[*prepareKey]roomState{}
+		}
+		a.roomStates[p] = state
 	}
 }
 
@@ -42,10 +52,10 @@ func (r *prepareRequest) waitForRoom() bool {
 }
 
 func (p *prepareKey) isFirstForRoom() bool {
-	if p.roomState == roomAwaited { // A timer has woken it.
-		return p == p.key.waiters[slices.IndexFunc(p.key.waiters, func(other *prepareKey) bool { return other.roomState == roomAwaited })]
+	if p.getRoomState() == roomAwaited { // A timer has woken it.
+		return p == p.key.waiters[slices.IndexFunc(p.key.waiters, func(other *prepareKey) bool { return other.getRoomState() == roomAwaited })]
 	}
-	return p.roomState == roomOffered || p.key.roomWaiterCount == 0
+	return p.getRoomState() == roomOffered || p.key.roomWaiterCount == 0
 }
 
 func (p *prepareKey) hasRoom() bool {
@@ -59,7 +69,7 @@ func (a *Agent) offerRoom(k *keyState) {
 	versionCount, versionBytes := len(k.undecided)+len(k.committed), k.versionBytes
 	for index := 0; k.roomWaiterCount > 0; index++ {
 		waiter := k.waiters[index]
-		if waiter.roomState != roomAwaited {
+		if waiter.getRoomState() != roomAwaited {
 			continue
 		}
 		waiter.setRoomState(roomOffered)
