@@ -142,3 +142,13 @@ func TestStallingClientCausesNoFailure(t *testing.T) {
 	assert.Equal(t, 1.0, result.affected.getDoneShare())
 	result.others.requireUnaffected(t)
 }
+
+func TestJitterCausesNoFailure(t *testing.T) {
+	result := runFault(t, 0, func(m *model, _ map[*process]time.Duration) *process {
+		for _, p := range slices.Concat(m.nodes, m.clients) {
+			p.meanJitter.Store(int64(25 * time.Millisecond))
+		}
+		return nil
+	})
+	assert.Equal(t, 1.0, result.others.getDoneShare())
+}

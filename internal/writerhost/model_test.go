@@ -58,6 +58,8 @@ type process struct {
 
 	// messageCost is the time to handle one message. The process stalls for stallTime of each second.
 	messageCost, stallTime atomic.Int64
+	// meanJitter is the mean of an exponentially distributed delay of each message that the process sends.
+	meanJitter atomic.Int64
 
 	mutex         sync.Mutex
 	inbox         []func()
@@ -148,7 +150,8 @@ func (p *process) sendMessage(address agent.Address, m *message.Message) {
 		receiver = p.clients[index-len(p.nodes)]
 	}
 	receiver.countMessage(p, m)
-	receiver.postWork(p.getRemainingStall()+modelNetworkDelay, func() {
+	jitter := time.Duration(rand.ExpFloat64() * float64(p.meanJitter.Load()))
+	receiver.postWork(p.getRemainingStall()+modelNetworkDelay+jitter, func() {
 		time.Sleep(time.Duration(receiver.messageCost.Load()))
 		messages := []*message.Message{m}
 		if receiver.table.Observe(topology.NodeID(p.address), messages); receiver.host != nil {
