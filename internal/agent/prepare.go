@@ -260,6 +260,7 @@ func (r *prepareRequest) confirm() {
 				reply.MaxCommitTs = bound
 			}
 		}
+		reply.KeyLoadPercent = max(reply.KeyLoadPercent, a.getKeyLoadPercent(key.key))
 		if a.isBusyList(key.key, r.body.Keys[index].Operations) {
 			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))
 		} else if key.key.writeRate.isHot(a.now) {
@@ -267,6 +268,15 @@ func (r *prepareRequest) confirm() {
 		}
 	}
 	r.finish(wrapPrepareReply(reply))
+}
+
+// getKeyLoadPercent returns PrepareReply.key_load_percent. Latency does not show a full record, since the
+// Prepares that find room are fast.
+func (a *Agent) getKeyLoadPercent(k *keyState) uint32 {
+	if percent := 100 * (len(k.undecided) + len(k.committed) + len(k.waiters)) / a.config.MaxKeyVersions; percent >= 50 {
+		return uint32(percent)
+	}
+	return 0
 }
 
 // waitForReadValidity reports whether the clock has reached the validUntilTs of every written key (R3).

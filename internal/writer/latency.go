@@ -11,6 +11,8 @@ type LatencySample struct {
 	// Latency excludes the transfer time of values. It is 0 if the request waited for a down shard or a
 	// conflicting transaction.
 	Latency time.Duration
+	// KeyLoadPercent is that of a PrepareReply.
+	KeyLoadPercent uint32
 	// IsWrite means that the operation is a Commit. IsRefused means that the shard answered OVERLOADED.
 	IsWrite, IsRefused bool
 }
@@ -64,6 +66,7 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) (sample L
 	if r != nil && r.peer == peer && (failure == nil || isOwnTimeout(reply)) {
 		sample = w.recordLatency(r, timeout, reply)
 	}
+	sample.KeyLoadPercent = reply.GetPrepareReply().GetKeyLoadPercent()
 	if peer.Observer != nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		peer.Observer.ObserveReply(sample, w.now)
 	}

@@ -24,7 +24,7 @@ const (
 	clientCreditRate, minNodeCreditRate = 64.0, 1.0
 )
 
-// creditWindow is the capacity of one node. It is unlimited until the node's latency exceeds its target.
+// creditWindow is the capacity of one node. It is unlimited until the node's latency exceeds its target, or a key is full.
 // Then each request costs a credit and each reply earns about one, so the node gets requests only as fast as
 // it answers them, and slower while it is above its target. A share of less than one request in flight works too.
 type creditWindow struct {
@@ -34,10 +34,11 @@ type creditWindow struct {
 	creditedAt     time.Duration
 	nodeCount      *atomic.Int64
 
-	// load is the mean ratio of latency to target.
-	load      float64
-	sampledAt time.Duration
-	base      baseLatency
+	// latencyLoad is the mean ratio of latency to target. keyLoad is the latest report of a nearly full key,
+	// which lasts for loadSmoothing.
+	latencyLoad, keyLoad float64
+	sampledAt, keyLoadAt time.Duration
+	base                 baseLatency
 }
 
 func (w *creditWindow) isCongested(now time.Duration) bool {
@@ -47,7 +48,7 @@ func (w *creditWindow) isCongested(now time.Duration) bool {
 // tryAcquire implements capacity. The caller returns the credit once it has sent its requests.
 func (w *creditWindow) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
 	if now > w.creditedAt {
-		rate := max(clientCreditRate/float64(w.nodeCount.Load())/max(w.load, 1), minNodeCreditRate)
+		rate := max(clientCreditRate/float64(w.nodeCount.Load())/max(w.getLoad(), 1), minNodeCreditRate)
 		w.credits, w.creditedAt = w.credits+rate*(now-w.creditedAt).Seconds(), now
 	}
 	if w.credits <= 0 && w.isCongested(now) {
@@ -58,15 +59,22 @@ func (w *creditWindow) tryAcquire(now time.Duration) (ticket int64, isAcquired b
 }
 
 func (w *creditWindow) addReply(sample writer.LatencySample, now time.Duration) {
-	if load, isSampled := w.base.computeLoad(sample, nodeTargetDelay, now); isSampled {
+	latencyLoad, isSampled := w.base.computeLoad(sample, nodeTargetDelay, now)
+	if isSampled {
 		gap := max(now-w.sampledAt, time.Microsecond)
-		w.load += (load - w.load) * min(float64(gap)/float64(loadSmoothing), 1)
-		if w.sampledAt = max(now, w.sampledAt); w.load > 1 {
-			if !w.isCongested(now) || w.credits > 0 {
-				w.credits, w.creditedAt = 0, now
-			}
-			w.congestedUntil.Store(int64(now + congestionDuration))
-		}
+		w.latencyLoad += (latencyLoad - w.latencyLoad) * min(float64(gap)/float64(loadSmoothing), 1)
+		w.sampledAt = max(now, w.sampledAt)
 	}
-	w.credits += min(max(1/w.load, minReplyCredit), maxReplyCredit)
+	if keyLoad := min(float64(sample.KeyLoadPercent)/100, maxLoadSample); keyLoad > 0 || now-w.keyLoadAt > loadSmoothing {
+		w.keyLoad, w.keyLoadAt = keyLoad, now
+	}
+	if (isSampled || sample.KeyLoadPercent > 0) && w.getLoad() > 1 {
+		if !w.isCongested(now) || w.credits > 0 {
+			w.credits, w.creditedAt = 0, now
+		}
+		w.congestedUntil.Store(int64(now + congestionDuration))
+	}
+	w.credits += min(max(1/w.getLoad(), minReplyCredit), maxReplyCredit)
 }
+
+func (w *creditWindow) getLoad() float64 { return max(w.latencyLoad, w.keyLoad) }

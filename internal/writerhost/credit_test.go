@@ -48,3 +48,16 @@ func TestSilentNodeGetsItsShareOfTheCreditRateUntilCongestionExpires(t *testing.
 		require.Equal(t, 1000, w.drainCredits(2*time.Second+congestionDuration))
 	}
 }
+
+func TestFullKeyCongestsAFastNodeDespiteOtherReplies(t *testing.T) {
+	w := &creditWindow{nodeCount: &atomic.Int64{}}
+	w.nodeCount.Store(1)
+	w.addReply(writer.LatencySample{Latency: time.Millisecond, KeyLoadPercent: 100}, time.Second)
+	require.False(t, w.isCongested(time.Second))
+	w.addReply(writer.LatencySample{KeyLoadPercent: 200}, time.Second)
+	w.addReply(writer.LatencySample{Latency: time.Millisecond}, time.Second+loadSmoothing)
+	require.True(t, w.isCongested(time.Second))
+	require.Equal(t, 2.0, w.getLoad())
+	w.addReply(writer.LatencySample{Latency: time.Millisecond}, time.Second+2*loadSmoothing)
+	require.Less(t, w.getLoad(), 1.0)
+}
