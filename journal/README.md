@@ -16,6 +16,9 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [hot-key-refresh.md](hot-key-refresh.md) | Shared refreshes of undecided versions, and rule O6 |
 | [protocol-review.md](protocol-review.md) | The safety arguments of O6, shared refreshes, shared memory and snapshots; why random seeds missed a flaw |
 | [status-query-or-resolve.md](status-query-or-resolve.md) | Asking a status key against waiting for Resolve |
+| [status-queries.md](status-queries.md) | Bounding the status queries to a slow shard |
+| [contended-conditions.md](contended-conditions.md) | Conditions and writes of one field in alternating batches |
+| [hot-cards.md](hot-cards.md) | The messages and second read rounds of hot cards; a latency model of 2,000 shards |
 | [cpu-per-transaction.md](cpu-per-transaction.md) | Allocation, profile-guided optimization, pauses and loops once the profile is flat |
 | [orphans.md](orphans.md) | The cost of abandoned commits |
 | [cut-off-shard.md](cut-off-shard.md) | Keys blocked by an unreachable status shard, and rule G9 |

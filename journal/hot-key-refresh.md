@@ -29,4 +29,4 @@ fails without that. [protocol-review.md](protocol-review.md) has the full argume
 ## Not built
 
 A Prepare could refresh while its CAS is in flight. That shortens a commit on a hot key by one step, but a Prepare that then fails
-for an unreachable status shard has already stored a version, and more versions are undecided at a time.
+for an unreachable status shard has already stored a version, and more versions are undecided at a time. A variant was built later: see [hot-cards.md](hot-cards.md).

@@ -52,8 +52,21 @@ Now only a transaction that had a conflict on a key reserves it, and only the na
 take turns in ID order, which is the same on every shard. A turn holds back new overlapping writes, and its reader waits for
 the earlier ones to be decided. A write waits for one turn only, and runs before the next reader.
 
-A first run never queues, so each closure on a contended key wastes one attempt. That attempt waits at the key and fails
-without writing there, so it does not take time from the serial path.
+A first run never queued, so each closure on a contended key wasted one attempt. That attempt waited at the key and failed
+without writing there.
 
 Holding writes inside the C3 queue was rejected: the turn holder's own condition waits for the writes queued before it, so
 the two would deadlock. They wait just before that queue instead.
+
+## The wasted first attempt
+
+That attempt was not free. It stored a status record and a version on each other key, and then removed the versions: in `hot-update`, five replicated writes beside the four that
+commit, none of them batched. A read reply now says if the turn on its key follows a turn that wrote. A read-write transaction then reads again with a reservation, before its closure sees the state.
+
+A turn without a write ends the mark. So fault 2 does not return: closures that only read the key leave the queue (`TestClosuresThatOnlyReadKeyLeaveItsQueue`).
+Reservations affect only progress, and conditions still validate every read.
+
+Reading that code showed that a generated ID could move to its home shard after it had reserved a key. Its write then waited for its own turn to time out. The ID now stays.
+
+[hot-cards.md](hot-cards.md#on-real-processes) has the runs: a third less CPU per commit, and 10% more commits. In a profile of a node afterwards, agents are 6%.
+The rest is the cost of four unbatched replicated writes: system calls, syncs and wake-ups.

@@ -103,7 +103,7 @@ is weaker evidence than their fault tests.
 | Their partition begins on the controller's node | As strict: the same links are blocked in both directions. |
 | The test of a dead target no longer waits for `IsDead` | As strict: `wait-balanced` cannot succeed before that. |
 | Only the last simulated snapshot reader retries after the faults | Accepted. A shard has at most four pins, so progress of all readers is not promised. Every page is still checked. |
-| The backup test across kills waits for votes, and skips a lost snapshot | Waiting is right. **Skipping is looser:** S6 permits the loss, but the test passes if a single backup outlasts a kill. `TestShardRangesShareOneSnapshotAcrossTakeovers` permits no loss. The test also needs one such backup within 12 s of load, which is a speed assumption. |
+| The backup test across kills waits for votes, and skips a lost snapshot | Waiting is right. **Skipping is looser:** S6 permits the loss, but the test passes if a single backup outlasts a kill. `TestShardRangesShareOneSnapshotAcrossTakeovers` permits no loss. The test also needs one such backup within 12 s of load, which is a speed assumption. *Since replaced:* every backup must now outlast its kill, on each node at least once. One loss is repeated only if the 4 s of S6 had passed. |
 | The pacer's test expects 0.6 ms instead of 1 ms for fast rounds | As strict: the pause changed on purpose, the tolerance of 1% covers a moving average, and two cases are new. |
 | The audit's test sets `BulkPercent`; the gossip test adds 2,000 shards; the simulator requires pins to vanish | The same mix; stricter; stricter. |
 

@@ -37,7 +37,8 @@ stream. The coordinator columns also use random IDs, which add a shard to most c
 1. **`hot-update`** costs 9 to 20 ms of CPU per commit. Commits on one key are serial, so nothing batches. Contention is the smaller part: in one run each, the storage
    nodes took 5.9 ms for a lone writer of `hot-put`, 7.0 ms for a lone `hot-update` and 8.8 ms with 16 writers. System calls are half of the profile, and
    context switches a fifth. Through a coordinator the nodes took 13 ms with random IDs and 8.6 ms with `--ids home`. Client coalescing is not the cause:
-   281, 246 and 281/s with it, 261, 252 and 276 without. Not fixed: the cost is that of any unbatched replicated write.
+   281, 246 and 281/s with it, 261, 252 and 276 without. The wasted first attempt was [removed later](hot-keys.md#the-wasted-first-attempt), which saved a third.
+   The rest is the cost of any unbatched replicated write.
 2. **`boards` with 1,000 keys** is about ten times slower than `peer-uniform`. Its read-modify-writes used to starve, with 2.3% of failures, and no longer fail.
 3. **One key through a coordinator** reaches about half of the library with `Execute` and a quarter to a third with unary calls, because the transaction itself costs
    only about 150 µs. See [coordinator-throughput.md](coordinator-throughput.md).
