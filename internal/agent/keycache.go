@@ -105,7 +105,6 @@ type keyCache struct {
 	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[*keyState]
 	scratchData                               record.Data
 	spareLoad                                 *keyLoad
-	roomStates                                map[*prepareKey]roomState
 	// evictedValidUntilTs is the largest validUntilTs of the evicted keys.
 	evictedValidUntilTs hlc.Timestamp
 }

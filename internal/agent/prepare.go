@@ -53,6 +53,7 @@ type prepareKey struct {
 	guard              *guard
 	version            *version
 	requiredWrite      uint64
+	roomState          roomState
 }
 
 // newPrepareRequest tracks the attempt at once, so that a retraction before the next Flush ends it (C8).

@@ -12,22 +12,12 @@ const (
 	roomOffered
 )
 
-func (p *prepareKey) getRoomState() roomState { return p.request.agent.roomStates[p] }
-
 func (p *prepareKey) setRoomState(state roomState) {
-	if p.getRoomState() == roomAwaited {
+	if p.roomState == roomAwaited {
 		p.key.roomWaiterCount--
 	}
-	if state == roomAwaited {
+	if p.roomState = state; state == roomAwaited {
 		p.key.roomWaiterCount++
-	}
-	if a := p.request.agent; state == roomUnclaimed {
-		delete(a.roomStates, p)
-	} else {
-		if a.roomStates == nil {
-			a.roomStates = map[*prepareKey]roomState{}
-		}
-		a.roomStates[p] = state
 	}
 }
 
@@ -52,10 +42,10 @@ func (r *prepareRequest) waitForRoom() bool {
 }
 
 func (p *prepareKey) isFirstForRoom() bool {
-	if p.getRoomState() == roomAwaited { // A timer has woken it.
-		return p == p.key.waiters[slices.IndexFunc(p.key.waiters, func(other *prepareKey) bool { return other.getRoomState() == roomAwaited })]
+	if p.roomState == roomAwaited { // A timer has woken it.
+		return p == p.key.waiters[slices.IndexFunc(p.key.waiters, func(other *prepareKey) bool { return other.roomState == roomAwaited })]
 	}
-	return p.getRoomState() == roomOffered || p.key.roomWaiterCount == 0
+	return p.roomState == roomOffered || p.key.roomWaiterCount == 0
 }
 
 func (p *prepareKey) hasRoom() bool {
@@ -69,7 +59,7 @@ func (a *Agent) offerRoom(k *keyState) {
 	versionCount, versionBytes := len(k.undecided)+len(k.committed), k.versionBytes
 	for index := 0; k.roomWaiterCount > 0; index++ {
 		waiter := k.waiters[index]
-		if waiter.getRoomState() != roomAwaited {
+		if waiter.roomState != roomAwaited {
 			continue
 		}
 		waiter.setRoomState(roomOffered)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/agent"
 	"jubilee.example/jubilee/internal/message"
@@ -18,7 +19,7 @@ import (
 // TestContendedFieldDoesNotSaturate offers the traffic of one contractor's field in boards.
 func TestContendedFieldDoesNotSaturate(t *testing.T) {
 	t.Parallel()
-	for _, boardsRate := range []float64{70_000, 300_000} {
+	for _, boardsRate := range []float64{70_000, 150_000, 300_000} {
 		const writeShare, conditionShare = 0.007 / 3 / 4, 0.001 / 4
 		m := newLatencyModel(30, 8)
 		load := m.offerLoad(boardsRate*(writeShare+conditionShare), 10*time.Second, func() *workload.Transaction {
@@ -35,8 +36,8 @@ func TestContendedFieldDoesNotSaturate(t *testing.T) {
 		t.Logf("boards at %.0f/s: %d commits, p50 %v, p99 %v, %d failures, %d requests timed out, %d blockers aborted",
 			boardsRate, len(load.commitLatencies), getPercentile(load.commitLatencies, 50), p99, load.failureCount,
 			m.countAgentPath("progress: request timed out"), m.countAgentPath("G1 blocker timed out"))
-		assert.Zero(t, load.failureCount, "boards at %.0f/s", boardsRate)
-		assert.Less(t, p99, 250*time.Millisecond, "boards at %.0f/s", boardsRate)
+		require.Zero(t, load.failureCount, "boards at %.0f/s", boardsRate)
+		require.Less(t, p99, 250*time.Millisecond, "boards at %.0f/s", boardsRate)
 	}
 }
 
