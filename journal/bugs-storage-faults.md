@@ -112,3 +112,11 @@ So such records can cost an election on a contended machine, and the shard conti
 received nothing. A snapshot starts again with each leader, and we suspect that handling the 32 MiB chunk caused the elections. That chunk was resent after 4 ticks, like
 a small one; the first delay now grows by one tick per MiB. Five of five runs then passed, but they still take 73 to 84 s under the detector (6 s without), and the
 old code also passed most runs. So the cause was not established. [large-records.md](large-records.md) has it, and the fix.
+
+## A membership test counted a false condition as a failure
+
+`TestClientsFollowTheReplacementOfEveryNode` failed once with one "transaction ID is permanently aborted", although no call had an unknown outcome. By elimination, the
+benchmark had caused it: it submits one commit in 500 twice, a false condition aborts the ID, and the slower submission hears only "aborted". The benchmark now
+counts that transaction as a false condition if the other submission reports one. Every other abort is still a failure.
+
+**Regression test.** `TestAbortCountsAsAFailureUnlessTheResubmissionFoundAFalseCondition` in `internal/bench`.

@@ -213,11 +213,18 @@ func (l *load) executeJob(current *caller, scheduled job) reply {
 	if err != nil {
 		return newRefusal(failureUnavailable, err)
 	}
-	other := current.handOff()
+	other, otherReplies := current.handOff(), make(chan reply, 1)
 	// A resubmission is checked, but counts neither as a success nor as a failure.
 	l.group.Go(func() {
 		time.Sleep(scheduled.resubmissionDelay)
-		other.commit(l.deadlines.getContext(time.Now().Add(r.options.Timeout)), id, transaction)
+		otherReplies <- other.commit(l.deadlines.getContext(time.Now().Add(r.options.Timeout)), id, transaction)
 	})
-	return current.commit(ctx, id, transaction)
+	result := current.commit(ctx, id, transaction)
+	if result.failureClass == failureAborted {
+		// A false condition aborts the ID, and only the submission that is first learns the reason.
+		if otherResult := <-otherReplies; otherResult.outcome == history.OutcomeFailedCondition {
+			return otherResult
+		}
+	}
+	return result
 }

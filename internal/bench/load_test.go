@@ -24,6 +24,8 @@ type fakeDriver struct {
 	getLatency func() time.Duration
 	// distortItems, if set, changes the result of a read.
 	distortItems func([]jubilee.Item) []jubilee.Item
+	// distortCommit, if set, changes the reply to the ordinal-th submission of an ID.
+	distortCommit func(ordinal int) reply
 
 	mutex                           sync.Mutex
 	callCount, peakCount, openCount int
@@ -66,7 +68,9 @@ func (d *fakeDriver) commit(ctx context.Context, id uuid.UUID, transaction *work
 	result := d.read(ctx, transaction.Reads)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.submissionCounts[id]++
+	if d.submissionCounts[id]++; d.distortCommit != nil && id != uuid.Nil {
+		return d.distortCommit(d.submissionCounts[id])
+	}
 	return result
 }
 
@@ -103,6 +107,17 @@ func TestLoadOffersTheRateWithResubmissionsAndHandOffs(t *testing.T) {
 	require.NotEmpty(t, fake.submissionCounts)
 	for _, count := range fake.submissionCounts {
 		assert.Equal(t, 2, count)
+	}
+}
+
+func TestAbortCountsAsAFailureUnlessTheResubmissionFoundAFalseCondition(t *testing.T) {
+	aborted := reply{outcome: history.OutcomeAborted, failureClass: failureAborted, err: jubilee.ErrAborted}
+	for _, other := range []reply{{outcome: history.OutcomeFailedCondition}, aborted} {
+		_, summary := offerFakeLoad(t, "boards", Options{}, &fakeDriver{
+			getLatency:    newConstantLatency(time.Millisecond),
+			distortCommit: func(ordinal int) reply { return []reply{aborted, other}[ordinal-1] },
+		})
+		assert.Equal(t, other.outcome == history.OutcomeAborted, summary.Failures[failureAborted] > 0)
 	}
 }
 
