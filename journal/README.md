@@ -32,6 +32,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [client-failure-detection.md](client-failure-detection.md) | When the writer retransmits, retracts and waits |
 | [client-coalescing.md](client-coalescing.md) | The client's CPU cost, and shared socket writes |
 | [overload.md](overload.md) | Admission by latency, and load shedding in the client |
+| [node-admission.md](node-admission.md) | One slow node: credits per node, and timeouts per connection |
 | [coordinator-admission.md](coordinator-admission.md) | Strict decoding, and the limits on calls and bytes |
 | [coordinator-throughput.md](coordinator-throughput.md) | The cost of gRPC and JSON, and the `Execute` stream |
 | [typescript-client.md](typescript-client.md) | Unary calls against the stream, and tokens, in the TypeScript client |

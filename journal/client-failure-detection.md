@@ -20,7 +20,7 @@ overloaded cluster collapses if every slow request is repeated or retracted.
 The probe asks about an ID from 1970, so its reply also carries the cluster time, which corrects the
 time in generated IDs.
 
-Later changes to these timings are in `failover-under-load.md`.
+Later changes to these timings are in `failover-under-load.md` and `node-admission.md`.
 
 ## Slow agents
 

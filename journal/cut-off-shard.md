@@ -53,6 +53,8 @@ With `--ids home`, at 3,000/s on three nodes and six shared cores: 100% success,
   started, and dropped the read's error. 19 of 352 errors in one run.
 - A call that had waited for the whole cut and timed out just after it named whichever healthy shard it was then waiting for:
   15 of 5,260. It now names the shard that was down.
+- The same, if the shard then reported a brief wait for another one: that wait was counted from the first copy of the request, and won the tie.
+  1 of 2,421. It now counts from the end of the outage.
 
 ## What stays blocked
 

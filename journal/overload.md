@@ -1,5 +1,7 @@
 # Overload: wait and refuse in the client
 
+[node-admission.md](node-admission.md) later added a limit per node, and made the signal the fastest request of a call.
+
 ## Problem
 
 `bench --scenario overload` doubles the rate for the middle third of a run. With `boards` at 5,000/s on three nodes and six busy

@@ -85,8 +85,9 @@ func (a *admission) waitForCapacity(ctx context.Context, arrivedAt, now, deadlin
 		a.timer.Reset(controlInterval)
 	}
 	maxWait, timeoutError := call.timeout/4*3-(now-arrivedAt), errQueueTimeout
-	if now < a.sheddingUntil && maxWait > maxSheddingWait {
-		maxWait, timeoutError = maxSheddingWait, errShed
+	// A call that has already waited longer elsewhere could no longer be refused quickly.
+	if remaining := arrivedAt + maxSheddingWait - now; now < a.sheddingUntil && remaining > 0 && remaining < maxWait {
+		maxWait, timeoutError = remaining, errShed
 	}
 	a.mutex.Unlock()
 

@@ -9,9 +9,13 @@ import (
 
 // journal/node-admission.md has the measurements behind these values.
 const (
-	// nodeTargetDelay is the queueing that a request may meet at one node, besides twice its least recent
-	// latency. It is below the timeouts after which agents abort.
-	nodeTargetDelay = 150 * time.Millisecond
+	// The target delay is the queueing that a request may meet at one node, besides twice its least recent
+	// latency. A mean of few replies is noisy, so it grows from its minimum by targetGapCount mean gaps between
+	// replies. Its maximum is below the timeouts after which agents abort.
+	minNodeTargetDelay, maxNodeTargetDelay = 50 * time.Millisecond, 150 * time.Millisecond
+	targetGapCount                         = 200
+	// gapSmoothing is the number of replies over which that gap is averaged. One gap counts up to maxReplyGap.
+	gapSmoothing, maxReplyGap = 256, 10 * time.Millisecond
 	// loadSmoothing is the time over which the load is averaged. With sparse traffic it is that of the latest reply.
 	loadSmoothing = 100 * time.Millisecond
 	// congestionDuration is how long credits are required after the load has exceeded 1.
@@ -38,7 +42,12 @@ type creditWindow struct {
 	// which lasts for loadSmoothing.
 	latencyLoad, keyLoad float64
 	sampledAt, keyLoadAt time.Duration
+	replyGap, repliedAt  time.Duration
 	base                 baseLatency
+}
+
+func newCreditWindow(nodeCount *atomic.Int64) *creditWindow {
+	return &creditWindow{nodeCount: nodeCount, replyGap: maxReplyGap}
 }
 
 func (w *creditWindow) isCongested(now time.Duration) bool {
@@ -59,7 +68,9 @@ func (w *creditWindow) tryAcquire(now time.Duration) (ticket int64, isAcquired b
 }
 
 func (w *creditWindow) addReply(sample writer.LatencySample, now time.Duration) {
-	latencyLoad, isSampled := w.base.computeLoad(sample, nodeTargetDelay, now)
+	w.replyGap += (min(max(now-w.repliedAt, 0), maxReplyGap) - w.replyGap) / gapSmoothing
+	w.repliedAt = max(now, w.repliedAt)
+	latencyLoad, isSampled := w.base.computeLoad(sample, min(minNodeTargetDelay+targetGapCount*w.replyGap, maxNodeTargetDelay), now)
 	if isSampled {
 		gap := max(now-w.sampledAt, time.Microsecond)
 		w.latencyLoad += (latencyLoad - w.latencyLoad) * min(float64(gap)/float64(loadSmoothing), 1)

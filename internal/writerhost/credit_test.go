@@ -12,10 +12,10 @@ import (
 
 // newCongestedWindow returns a window whose last reply, at 2 s, took twice the target.
 func newCongestedWindow(nodeCount int64) *creditWindow {
-	w := &creditWindow{nodeCount: &atomic.Int64{}}
+	w := newCreditWindow(&atomic.Int64{})
 	w.nodeCount.Store(nodeCount)
 	w.addReply(writer.LatencySample{Latency: time.Millisecond}, time.Second)
-	w.addReply(writer.LatencySample{Latency: 2 * (nodeTargetDelay + 2*time.Millisecond)}, 2*time.Second)
+	w.addReply(writer.LatencySample{Latency: 2 * (maxNodeTargetDelay + 2*time.Millisecond)}, 2*time.Second)
 	return w
 }
 
@@ -50,7 +50,7 @@ func TestSilentNodeGetsItsShareOfTheCreditRateUntilCongestionExpires(t *testing.
 }
 
 func TestFullKeyCongestsAFastNodeDespiteOtherReplies(t *testing.T) {
-	w := &creditWindow{nodeCount: &atomic.Int64{}}
+	w := newCreditWindow(&atomic.Int64{})
 	w.nodeCount.Store(1)
 	w.addReply(writer.LatencySample{Latency: time.Millisecond, KeyLoadPercent: 100}, time.Second)
 	require.False(t, w.isCongested(time.Second))
@@ -60,4 +60,18 @@ func TestFullKeyCongestsAFastNodeDespiteOtherReplies(t *testing.T) {
 	require.Equal(t, 2.0, w.getLoad())
 	w.addReply(writer.LatencySample{Latency: time.Millisecond}, time.Second+2*loadSmoothing)
 	require.Less(t, w.getLoad(), 1.0)
+}
+
+func TestDenseTrafficHasALowerTarget(t *testing.T) {
+	for gap, isCongested := range map[time.Duration]bool{50 * time.Microsecond: true, time.Millisecond: false} {
+		w, now := newCreditWindow(&atomic.Int64{}), time.Duration(0)
+		w.nodeCount.Store(6)
+		for _, latency := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+			for range 10_000 {
+				now += gap
+				w.addReply(writer.LatencySample{Latency: latency}, now)
+			}
+		}
+		require.Equal(t, isCongested, w.isCongested(now))
+	}
 }

@@ -19,7 +19,7 @@ type node struct {
 	id        topology.NodeID
 	peer      writer.Peer
 	admission *admission
-	window    creditWindow // The capacity of admission.
+	window    *creditWindow // The capacity of admission.
 }
 
 // ObserveRequest implements writer.PeerObserver.
@@ -73,8 +73,8 @@ func (h *Host) findNode(shard int) (found *node, normalSilence time.Duration) {
 }
 
 func (h *Host) newNode(id topology.NodeID) *node {
-	created := &node{id: id, window: creditWindow{nodeCount: &h.nodes.count}}
-	created.peer.Observer, created.admission = created, newAdmission(&created.window, h.options.MaxInFlight, nodeSheddingDuration, h.getElapsed)
+	created := &node{id: id, window: newCreditWindow(&h.nodes.count)}
+	created.peer.Observer, created.admission = created, newAdmission(created.window, h.options.MaxInFlight, nodeSheddingDuration, h.getElapsed)
 	return created
 }
 
