@@ -72,6 +72,7 @@ Each row removes one part from 868316b. Cells are calls done, of those that touc
 - **Nor does dense traffic need a reserve** after a stall. With 25 ms of replies in reserve, a client that stalled for 120 ms had a p99 of 151 ms, against 136 ms.
 - **Credits that accrue with time are harmless.** They keep a light load going when the latency has another cause, such as a slow disk. At 2.7 per second for each of 12 clients, a third of a model node's capacity,
   a saturated cluster did 72 calls of 4,800. The rate is now divided by the load.
+  The opposite error followed: on six nodes whose cores other programs took, 10 per second refused about three times as many calls as the old code. Small clusters now get 3 to 6 times as much.
 
 ## A full key does not show in the latency
 

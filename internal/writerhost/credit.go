@@ -23,9 +23,10 @@ const (
 	// A reply earns the inverse of the load, within these bounds.
 	minReplyCredit, maxReplyCredit = 0.25, 1.5
 	// Credits also accrue with time. That replaces lost replies, makes the shares of several clients converge,
-	// and keeps a light load going while the latency has another cause. The nodes that a client uses share
-	// clientCreditRate per second, since a cluster with more nodes has more clients. The load divides it too.
-	clientCreditRate, minNodeCreditRate = 64.0, 1.0
+	// and keeps a light load going while the latency has another cause. A cluster with more nodes has more
+	// clients, each with less traffic per node. So the rate per second is divided by the square of the number
+	// of nodes that the client uses, and by the load.
+	maxCreditRate, minCreditRate = 1152.0, 1.0
 )
 
 // creditWindow is the capacity of one node. It is unlimited until the node's latency exceeds its target, or a key is full.
@@ -57,7 +58,8 @@ func (w *creditWindow) isCongested(now time.Duration) bool {
 // tryAcquire implements capacity. The caller returns the credit once it has sent its requests.
 func (w *creditWindow) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
 	if now > w.creditedAt {
-		rate := max(clientCreditRate/float64(w.nodeCount.Load())/max(w.getLoad(), 1), minNodeCreditRate)
+		nodeCount := float64(w.nodeCount.Load())
+		rate := max(maxCreditRate/(nodeCount*nodeCount)/max(w.getLoad(), 1), minCreditRate)
 		w.credits, w.creditedAt = w.credits+rate*(now-w.creditedAt).Seconds(), now
 	}
 	if w.credits <= 0 && w.isCongested(now) {

@@ -41,7 +41,7 @@ func TestRepliesEarnTheInverseOfTheLoad(t *testing.T) {
 }
 
 func TestSilentNodeGetsItsShareOfTheCreditRateUntilCongestionExpires(t *testing.T) {
-	for nodeCount, expected := range map[int64]int{1: 32, 8: 4, 400: 1} {
+	for nodeCount, expected := range map[int64]int{3: 64, 6: 16, 400: 1} {
 		w := newCongestedWindow(nodeCount)
 		w.drainCredits(2 * time.Second)
 		require.Equal(t, expected, w.drainCredits(3*time.Second))
