@@ -13,6 +13,8 @@ import (
 
 const (
 	pollInterval = 50 * time.Millisecond
+	// warningInterval precedes and separates the reports of what a start waits for.
+	warningInterval = 10 * time.Second
 	// checkTimeout bounds one request of a readiness check. A paused node costs this much per check.
 	checkTimeout = 2 * time.Second
 	// catchUpTimeout bounds the wait for the last replicas after a start. Rebuilding a large replica
@@ -24,6 +26,7 @@ const (
 // cluster time, and every running coordinator is ready. It fails if a node has exited unexpectedly.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	var exitErr error
+	warningTime := time.Now().Add(warningInterval)
 	err := wait.ForSuccess(ctx, pollInterval, func() error {
 		for _, node := range c.GetNodes() {
 			if exitErr = node.GetExitError(); exitErr != nil {
@@ -31,6 +34,10 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			}
 		}
 		if err := c.checkStorageNodes(ctx); err != nil {
+			if time.Now().After(warningTime) {
+				warningTime = time.Now().Add(warningInterval)
+				c.options.Logger.Warn("the cluster is not ready yet", "error", err)
+			}
 			return err
 		}
 		return c.checkCoordinators(ctx)
