@@ -16,7 +16,6 @@ get_flags() {
   case $kind in
     boards) echo "--workload boards --coordinators 0 --warmup 3s --duration 30s --rate $first" ;;
     saturation) echo "--workload boards --coordinators 0 --warmup 3s --duration 10s $saturation" ;;
-    uncached) echo "$(get_flags saturation) --keys 3000000 --storage-flag=--cache-mib=96" ;;
     via) echo "--workload boards --keys 200000 --warmup 2s --duration 5s $saturation --via $first" ;;
     hot-list | hot-put) echo "$hot $kind --rate $first --ids $second" ;;
     members) echo "$hot hot-list --members $first --rate 90000 --max-outstanding 600" ;;
@@ -56,7 +55,6 @@ trap 'rm "$log_path"' EXIT
 exit_code=0
 for case in "$@"; do
   flags=$(get_flags "$case") || exit 2
-  if [ "$case" = uncached ]; then export GOMEMLIMIT=1200MiB; else unset GOMEMLIMIT; fi
   sync # No case inherits the dirty pages of its predecessor.
   read -r start_steal start_total < <(read_cpu_ticks)
   # shellcheck disable=SC2086

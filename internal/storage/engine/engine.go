@@ -98,6 +98,9 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	// An ingestion that is queued behind the memtables would need the write-ahead log to be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// The shards reach the threshold at about the same time. A second compaction starts only once the first falls behind.
+	options.Experimental.L0CompactionConcurrency = 14
+	options.Experimental.CompactionDebtConcurrency = uint64(options.LBaseMaxBytes)
 	// The kernel's own readahead can take 16 MiB for each input of a compaction. A small page cache evicts
 	// those pages before they are used.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
