@@ -45,7 +45,7 @@ type Config struct {
 	ScanPageSize     int
 
 	// MaxPendingRequests and MaxPendingBytes bound the Read, Prepare and Begin requests in progress.
-	// Further ones fail as OVERLOADED.
+	// Further ones fail as OVERLOADED. MaxPendingBytes applies to each size class of a Backlog.
 	MaxPendingRequests, MaxPendingBytes int
 	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
 	MaxKeyVersions int

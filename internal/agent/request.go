@@ -43,7 +43,7 @@ const foregroundWindow = time.Second
 type requestTable struct {
 	requests      map[requestKey]*request
 	requestsByAge linkedList[request]
-	pendingBytes  int
+	pendingBytes  Backlog
 	lastRequestAt time.Duration
 	// foregroundEndsAt is foregroundWindow after the last foreground Read or Prepare.
 	foregroundEndsAt time.Duration
@@ -70,7 +70,7 @@ func (a *Agent) acceptRequest(from Address, m *message.Message) {
 		return
 	}
 	sizeBytes := m.SizeVT()
-	if failure := a.checkCapacity(m); failure != nil {
+	if failure := a.checkCapacity(m, sizeBytes); failure != nil {
 		a.countPath(pathOverloaded)
 		a.sendFailure(key, failure)
 		return
@@ -83,24 +83,25 @@ func (a *Agent) acceptRequest(from Address, m *message.Message) {
 	}
 	a.requestsByAge.pushBack(&r.node, r)
 	a.requests[key] = r
-	a.pendingBytes += sizeBytes
+	a.pendingBytes.AddItem(sizeBytes)
 	a.lastRequestAt = a.now
 	a.wakeTask(&r.task)
 }
 
 // checkCapacity refuses new work at the configured bounds. Commit and Status requests complete
 // work that was admitted, so they have twice the room.
-func (a *Agent) checkCapacity(m *message.Message) *message.Failure {
+func (a *Agent) checkCapacity(m *message.Message, sizeBytes int) *message.Failure {
 	maxRequests, maxBytes := a.config.MaxPendingRequests, a.config.MaxPendingBytes
 	if m.GetCommit() != nil || m.GetStatus() != nil {
 		maxRequests, maxBytes = 2*maxRequests, 2*maxBytes
 	}
-	if len(a.requests) < maxRequests && a.pendingBytes < maxBytes {
+	pendingBytes := a.pendingBytes.GetClassBytes(sizeBytes)
+	if len(a.requests) < maxRequests && pendingBytes < maxBytes {
 		return nil
 	}
 	return &message.Failure{
 		Reason: message.Failure_OVERLOADED,
-		Detail: fmt.Sprintf("shard %d has %d requests of %d bytes in progress", a.config.Shard, len(a.requests), a.pendingBytes),
+		Detail: fmt.Sprintf("shard %d has %d requests of %d bytes in progress", a.config.Shard, len(a.requests), pendingBytes),
 	}
 }
 
@@ -147,7 +148,7 @@ func (r *request) finish(reply *message.Message) {
 	r.isEnded = true
 	delete(a.requests, r.requestKey)
 	a.requestsByAge.remove(&r.node)
-	a.pendingBytes -= r.sizeBytes
+	a.pendingBytes.RemoveItem(r.sizeBytes)
 	r.handler.release()
 }
 

@@ -42,7 +42,7 @@ type loop struct {
 
 	inboxMutex sync.Mutex
 	inbox      []event
-	inboxBytes int
+	inboxBytes agent.Backlog
 
 	// Only the loop's goroutine uses the remaining fields.
 	outbox         Outbox
@@ -86,11 +86,11 @@ func (l *loop) postMessage(target *slot, from agent.Address, m *message.Message,
 	config := &l.host.config
 	l.inboxMutex.Lock()
 	defer l.inboxMutex.Unlock()
-	if len(l.inbox) >= limitFactor*config.MaxInboxMessages || l.inboxBytes >= limitFactor*config.MaxInboxBytes {
+	if len(l.inbox) >= limitFactor*config.MaxInboxMessages || l.inboxBytes.GetClassBytes(size) >= limitFactor*config.MaxInboxBytes {
 		return false
 	}
 	l.inbox = append(l.inbox, event{target: target, from: from, message: m})
-	l.inboxBytes += size
+	l.inboxBytes.AddItem(size)
 	*pendingWakeups |= 1 << l.index
 	return true
 }
@@ -121,7 +121,7 @@ func (l *loop) run(ctx context.Context) {
 
 func (l *loop) runIteration() {
 	l.inboxMutex.Lock()
-	l.events, l.inbox, l.inboxBytes = l.inbox, l.events[:0], 0
+	l.events, l.inbox, l.inboxBytes = l.inbox, l.events[:0], agent.Backlog{}
 	l.inboxMutex.Unlock()
 	l.elapsed = time.Since(l.host.startTime)
 	messageCount := 0

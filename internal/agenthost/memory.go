@@ -3,6 +3,8 @@ package agenthost
 import (
 	"runtime/debug"
 
+	"jubilee.example/jubilee/internal/agent"
+	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -19,9 +21,25 @@ func getBacklogLimitBytes(holderCount int) int {
 	return max(int(debug.SetMemoryLimit(-1)/backlogDivisor)/holderCount, minBacklogBytes)
 }
 
-func sumValueBytes(batch kv.Batch) (totalBytes int) {
+// hasWriteBacklog reports whether prepare must be refused. Large unfinished writes refuse only a large one.
+func (s *slot) hasWriteBacklog(prepare *message.Message) bool {
+	isSmallFull := s.writingBytes.GetClassBytes(0) > s.maxWritingBytes
+	isLargeFull := s.writingBytes.GetClassBytes(agent.MaxSmallItemBytes+1) > s.maxWritingBytes
+	return isSmallFull || isLargeFull && prepare.SizeVT() > agent.MaxSmallItemBytes
+}
+
+// trackWrites counts the values of batch in writingBytes until the returned replacement of done runs.
+func (s *slot) trackWrites(batch kv.Batch, done func([]kv.Result, error)) func([]kv.Result, error) {
+	var added agent.Backlog
 	for index := range batch.Operations {
-		totalBytes += len(batch.Operations[index].Value)
+		added.AddItem(len(batch.Operations[index].Value))
 	}
-	return totalBytes
+	if added == (agent.Backlog{}) {
+		return done
+	}
+	s.writingBytes.AddScaled(added, 1)
+	return func(results []kv.Result, err error) {
+		s.writingBytes.AddScaled(added, -1)
+		done(results, err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/agent"
 	"jubilee.example/jubilee/internal/message"
 	"jubilee.example/jubilee/internal/transport/transporttest"
 	"jubilee.example/jubilee/kv"
@@ -39,4 +40,10 @@ func TestBacklogOfWritesRefusesOnlyPrepares(t *testing.T) {
 	require.Zero(t, getReason(newRead(0, 1, "k")))
 	transporttest.Receive(t, f.completions)(nil, kv.ErrUnavailable)
 	require.Zero(t, getReason(prepare))
+
+	write.Operations = []kv.Operation{{Kind: kv.CompareAndSwap, Key: "k", Value: make([]byte, agent.MaxSmallItemBytes+1)}}
+	a.runOnLoop(t, submitWrite)
+	require.Zero(t, getReason(prepare), "a large write does not refuse a small Prepare")
+	large := &message.PrepareRequest{Keys: []*message.KeyPrepare{{Key: string(write.Operations[0].Value)}}}
+	require.Equal(t, message.Failure_OVERLOADED, getReason(&message.Message{Body: &message.Message_Prepare{Prepare: large}}))
 }

@@ -32,7 +32,8 @@ type slot struct {
 	deadline  time.Duration
 	isTouched bool
 	// writingBytes is the size of the values in the store requests of agent. Above maxWritingBytes, a Prepare is refused.
-	writingBytes, maxWritingBytes int
+	writingBytes    agent.Backlog
+	maxWritingBytes int
 
 	createdAt        time.Duration
 	replacementDelay time.Duration
@@ -48,7 +49,7 @@ func (s *slot) createAgent() {
 	s.createdAt, s.publishedVersion = s.loop.elapsed, SettledVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
-	s.writingBytes, s.maxWritingBytes = 0, getBacklogLimitBytes(config.ExpectedAgentCount)
+	s.writingBytes, s.maxWritingBytes = agent.Backlog{}, getBacklogLimitBytes(config.ExpectedAgentCount)
 	agentConfig.MaxPendingBytes = min(agentConfig.MaxPendingBytes, s.maxWritingBytes)
 	s.agent = config.NewAgent(agentConfig, s)
 	s.markTouched()
@@ -63,8 +64,8 @@ func (s *slot) markTouched() {
 
 func (s *slot) receive(from agent.Address, m *message.Message) {
 	switch {
-	case s.agent != nil && s.writingBytes > s.maxWritingBytes && m.GetPrepare() != nil:
-		detail := fmt.Sprintf("shard %d has %d bytes of writes in progress, limit %d", s.shard, s.writingBytes, s.maxWritingBytes)
+	case s.agent != nil && m.GetPrepare() != nil && s.hasWriteBacklog(m):
+		detail := fmt.Sprintf("shard %d has more than %d bytes of writes in progress", s.shard, s.maxWritingBytes)
 		s.loop.sendReply(from, newRefusal(m, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: detail}))
 	case s.agent != nil:
 		s.messageCount.Add(1)
@@ -157,13 +158,7 @@ func (s *slot) SendReply(to agent.Address, reply *message.Message) {
 }
 
 func (s *slot) Submit(batch kv.Batch, done func([]kv.Result, error)) {
-	if sizeBytes, finish := sumValueBytes(batch), done; sizeBytes > 0 {
-		s.writingBytes += sizeBytes
-		done = func(results []kv.Result, err error) {
-			s.writingBytes -= sizeBytes
-			finish(results, err)
-		}
-	}
+	done = s.trackWrites(batch, done)
 	s.loop.host.config.Store.Submit(s.shard, batch, bindToAgent(s, done))
 }
 
