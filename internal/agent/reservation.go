@@ -33,19 +33,8 @@ func (r *readRequest) waitForTurns() bool {
 	if r.body.Reserver == nil || r.isReservationEnded {
 		return true
 	}
-	for index, read := range r.body.Keys {
-		if !read.IsReserved {
-			continue
-		}
-		footprint := r.footprints[index]
-		if read.Selection != message.KeyRead_NAMES {
-			footprint = item.NewWholeFootprint()
-		}
-		own := r.agent.reserveKey(r.body.Reserver.Decode().ID, r.pins[index].key, footprint)
-		if own == nil {
-			continue
-		}
-		if own.reader, r.blockingKey = r, read.Key; !own.hasTurn {
+	for _, own := range r.reserveKeys() {
+		if r.blockingKey = own.key.key; !own.hasTurn {
 			r.agent.countPath(pathReservationWait)
 			r.hasWaited = true
 			return false
@@ -58,6 +47,25 @@ func (r *readRequest) waitForTurns() bool {
 		}
 	}
 	return true
+}
+
+// reserveKeys reserves all keys before the read waits for any. Otherwise each would collect new writes
+// during the wait for the previous one.
+func (r *readRequest) reserveKeys() (reservations []*reservation) {
+	id := r.body.Reserver.Decode().ID
+	for index, read := range r.body.Keys {
+		if !read.IsReserved {
+			continue
+		}
+		footprint := r.footprints[index]
+		if read.Selection != message.KeyRead_NAMES {
+			footprint = item.NewWholeFootprint()
+		}
+		if own := r.agent.reserveKey(id, r.pins[index].key, footprint); own != nil {
+			own.reader, reservations = r, append(reservations, own)
+		}
+	}
+	return reservations
 }
 
 // findEarlierWrite returns another transaction whose overlapping write is undecided or queued, or nil.
@@ -114,8 +122,12 @@ func (k *keyState) isContended(footprint *item.Footprint) bool {
 
 // reserveKey finds or adds a reservation. It returns nil if the key has too many.
 func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint) *reservation {
-	for _, own := range a.reservations[id] {
-		if own.key == k && own.footprint.IsWhole() == footprint.IsWhole() && slices.Equal(own.footprint.ListNames(), footprint.ListNames()) {
+	candidates := a.reservations[id]
+	if len(k.reservations) < len(candidates) {
+		candidates = k.reservations
+	}
+	for _, own := range candidates {
+		if own.id == id && own.key == k && own.footprint.IsWhole() == footprint.IsWhole() && slices.Equal(own.footprint.ListNames(), footprint.ListNames()) {
 			return own
 		}
 	}
