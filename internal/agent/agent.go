@@ -41,6 +41,8 @@ type Agent struct {
 	collector
 	preImageCollector
 	reservations map[record.ID][]*reservation
+	// wideWaiters are the wide reads that have reserved nothing yet.
+	wideWaiters []*readRequest
 	// chunkRunCount is the serial number of the newest chunk run of this epoch.
 	chunkRunCount uint64
 }

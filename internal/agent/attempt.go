@@ -83,7 +83,9 @@ func (s *attemptState) markReplied(now time.Duration) {
 // learnOutcome applies a final outcome. commitTs is 0 if the attempt aborted or was retracted.
 func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	a.clock.Observe(commitTs) // T1
-	a.releaseReservations(target.ID)
+	if commitTs != 0 || !a.isReservedForLaterAttempt(target) {
+		a.releaseReservations(target.ID)
+	}
 	attempt := a.attempts[target]
 	if attempt == nil {
 		return

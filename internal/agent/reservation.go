@@ -21,10 +21,12 @@ type reservation struct {
 	key       *keyState
 	footprint item.Footprint
 	hasTurn   bool
+	// isWide means that a wide read added it. See widereservation.go.
+	isWide bool
 	// hasWritten reports that the transaction has prepared a write of the reserved part, and
 	// followsWrite that the one with the previous turn had.
 	hasWritten, followsWrite bool
-	turnEndAt                time.Duration
+	turnStartAt, turnEndAt   time.Duration
 	reader                   *readRequest // The newest read that uses this reservation.
 }
 
@@ -33,7 +35,15 @@ func (r *readRequest) waitForTurns() bool {
 	if r.body.Reserver == nil || r.isReservationEnded {
 		return true
 	}
-	for _, own := range r.reserveKeys() {
+	isWide := r.isWide()
+	if isWide && !r.waitForOlderWideRead() {
+		return false
+	}
+	reservations := r.reserveKeys(isWide)
+	if isWide {
+		r.abortEarlierWrites(reservations)
+	}
+	for _, own := range reservations {
 		if r.blockingKey = own.key.key; !own.hasTurn {
 			r.agent.countPath(pathReservationWait)
 			r.hasWaited = true
@@ -51,7 +61,7 @@ func (r *readRequest) waitForTurns() bool {
 
 // reserveKeys reserves all keys before the read waits for any. Otherwise each would collect new writes
 // during the wait for the previous one.
-func (r *readRequest) reserveKeys() (reservations []*reservation) {
+func (r *readRequest) reserveKeys(isWide bool) (reservations []*reservation) {
 	id := r.body.Reserver.Decode().ID
 	for index, read := range r.body.Keys {
 		if !read.IsReserved {
@@ -61,7 +71,7 @@ func (r *readRequest) reserveKeys() (reservations []*reservation) {
 		if read.Selection != message.KeyRead_NAMES {
 			footprint = item.NewWholeFootprint()
 		}
-		if own := r.agent.reserveKey(id, r.pins[index].key, footprint); own != nil {
+		if own := r.agent.reserveKey(id, r.pins[index].key, footprint, isWide); own != nil {
 			own.reader, reservations = r, append(reservations, own)
 		}
 	}
@@ -121,7 +131,7 @@ func (k *keyState) isContended(footprint *item.Footprint) bool {
 }
 
 // reserveKey finds or adds a reservation. It returns nil if the key has too many.
-func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint) *reservation {
+func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint, isWide bool) *reservation {
 	candidates := a.reservations[id]
 	if len(k.reservations) < len(candidates) {
 		candidates = k.reservations
@@ -134,7 +144,7 @@ func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint) 
 	if len(k.reservations) >= a.config.MaxPendingRequests {
 		return nil
 	}
-	own := &reservation{id: id, key: k, footprint: footprint}
+	own := &reservation{id: id, key: k, footprint: footprint, isWide: isWide}
 	// Age order on every shard prevents deadlocks among reservations.
 	index, _ := slices.BinarySearchFunc(k.reservations, id, func(other *reservation, id record.ID) int { return other.id.Compare(id) })
 	k.pinCount++
@@ -164,7 +174,10 @@ func (a *Agent) startTurn(own *reservation) {
 	if own.reader != nil {
 		own.key.watchKey(&own.reader.task) // It runs after the Prepares that waited for the previous turn.
 	}
-	own.turnEndAt = a.now + turnTimeouts*a.getBlockerTimeout()
+	own.turnStartAt, own.turnEndAt = a.now, a.now+turnTimeouts*a.getBlockerTimeout()
+	if own.isWide { // It must outlast the wait on the slowest shard.
+		own.turnEndAt = max(own.turnEndAt, a.now+a.config.OrphanTimeout)
+	}
 	a.scheduleAfter(own.turnEndAt-a.now, func() {
 		if own.hasTurn && own.turnEndAt <= a.now {
 			a.countPath(pathReservationTimeout)
@@ -173,8 +186,20 @@ func (a *Agent) startTurn(own *reservation) {
 	})
 }
 
+// isReservedForLaterAttempt reports whether the next run of a closure has overtaken the retraction of ended.
+func (a *Agent) isReservedForLaterAttempt(ended record.Attempt) bool {
+	isLater := func(r *readRequest) bool {
+		return r.body.Reserver.Decode().ID == ended.ID && r.body.Reserver.GetNumber() > ended.Number
+	}
+	return slices.ContainsFunc(a.reservations[ended.ID], func(own *reservation) bool { return isLater(own.reader) }) ||
+		slices.ContainsFunc(a.wideWaiters, isLater)
+}
+
 // releaseReservations removes the reservations of id.
 func (a *Agent) releaseReservations(id record.ID) {
+	if len(a.wideWaiters) > 0 {
+		a.releaseWideWaiters(id)
+	}
 	for _, released := range a.reservations[id] {
 		k := released.key
 		index := slices.Index(k.reservations, released)

@@ -14,6 +14,10 @@ import (
 // reads. A restart reveals only one contended key, and among many keys another one changes in each run.
 const reserveAllRestartCount = 3
 
+// A transaction that reads at least minWideSlotCount keys does so after its first restart, because each
+// failed run costs it as many writes.
+const minWideSlotCount = 256
+
 // TransactionOptions configures a Transaction. With a zero ID, the Writer generates one.
 type TransactionOptions struct {
 	IsReadOnly bool
@@ -43,7 +47,8 @@ type Transaction struct {
 	restartCount int
 	longestWait  shardWait
 
-	// reserver is the ID under which reservedShards may hold a turn for this transaction.
+	// reserver is the ID under which reservedShards may hold a turn for this transaction, with the number of its
+	// next attempt. The end of an earlier attempt does not end that turn.
 	reserver       *record.AttemptRef
 	reservedShards []int
 	contendedKeys  []string
@@ -125,7 +130,7 @@ func (t *Transaction) startRead(w *Writer) time.Duration {
 			}
 			t.id = w.NewID(keys...)
 		}
-		t.reserver = record.Attempt{ID: t.id, Number: 1}.Encode()
+		t.reserver = record.Attempt{ID: t.id, Number: t.attemptNumber + 1}.Encode()
 	}
 	if t.hasRead {
 		return 0
@@ -147,7 +152,8 @@ func (t *Transaction) reserveKeys(read *message.ReadRequest, shard int) {
 }
 
 func (t *Transaction) isReserving(key string) bool {
-	return t.restartCount >= reserveAllRestartCount || slices.Contains(t.contendedKeys, key)
+	return t.restartCount >= reserveAllRestartCount || t.restartCount > 0 && len(t.snapshot.slots) >= minWideSlotCount ||
+		slices.Contains(t.contendedKeys, key)
 }
 
 // shouldReserve reports whether a contended key should be read again with a reservation. t is nil for a one-shot read.
