@@ -20,24 +20,31 @@ func (r *readRequest) isWide() bool {
 	return reservedCount >= minWideKeyCount
 }
 
-// waitForOlderWideRead reports whether a wide read may reserve its keys. While an older one has any of them, turns on
-// the others would only hold back writes, and expire.
+// waitForOlderWideRead reports whether a wide read may reserve its keys. While it waits for an older one, its
+// turns would only hold back writes, and expire.
 func (r *readRequest) waitForOlderWideRead() bool {
 	a, id := r.agent, r.body.Reserver.Decode().ID
-	if len(a.reservations[id]) >= minWideKeyCount {
-		return true
-	}
-	isOlderWide := func(other *reservation) bool { return other.isWide && other.id.Compare(id) < 0 }
-	index := slices.IndexFunc(r.pins, func(pin keyPin) bool { return slices.ContainsFunc(pin.key.reservations, isOlderWide) })
-	if index < 0 {
+	if len(a.reservations[id]) >= minWideKeyCount || !r.meetsOlderWideRead(id) {
 		return true
 	}
 	if !slices.Contains(a.wideWaiters, r) {
 		a.countPath(pathReservationWait)
 		a.wideWaiters = append(slices.DeleteFunc(a.wideWaiters, func(waiter *readRequest) bool { return waiter.isEnded }), r)
 	}
-	r.blockingKey, r.hasWaited = r.pins[index].key.key, true
+	r.blockingKey, r.hasWaited = r.pins[0].key.key, true
 	return false
+}
+
+// meetsOlderWideRead reports whether an older wide read has one of the keys. If either transaction has met
+// a conflict, any older one counts: they probably overlap on another shard, and all shards must agree on their order.
+func (r *readRequest) meetsOlderWideRead(id record.ID) bool {
+	isOlderWide := func(other *reservation) bool { return other.isWide && other.id.Compare(id) < 0 }
+	for _, reservations := range r.agent.reservations {
+		if last := reservations[len(reservations)-1]; isOlderWide(last) && (last.reader.hasWaited || r.body.Reserver.GetNumber() > 1) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.pins, func(pin keyPin) bool { return slices.ContainsFunc(pin.key.reservations, isOlderWide) })
 }
 
 // releaseWideWaiters ends the wait of the reads of id. If id has a wide reservation it also wakes the others, oldest

@@ -100,3 +100,17 @@ func TestWideTurnOfADeadClientExpires(t *testing.T) {
 		s.Equal(2, s.countPathOfFirstShard("progress: turn timed out"))
 	})
 }
+
+func TestDisjointWideReadWaitsForAnOlderOneThatMetAConflict(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addKeys(120)
+		blockerID := s.newID(0)
+		s.NoError(s.startReservedRead(blockerID, s.keys[:1])().Err)
+		s.runFor(time.Millisecond)
+		s.startReservedRead(s.newID(0), s.keys[:60])
+		s.runFor(10 * time.Millisecond)
+		s.Equal(1, s.countPathOfFirstShard("progress: read waited for its turn"))
+		s.NoError(s.startReservedRead(s.newID(0), s.keys[60:])().Err)
+		s.Equal(2, s.countPathOfFirstShard("progress: turn timed out"))
+	})
+}
