@@ -47,7 +47,9 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [storage-engine.md](storage-engine.md) | Evaluation on the leader, deltas and the write-back table |
 | [storage-pacing.md](storage-pacing.md) | Pauses between Raft rounds, and idle ticks |
 | [storage-heap.md](storage-heap.md) | Garbage collection and huge pages on a storage node |
-| [data-beyond-cache.md](data-beyond-cache.md) | Data ten times the caches: point reads, compaction and value separation |
+| [data-beyond-cache.md](data-beyond-cache.md) | Data ten times the caches, under a memory cgroup: disk reads, cache shares, compaction and value separation |
+| [memory-limit.md](memory-limit.md) | Backlogs that follow the memory budget, so that the kernel kills no node |
+| [store-at-60000.md](store-at-60000.md) | The store's stalls and CPU at 60,000 transactions per second |
 | [storage-recovery.md](storage-recovery.md) | How a replica with an empty, old or corrupt disk rejoins safely |
 | [bootstrap.md](bootstrap.md) | Why empty disks start a shard only once |
 | [large-records.md](large-records.md) | Why values of tens of MiB caused elections |
@@ -144,7 +146,7 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | | 3,000 per core | 2,385 | **Missed** |
 | | 90% of reads in one round | 91% or more | Met |
 | | Twice the peak: 80% goodput | 97%, 72% and 100%, on a contended host | **Missed** in one run |
-| | Data ten times the caches: half the rate | 52%, with the page cache not capped | **Not shown** |
+| | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
 | [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |
 | | Slow disk or follower: p99 within 1.5 times | 1.04 times | Met |
 | [Node lost](../docs/performance.md#faults-under-load) | Serves in 1.5 s; p99 within 2 times | 0.81 s; 1.4 times | Met |
