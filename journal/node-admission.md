@@ -98,6 +98,15 @@ At 114,000/s on busy cores it falls behind, and the median refusal follows its l
 The slowest request is the best signal when all nodes are overloaded alike, but it lets one node throttle the calls to all others. So a node with dense traffic, whose mean latency is precise,
 gets the target of 50 ms instead. The refusals of 1,208 ms had waited for one node and were then refused by another; such a call is now kept.
 
+## Real processes
+
+| Setup | Before | After |
+|---|---|---|
+| 102 two-core machines, `boards`. The later code has relays and other changes too. | Collapsed from 76,500/s, with a peak of 66,000 | No failure at 127,500/s. 172,400 done of 204,000; 9 failures were not refusals. |
+| 18 nodes and 6 load processes on busy shared cores, 1,500/s, one node limited by a CPU cgroup to a quarter of its use. Commits on that node: p50, p99. | 194, 3,684 ms | 95, 864 ms |
+
+Each is one pair of runs. In the second, nothing failed in either, and the other commits had a p99 of 350 and 301 ms.
+
 ## Limits
 
 - A deep overload of all nodes takes about 10 s to settle in the model, because each client needs a slow reply from each node. Calls that queued before shedding began can be refused only after three quarters of their timeout.
