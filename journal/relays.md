@@ -32,7 +32,7 @@ Writes per second of the mean storage node, without relays. It receives about as
 | Requests from clients, received | 243 | 791 | 1,644 |
 | Resolves in packets of their own, received | 115 | 394 | 767 |
 | All packets, both directions | 3,792 | 8,042 | 7,579 |
-| Of which bare TCP acknowledgments, by subtraction | 920 | 1,840 | 1,020 |
+| Of which bare TCP acknowledgments, by subtraction | 930 | 1,840 | 1,000 |
 | Syncs | 374 | 659 | 186 |
 
 **My first guess, that Raft bounds the peak, was wrong.** It is half of the packets at the rates that the large run held, but the pause cuts it to a fifth as the load grows.
