@@ -111,7 +111,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 |---|---|
 | [distributed-benchmark.md](distributed-benchmark.md) | Load and checks on many machines: the shuffle, clocks, and processes that lose power |
 | [benchmark-method.md](benchmark-method.md) | How `jubilee bench` generates load, measures and injects faults |
-| [scaling.md](scaling.md) | Every run on 12, 50 and 400 separate machines, and the bottlenecks at 400 |
+| [scaling.md](scaling.md) | Every run on 12 to 400 separate machines, and the bottlenecks at 400 |
 | [baseline.md](baseline.md) | The tag `baseline`: the first whole system, before speed work |
 | [roofline.md](roofline.md) | The least cost of `boards`, calculated from unit costs |
 | [width.md](width.md) | Every workload, interface and transaction shape |
@@ -153,7 +153,7 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | | No pile-up afterwards | No failure, but p99 up to 3.6 times for 10 s | **Missed** |
 | [Coordinators](../docs/performance.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 75%, unary 52%, JSON 56% | **Missed** for unary calls |
 | [400 processes](../docs/performance.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 s; at most 1.93% and 100 MiB | Met |
-| [400 machines](scaling.md) | 300,000/s for 5 minutes, p99 100 ms, 0.1% failures | 69,633/s, 292 ms, 0.39% | **Missed** |
+| [400 machines](scaling.md) | 300,000/s for 5 minutes, p99 100 ms, 0.1% failures | 69,633/s, 292 ms, 0.39% before relays. With them, 102 nodes held the same rate per node and hot key as the target: 305 ms, 18 failures. | **Missed**; not run again at 400 |
 | | Peak per node 80% of that at 50 | 30% | **Missed** |
 | | Power loss and a cut: p99 within 2 times | 1.36 and 0.77 times, at 50,000/s | Met |
 | | Highest rate of `commits` | 30,019/s with no failure; 44,760/s with 0.17% | Reported |

@@ -107,8 +107,15 @@ The node did not count as slow, since its Raft loop still answered in time. The 
 
 A healthy node evidently has room for a hot shard beside its own. So a slow node now gives one up if both peers are healthy. No run has isolated that change.
 
+## Cost in a small cluster
+
+`bench --workload boards --coordinators 0 --keys 400000 --rate 60000 --warmup 2s --duration 8s` on an otherwise idle 32-core VM, where neither change is active, alternated:
+2,543, 2,641 and 2,616 transactions/s per core before (2c40b40), and 2,574, 2,664 and 2,605 after (308f938). The commit p99 was 111, 43 and 44 ms against 55, 45 and 52.
+
+[scaling.md](scaling.md#50-and-102-nodes-with-relays) has the runs on 50 and 102 nodes.
+
 ## What remains
 
-- The commit p99 at 750/s per node is 130 to 290 ms, against a target of 100. A tenth of the commits are three round trips, and each is the slowest of several.
+- The commit p99 at 750/s per node is 130 to 500 ms, against a target of 100. A tenth of the commits are three round trips, and each is the slowest of several.
 - A node whose agents are saturated, but whose Raft loop is not, keeps its hot shard.
 - A slow relay delays its clients until it counts as slow, which takes 4 s.

@@ -1,8 +1,8 @@
-# `boards` on 12, 50 and 400 separate machines
+# `boards` on 12 to 400 separate machines
 
 Storage nodes are two-core VMs with five shards and 50,000 keys each. Load processes and coordinators are four-core VMs, one process each. The VMs
 share their hosts, their speeds differ, and their network is a tunnel that uses their own cores. Each row is one run, so trust only large differences.
-[small-machines.md](small-machines.md) and [hot-nodes.md](hot-nodes.md) explain the bottlenecks and the changes.
+[small-machines.md](small-machines.md), [hot-nodes.md](hot-nodes.md) and [relays.md](relays.md) explain the bottlenecks and the changes.
 
 ```sh
 jubilee bench --config cluster.yaml --workload boards --keys 2500000 --clients 1 --process-index $I --process-count $N --peers $PEERS \
@@ -12,6 +12,16 @@ jubilee bench --config cluster.yaml --workload boards --keys 2500000 --clients 1
 Latencies are those of commits, in ms, over the whole phase. Cores are those of the storage process, without the tunnel. With 50 nodes, one load process used coordinators.
 
 ## The curve
+
+With [relays](relays.md), the lazy follower, admission per node and the changes for hot keys, in [runs K to O](#50-and-102-nodes-with-relays). **That code has not run on 400 nodes.**
+
+| Storage nodes | Highest rate with no more than 0.1% failures | Per node | Commit p99 | Most done at any offered rate | Per node | The same for 561a021 |
+|---|---|---|---|---|---|---|
+| 50, run M | 50,000 | 1,000 | 423 | 93,511 | 1,870 | 1,106 |
+| 102, runs K and O | 127,500 | 1,250 | 513; 600 | 172,441; 163,297 | 1,691; 1,601 | 651 |
+| 102 with the clients and hot keys of 400, run N | 76,500, for 5 minutes | 750 | 305 | 150,093 | 1,472 | |
+
+Before those changes:
 
 **400 nodes missed the target of 300,000 transactions/s by a factor of 2.5 in throughput, and of 6 with at most 0.1% failures.** No phase there had a commit p99 within 100 ms.
 
@@ -213,11 +223,109 @@ The workload has four such boards at any rate, so 300,000/s with 0.1% failures w
 
 **4. Hot cards, not the hot list.** In saturation, five or more nodes have twice the packets of the median. `boards-low-skew` gains only 18% over the best `boards` phase.
 
-Not tried, in the order of expected gain: a limit of concurrent calls per shard; one status query in flight per pair of nodes; the longest Raft pause on every small node of a large cluster; and requests through one node of each group.
+Not tried then, in the order of expected gain: a limit of concurrent calls per shard; one status query in flight per pair of nodes; the longest Raft pause on every small node of a large cluster; and requests through one node of each group.
 The emulation at 50 nodes missed bottleneck 1 because it multiplied connections but not nodes, and silence is judged per node.
+
+## 50 and 102 nodes with relays
+
+Three clusters. On each, the versions ran one after another on erased disks. One load process used two coordinators. Phases lasted 8 to 20 s unless stated.
+*Busy* is the cores of the median VM with its tunnel, which saturates at about 1.4 of 2 or 2.4 of 4. Packets are thousands per second.
+
+| Run | Code | Storage nodes, load VMs | Checked transactions | Violations | Clock error bound: median, most |
+|---|---|---|---|---|---|
+| K | a4937e3 | 102, 20 | 8,845,987 | 0 | 0.8, 44 ms |
+| L | The same, emulating 400 | The same cluster | Unchecked | | |
+| M | dad449d | 50, 11 | 3,586,398 | 0 | 1.5, 10 ms |
+| N | e9642ae, emulating 400 | 102, 20 | 31,585,094 | 0 | 0.9, 7 ms |
+| O | e9642ae | The same cluster | 7,510,824 | 0 | 0.7, 2 ms |
+
+Each checked run read every key back, and left no outcome unknown. The runs of 561a021, and the one with relays on 50 nodes, are unchecked.
+
+### Old against new
+
+| Run | Offered | Done | p50 | p99 | Failed | Node: busy, packets | Load VM: busy, packets |
+|---|---|---|---|---|---|---|---|
+| 102 nodes, 561a021 | 30,000 | 29,984 | 38 | **91** | 0 | 1.10, 6.3 | 1.70, 17.7 |
+| | 51,000 | 50,918 | 53 | 134 | 0 | 1.19, 7.9 | 2.00, 24.9 |
+| | 76,500 | 64,646 | 145 | 2,501 | 15% | 1.29, 9.7 | 2.14, 25.8 |
+| | 102,000 | 66,106 | 200 | 2,267 | 39% | 1.30, 9.8 | 2.17, 25.0 |
+| | 204,000 | 66,444 | 185 | 786 | 69% | 1.32, 9.9 | 2.22, 24.9 |
+| K, the first load on these VMs | 30,000 | 30,208 | 136 | 1,597 | 0.13% | 0.95, 4.6 | 1.04, 5.0 |
+| K | 51,000 | 50,935 | 77 | 150 | 0 | 0.99, 5.0 | 1.19, 6.1 |
+| | 76,500 | 76,489 | 89 | 192 | 0 | 1.08, 4.9 | 1.23, 5.3 |
+| | 102,000 | 101,944 | 105 | 320 | 1 call | 1.16, 5.2 | 1.34, 5.0 |
+| | 127,500 | 127,419 | 135 | 513 | 0 | 1.27, 5.8 | 1.50, 5.1 |
+| | 204,000 | 172,441 | 304 | 1,784 | 16% | 1.44, 7.0 | 2.05, 5.2 |
+| O, below the rate at which clients use relays | 25,000 | 24,911 | 35 | **79** | 0 | 1.03, 4.9 | 1.55, 15.1 |
+| O | 76,500 | 76,933 | 100 | 496 | 0 | 1.09, 4.6 | 1.16, 5.0 |
+| | 127,500 | 128,086 | 140 | 600 | 0 | 1.32, 5.9 | 1.42, 5.1 |
+| | 255,000 | 163,297 | 357 | 3,023 | 39% | 1.45, 6.7 | 1.94, 5.2 |
+| O, `commits` | 51,000 | 50,844 | 91 | 186 | 0 | 1.07, 4.5 | 1.08, 5.3 |
+| | 76,500 | 76,153 | 118 | 410 | 0 | 1.23, 5.2 | 1.23, 5.0 |
+| | 102,000 | 99,333 | 200 | 1,187 | 2.0% | 1.38, 6.4 | 1.43, 5.1 |
+| 50 nodes, 561a021 | 15,000 | 15,020 | 40 | 109 | 0 | 1.05, 5.7 | 1.42, 13.3 |
+| | 25,000 | 24,958 | 54 | 129 | 0 | 1.11, 6.7 | 1.67, 17.3 |
+| | 37,500 | 37,747 | 82 | 1,211 | 0 | 1.24, 8.2 | 1.98, 19.3 |
+| | 50,000 | 48,963 | 93 | 1,684 | 4.8% | 1.31, 9.1 | 1.97, 20.1 |
+| | 125,000 | 55,315 | 157 | 550 | 57% | 1.34, 9.5 | 2.28, 19.7 |
+| M, the first load on these VMs | 15,000 | 15,004 | 54 | 504 | 0 | 0.92, 4.3 | 1.49, 11.0 |
+| M, too few nodes for relays | 25,000 | 24,957 | 58 | 158 | 0 | 0.98, 5.4 | 1.57, 14.1 |
+| | 37,500 | 37,364 | 67 | 225 | 0 | 1.14, 6.6 | 1.90, 16.0 |
+| | 50,000 | 49,628 | 92 | 423 | 0 | 1.27, 7.9 | 2.12, 17.4 |
+| | 62,500 | 61,432 | 113 | 580 | 1.7% | 1.35, 8.5 | 2.21, 17.7 |
+| | 125,000 | 93,511 | 334 | 1,521 | 26% | 1.50, 9.3 | 2.56, 17.5 |
+| The same with relays allowed | 15,000 | 14,902 | 50 | 127 | 0 | 0.97, 4.5 | 1.31, 11.6 |
+| | 25,000 | 24,912 | 84 | 165 | 0 | 0.92, 3.6 | 0.98, 3.3 |
+| | 37,500 | 37,440 | 91 | 186 | 0 | 0.96, 3.7 | 0.98, 3.3 |
+| | 50,000 | 49,844 | 108 | 241 | 0 | 1.07, 4.1 | 1.11, 3.2 |
+| | 62,500 | 62,439 | 125 | 419 | 0 | 1.18, 4.5 | 1.22, 3.3 |
+| | 125,000 | 99,007 | 367 | 1,929 | 23% | 1.44, 5.0 | 1.94, 3.6 |
+
+The peak on 102 nodes rose 2.6 times, and at 51,000/s the median commit became 24 ms slower. On 50 nodes the peak rose 1.7 times without relays, so they are not the only cause.
+Relays add 6% to that peak and 12 to 33 ms to the median, so they stay off below 64 nodes. A load VM of that cluster lost two cores to its host throughout.
+
+The first load on fresh VMs is slow for about 10 s, whatever the rate, and later runs on the same VMs are not. In K it caused 143 moves of leaders.
+
+### 102 nodes with the clients and hot keys of 400
+
+The emulation of the tag `experiment-relay-slots`, without its aligned writes: cells of 10 nodes, 80 library clients, and four times the share of the list, the top card and the contractor case.
+So 76,500/s gives each node, and each of those keys, the rate of the target. A node still has 9 relays for its status queries instead of 39, and the tunnel a quarter of the peers. L did not use the coordinators.
+
+| Run | Offered | Stands for | Done | p50 | p99 | Read p99 | Failed |
+|---|---|---|---|---|---|---|---|
+| L | 30,000 | 118,000 | 29,914 | 84 | 195 | 140 | 0 |
+| L, 50 s | 76,500 | 300,000 | 76,311 | 104 | 287 | 202 | 0 |
+| L | 102,000 | 400,000 | 101,420 | 125 | 622 | 488 | 0.31% |
+| | 153,000 | 600,000 | 123,904 | 354 | 4,137 | 2,701 | 17% |
+| N, the first load on these VMs | 40,000 | 157,000 | 40,252 | 111 | 1,137 | 669 | 49 calls |
+| **N, 5 minutes** | 76,500 | 300,000 | 76,444 | 110 | 305 | 200 | 18 calls |
+| N | 102,000 | 400,000 | 102,537 | 140 | 835 | 462 | 0.14% |
+| | 170,000 | 667,000 | 150,093 | 201 | 1,498 | 1,186 | 12% |
+
+In L, the busiest node had 18,000 messages/s and the median 8,000. Its last phase collapsed the list, with 22,000 failures besides refusals and skipped steps. In N there were none, since
+[a full key slows its writers](overload.md). During the five minutes the hosts measured a median of 88% of the VMs' cores, and a node had 0.8 GB resident at the end of the run.
+The per-second p99 fell from 280 to 250 ms after two minutes, when the nodes that the first load had slowed accepted leaders again.
+
+| Fault, in N at 53,550/s | Healthy shards: commit p50, p99; read p99 | Failed | Affected transactions |
+|---|---|---|---|
+| None, with the history written ahead, 12 s | 98, 224; 166 | 0 | |
+| 45 s, with a power loss of 2 storage nodes for 15 s, and of 2 of 20 load processes | 94, 207; 143 | 0 | p99 740 ms; none failed |
+| 25 s, with one shard cut off for 13 s | 96, 216; 156 | 40 skipped steps; 1 read that waited for that shard | 4,096 failed |
+
+### Forecast for 400 nodes
+
+| Target | Forecast |
+|---|---|
+| 300,000/s for 5 minutes with at most 0.1% failures | Probably met |
+| A p99 of 100 ms at that rate | Missed: 300 to 500 ms. Clients that use no relays, below about 110,000/s, get nearer. |
+| A peak per node of 80% of that at 50 | Probably missed: N had 79%, and 400 nodes have more slow ones |
+| `commits` | 200,000 to 300,000/s |
+
+The previous forecast, from 50 nodes, was too high by a factor of 3.
 
 ## Runs without a result
 
+- A count of packets with 400 local processes: the machine was overloaded by other jobs, and the load processes lost each other.
 - Three started the load before every node served, and `bench` refused to begin.
 - One lost nine of ten load processes, which our script restarted.
 - One reported 609 violations; those that we read were absent keys. Our script had erased every storage disk for the next run during the read-back.
