@@ -303,7 +303,7 @@ So 76,500/s gives each node, and each of those keys, the rate of the target. A n
 | | 170,000 | 667,000 | 150,093 | 201 | 1,498 | 1,186 | 12% |
 
 In L, the busiest node had 18,000 messages/s and the median 8,000. Its last phase collapsed the list, with 22,000 failures besides refusals and skipped steps. In N there were none, since
-[a full key slows its writers](overload.md). During the five minutes the hosts measured a median of 88% of the VMs' cores, and a node had 0.8 GB resident at the end of the run.
+[a full key slows its writers](node-admission.md). During the five minutes the hosts measured a median of 88% of the VMs' cores, and a node had 0.8 GB resident at the end of the run.
 The per-second p99 fell from 280 to 250 ms after two minutes, when the nodes that the first load had slowed accepted leaders again.
 
 | Fault, in N at 53,550/s | Healthy shards: commit p50, p99; read p99 | Failed | Affected transactions |
