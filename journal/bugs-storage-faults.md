@@ -120,3 +120,14 @@ benchmark had caused it: it submits one commit in 500 twice, a false condition a
 counts that transaction as a false condition if the other submission reports one. Every other abort is still a failure.
 
 **Regression test.** `TestAbortCountsAsAFailureUnlessTheResubmissionFoundAFalseCondition` in `internal/bench`.
+
+## Two failed flushes hung the Raft loop
+
+**Found by** `TestRandomFaultsWithLargeValues`, which did not end. The goroutine dump had the Raft loop in the eviction loop of a write-back table.
+
+**Cause.** A flush that fails leaves its records unevictable. A second flush, before the node had closed its disk, replaced the count of their bytes by its own. The table
+then held more than its limit with nothing to evict, and searched forever. The node neither reopened its disk nor closed.
+
+**Fix.** No flush starts after a failure.
+
+**Regression test.** `TestRecordsOfAFailedFlushStayUnevictable` in `internal/storage/engine`.

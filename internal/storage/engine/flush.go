@@ -20,6 +20,9 @@ const (
 func (s *Shard) Flush() error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
+	if err := s.engine.getFailure(); err != nil {
+		return err // A failed flush keeps its records, which the next one would take for clean.
+	}
 	s.mutex.Lock()
 	state, lastKeys := s.state, *s.lastKeys
 	if state == nil {
