@@ -16,7 +16,9 @@ A build logged each step of the store that took over 4 ms. Two runs of 30 s on a
 The guess was wrong. Flushes run beside the loop, and no step of the store explains a tail of 50 ms. The run on a quiet host met the limits. In the other,
 steps without I/O were slow too, which points to the host. Larger segments showed no gain, and were not adopted.
 
-**No compaction runs within 30 s.** A shard is flushed every 7.7 s, so the first is due after about 70 s. Its effect on latency was not measured.
+**No compaction runs within 30 s.** A shard is flushed every 7.7 s, so the first is due after about 70 s. Its effect on latency is unknown: two runs of 85 s on a busy
+machine were too noisy to tell. They did show one stall of the store's own. Doubling a table's slots blocks its shard, for 10 to 20 ms on the idle VM, where it
+happened three times in the two runs. It ends once the table is full, and is not fixed.
 
 ## CPU
 
