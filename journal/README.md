@@ -14,7 +14,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [backup.md](backup.md) | A consistent backup that outlasts failovers; imports that resume exactly once |
 | [hot-keys.md](hot-keys.md) | Backlogs, whole-list reads and reservations on a hot key |
 | [hot-key-refresh.md](hot-key-refresh.md) | Shared refreshes of undecided versions, and rule O6 |
-| [protocol-review.md](protocol-review.md) | The safety arguments of O6, shared refreshes, shared memory and snapshots; why random seeds missed a flaw |
+| [protocol-review.md](protocol-review.md) | The safety arguments of O6, shared refreshes, shared memory and snapshots, relays and the later rules; why random seeds missed a flaw; the fault test of a large cluster |
 | [status-query-or-resolve.md](status-query-or-resolve.md) | Asking a status key against waiting for Resolve |
 | [status-queries.md](status-queries.md) | Bounding the status queries to a slow shard |
 | [contended-conditions.md](contended-conditions.md) | Conditions and writes of one field in alternating batches |

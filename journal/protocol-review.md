@@ -76,3 +76,52 @@ A run learns that time first, and then sees every item committed: by its own com
 begins after that takes a higher time, whatever the clocks say. Storing the time in the progress item was rejected: if two runs start together and
 the one with the higher time dies, no resumption could open the shards. Two restores of *different* backups that both find the cluster
 empty are still not excluded; the earlier one now fails when it tries to open the shards.
+
+# Second review: the changes after 561a021
+
+A model that had written none of them read each of these commits. It found no wrong answer, lost write, data race or gain of privilege.
+It found one loss of service, and one gap in the tests. [review.md](review.md#fifth-review-the-changes-after-561a021) has the changed tests.
+
+## Arguments
+
+| Change | Why it is safe |
+|---|---|
+| C2 after the CAS | The version has no acknowledgment until the reply, whose minCommitTs follows the refresh. The refresh now follows the CAS's ownership check, so a doubtful status requires another one, as for a read. |
+| C3 overtaking, room, wide turns | They only order waiters. A condition is still evaluated in one step with the search for undecided versions, and a write still waits for every evaluated guard. |
+| R3, validUntilTs above the clock | The key has no undecided version then. A later one is acknowledged by this agent once its clock has passed the value, also after an eviction, or by a successor above the ceiling, which bounds the value. |
+| R3, the raised timestamp | It is a ReadAt inside the Read: at most the clock, covered by the ceiling, and refreshed again. Recency was settled by the first refresh. |
+| O7, the covered ReadAt, S8 | The arguments above hold. An adopted check carries the count of doubtful statuses from its own start. |
+| Queued status queries | An answer "undecided" counts for the timestamp in its own query, and the attempt is queued again if a request needs more. |
+| No Resolve to the status shard | A Resolve was never required. |
+| Refusal by a congested node | It precedes the operation's first message, so "not committed" is true. |
+| Relays | A destination treats a relayed request as a client's, and drops replies and snapshot requests in it. A returned request goes only to its origin, so no node sends a client's bytes as its own. Connection IDs do not repeat within a process, and a return address ends with its connection. |
+| Delayed and fragmented Raft frames | Both are flushed or dropped before a new incarnation of the peer is accepted. A placeholder is larger than every entry that is sent whole, and the log writer replaces it or fails. |
+| Values with headroom | The store writes only the headroom, a repeated CAS has none, and a leader's records never enter the pool. |
+| Concurrent reads of missed keys | The helpers end inside `Load`, which holds the generation lock. |
+| Bootstrap | Messages from other roles are dropped. A permit names a data directory, and the marker is durable before it. |
+
+## One large commit made its shard refuse all others
+
+8ef47a9 bounded an agent's pending bytes by the memory budget, down to 2 MiB, and a request may have 16 MiB. On three nodes with `GOMEMLIMIT=384MiB`, at 500
+transactions per second, one put of 6 MB per second made 114 other transactions fail as overloaded, 2.3%. With 16 GiB none did. d70f0e4 counts large and small requests separately.
+
+## No fault test reached the mechanisms of a large cluster
+
+Relays start at 64 nodes, and agent rounds, delayed Raft frames and the catch-up limit at a high rate. Each had unit tests, but the history checker never saw them under faults.
+
+| Option | Verdict |
+|---|---|
+| 64 processes under load | Too much for a test on two cores |
+| Flags or variables that lower the thresholds | Five packages would carry settings that only a test uses. |
+| Edit the thresholds for one build, as the mutation checks do | Chosen: `internal/largecluster`. An edit that no longer applies fails the test, and so does a mechanism that no process reached. |
+
+It passed 20 runs on two cores, and 5 with every process under the race detector. The same build measured a faulty relay, on 12 nodes of a shared machine, with one run each.
+The figures are for the transactions that use no shard of that node:
+
+| Fault of one node | Commit p99 without relays | With relays | Refused or timed out |
+|---|---|---|---|
+| Paused for 6 s | 85 ms, from 165 ms before | 155 ms, from 128 ms before | None |
+| Each message delayed by up to 400 ms | 28 ms, at most 70 ms | 100 ms, at most 842 ms | None |
+
+So a slow relay delays other shards until its origins leave it, and does not block them. One that adds less than 250 ms is left only if it reports itself slow or busy.
+No test shows that a node drops a reply that a client sends as a request. Such a reply would also need the random ID of a query.

@@ -209,3 +209,32 @@ Left as they are:
 - `admin.Member` is an optional interface that the one real node always implements.
 - `adapter.New` does not check that `Servers` is not empty.
 - Some methods of the agent, the coordinator, the transport and the store still have a name of one word.
+
+# Fifth review: the changes after 561a021
+
+This is also a model's review, made independently of the writing. [protocol-review.md](protocol-review.md#second-review-the-changes-after-561a021) has its findings on safety.
+
+| Changed test or check | Verdict |
+|---|---|
+| The audit's checker (0448889) | As strict with final reads. Without them it infers a commit, and then checks the reads against it; such a run has failed already. |
+| `kvtest` (4822b00) | Stricter for every store that reports no resend. For one that does, every CAS may now mismatch after a resend, not only the largest batch, but its effect is then read back. |
+| The backup across a kill (ff7c68f) | Stricter: one backup per node, and a lost snapshot only once, after 4 s |
+| Reserved ports (2034107); the adapters' shared crash test (742bdc7); usage errors (3797a14, 3bc2287) | The same assertions, or more |
+| `sendRestoreRequest` (ff7c68f) | It now also returns on a failure. Its callers assert the effects. |
+| The router's table, the latency sample, admission (868316b); credit rates (b5185e6, 36ba11d) | They follow changed rules, with exact expectations. The test of `ScaleTimeout` went with that function. |
+| Four writer tests (cb9df88) | As exact; they expect no Resolve to the status shard. |
+| The latency model (745b51b, 2132836, aaac54e, 2f7e9f5) | It now delivers a sender's messages in order. It only measures; the safety simulation still reorders them. |
+| The contended field (9ec5bef); the poller's pause (d97bd5b); agent rounds (67f70c7) | More cases, with the same bounds |
+| Stale frames of a recycled segment (e09ed7f) | As strict. It uses segments without padding, and still asserts that an intact stale frame follows. |
+| The store's test network, conformance tick and `faultfs` (d236306) | Stricter: every message is inspected, and the tick is a quarter. The file's contents are the same. |
+| The benchmark's failure count (e9642ae) | An abort is no failure only if the resubmission of that ID saw the false condition. The history is unchanged. |
+
+For style it read all of those commits, and most of the agent, the transport and the coordinator, the writer's commits and reads, and the store's loop, recovery and leadership.
+
+| Finding | Result |
+|---|---|
+| About 70 functions of these packages had a name of one word. | Renamed |
+| The test for a transaction's reservations stood twice. | Once |
+| Functions above 70 lines, files above 500, or repeated logic in these packages | None. Runs of six similar lines are generated code, declarations, type switches and two test preambles. |
+
+Left as they are: `coordinator/admission.go` also authenticates callers and limits decompression, and `ValidityLeadPercent` differs from 100 only in the simulation.

@@ -25,7 +25,7 @@ type prepareCall struct {
 // assignID gives a generated ID its home shard, which is fixed from the first attempt on (T3). A
 // reservation fixes it too: under another ID, the write would wait for the transaction's own turn.
 func (c *Commit) assignID() {
-	hasReservation := c.transaction != nil && len(c.transaction.reservedShards) > 0 && c.id != record.ID{}
+	hasReservation := c.transaction.hasReservations() && c.id != record.ID{}
 	if w := c.writer; c.isGenerated && c.attemptNumber == 0 && !hasReservation {
 		if c.id == (record.ID{}) {
 			c.id = w.generateID()
