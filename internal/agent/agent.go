@@ -132,8 +132,8 @@ func (a *Agent) updateTime() {
 	a.clock.Advance(a.now)
 }
 
-// stop ends the agent. The senders of pending requests are told to look for the next owner.
-func (a *Agent) stop(err error) {
+// stopWithError ends the agent. The senders of pending requests are told to look for the next owner.
+func (a *Agent) stopWithError(err error) {
 	if a.err != nil {
 		return
 	}

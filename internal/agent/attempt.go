@@ -69,7 +69,7 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
 		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
 		a.attempts[decoded] = attempt
-		a.reviewQueue.push(attempt, a.now)
+		a.reviewQueue.pushValue(attempt, a.now)
 	}
 	return attempt
 }
@@ -153,7 +153,7 @@ func (a *Agent) reviewAttempts() time.Duration {
 			a.endAttempt(attempt)
 			return
 		}
-		a.reviewQueue.push(attempt, a.now)
+		a.reviewQueue.pushValue(attempt, a.now)
 		if !attempt.hasReplied {
 			return
 		}

@@ -159,7 +159,7 @@ func (r *keyRequest) superviseBlocker(waiterID record.ID, blocker *attemptState)
 	}
 	if a.isStatusUnreachable(blocker) {
 		a.countPath(pathStatusUnreachable)
-		r.fail(r.describeWait(message.Failure_BLOCKED))
+		r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
 		return
 	}
 	timeout := a.getBlockerTimeout()

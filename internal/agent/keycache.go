@@ -173,7 +173,7 @@ func (k *keyState) hasWork() bool {
 func (a *Agent) updateResidency(k *keyState) {
 	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.isTombstonePinned(k)); {
 	case isIdle && k.idleList == nil:
-		a.activeKeys.remove(&k.node)
+		a.activeKeys.removeNode(&k.node)
 		a.addIdleKey(k)
 	case !isIdle && k.idleList != nil:
 		k.leaveIdleList()
@@ -199,7 +199,7 @@ func (a *Agent) addIdleKey(k *keyState) {
 }
 
 func (k *keyState) leaveIdleList() {
-	k.idleList.remove(&k.node)
+	k.idleList.removeNode(&k.node)
 	k.idleList.sizeBytes -= k.idleBytes
 	k.idleList = nil
 }
@@ -219,7 +219,7 @@ func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 		}
 		if k.pinCount > 0 || k.isChanged || k.wasReused && !k.isCollected {
 			k.wasReused = false
-			keys.remove(&k.node)
+			keys.removeNode(&k.node)
 			keys.pushBack(&k.node, k)
 			continue
 		}
@@ -235,7 +235,7 @@ func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 func (a *Agent) queueTrim(k *keyState) {
 	if !k.isTrimQueued {
 		k.isTrimQueued = true
-		a.trimQueue.push(k, a.now)
+		a.trimQueue.pushValue(k, a.now)
 	}
 }
 

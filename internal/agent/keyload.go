@@ -32,7 +32,7 @@ func (a *Agent) loadKey(k *keyState) {
 			return
 		}
 		load.readChunks()
-		if load.advance(); k.isLoaded { // It has waited for nothing, so nothing refers to it.
+		if load.makeProgress(); k.isLoaded { // It has waited for nothing, so nothing refers to it.
 			*load, a.spareLoad = keyLoad{}, load
 		}
 	})
@@ -43,7 +43,7 @@ func (a *Agent) loadKey(k *keyState) {
 func (a *Agent) reloadKey(k *keyState) {
 	a.countPath(pathKeyReloaded)
 	for _, v := range k.undecided {
-		v.detach()
+		v.detachAttempt()
 	}
 	k.generation++
 	k.refreshedTs = 0
@@ -67,14 +67,14 @@ func (l *keyLoad) readChunks() {
 					return
 				}
 				l.unreadChunkCount--
-				l.advance()
+				l.makeProgress()
 			})
 		}
 	}
 	l.chunks = make([]record.Chunk, l.unreadChunkCount)
 }
 
-func (l *keyLoad) advance() {
+func (l *keyLoad) makeProgress() {
 	a := l.agent
 	if l.unreadChunkCount > 0 {
 		return
@@ -90,7 +90,7 @@ func (l *keyLoad) advance() {
 		return
 	}
 	if !l.removeDelayedVersions() {
-		l.install()
+		l.installRecord()
 	}
 }
 
@@ -113,13 +113,13 @@ func (l *keyLoad) removeDelayedVersions() bool {
 		}
 		a.countPath(pathDelayedVersionDropped)
 		l.storeVersion = result.Version
-		l.advance()
+		l.makeProgress()
 	})
 	return true
 }
 
-// install makes the loaded record the state of the key.
-func (l *keyLoad) install() {
+// installRecord makes the loaded record the state of the key.
+func (l *keyLoad) installRecord() {
 	a, k, data := l.agent, l.key, &l.data
 	var state *item.Item
 	if data.Exists {

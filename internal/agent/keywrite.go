@@ -30,7 +30,7 @@ func (a *Agent) deferWrite(k *keyState) {
 	k.isDirty = true
 	if !k.isRewriteQueued {
 		k.isRewriteQueued = true
-		a.selectRewriteQueue(k).push(k, a.now)
+		a.selectRewriteQueue(k).pushValue(k, a.now)
 	}
 }
 

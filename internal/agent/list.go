@@ -32,7 +32,7 @@ func (l *linkedList[T]) insertAfter(previous, node *listNode[T], value *T) {
 	l.length++
 }
 
-func (l *linkedList[T]) remove(node *listNode[T]) {
+func (l *linkedList[T]) removeNode(node *listNode[T]) {
 	if node.previous == nil {
 		l.first = node.next
 	} else {

@@ -77,7 +77,7 @@ func (a *Agent) verifyOwnership(result kv.Result) bool {
 func (a *Agent) verifyEpoch(epoch uint64) bool {
 	if epoch > a.getEpoch() {
 		a.countPath(pathDeposed)
-		a.stop(ErrDeposed)
+		a.stopWithError(ErrDeposed)
 	}
 	return a.err == nil
 }

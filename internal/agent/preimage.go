@@ -80,9 +80,9 @@ func (k *keyState) getItemAt(snapshotTs hlc.Timestamp) *record.Item {
 	return &record.Item{Key: k.key, Version: state.Version, Value: state.Item.GetValue(), Entries: state.Item.ListEntries()}
 }
 
-// advance confirms the state as a read would (O2, O3), and stores it. Every agent that gets this
+// makeProgress confirms the state as a read would (O2, O3), and stores it. Every agent that gets this
 // far stores the same value, so a mismatch means success.
-func (w *preImageWrite) advance() {
+func (w *preImageWrite) makeProgress() {
 	a, k := w.agent, w.key
 	isCovered := a.passCeiling(&w.task, w.snapshotTs)
 	if isChecked := a.passOwnershipCheck(&w.task); !isChecked || !isCovered {
@@ -117,7 +117,7 @@ func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
 	snapshotTs, _, err := record.ParsePreImageKey(entry.Key)
 	switch {
 	case err != nil:
-		a.stop(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
+		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
 	case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || snapshotTs > a.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
 		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
 	default:

@@ -63,13 +63,13 @@ func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 	return &r.request
 }
 
-func (r *prepareRequest) advance() {
+func (r *prepareRequest) makeProgress() {
 	if r.attempt.isEnded {
 		r.agent.countPath(pathPrepareOfDecidedAttempt)
-		r.fail(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
 		return
 	}
-	if r.pins == nil && !r.start() {
+	if r.pins == nil && !r.pinKeys() {
 		return
 	}
 	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {
@@ -91,7 +91,7 @@ func (r *prepareRequest) advance() {
 	}
 	if r.phase == prepareQueued && r.waitForBlockers() {
 		r.leaveQueues()
-		r.execute()
+		r.executeKeys()
 	}
 	if r.phase == prepareWriting && r.waitForWrites() {
 		r.startRefresh()
@@ -101,14 +101,14 @@ func (r *prepareRequest) advance() {
 		r.phase, r.isCheckedByWrite = prepareConfirming, r.isCheckedByWrite && !r.hasDoubtfulStatus() // O6
 	}
 	if r.phase == prepareConfirming {
-		r.confirm()
+		r.confirmReply()
 	}
 }
 
-func (r *prepareRequest) start() bool {
+func (r *prepareRequest) pinKeys() bool {
 	a := r.agent
 	if failure := a.checkFutureID(r.attempt.ID); failure != nil {
-		r.fail(failure)
+		r.finishWithFailure(failure)
 		return false
 	}
 	r.attempt.prepares = append(r.attempt.prepares, &r.task)
@@ -158,8 +158,8 @@ func (r *prepareRequest) startRefresh() {
 	}
 }
 
-// execute evaluates the conditions and adds the versions, in one step with the last guard check.
-func (r *prepareRequest) execute() {
+// executeKeys evaluates the conditions and adds the versions, in one step with the last guard check.
+func (r *prepareRequest) executeKeys() {
 	a := r.agent
 	if r.refusal = r.findRefusal(); r.refusal != nil {
 		r.removeGuards()
@@ -237,15 +237,15 @@ func (r *prepareRequest) waitForWrites() bool {
 	return true
 }
 
-// confirm replies once the ceiling covers the guards (O2) and an ownership check has passed (O3).
-func (r *prepareRequest) confirm() {
+// confirmReply replies once the ceiling covers the guards (O2) and an ownership check has passed (O3).
+func (r *prepareRequest) confirmReply() {
 	a := r.agent
 	isCovered := a.passCeiling(&r.task, r.maxCommitTs)
 	if isChecked := r.isCheckedByWrite || a.passOwnershipCheck(&r.task); !isChecked || !isCovered {
 		return
 	}
 	if r.refusal != nil {
-		r.finish(r.refusal)
+		r.finishWithReply(r.refusal)
 		return
 	}
 	if !r.waitForReadValidity() {
@@ -268,7 +268,7 @@ func (r *prepareRequest) confirm() {
 			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))
 		}
 	}
-	r.finish(wrapPrepareReply(reply))
+	r.finishWithReply(wrapPrepareReply(reply))
 }
 
 // getKeyLoadPercent returns PrepareReply.key_load_percent. Latency does not show a full record, since the
@@ -294,7 +294,7 @@ func (r *prepareRequest) waitForReadValidity() bool {
 	return true
 }
 
-func (r *prepareRequest) release() {
+func (r *prepareRequest) releaseResources() {
 	if r.pins == nil {
 		return
 	}

@@ -46,9 +46,9 @@ func newReadRequest(body *message.ReadRequest) *request {
 	return &r.request
 }
 
-func (r *readRequest) release() { r.unpinKeys() }
+func (r *readRequest) releaseResources() { r.unpinKeys() }
 
-func (r *readRequest) advance() {
+func (r *readRequest) makeProgress() {
 	if r.pins == nil {
 		r.pinKeys()
 	}
@@ -80,7 +80,7 @@ func (r *readRequest) advance() {
 	isCovered := r.agent.passCeiling(&r.task, r.refreshTs)
 	if r.passCheck() && isCovered {
 		r.extendValidity()
-		r.finish(r.reply)
+		r.finishWithReply(r.reply)
 	}
 }
 
@@ -225,7 +225,7 @@ func (r *readRequest) checkHistory() bool {
 	}
 	r.agent.countPath(pathSnapshotTooOld)
 	if r.body.SnapshotTs != 0 {
-		r.fail(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
 	} else {
 		for _, pin := range r.pins { // The next read timestamp is then in every history, so this cannot loop.
 			r.agent.clock.Observe(pin.key.base.GetFloorTs())

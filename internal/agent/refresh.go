@@ -91,7 +91,7 @@ func (r *keyRequest) waitForRefresh() bool {
 			r.hasWaited = r.hasWaited || r.blockingShard != r.agent.config.Shard
 			if r.agent.isStatusUnreachable(v.attempt) {
 				r.agent.countPath(pathStatusUnreachable)
-				r.fail(r.describeWait(message.Failure_BLOCKED))
+				r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
 			} else if f.watchers = append(f.watchers, &r.task); len(f.watchers) == 1 {
 				f.key.watchedRefreshes = append(f.key.watchedRefreshes, f)
 			}

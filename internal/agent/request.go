@@ -15,9 +15,9 @@ type requestKey struct {
 
 // requestHandler is the part of a request that depends on its type.
 type requestHandler interface {
-	advance()
-	// release frees what the request holds. It runs once, however the request ends.
-	release()
+	makeProgress()
+	// releaseResources frees what the request holds. It runs once, however the request ends.
+	releaseResources()
 }
 
 // request is the state common to all requests in progress.
@@ -131,7 +131,7 @@ func (a *Agent) expireRequests() time.Duration {
 			return dueAt
 		}
 		a.countPath(pathRequestTimeout)
-		oldest.fail(oldest.describeWait(message.Failure_BLOCKED))
+		oldest.finishWithFailure(oldest.describeWait(message.Failure_BLOCKED))
 	}
 	return never
 }
@@ -140,19 +140,21 @@ func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
 	return &message.Failure{Reason: reason, Key: r.blockingKey, BlockingShard: uint32(r.blockingShard)}
 }
 
-// finish sends reply, which has only its body set, and ends the request.
-func (r *request) finish(reply *message.Message) {
+// finishWithReply sends reply, which has only its body set, and ends the request.
+func (r *request) finishWithReply(reply *message.Message) {
 	a := r.agent
 	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true
 	delete(a.requests, r.requestKey)
-	a.requestsByAge.remove(&r.node)
+	a.requestsByAge.removeNode(&r.node)
 	a.pendingBytes.RemoveItem(r.sizeBytes)
-	r.handler.release()
+	r.handler.releaseResources()
 }
 
-func (r *request) fail(failure *message.Failure) { r.finish(wrapFailure(failure)) }
+func (r *request) finishWithFailure(failure *message.Failure) {
+	r.finishWithReply(wrapFailure(failure))
+}
 
 func wrapFailure(failure *message.Failure) *message.Message {
 	return &message.Message{Body: &message.Message_Failure{Failure: failure}}

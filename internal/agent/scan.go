@@ -46,7 +46,7 @@ func (s *scan) readPage() {
 	})
 }
 
-func (s *scan) advance() {
+func (s *scan) makeProgress() {
 	if !s.hasPage {
 		return
 	}
@@ -142,7 +142,7 @@ func (a *Agent) collectRun(key string, run *record.ChunkRun) {
 func (a *Agent) visitChunk(s *scan, entry kv.Entry) bool {
 	id, err := record.ParseChunkKey(entry.Key)
 	if err != nil {
-		a.stop(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
+		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
 	}
 	if !a.verifyEpoch(id.Epoch) {
 		return true

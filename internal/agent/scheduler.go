@@ -8,10 +8,10 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// task is a resumable piece of work, such as a request. A task may be woken spuriously: advance
+// task is a resumable piece of work, such as a request. A task may be woken spuriously: makeProgress
 // examines the current state, makes what progress it can, and registers for the next wake-up.
 type task struct {
-	runner               interface{ advance() }
+	runner               interface{ makeProgress() }
 	isRunnable, isEnded  bool
 	isChecking, isPassed bool          // The progress of the task's ownership check (O3).
 	timerAt              time.Duration // The time of a scheduled wake-up, if above now.
@@ -71,7 +71,7 @@ func (a *Agent) runTasks() {
 		for index := 0; index < len(a.runnableTasks); index++ {
 			t := a.runnableTasks[index]
 			if t.isRunnable = false; !t.isEnded && a.err == nil {
-				t.runner.advance()
+				t.runner.makeProgress()
 			}
 		}
 		a.runnableTasks = resetSlice(a.runnableTasks)
@@ -103,7 +103,7 @@ type delayEntry[T any] struct {
 	value    T
 }
 
-func (q *delayQueue[T]) push(value T, now time.Duration) {
+func (q *delayQueue[T]) pushValue(value T, now time.Duration) {
 	q.entries = append(q.entries, delayEntry[T]{now, value})
 }
 

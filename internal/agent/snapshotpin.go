@@ -44,9 +44,9 @@ func validateSnapshot(body *message.SnapshotRequest) error {
 	return validateTimestamp(body.SnapshotTs)
 }
 
-func (r *pinRequest) release() {}
+func (r *pinRequest) releaseResources() {}
 
-func (r *pinRequest) advance() {
+func (r *pinRequest) makeProgress() {
 	a, snapshotTs := r.agent, r.body.SnapshotTs
 	if !r.isProposed {
 		if r.isProposed = true; !r.proposeChange() {
@@ -72,7 +72,7 @@ func (r *pinRequest) advance() {
 	if !isStored {
 		a.shardWatchers = append(a.shardWatchers, &r.task)
 	} else if a.passOwnershipCheck(&r.task) {
-		r.finish(a.wrapSnapshotReply(&message.SnapshotReply{}))
+		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
 	}
 }
 
@@ -85,7 +85,7 @@ func (r *pinRequest) proposeChange() bool {
 	case body.Action == message.SnapshotRequest_END_RESTORE:
 		if a.proposedShard.IsRestoring && body.IdHorizonMs < a.proposedShard.RestoreTimeMs { // S8
 			detail := fmt.Sprintf("the restore of time %d ms cannot open it, because the restore of time %d ms has closed it", body.IdHorizonMs, a.proposedShard.RestoreTimeMs)
-			r.fail(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
+			r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 			return false
 		}
 		a.proposedShard.RestoreTimeMs = max(a.proposedShard.RestoreTimeMs, body.IdHorizonMs)
@@ -106,7 +106,7 @@ func (r *pinRequest) proposeChange() bool {
 		a.countPath(pathPinRefused)
 	case len(a.proposedShard.SnapshotPins) >= maxSnapshotPins:
 		detail := fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied or its lease expires", maxSnapshotPins)
-		r.fail(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 		return false
 	default:
 		a.proposePin(body)
@@ -118,7 +118,7 @@ func (r *pinRequest) proposeChange() bool {
 // requirePin reports whether shard pins snapshotTs, and fails the request if not.
 func (r *request) requirePin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
 	if !hasPin(shard, snapshotTs) {
-		r.fail(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "its lease has expired, or it was released"})
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "its lease has expired, or it was released"})
 	}
 	return !r.isEnded
 }

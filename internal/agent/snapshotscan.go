@@ -38,9 +38,9 @@ type snapshotRow struct {
 	loading *keyState
 }
 
-func (r *snapshotScan) release() { r.unpinKeys() }
+func (r *snapshotScan) releaseResources() { r.unpinKeys() }
 
-func (r *snapshotScan) advance() {
+func (r *snapshotScan) makeProgress() {
 	a, snapshotTs := r.agent, r.body.SnapshotTs
 	if !r.requirePin(a.storedShard, snapshotTs) || r.isScanning {
 		return
@@ -65,7 +65,7 @@ func (r *snapshotScan) advance() {
 		r.phase = snapshotConfirming
 	}
 	if r.phase == snapshotConfirming && a.passOwnershipCheck(&r.task) {
-		r.finish(a.wrapSnapshotReply(r.buildReply()))
+		r.finishWithReply(a.wrapSnapshotReply(r.buildReply()))
 	}
 }
 
@@ -161,7 +161,7 @@ func (r *snapshotScan) addPreImages(page kv.ScanResult) {
 			r.rows, r.hasMore = r.rows[:index], true
 			return
 		default: // S5: never guess.
-			r.fail(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Key: row.key, Detail: "a key has changed without a pre-image"})
+			r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Key: row.key, Detail: "a key has changed without a pre-image"})
 			return
 		}
 	}

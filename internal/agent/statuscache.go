@@ -39,7 +39,7 @@ func (a *Agent) getStatus(id record.ID) *statusState {
 	if status == nil {
 		status = &statusState{id: id}
 		a.statuses[id] = status
-		a.evictionQueue.push(status, a.now)
+		a.evictionQueue.pushValue(status, a.now)
 	}
 	return status
 }
@@ -48,7 +48,7 @@ func (a *Agent) getStatus(id record.ID) *statusState {
 func (a *Agent) evictStatuses() time.Duration {
 	return a.evictionQueue.popDue(a.now, a.config.HistoryRetention, func(status *statusState) {
 		if status.isBusy {
-			a.evictionQueue.push(status, a.now)
+			a.evictionQueue.pushValue(status, a.now)
 		} else {
 			delete(a.statuses, status.id)
 		}

@@ -15,18 +15,18 @@ type attemptRequest struct {
 	outcome *message.Outcome
 }
 
-func (r *attemptRequest) release() {}
+func (r *attemptRequest) releaseResources() {}
 
-// confirm replies with the outcome, after an ownership check unless the ID is committed (O3).
-func (r *attemptRequest) confirm() {
+// confirmReply replies with the outcome, after an ownership check unless the ID is committed (O3).
+func (r *attemptRequest) confirmReply() {
 	if r.outcome.CommitTs != 0 || r.agent.passOwnershipCheck(&r.task) {
 		r.agent.applyHorizon(r.attempt.ID, r.outcome)
-		r.reply(r.outcome)
+		r.sendOutcome(r.outcome)
 	}
 }
 
-func (r *attemptRequest) reply(outcome *message.Outcome) {
-	r.finish(&message.Message{Body: &message.Message_Outcome{Outcome: outcome}})
+func (r *attemptRequest) sendOutcome(outcome *message.Outcome) {
+	r.finishWithReply(&message.Message{Body: &message.Message_Outcome{Outcome: outcome}})
 }
 
 // applyHorizon completes an outcome after its ownership check. Below idHorizon an ABORTED record
@@ -78,12 +78,12 @@ func newBeginRequest(body *message.BeginRequest) *request {
 	return &r.request
 }
 
-func (r *beginRequest) advance() {
+func (r *beginRequest) makeProgress() {
 	if r.outcome == nil {
 		r.examineRecord()
 	}
 	if r.outcome != nil {
-		r.confirm()
+		r.confirmReply()
 	}
 }
 
@@ -110,9 +110,9 @@ func (r *beginRequest) examineRecord() {
 	case outcome.State != message.Outcome_UNDECIDED:
 		r.outcome = outcome
 	case futureFailure != nil:
-		r.fail(futureFailure)
+		r.finishWithFailure(futureFailure)
 	case status.isPending(r.attempt) && status.record.Epoch == a.getEpoch():
-		r.reply(outcome) // This promises nothing: the commit CAS validates it.
+		r.sendOutcome(outcome) // This promises nothing: the commit CAS validates it.
 	default:
 		next := newStatusRecord(record.Status_PENDING, r.attempt)
 		next.WrittenShards, next.Digest = r.body.WrittenShards, r.body.Digest
@@ -132,12 +132,12 @@ func newCommitRequest(body *message.CommitRequest) *request {
 	return &r.request
 }
 
-func (r *commitRequest) advance() {
+func (r *commitRequest) makeProgress() {
 	if r.outcome == nil {
 		r.examineRecord()
 	}
 	if r.outcome != nil {
-		r.confirm()
+		r.confirmReply()
 	}
 }
 
@@ -189,9 +189,9 @@ func newStatusRequest(body *message.StatusRequest) *request {
 	return &r.request
 }
 
-func (r *statusRequest) release() {}
+func (r *statusRequest) releaseResources() {}
 
-func (r *statusRequest) advance() {
+func (r *statusRequest) makeProgress() {
 	a := r.agent
 	a.clock.Observe(r.body.GetReadTs()) // R2: a later commit timestamp is above the clock.
 	isComplete, needsCheck, promiseTs := true, false, hlc.Timestamp(0)
@@ -217,7 +217,7 @@ func (r *statusRequest) advance() {
 	for index, query := range r.body.GetQueries() {
 		a.applyHorizon(query.Attempt.Decode().ID, r.outcomes[index])
 	}
-	r.finish(&message.Message{Body: &message.Message_StatusReply{StatusReply: &message.StatusReply{Outcomes: r.outcomes}}})
+	r.finishWithReply(&message.Message{Body: &message.Message_StatusReply{StatusReply: &message.StatusReply{Outcomes: r.outcomes}}})
 }
 
 // examineRecord returns the outcome for query, or nil if the request must wait.
@@ -246,7 +246,7 @@ func (r *statusRequest) examineRecord(query *message.StatusQuery) *message.Outco
 	}
 	if attempt.Number == record.FinalAttemptNumber && status.record == nil {
 		if failure := a.checkFutureID(attempt.ID); failure != nil {
-			r.fail(failure)
+			r.finishWithFailure(failure)
 			return nil
 		}
 	}

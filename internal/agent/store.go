@@ -186,7 +186,7 @@ func (a *Agent) decodeRecord(storeKey string, value []byte, target record.Record
 		err = record.Decode(value, target)
 	}
 	if err != nil {
-		a.stop(fmt.Errorf("read store key %q of shard %d: %w", storeKey, a.config.Shard, err))
+		a.stopWithError(fmt.Errorf("read store key %q of shard %d: %w", storeKey, a.config.Shard, err))
 		return false
 	}
 	return true

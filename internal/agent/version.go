@@ -63,7 +63,7 @@ func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write,
 	stored := &record.Version{Attempt: attempt.encoded, PrepareTs: a.clock.Tick(), Operations: write.Operations}
 	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow))
 	v := &version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
-	v.attach(attempt)
+	v.attachAttempt(attempt)
 	return v
 }
 
@@ -76,10 +76,10 @@ func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
 	}
 	attempt := a.trackAttempt(stored.Attempt)
 	attempt.markReplied(a.now)
-	v.attach(attempt)
+	v.attachAttempt(attempt)
 }
 
-func (v *version) attach(attempt *attemptState) {
+func (v *version) attachAttempt(attempt *attemptState) {
 	v.attempt = attempt
 	attempt.versions = append(attempt.versions, v)
 	v.key.undecided, v.key.undecidedMasks = append(v.key.undecided, v), append(v.key.undecidedMasks, v.Footprint.GetMask())
@@ -87,8 +87,8 @@ func (v *version) attach(attempt *attemptState) {
 	v.key.unsettled = append(v.key.unsettled, v)
 }
 
-// detach separates a version that a reload discards from its attempt.
-func (v *version) detach() {
+// detachAttempt separates a version that a reload discards from its attempt.
+func (v *version) detachAttempt() {
 	if v.state == versionUndecided {
 		v.attempt.versions = removeElement(v.attempt.versions, v)
 	}

@@ -49,7 +49,7 @@ func New(config Config) *Host {
 		host.loops = append(host.loops, newLoop(host, index))
 	}
 	for _, eventLoop := range host.loops {
-		host.loopGroup.Go(func() { eventLoop.run(ctx) })
+		host.loopGroup.Go(func() { eventLoop.runIterations(ctx) })
 	}
 	host.loopGroup.Go(func() { host.runPacer(ctx) })
 	return host
@@ -103,7 +103,7 @@ func (h *Host) Deliver(from agent.Address, messages []*message.Message) (refusal
 	var pendingWakeups loopSet
 	for _, m := range messages {
 		if router.IsReply(m) {
-			if shard, ok := h.requesters.find(m.RequestId); ok {
+			if shard, ok := h.requesters.findRequester(m.RequestId); ok {
 				h.postReply(shard, m, &pendingWakeups)
 			}
 		} else if refusal := h.postRequest(from, m, &pendingWakeups); refusal != nil {

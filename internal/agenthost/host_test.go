@@ -292,10 +292,10 @@ func TestCutOffShardExchangesNothing(t *testing.T) {
 func TestRequesterTableKeepsTwoGenerations(t *testing.T) {
 	var table requesterTable
 	for generation := range 3 {
-		table.add(uint64(16*generation), generation, time.Duration(generation)*requesterGenerationDuration)
+		table.addRequester(uint64(16*generation), generation, time.Duration(generation)*requesterGenerationDuration)
 	}
-	_, hasOldest := table.find(0)
-	shard, hasPrevious := table.find(16)
+	_, hasOldest := table.findRequester(0)
+	shard, hasPrevious := table.findRequester(16)
 	require.Equal(t, []any{false, true, 1}, []any{hasOldest, hasPrevious, shard})
 }
 

@@ -28,7 +28,7 @@ type loopSet uint64
 
 func (h *Host) wakeLoops(loops *loopSet) {
 	for ; *loops != 0; *loops &= *loops - 1 {
-		h.loops[bits.TrailingZeros64(uint64(*loops))].wake()
+		h.loops[bits.TrailingZeros64(uint64(*loops))].signalEvents()
 	}
 }
 
@@ -59,8 +59,8 @@ func newLoop(host *Host, index int) *loop {
 	return &loop{host: host, index: index, wakeups: make(chan struct{}, 1), outbox: host.config.NewOutbox(), nextDeadline: noDeadline}
 }
 
-// wake makes the loop handle the queued events, at once or in the next round.
-func (l *loop) wake() {
+// signalEvents makes the loop handle the queued events, at once or in the next round.
+func (l *loop) signalEvents() {
 	if !l.host.pacer.isActive.Load() {
 		signalChannel(l.wakeups)
 	}
@@ -72,7 +72,7 @@ func (l *loop) postCall(call func()) {
 	l.inboxMutex.Lock()
 	l.inbox = append(l.inbox, event{call: call})
 	l.inboxMutex.Unlock()
-	l.wake()
+	l.signalEvents()
 }
 
 // postMessage queues m unless the inbox is full. The caller must wake pendingWakeups.
@@ -95,7 +95,7 @@ func (l *loop) postMessage(target *slot, from agent.Address, m *message.Message,
 	return true
 }
 
-func (l *loop) run(ctx context.Context) {
+func (l *loop) runIterations(ctx context.Context) {
 	timer := time.NewTimer(noDeadline)
 	defer timer.Stop()
 	timerDeadline := noDeadline
@@ -130,7 +130,7 @@ func (l *loop) runIteration() {
 			event.call()
 		} else {
 			messageCount++
-			event.target.receive(event.from, event.message)
+			event.target.receiveMessage(event.from, event.message)
 		}
 	}
 	clear(l.events)
@@ -146,7 +146,7 @@ func (l *loop) runIteration() {
 		}
 	}
 	for _, slot := range l.touchedSlots {
-		slot.flush()
+		slot.flushAgent()
 		l.nextDeadline = min(l.nextDeadline, slot.deadline)
 	}
 	l.touchedSlots = l.touchedSlots[:0]

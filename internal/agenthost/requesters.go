@@ -22,7 +22,7 @@ type requesterTable struct {
 	}
 }
 
-func (t *requesterTable) add(requestID uint64, shard int, elapsed time.Duration) {
+func (t *requesterTable) addRequester(requestID uint64, shard int, elapsed time.Duration) {
 	partition := &t.partitions[requestID%uint64(len(t.partitions))]
 	partition.mutex.Lock()
 	defer partition.mutex.Unlock()
@@ -33,8 +33,8 @@ func (t *requesterTable) add(requestID uint64, shard int, elapsed time.Duration)
 	partition.current[requestID] = int32(shard)
 }
 
-// find keeps the entry, because IN_PROGRESS and NOT_OWNER may precede the final reply.
-func (t *requesterTable) find(requestID uint64) (int, bool) {
+// findRequester keeps the entry, because IN_PROGRESS and NOT_OWNER may precede the final reply.
+func (t *requesterTable) findRequester(requestID uint64) (int, bool) {
 	partition := &t.partitions[requestID%uint64(len(t.partitions))]
 	partition.mutex.Lock()
 	defer partition.mutex.Unlock()

@@ -62,7 +62,7 @@ func (s *slot) markTouched() {
 	}
 }
 
-func (s *slot) receive(from agent.Address, m *message.Message) {
+func (s *slot) receiveMessage(from agent.Address, m *message.Message) {
 	switch {
 	case s.agent != nil && m.GetPrepare() != nil && s.hasWriteBacklog(m):
 		detail := fmt.Sprintf("shard %d has more than %d bytes of writes in progress", s.shard, s.maxWritingBytes)
@@ -76,7 +76,7 @@ func (s *slot) receive(from agent.Address, m *message.Message) {
 	}
 }
 
-func (s *slot) flush() {
+func (s *slot) flushAgent() {
 	if s.agent == nil && s.deadline <= s.loop.elapsed {
 		s.createAgent()
 	}
@@ -140,7 +140,7 @@ func (s *slot) SendRequest(request *message.Message, isRetry bool) {
 		s.loop.sendReply(address, host.postRequest(address, request, &s.loop.pendingWakeups))
 	default:
 		if router.ExpectsReply(request) {
-			host.requesters.add(request.RequestId, s.shard, s.loop.elapsed)
+			host.requesters.addRequester(request.RequestId, s.shard, s.loop.elapsed)
 		}
 		s.loop.outbox.SendRequest(request, isRetry)
 	}

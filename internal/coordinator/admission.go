@@ -84,17 +84,17 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 	if request.ContentLength > MaxBodyBytes {
 		err := newBodySizeError("request body size", request.ContentLength)
 		if request.ContentLength <= maxDiscardedBytes { // Discarding part of a body would only delay the refusal.
-			err = body.refuse(err)
+			err = body.refuseRequest(err)
 		}
 		_ = h.errorWriter.Write(writer, request, err)
 		return
 	}
 	var err error
 	if body.reservation, err = h.admitCall(); err != nil {
-		_ = h.errorWriter.Write(writer, request, body.refuse(err))
+		_ = h.errorWriter.Write(writer, request, body.refuseRequest(err))
 		return
 	}
-	defer body.release()
+	defer body.releaseCapacity()
 	if request.ProtoMajor == 2 {
 		connection := getConnection(request.Context())
 		connection.beginCall()
@@ -136,17 +136,17 @@ func (b *admittedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	b.readBytes += int64(count)
 	if b.readBytes > MaxBodyBytes {
-		return 0, b.refuse(newBodySizeError("request body size of at least", b.readBytes))
+		return 0, b.refuseRequest(newBodySizeError("request body size of at least", b.readBytes))
 	}
-	if err := b.resize(min(b.readBytes*b.expansion, MaxBodyBytes)); err != nil {
-		return 0, b.refuse(err)
+	if err := b.setReservedBytes(min(b.readBytes*b.expansion, MaxBodyBytes)); err != nil {
+		return 0, b.refuseRequest(err)
 	}
 	return count, err
 }
 
-// refuse discards the rest of the body and returns err. An HTTP/1.1 client that sends the whole body
+// refuseRequest discards the rest of the body and returns err. An HTTP/1.1 client that sends the whole body
 // before it reads would otherwise see a connection reset, which means "outcome unknown".
-func (b *admittedBody) refuse(err error) error {
+func (b *admittedBody) refuseRequest(err error) error {
 	if b.controller == nil { // The body of a stream has no end to wait for.
 		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDiscardedBytes)
 	}
@@ -168,12 +168,12 @@ func (h *admissionHandler) admitCall() (reservation, error) {
 	return reservation{handler: h}, nil
 }
 
-func (r *reservation) release() {
+func (r *reservation) releaseCapacity() {
 	r.handler.bytes.Release(r.reservedBytes)
 	r.handler.calls.Release(1)
 }
 
-func (r *reservation) resize(byteCount int64) error {
+func (r *reservation) setReservedBytes(byteCount int64) error {
 	// A call that is larger than the whole budget runs alone.
 	byteCount = min(byteCount, r.handler.options.MaxBufferedBytes)
 	switch increase := byteCount - r.reservedBytes; {
@@ -214,7 +214,7 @@ func accountMessageSizes(next connect.UnaryFunc) connect.UnaryFunc {
 		if body.expansion > 1 {
 			encodedBytes = int64(proto.Size(request.Any().(proto.Message)))
 		}
-		if err := body.resize(encodedBytes + elementBytes*int64(countElements(request.Any()))); err != nil {
+		if err := body.setReservedBytes(encodedBytes + elementBytes*int64(countElements(request.Any()))); err != nil {
 			return nil, err
 		}
 		response, err := next(ctx, request)
@@ -222,7 +222,7 @@ func accountMessageSizes(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		if reply, isRead := response.Any().(*jubileev1.ReadResponse); isRead {
-			if err := body.resize(body.reservedBytes + int64(proto.Size(reply))); err != nil {
+			if err := body.setReservedBytes(body.reservedBytes + int64(proto.Size(reply))); err != nil {
 				return nil, err
 			}
 		}

@@ -95,14 +95,14 @@ func parseMessage[T any, P interface {
 	return message
 }
 
-func (s *testServer) read(requestJSON string) (*connect.Response[jubileev1.ReadResponse], error) {
+func (s *testServer) callRead(requestJSON string) (*connect.Response[jubileev1.ReadResponse], error) {
 	s.Helper()
 	return s.client.Read(s.Context(), connect.NewRequest(parseMessage[jubileev1.ReadRequest](s, requestJSON)))
 }
 
 func (s *testServer) readItem(key string) *jubileev1.Item {
 	s.Helper()
-	response, err := s.read(`{"keys": [{"key": "` + key + `"}]}`)
+	response, err := s.callRead(`{"keys": [{"key": "` + key + `"}]}`)
 	require.NoError(s, err)
 	return response.Msg.GetItems()[0]
 }
@@ -115,14 +115,14 @@ func (s *testServer) newCommit(id, requestJSON string) *connect.Request[jubileev
 	return connect.NewRequest(request)
 }
 
-func (s *testServer) commit(id, requestJSON string) (*connect.Response[jubileev1.CommitResponse], error) {
+func (s *testServer) callCommit(id, requestJSON string) (*connect.Response[jubileev1.CommitResponse], error) {
 	s.Helper()
 	return s.client.Commit(s.Context(), s.newCommit(id, requestJSON))
 }
 
 func (s *testServer) mustCommit(requestJSON string) *jubileev1.CommitResponse {
 	s.Helper()
-	response, err := s.commit(newTransactionID(), requestJSON)
+	response, err := s.callCommit(newTransactionID(), requestJSON)
 	require.NoError(s, err)
 	require.NotEmpty(s, response.Msg.GetSessionToken())
 	if !s.clientOptions.UseStream {
@@ -131,7 +131,7 @@ func (s *testServer) mustCommit(requestJSON string) *jubileev1.CommitResponse {
 	return response.Msg
 }
 
-func (s *testServer) settle(id string) *jubileev1.SettleResponse {
+func (s *testServer) callSettle(id string) *jubileev1.SettleResponse {
 	s.Helper()
 	response, err := s.client.Settle(s.Context(), connect.NewRequest(&jubileev1.SettleRequest{TransactionId: id}))
 	require.NoError(s, err)

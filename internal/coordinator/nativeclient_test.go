@@ -46,21 +46,21 @@ func TestNativeClientDistinguishesRepliesFromTransportFailures(t *testing.T) {
 	requireConcurrentCalls(s)
 
 	id := newTransactionID()
-	_, err := s.commit(id, `{"conditions": [{"key": "absent", "exists": true}], `+incrementViews[1:])
+	_, err := s.callCommit(id, `{"conditions": [{"key": "absent", "exists": true}], `+incrementViews[1:])
 	s.requireError(err, connect.CodeFailedPrecondition)
 	s.requireDetail(err, &jubileev1.FailedCondition{Key: "absent"})
 	require.Len(t, getSessionTokens(err), 1)
-	require.Equal(t, jubileev1.Outcome_OUTCOME_ABORTED, s.settle(id).GetOutcome())
+	require.Equal(t, jubileev1.Outcome_OUTCOME_ABORTED, s.callSettle(id).GetOutcome())
 	require.Equal(t, jubileev1.Outcome_OUTCOME_UNDECIDED, s.getOutcome(newTransactionID()).GetOutcome())
 
 	acquireCapacity(s, s.server.admission.calls, maxCalls)
-	_, err = s.commit(newTransactionID(), incrementViews)
+	_, err = s.callCommit(newTransactionID(), incrementViews)
 	s.requireError(err, connect.CodeResourceExhausted, "1000 calls")
 
 	s.stop()
 	s.useNativeClient()
 	defer s.client.Close()
-	_, err = s.commit(newTransactionID(), incrementViews)
+	_, err = s.callCommit(newTransactionID(), incrementViews)
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	require.False(t, connect.IsWireError(err))
 }

@@ -90,7 +90,7 @@ func TestOverloadIsRetryableAndExecutesNothing(t *testing.T) {
 		s.requireError(commitWrites(s, s.client, newPuts("refused", 1, maxBytes/2)...), connect.CodeResourceExhausted, fmt.Sprint(maxBytes))
 		acquireCapacity(s, admission.bytes, freeBytes)
 		admission.bytes.Release(freeBytes)
-		_, err := s.read(`{"keys": [{"key": "large0"}]}`)
+		_, err := s.callRead(`{"keys": [{"key": "large0"}]}`)
 		s.requireError(err, connect.CodeResourceExhausted, fmt.Sprint(maxBytes))
 		require.False(s, s.readItem("refused0").GetExists())
 
@@ -106,7 +106,7 @@ func TestDecodedElementsCountTowardTheByteLimit(t *testing.T) {
 		body := `{"writes": [` + strings.Repeat(`{"key": "k", "delete": {}},`, writeCount-1) + `{"key": "k", "delete": {}}]}`
 		require.Less(s, len(body), maxBytes/4)
 		acquireCapacity(s, s.server.admission.bytes, maxBytes/2)
-		_, err := s.commit(newTransactionID(), body)
+		_, err := s.callCommit(newTransactionID(), body)
 		s.requireError(err, connect.CodeResourceExhausted, fmt.Sprint(maxBytes))
 		s.server.admission.bytes.Release(maxBytes / 2)
 		s.mustCommit(body)
@@ -158,7 +158,7 @@ func TestShutdownCompletesCallsInProgress(t *testing.T) {
 
 	go s.stop()
 	require.Eventually(t, func() bool {
-		_, err := s.read(`{"keys": [{"key": "card"}]}`)
+		_, err := s.callRead(`{"keys": [{"key": "card"}]}`)
 		return err != nil
 	}, 30*time.Second, 10*time.Millisecond)
 	_, err := io.WriteString(connection, body)

@@ -62,7 +62,7 @@ func (s *service) runInSession(header *tokenHeader, requestToken string, operati
 	return header.reply, nil
 }
 
-func (s *service) read(ctx context.Context, message *jubileev1.ReadRequest, header *tokenHeader) (_ *jubileev1.ReadResponse, err error) {
+func (s *service) executeRead(ctx context.Context, message *jubileev1.ReadRequest, header *tokenHeader) (_ *jubileev1.ReadResponse, err error) {
 	defer s.metrics.read.recordCall(time.Now(), &err)
 	request, err := convertReadRequest(message)
 	if err != nil {
@@ -81,7 +81,7 @@ func (s *service) read(ctx context.Context, message *jubileev1.ReadRequest, head
 	}, nil
 }
 
-func (s *service) commit(ctx context.Context, message *jubileev1.CommitRequest, header *tokenHeader) (_ *jubileev1.CommitResponse, err error) {
+func (s *service) executeCommit(ctx context.Context, message *jubileev1.CommitRequest, header *tokenHeader) (_ *jubileev1.CommitResponse, err error) {
 	defer s.metrics.commit.recordCall(time.Now(), &err)
 	request, err := ConvertCommitRequest(message)
 	if err != nil {
@@ -124,7 +124,7 @@ func (s *service) queryOutcome(ctx context.Context, request outcomeRequest, head
 	return result, token, err
 }
 
-func (s *service) settle(ctx context.Context, message *jubileev1.SettleRequest, header *tokenHeader) (_ *jubileev1.SettleResponse, err error) {
+func (s *service) executeSettle(ctx context.Context, message *jubileev1.SettleRequest, header *tokenHeader) (_ *jubileev1.SettleResponse, err error) {
 	defer s.metrics.settle.recordCall(time.Now(), &err)
 	result, token, err := s.queryOutcome(ctx, message, header, (*jubilee.Session).Settle)
 	if err != nil {
@@ -154,15 +154,15 @@ func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTr
 }
 
 func (s *service) Read(ctx context.Context, call *connect.Request[jubileev1.ReadRequest]) (*connect.Response[jubileev1.ReadResponse], error) {
-	return serveUnary(ctx, call, s.read)
+	return serveUnary(ctx, call, s.executeRead)
 }
 
 func (s *service) Commit(ctx context.Context, call *connect.Request[jubileev1.CommitRequest]) (*connect.Response[jubileev1.CommitResponse], error) {
-	return serveUnary(ctx, call, s.commit)
+	return serveUnary(ctx, call, s.executeCommit)
 }
 
 func (s *service) Settle(ctx context.Context, call *connect.Request[jubileev1.SettleRequest]) (*connect.Response[jubileev1.SettleResponse], error) {
-	return serveUnary(ctx, call, s.settle)
+	return serveUnary(ctx, call, s.executeSettle)
 }
 
 func (s *service) GetOutcome(ctx context.Context, call *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error) {

@@ -37,7 +37,7 @@ func TestEveryWriteKindIsApplied(t *testing.T) {
 			{"key": "card", "deleteField": {"field": "a"}},
 			{"key": "card", "addCounter": {"counter": "views", "delta": "-5"}},
 			{"key": "old", "delete": {}}]}`)
-		response, err := s.read(`{"sessionToken": "` + committed.GetSessionToken() + `", "keys": [{"key": "old"}, {"key": "card"}]}`)
+		response, err := s.callRead(`{"sessionToken": "` + committed.GetSessionToken() + `", "keys": [{"key": "old"}, {"key": "card"}]}`)
 		require.NoError(s, err)
 		require.Equal(s, response.Msg.GetSessionToken(), response.Header().Get(SessionTokenHeader))
 		require.Positive(s, response.Msg.GetRoundCount())
@@ -54,7 +54,7 @@ func TestEveryWriteKindIsApplied(t *testing.T) {
 func TestReadSelectsFieldsAndPages(t *testing.T) {
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		s.mustCommit(createList)
-		response, err := s.read(`{"keys": [{"key": "acl", "fields": ["bob", "nobody"]},
+		response, err := s.callRead(`{"keys": [{"key": "acl", "fields": ["bob", "nobody"]},
 			{"key": "acl", "fieldRange": {"limit": 2}}, {"key": "acl", "fieldRange": {"startAfter": "bob", "limit": 2}}]}`)
 		require.NoError(s, err)
 		items := response.Msg.GetItems()
@@ -90,8 +90,8 @@ func TestConditionsGuardReadsAndCommits(t *testing.T) {
 		} {
 			conditions := fmt.Sprintf(`{"conditions": [{"key": "other", "exists": false}, {"key": %q, %s}], `, test.key, test.kind)
 			id := newTransactionID()
-			_, readErr := s.read(conditions + `"keys": [{"key": "card"}]}`)
-			_, commitErr := s.commit(id, conditions+incrementViews[1:])
+			_, readErr := s.callRead(conditions + `"keys": [{"key": "card"}]}`)
+			_, commitErr := s.callCommit(id, conditions+incrementViews[1:])
 			for _, err := range []error{readErr, commitErr} {
 				if test.isTrue {
 					require.NoError(s, err, test.kind)
@@ -129,13 +129,13 @@ func TestConcurrentSubmissionsCommitOnce(t *testing.T) {
 		require.NoError(s, group.Wait())
 		item := s.readItem("card")
 		require.EqualValues(s, 1, item.GetCounters()["views"])
-		for _, version := range append(versions, s.settle(id).GetVersion(), s.getOutcome(id).GetVersion()) {
+		for _, version := range append(versions, s.callSettle(id).GetVersion(), s.getOutcome(id).GetVersion()) {
 			require.Equal(s, item.GetVersion(), version)
 		}
 
-		_, err := s.commit(id, `{"sessionToken": "`+s.settle(id).GetSessionToken()+`", `+incrementViews[1:])
+		_, err := s.callCommit(id, `{"sessionToken": "`+s.callSettle(id).GetSessionToken()+`", `+incrementViews[1:])
 		require.NoError(s, err, "a retry may carry another session token")
-		_, err = s.commit(id, createList)
+		_, err = s.callCommit(id, createList)
 		s.requireError(err, connect.CodeAlreadyExists)
 		require.False(s, s.readItem("acl").GetExists())
 	})
@@ -145,10 +145,10 @@ func TestSettledIDIsAborted(t *testing.T) {
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		id := newTransactionID()
 		require.Equal(s, jubileev1.Outcome_OUTCOME_UNDECIDED, s.getOutcome(id).GetOutcome())
-		settled := s.settle(id)
+		settled := s.callSettle(id)
 		require.Equal(s, jubileev1.Outcome_OUTCOME_ABORTED, settled.GetOutcome())
 		require.Empty(s, settled.GetVersion())
-		_, err := s.commit(id, incrementViews)
+		_, err := s.callCommit(id, incrementViews)
 		s.requireError(err, connect.CodeAborted)
 		require.Len(s, getSessionTokens(err), 1)
 		require.False(s, s.readItem("card").GetExists())
@@ -158,9 +158,9 @@ func TestSettledIDIsAborted(t *testing.T) {
 func TestAfterTransactionIDsMustBeCommitted(t *testing.T) {
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		committedID, unsentID := newTransactionID(), newTransactionID()
-		_, err := s.commit(committedID, createList)
+		_, err := s.callCommit(committedID, createList)
 		require.NoError(s, err)
-		_, err = s.commit(newTransactionID(), fmt.Sprintf(`{"afterTransactionIds": [%q, %q], `, committedID, unsentID)+incrementViews[1:])
+		_, err = s.callCommit(newTransactionID(), fmt.Sprintf(`{"afterTransactionIds": [%q, %q], `, committedID, unsentID)+incrementViews[1:])
 		s.requireError(err, connect.CodeFailedPrecondition)
 		s.requireDetail(err, &jubileev1.FailedCondition{Index: 1, AfterTransactionId: unsentID})
 		require.Equal(s, jubileev1.Outcome_OUTCOME_ABORTED, s.getOutcome(unsentID).GetOutcome())
@@ -174,10 +174,10 @@ func TestOldAndFutureIDsAreOutOfRange(t *testing.T) {
 		oldID := record.NewID(time.Now().Add(-24*time.Hour).UnixMilli(), 1, 2).String()
 		futureID := record.NewID(time.Now().Add(24*time.Hour).UnixMilli(), 1, 2).String()
 		for id, expected := range map[string]string{oldID: "retention", futureID: "future"} {
-			_, err := s.commit(id, incrementViews)
+			_, err := s.callCommit(id, incrementViews)
 			s.requireError(err, connect.CodeOutOfRange, expected)
 		}
-		require.Equal(s, jubileev1.Outcome_OUTCOME_EXPIRED, s.settle(oldID).GetOutcome())
+		require.Equal(s, jubileev1.Outcome_OUTCOME_EXPIRED, s.callSettle(oldID).GetOutcome())
 		require.False(s, s.readItem("card").GetExists())
 	})
 }
@@ -225,7 +225,7 @@ func TestSessionTokensAreMergedAndAuthenticated(t *testing.T) {
 		forged[len(forged)/2] = map[bool]byte{true: 'B', false: 'A'}[forged[len(forged)/2] == 'A']
 		foreign := startTestServer(s.T, ClientOptions{}, Options{}).mustCommit(createList).GetSessionToken()
 		for _, token := range []string{string(forged), foreign, "garbage", first + "," + string(forged)} {
-			_, err := s.commit(newTransactionID(), `{"sessionToken": "`+token+`", `+incrementViews[1:])
+			_, err := s.callCommit(newTransactionID(), `{"sessionToken": "`+token+`", `+incrementViews[1:])
 			s.requireError(err, connect.CodeInvalidArgument, "sessionToken")
 			_, err = getMergedToken("", token)
 			s.requireError(err, connect.CodeInvalidArgument, SessionTokenHeader)
@@ -254,7 +254,7 @@ func TestLostCommitReplyIsUnknownUntilRetried(t *testing.T) {
 		for index, shouldCommit := range []bool{true, false} {
 			id := newTransactionID()
 			s.cluster.InjectUnknownOutcome(shouldCommit)
-			_, err := s.commit(id, incrementViews)
+			_, err := s.callCommit(id, incrementViews)
 			s.requireError(err, connect.CodeUnavailable, "unknown", id)
 			_, err = s.client.Commit(ctx, s.newCommit(id, incrementViews))
 			require.NoError(s, err)
@@ -267,8 +267,8 @@ func TestUnreachableShardIsNamed(t *testing.T) {
 	runOnAllProtocols(t, Options{DefaultTimeout: time.Second}, func(s *testServer) {
 		shard := s.cluster.GetKeyShard("card")
 		s.cluster.SetShardReachable(shard, false)
-		_, readErr := s.read(`{"keys": [{"key": "card"}]}`)
-		_, commitErr := s.commit(newTransactionID(), incrementViews)
+		_, readErr := s.callRead(`{"keys": [{"key": "card"}]}`)
+		_, commitErr := s.callCommit(newTransactionID(), incrementViews)
 		for _, err := range []error{readErr, commitErr} {
 			s.requireError(err, connect.CodeUnavailable, fmt.Sprint("shard ", shard))
 			s.requireDetail(err, &jubileev1.UnavailableShard{Shard: int32(shard)})

@@ -106,7 +106,7 @@ func (s *serverStream) sendResults(first streamElement[jubileev1.CallResult]) er
 	_ = s.body.controller.SetWriteDeadline(time.Time{})
 	for _, element := range batch {
 		if element.reservation != nil {
-			element.reservation.release()
+			element.reservation.releaseCapacity()
 		}
 	}
 	return err
@@ -127,7 +127,7 @@ func (s *serverStream) receiveCalls(ctx context.Context) error {
 		}
 		// The calls take over the bytes of their message, so the message's own reservation ends first.
 		s.body.readBytes = 0
-		_ = s.body.resize(0) // A decrease cannot fail.
+		_ = s.body.setReservedBytes(0) // A decrease cannot fail.
 		for _, call := range request.GetCalls() {
 			admitted, err := s.admitCall(call)
 			if err != nil {
@@ -151,8 +151,8 @@ func (s *serverStream) admitCall(call *jubileev1.Call) (*reservation, error) {
 		return nil, err
 	}
 	elementCount := countElements(call.GetRead()) + countElements(call.GetCommit())
-	if err := admitted.resize(int64(proto.Size(call) + elementBytes*elementCount)); err != nil {
-		admitted.release()
+	if err := admitted.setReservedBytes(int64(proto.Size(call) + elementBytes*elementCount)); err != nil {
+		admitted.releaseCapacity()
 		return nil, err
 	}
 	return &admitted, nil
@@ -162,7 +162,7 @@ func (s *serverStream) queueResult(call *jubileev1.Call, result *jubileev1.CallR
 	result.CallId = call.GetCallId()
 	byteCount := proto.Size(result)
 	if result.GetRead() != nil { // Refusing a read has no effect.
-		if err := admitted.resize(admitted.reservedBytes + int64(byteCount)); err != nil {
+		if err := admitted.setReservedBytes(admitted.reservedBytes + int64(byteCount)); err != nil {
 			s.queueResult(call, newErrorResult(err, ""), admitted)
 			return
 		}
@@ -181,15 +181,15 @@ func (s *service) executeCall(ctx context.Context, call *jubileev1.Call) *jubile
 	switch request := call.GetRequest().(type) {
 	case *jubileev1.Call_Read:
 		response := &jubileev1.CallResult_Read{}
-		response.Read, err = s.read(ctx, request.Read, &header)
+		response.Read, err = s.executeRead(ctx, request.Read, &header)
 		result.Response = response
 	case *jubileev1.Call_Commit:
 		response := &jubileev1.CallResult_Commit{}
-		response.Commit, err = s.commit(ctx, request.Commit, &header)
+		response.Commit, err = s.executeCommit(ctx, request.Commit, &header)
 		result.Response = response
 	case *jubileev1.Call_Settle:
 		response := &jubileev1.CallResult_Settle{}
-		response.Settle, err = s.settle(ctx, request.Settle, &header)
+		response.Settle, err = s.executeSettle(ctx, request.Settle, &header)
 		result.Response = response
 	case *jubileev1.Call_GetOutcome:
 		response := &jubileev1.CallResult_GetOutcome{}

@@ -21,7 +21,7 @@ import (
 func TestMalformedRequestsAreRefused(t *testing.T) {
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		for _, id := range []string{"", "42", uuid.NewString(), uuid.Nil.String(), "{" + newTransactionID() + "}"} {
-			_, err := s.commit(id, incrementViews)
+			_, err := s.callCommit(id, incrementViews)
 			s.requireError(err, connect.CodeInvalidArgument, "transactionId")
 			_, err = s.client.Settle(s.Context(), connect.NewRequest(&jubileev1.SettleRequest{TransactionId: id}))
 			s.requireError(err, connect.CodeInvalidArgument, "transactionId")
@@ -37,18 +37,18 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 			`{` + validWrite + `, {"put": {}}]}`:                                                 "key",
 			`{` + validWrite + `, {"key": "k", "setField": {}}]}`:                                "name",
 		} {
-			_, err := s.commit(id, request)
+			_, err := s.callCommit(id, request)
 			s.requireError(err, connect.CodeInvalidArgument, expected)
 		}
 		for _, selector := range []string{
 			`{}`, `{"key": "k", "fieldRange": {"limit": -1}}`,
 			`{"key": "k", "fields": ["a"], "fieldRange": {"limit": 1}}`,
 		} {
-			_, err := s.read(`{"keys": [` + selector + `]}`)
+			_, err := s.callRead(`{"keys": [` + selector + `]}`)
 			s.requireError(err, connect.CodeInvalidArgument)
 		}
 		require.False(s, s.readItem("card").GetExists())
-		_, err := s.commit(id, incrementViews)
+		_, err := s.callCommit(id, incrementViews)
 		require.NoError(s, err, "a refused request does not use up its ID")
 	})
 }
@@ -156,13 +156,13 @@ func TestLimitsAcceptTheBoundAndRefuseMore(t *testing.T) {
 		}
 
 		s.mustCommit(fmt.Sprintf(`{"writes": [{"key": "card", "put": {"counters": {"views": "%d"}}}]}`, math.MaxInt64))
-		_, err := s.commit(newTransactionID(), incrementViews)
+		_, err := s.callCommit(newTransactionID(), incrementViews)
 		s.requireError(err, connect.CodeInvalidArgument, "views")
 		require.EqualValues(s, math.MaxInt64, s.readItem("card").GetCounters()["views"])
 
-		_, err = s.read(`{"keys": [{"key": "k"}` + strings.Repeat(`, {"key": "k"}`, record.MaxRequestKeys) + `]}`)
+		_, err = s.callRead(`{"keys": [{"key": "k"}` + strings.Repeat(`, {"key": "k"}`, record.MaxRequestKeys) + `]}`)
 		s.requireError(err, connect.CodeInvalidArgument, fmt.Sprint(record.MaxRequestKeys))
-		_, err = s.read(`{"keys": [{"key": "k"}` + strings.Repeat(`, {"key": "value0"}`, 65) + `]}`)
+		_, err = s.callRead(`{"keys": [{"key": "k"}` + strings.Repeat(`, {"key": "value0"}`, 65) + `]}`)
 		s.requireError(err, connect.CodeInvalidArgument, fmt.Sprint(record.MaxReplyBytes))
 	})
 }

@@ -102,7 +102,7 @@ func (b *Base) GetStateAt(snapshotTs hlc.Timestamp, unfolded []*Write, footprint
 			version = max(version, undo.commitTs)
 			break
 		}
-		view.revert(undo)
+		view.revertWrite(undo)
 	}
 	if view.item != nil && view.item.createdTs > snapshotTs {
 		view.item = nil
@@ -112,7 +112,7 @@ func (b *Base) GetStateAt(snapshotTs hlc.Timestamp, unfolded []*Write, footprint
 			break
 		}
 		version = max(version, write.CommitTs)
-		view.apply(write)
+		view.applyWrite(write)
 	}
 	state := State{Item: view.item, Ts: max(version, b.floorTs)}
 	if view.item != nil {
@@ -130,12 +130,12 @@ type itemView struct {
 
 func (v *itemView) makePrivate() {
 	if !v.isPrivate && v.item != nil {
-		v.item = v.item.clone()
+		v.item = v.item.cloneItem()
 	}
 	v.isPrivate = true
 }
 
-func (v *itemView) revert(undo *undoRecord) {
+func (v *itemView) revertWrite(undo *undoRecord) {
 	if undo.isWhole {
 		v.item, v.isPrivate = undo.item, false
 	}
@@ -147,7 +147,7 @@ func (v *itemView) revert(undo *undoRecord) {
 	}
 }
 
-func (v *itemView) apply(write *Write) {
+func (v *itemView) applyWrite(write *Write) {
 	for _, operation := range write.Operations {
 		switch {
 		case isWholeOperation(operation):

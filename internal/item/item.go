@@ -114,8 +114,8 @@ func (i *Item) SetEntry(entry *record.Entry) {
 	i.entryBytes -= GetEntryBytes(previous)
 }
 
-// clone returns a copy-on-write copy of i in constant time.
-func (i *Item) clone() *Item {
+// cloneItem returns a copy-on-write copy of i in constant time.
+func (i *Item) cloneItem() *Item {
 	copied := *i
 	if i.entries != nil {
 		copied.entries = i.entries.Copy()

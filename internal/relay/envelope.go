@@ -51,8 +51,8 @@ func (e *envelope) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 	return headerBytes + byteCount + copy(buffer[headerBytes:], e.encoded), err
 }
 
-// parse reads a payload that a peer with the given role has sent. The body aliases payload.
-func (e *envelope) parse(payload []byte, sender credentials.Role) error {
+// parsePayload reads a payload that a peer with the given role has sent. The body aliases payload.
+func (e *envelope) parsePayload(payload []byte, sender credentials.Role) error {
 	if len(payload) < headerBytes {
 		return fmt.Errorf("relay envelope has %d bytes, expected at least %d", len(payload), headerBytes)
 	}
@@ -85,7 +85,7 @@ func visitEnvelopes(connection *transport.Connection, frames []transport.Frame, 
 		if received == nil {
 			received = &envelope{}
 		}
-		if err := received.parse(frame.Payload, connection.GetPeer().Role); err != nil {
+		if err := received.parsePayload(frame.Payload, connection.GetPeer().Role); err != nil {
 			connection.Refuse(err)
 			return
 		}

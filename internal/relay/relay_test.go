@@ -184,10 +184,10 @@ func FuzzParseEnvelope(f *testing.F) {
 	f.Add([]byte{3, 0, 1, 2, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var parsed envelope
-		if parsed.parse(payload, credentials.RoleClient) == nil {
+		if parsed.parsePayload(payload, credentials.RoleClient) == nil {
 			require.Equal(t, hopRequest, parsed.hop)
 		}
-		if parsed.parse(payload, credentials.RoleStorage) != nil {
+		if parsed.parsePayload(payload, credentials.RoleStorage) != nil {
 			return
 		}
 		actual := make([]byte, parsed.SizeVT())

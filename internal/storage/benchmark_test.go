@@ -73,7 +73,7 @@ func BenchmarkSubmit(b *testing.B) {
 						shard := client % shardCount
 						for index := startedCount.Add(1) - 1; index < int64(b.N); index = startedCount.Add(1) - 1 {
 							start := time.Now()
-							results, err := execute(c.nodes[c.config.Replicas[shard][0]].Load(), shard, newOperations()...)
+							results, err := executeOperations(c.nodes[c.config.Replicas[shard][0]].Load(), shard, newOperations()...)
 							if latencies[index] = time.Since(start); err != nil || results[0].Mismatch {
 								b.Errorf("batch on shard %d has a mismatch or error %v", shard, err)
 								return
@@ -109,7 +109,7 @@ func BenchmarkSlowDisk(b *testing.B) {
 			var latencies []time.Duration
 			for index := 0; b.Loop(); index++ {
 				start := time.Now()
-				_, err := execute(c.nodes[index%3+1].Load(), index%3, newCreation(4<<10))
+				_, err := executeOperations(c.nodes[index%3+1].Load(), index%3, newCreation(4<<10))
 				require.NoError(b, err)
 				latencies = append(latencies, time.Since(start))
 			}
@@ -152,7 +152,7 @@ func BenchmarkRebuild(b *testing.B) {
 		}
 		c.waitUntil("a node serves the batch", func() bool {
 			return slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
-				_, err := execute(c.nodes[id].Load(), 0, operations...)
+				_, err := executeOperations(c.nodes[id].Load(), 0, operations...)
 				return err == nil
 			})
 		})

@@ -184,13 +184,13 @@ func (c *testCluster) requireUnavailable(ids ...NodeID) {
 	c.t.Helper()
 	for deadline := time.Now().Add(quietPeriod); time.Now().Before(deadline); time.Sleep(testTick) {
 		for _, id := range ids {
-			_, err := execute(c.nodes[id].Load(), 0, kv.Operation{Kind: kv.Get, Key: "key"})
+			_, err := executeOperations(c.nodes[id].Load(), 0, kv.Operation{Kind: kv.Get, Key: "key"})
 			require.ErrorIs(c.t, err, kv.ErrUnavailable)
 		}
 	}
 }
 
-func execute(store kv.Store, shard int, operations ...kv.Operation) (results []kv.Result, err error) {
+func executeOperations(store kv.Store, shard int, operations ...kv.Operation) (results []kv.Result, err error) {
 	var group sync.WaitGroup
 	group.Add(1)
 	store.Submit(shard, kv.Batch{Operations: operations}, func(actual []kv.Result, actualErr error) {
@@ -209,7 +209,7 @@ func (c *testCluster) executeOnLeader(shard int, operation kv.Operation) (result
 			if c.isIsolated[id].Load() {
 				return false
 			}
-			results, err := execute(c.nodes[id].Load(), shard, operation)
+			results, err := executeOperations(c.nodes[id].Load(), shard, operation)
 			if err == nil {
 				result = results[0]
 			}

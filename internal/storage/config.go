@@ -135,7 +135,7 @@ func (c *Config) applyDefaults() {
 	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 128<<20)
 }
 
-func (c *Config) validate() error {
+func (c *Config) validateFields() error {
 	switch {
 	case c.ClusterID == "":
 		return errors.New("parameter ClusterID is empty")

@@ -189,7 +189,7 @@ func (inc *incarnation) runLoop() {
 	}()
 	inc.ticks = tickSchedule{timer: time.NewTimer(inc.config.TickInterval), tickCount: 1}
 	defer inc.ticks.timer.Stop()
-	inc.pacer.start()
+	inc.pacer.initializeState()
 	inc.balancer.startTime = time.Now()
 	defer inc.pacer.timer.Stop()
 	closing := inc.node.closing

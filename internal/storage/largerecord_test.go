@@ -38,7 +38,7 @@ func BenchmarkLargeRecords(b *testing.B) {
 					for index := range b.N {
 						creation := kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint(index), Value: operation.Value}
 						if !slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
-							_, err := execute(c.nodes[id].Load(), shard, creation)
+							_, err := executeOperations(c.nodes[id].Load(), shard, creation)
 							return err == nil
 						}) {
 							failureCount.Add(1)

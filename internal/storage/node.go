@@ -75,7 +75,7 @@ type hostedShard struct {
 // is this node's but the disk fails, the node starts out of service and keeps trying to reopen it.
 func Open(config Config) (*Node, error) {
 	config.applyDefaults()
-	if err := config.validate(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return nil, fmt.Errorf("open storage node: %w", err)
 	}
 	n := &Node{config: config, shards: make([]*hostedShard, len(config.Replicas)), closing: make(chan struct{}), closed: make(chan struct{})}

@@ -47,7 +47,7 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 	t.Parallel()
 	config := newSingleNodeConfig(t)
 	node := openSingleNode(t, config)
-	_, err := execute(node, 1, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", Value: []byte("value")})
+	_, err := executeOperations(node, 1, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", Value: []byte("value")})
 	require.NoError(t, err)
 	_, err = Open(config)
 	require.ErrorContains(t, err, "in use")
@@ -78,7 +78,7 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 		_, err := Open(adjusted)
 		require.ErrorContains(t, err, expected)
 	}
-	results, err := execute(openSingleNode(t, config), 1, kv.Operation{Kind: kv.Get, Key: "key"})
+	results, err := executeOperations(openSingleNode(t, config), 1, kv.Operation{Kind: kv.Get, Key: "key"})
 	require.NoError(t, err)
 	require.Equal(t, "value", string(results[0].Value))
 }
@@ -99,7 +99,7 @@ func TestLeadershipFailsOverAndReturns(t *testing.T) {
 	c := startCluster(t, 3)
 	c.createKeys(0, "key", 10)
 	c.isIsolated[1].Store(true)
-	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
+	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 	require.NotContains(t, err.Error(), "RequestTimeout")
 	c.requireKeys(0, "key", 10)
@@ -189,7 +189,7 @@ func TestWriteIsNotAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.RequestTimeout = quietPeriod })
 	c.stallLog(1)
 	c.stallLog(2)
-	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key"})
+	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key"})
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 }
 
@@ -209,7 +209,7 @@ func TestShardWithoutQuorumDoesNotPinTheLog(t *testing.T) {
 		}
 		return false
 	}))
-	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
+	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 	c.createKeys(1, "key", 300)
 	c.waitUntil("the log is within its limit", func() bool { return c.getStatus(1).LogBytes <= c.config.LogRetentionBytes })

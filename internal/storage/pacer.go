@@ -62,7 +62,7 @@ type pacer struct {
 	roundLatency time.Duration
 }
 
-func (p *pacer) start() {
+func (p *pacer) initializeState() {
 	p.timer, p.isSmallMachine = time.NewTimer(0), runtime.GOMAXPROCS(0) <= maxSmallCores
 	p.roundLatency = initialRoundLatency
 }

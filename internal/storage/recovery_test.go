@@ -198,7 +198,7 @@ func TestLostNodeIsRefusedUntilItsDirectoryIsEmpty(t *testing.T) {
 	time.Sleep(quietPeriod)
 	c.waitUntil("node 1 leads", func() bool { return c.getStatus(1).Shards[0].IsReadyLeader })
 	c.isIsolated[2].Store(true)
-	_, err := execute(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "unreplicated"})
+	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "unreplicated"})
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 	c.startNode(1, c.crashNode(1))
 	c.startNode(2, c.crashNode(2))

@@ -81,7 +81,7 @@ func (c *slowCluster) interceptLeaderLog(kind errorfs.OpKind, hook func()) {
 }
 
 func (c *slowCluster) createLargeValue() {
-	results, err := execute(c.nodes[1].Load(), 0, newCreation(slowValueBytes))
+	results, err := executeOperations(c.nodes[1].Load(), 0, newCreation(slowValueBytes))
 	require.NoError(c.t, err)
 	require.False(c.t, results[0].Mismatch)
 }

@@ -81,7 +81,7 @@ func (c *Coalescer) Submit(frameCount, callCount int) {
 	if isBusy && c.transport.hasManyConnections() {
 		c.throttle.addSample(time.Now(), frameCount, callCount, int(c.transport.connectionCount.Load()))
 	} else {
-		c.throttle.deactivate()
+		c.throttle.clearInterval()
 	}
 	c.mutex.Lock()
 	isFirst := c.frameCount == 0

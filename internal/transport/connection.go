@@ -73,12 +73,12 @@ func (c *Connection) Refuse(reason error) {
 // connection is closed, the queue is full, or the payload exceeds MaxPayloadBytes. batch may be nil.
 func (c *Connection) Send(channel Channel, payload Payload, batch *Batch) bool {
 	if faults := c.transport.faults.Load(); faults != nil && channel != ChannelAdmin {
-		return faults.send(c, channel, payload, batch)
+		return faults.sendFrame(c, channel, payload, batch)
 	}
-	return c.enqueue(channel, payload, batch)
+	return c.enqueueFrame(channel, payload, batch)
 }
 
-func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) bool {
+func (c *Connection) enqueueFrame(channel Channel, payload Payload, batch *Batch) bool {
 	size := payload.SizeVT()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -107,7 +107,7 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 		c.wakeups <- struct{}{}
 	case batch == &heldBatch:
 	case batch.coalescer == nil:
-		batch.add(c)
+		batch.addConnection(c)
 	case !wasEmpty && c.dueTime.IsZero(): // The Coalescer has the connection.
 	case !batch.coalescer.throttle.holdQueue(c, batch.isDeferring):
 		c.dueTime = time.Time{}
@@ -121,9 +121,9 @@ func (c *Connection) enqueue(channel Channel, payload Payload, batch *Batch) boo
 func (c *Connection) takeQueue() *[]byte {
 	queue := c.queue
 	if queue != nil {
-		c.unacknowledgedTicks.stop()
+		c.unacknowledgedTicks.stopCount()
 		if c.hasMessage {
-			c.unansweredTicks.start()
+			c.unansweredTicks.startCount()
 		}
 		c.transport.writeCount.Add(1)
 		c.writeTime, c.dueTime = time.Now(), time.Time{}
@@ -153,18 +153,18 @@ func (c *Connection) flushInline() {
 	}
 }
 
-// run serves session until the connection closes.
-func (c *Connection) run(session *session) {
+// runSession serves session until the connection closes.
+func (c *Connection) runSession(session *session) {
 	c.session.Store(session)
 	context.AfterFunc(c.ctx, func() { session.socket.Close() })
 	c.transport.goroutines.Go(func() { c.cancel(c.runWriter(session)) })
-	c.finish(c.runReader(session))
+	c.releaseResources(c.runReader(session))
 }
 
 // runWriter starts with the right to write.
 func (c *Connection) runWriter(session *session) error {
 	for {
-		if err := session.socket.flush(c.transport.config.DeadPeerTimeout); err != nil {
+		if err := session.socket.flushOutput(c.transport.config.DeadPeerTimeout); err != nil {
 			return err
 		}
 		c.mutex.Lock()
@@ -190,7 +190,7 @@ func (c *Connection) writeQueue(session *session, queue *[]byte) error {
 		if _, err := session.stream.Write(chunk); err != nil {
 			return err
 		}
-		if err := session.socket.flush(c.transport.config.DeadPeerTimeout); err != nil {
+		if err := session.socket.flushOutput(c.transport.config.DeadPeerTimeout); err != nil {
 			return err
 		}
 	}
@@ -213,9 +213,9 @@ func (c *Connection) receiveBatch(reader *frameReader) error {
 	if err != nil {
 		return err
 	}
-	c.unansweredTicks.stop()
+	c.unansweredTicks.stopCount()
 	if len(frames) > 0 || reader.hasPartialFrame() {
-		c.unacknowledgedTicks.start()
+		c.unacknowledgedTicks.startCount()
 	}
 	if faults := c.transport.faults.Load(); faults != nil {
 		frames = faults.filterReceived(c, frames)
@@ -227,8 +227,8 @@ func (c *Connection) receiveBatch(reader *frameReader) error {
 	return nil
 }
 
-// finish releases a connection that failed with err, unless it was closed for another reason.
-func (c *Connection) finish(err error) {
+// releaseResources releases a connection that failed with err, unless it was closed for another reason.
+func (c *Connection) releaseResources(err error) {
 	c.cancel(err)
 	c.mutex.Lock()
 	if c.queue != nil {
@@ -257,7 +257,7 @@ type Batch struct {
 // batchSearchLength bounds the search for a duplicate. One that is missed only costs a lock.
 const batchSearchLength = 8
 
-func (b *Batch) add(connection *Connection) {
+func (b *Batch) addConnection(connection *Connection) {
 	if !slices.Contains(b.connections[max(len(b.connections)-batchSearchLength, 0):], connection) {
 		b.connections = append(b.connections, connection)
 	}

@@ -55,11 +55,11 @@ func (l *link) prepareDial() func() {
 	return func() {
 		session, err := t.dialSession(connection.ctx, l.node, l.lane)
 		if err != nil {
-			connection.finish(err)
+			connection.releaseResources(err)
 			return
 		}
 		l.offerConnection(connection)
-		connection.run(session)
+		connection.runSession(session)
 	}
 }
 

@@ -19,12 +19,12 @@ const (
 // tickCounter counts the ticks since start. Its value is 0 while it is stopped.
 type tickCounter struct{ value atomic.Int32 }
 
-func (c *tickCounter) start() { c.value.CompareAndSwap(0, 1) }
+func (c *tickCounter) startCount() { c.value.CompareAndSwap(0, 1) }
 
-func (c *tickCounter) stop() { c.value.Store(0) }
+func (c *tickCounter) stopCount() { c.value.Store(0) }
 
-// advance counts a tick and returns the number of ticks since start.
-func (c *tickCounter) advance() int32 {
+// countTick counts a tick and returns the number of ticks since start.
+func (c *tickCounter) countTick() int32 {
 	if value := c.value.Load(); value != 0 && c.value.CompareAndSwap(value, value+1) {
 		return value
 	}
@@ -35,10 +35,10 @@ func (c *tickCounter) advance() int32 {
 // a keepalive. So a side that has sent a message and receives nothing has lost its peer, and an idle
 // connection carries nothing.
 func (c *Connection) checkLiveness() {
-	if c.unacknowledgedTicks.advance() == keepaliveTicks {
-		c.enqueue(channelKeepalive, Bytes(nil), nil)
+	if c.unacknowledgedTicks.countTick() == keepaliveTicks {
+		c.enqueueFrame(channelKeepalive, Bytes(nil), nil)
 	}
-	if c.unansweredTicks.advance() > deadPeerTicks {
+	if c.unansweredTicks.countTick() > deadPeerTicks {
 		c.cancel(fmt.Errorf("peer sent nothing within DeadPeerTimeout %s", c.transport.config.DeadPeerTimeout))
 	}
 }

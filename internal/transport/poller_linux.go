@@ -118,7 +118,7 @@ func (s *pollerSet) getPoller(connection *Connection) (*poller, error) {
 	context.AfterFunc(t.ctx, func() { p.notifier.Close() })
 	t.goroutines.Go(func() {
 		defer p.sockets.Close()
-		if err := p.run(t); t.ctx.Err() == nil {
+		if err := p.pollConnections(t); t.ctx.Err() == nil {
 			panic(fmt.Sprintf("poll sockets: %v", err)) // epoll fails only on invalid arguments.
 		}
 	})
@@ -168,8 +168,8 @@ func pollEvents(epollDescriptor uintptr, events []unix.EpollEvent) []unix.EpollE
 	return events[:max(int(count), 0)]
 }
 
-// run reads the connections until t is closed.
-func (p *poller) run(t *Transport) error {
+// pollConnections reads the connections until t is closed.
+func (p *poller) pollConnections(t *Transport) error {
 	notifier, err := p.notifier.SyscallConn()
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func (s *SharedBatch) Flush(batch *Batch) {
 
 func (b *Batch) moveTo(target *Batch) {
 	for _, connection := range b.connections {
-		target.add(connection)
+		target.addConnection(connection)
 	}
 	b.connections = slices.Delete(b.connections, 0, len(b.connections))
 }

@@ -97,8 +97,8 @@ func (s *socket) tryFlush() bool {
 	return true
 }
 
-// flush writes everything. It fails if the peer accepts no byte within timeout.
-func (s *socket) flush(timeout time.Duration) error {
+// flushOutput writes everything. It fails if the peer accepts no byte within timeout.
+func (s *socket) flushOutput(timeout time.Duration) error {
 	for !s.tryFlush() {
 		if err := s.writeWithTimeout(timeout); err != nil {
 			return err

@@ -155,12 +155,12 @@ func (s *detachedSocket) SetWriteDeadline(deadline time.Time) (err error) {
 	return errors.Join(controlErr, err)
 }
 
-// interrupt ends a blocked Write, and makes the socket readable.
-func (s *detachedSocket) interrupt() {
+// interruptWrite ends a blocked Write, and makes the socket readable.
+func (s *detachedSocket) interruptWrite() {
 	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) }) // Fails only if the socket is closed.
 }
 
 func (s *detachedSocket) Close() error {
-	s.interrupt()
+	s.interruptWrite()
 	return s.file.Close()
 }

@@ -100,8 +100,8 @@ func (t *throttle) addSample(now time.Time, frameCount, callCount, connectionCou
 	t.sampleTime, t.sampleCount, t.frameSum, t.callSum = now, 0, 0, 0
 }
 
-// deactivate lets the next frames pass. Those that are held leave with them, or when they are due.
-func (t *throttle) deactivate() {
+// clearInterval lets the next frames pass. Those that are held leave with them, or when they are due.
+func (t *throttle) clearInterval() {
 	if t.writeInterval.Load() != 0 {
 		t.writeInterval.Store(0)
 	}

@@ -188,7 +188,7 @@ func (t *Transport) Dial(ctx context.Context, node NodeID, handler Handler) (*Co
 
 func (t *Transport) startConnection(session *session, handler Handler) (*Connection, error) {
 	connection := t.newConnection(session.peer, handler)
-	if !t.startGoroutine(func() { connection.run(session) }) {
+	if !t.startGoroutine(func() { connection.runSession(session) }) {
 		session.socket.Close()
 		return nil, ErrClosed
 	}
@@ -240,7 +240,7 @@ func (t *Transport) serveSession(session *session) {
 		connection.link = &destination.links[session.lane]
 		connection.link.offerConnection(connection)
 	}
-	connection.run(session)
+	connection.runSession(session)
 }
 
 // logRefusal logs at most one refused connection per refusalLogInterval.

@@ -4,7 +4,7 @@ package writer
 // delay or refuse.
 type admittedOperation interface {
 	appendShards(shards []int, shardCount int) []int
-	refuse(cause error)
+	refuseOperation(cause error)
 }
 
 // AppendShards appends the shards on which operation, which has not started, would start new work. A shard
@@ -30,7 +30,7 @@ func (r *Read) appendShards(shards []int, _ int) []int {
 	return shards
 }
 
-func (r *Read) refuse(cause error) { r.finish(cause) }
+func (r *Read) refuseOperation(cause error) { r.finishOperation(cause) }
 
 func (c *Commit) appendShards(shards []int, shardCount int) []int {
 	if c.transaction.hasReservations() || c.failure != nil || c.isGenerated && c.transaction != nil && len(c.plan.writtenShards) == 0 {
@@ -42,4 +42,4 @@ func (c *Commit) appendShards(shards []int, shardCount int) []int {
 	return append(shards, c.plan.shards...)
 }
 
-func (c *Commit) refuse(cause error) { c.finishRefused(cause) }
+func (c *Commit) refuseOperation(cause error) { c.finishRefused(cause) }

@@ -50,7 +50,7 @@ func (c *Commit) startAttempt() {
 		return
 	}
 	if c.attemptNumber >= record.FinalAttemptNumber-1 {
-		c.cancel(errAttemptsExhausted)
+		c.cancelOperation(errAttemptsExhausted)
 		return
 	}
 	c.enterPhase(phasePreparing)
@@ -141,7 +141,7 @@ func (c *Commit) failFirstRound(failure error) {
 	c.resolveAttempt(0)
 	for _, r := range c.requests {
 		if r.index != statusIndex || c.isGenerated {
-			r.retire()
+			r.retireRequest()
 		}
 	}
 	c.continueFirstRound()
@@ -154,7 +154,7 @@ func (c *Commit) continueFirstRound() {
 	case c.failure == nil:
 		c.sendCommit()
 	case errors.Is(c.failure, ErrRestart):
-		c.finish(ErrRestart)
+		c.finishOperation(ErrRestart)
 	case errors.Is(c.failure, ErrOverloaded):
 		c.finishRefused(c.failure)
 	default:
@@ -202,7 +202,7 @@ func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
 	c.attemptNumber = max(c.attemptNumber, outcome.RecordAttemptNumber)
 	if outcome.IsSuperseded && c.pollUntil == 0 {
 		w.countPath("T4 attempt superseded")
-		wait := max(latenciesPerWait*w.latency.mean.load(), w.config.MinTimeout)
+		wait := max(latenciesPerWait*w.latency.mean.getValue(), w.config.MinTimeout)
 		c.pollUntil, c.pollCount = w.now+doubleDuration(wait, c.supersededCount, w.config.MaxTimeout), 0
 		c.supersededCount++
 	}
@@ -212,7 +212,7 @@ func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
 	}
 	c.resolveAttempt(0)
 	c.enterPhase(phasePolling)
-	c.sleepUntil(w.now + doubleDuration(w.latency.mean.load(), c.pollCount, w.config.MinTimeout))
+	c.sleepUntil(w.now + doubleDuration(w.latency.mean.getValue(), c.pollCount, w.config.MinTimeout))
 	c.pollCount++
 }
 

@@ -120,7 +120,7 @@ func NewRefusalError(session *Session, id record.ID, cause error) error {
 	return cause
 }
 
-func (c *Commit) start() {
+func (c *Commit) startOperation() {
 	if c.transaction != nil && c.startClosureCommit() {
 		return
 	}
@@ -183,17 +183,17 @@ func (c *Commit) handleFinalOutcome(outcome *message.Outcome) bool {
 	}
 	switch {
 	case result.State == message.Outcome_ABORTED && c.phase == phaseConfirming && c.shouldAbortID:
-		c.finish(markNotCommitted(c.failure))
+		c.finishOperation(markNotCommitted(c.failure))
 	case result.State == message.Outcome_ABORTED:
-		c.finish(markNotCommitted(ErrAborted))
+		c.finishOperation(markNotCommitted(ErrAborted))
 	case isOwnCommit || c.transaction != nil || bytes.Equal(outcome.Digest, c.plan.digest):
 		if !isOwnCommit {
 			c.writer.countPath("C1 retry found COMMITTED")
 		}
 		c.Result.CommitTs = result.CommitTs
-		c.finish(nil)
+		c.finishOperation(nil)
 	default:
-		c.finish(markNotCommitted(ErrIDReused))
+		c.finishOperation(markNotCommitted(ErrIDReused))
 	}
 	return true
 }
@@ -241,9 +241,9 @@ func (c *Commit) handleIDOutOfRange(clusterTimeMs int64, isFromFuture bool) {
 	switch {
 	case !c.isGenerated:
 		// The session could never settle this ID, and this call sent no Commit that is undecided.
-		c.finish(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
+		c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
 	case c.regenerationCount == maxRegenerationCount:
-		c.finish(markNotCommitted(errors.New("generate an ID: " + cause.Error())))
+		c.finishOperation(markNotCommitted(errors.New("generate an ID: " + cause.Error())))
 	default:
 		c.writer.countPath("T3 generated ID replaced")
 		c.regenerationCount++
@@ -255,14 +255,14 @@ func (c *Commit) handleIDOutOfRange(clusterTimeMs int64, isFromFuture bool) {
 // confirmFailure reports failure, unless a caller-supplied ID is committed by another call.
 func (c *Commit) confirmFailure() {
 	if c.isGenerated {
-		c.finish(markNotCommitted(c.failure))
+		c.finishOperation(markNotCommitted(c.failure))
 		return
 	}
 	c.enterPhase(phaseConfirming)
 	c.sendStatusQuery(record.GetFinalAttempt(c.id), c.shouldAbortID, statusIndex)
 }
 
-func (c *Commit) cancel(cause error) {
+func (c *Commit) cancelOperation(cause error) {
 	if errors.Is(c.failure, cause) {
 		cause = c.failure // A closure's read has failed for the same reason, and names the shard.
 	}
@@ -278,11 +278,11 @@ func (c *Commit) cancel(cause error) {
 	case !c.isGenerated:
 		c.finishUnknown(cause)
 	case c.failure != nil && !errors.Is(c.failure, ErrRestart):
-		c.finish(markNotCommitted(c.failure))
+		c.finishOperation(markNotCommitted(c.failure))
 	case c.retryCount > c.stallCount || c.transaction != nil && c.transaction.restartCount > 0:
-		c.finish(markNotCommitted(fmt.Errorf("%w: %w", ErrConflict, cause)))
+		c.finishOperation(markNotCommitted(fmt.Errorf("%w: %w", ErrConflict, cause)))
 	default:
-		c.finish(markNotCommitted(cause))
+		c.finishOperation(markNotCommitted(cause))
 	}
 }
 
@@ -294,18 +294,18 @@ func (c *Commit) enterPhase(phase commitPhase) {
 func (c *Commit) finishUnknown(cause error) {
 	c.writer.countPath("C9 outcome unknown")
 	c.session.AddUnknownID(c.id)
-	c.finish(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
+	c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
 }
 
 func (c *Commit) finishRefused(cause error) {
 	if c.isGenerated {
-		c.finish(markNotCommitted(cause))
+		c.finishOperation(markNotCommitted(cause))
 	} else {
-		c.finish(NewRefusalError(c.session, c.id, cause))
+		c.finishOperation(NewRefusalError(c.session, c.id, cause))
 	}
 }
 
-func (c *Commit) finish(err error) {
+func (c *Commit) finishOperation(err error) {
 	c.Result.ID, c.Err = c.id, err
 	if c.transaction != nil {
 		c.transaction.identity = c.identity

@@ -42,7 +42,7 @@ func (w *Writer) startProbe(shard int) {
 	}
 }
 
-func (p *probe) start() {
+func (p *probe) startOperation() {
 	w := p.writer
 	w.countPath("shard probed")
 	p.sendStatusQuery(w.getProbeAttempt(p.shard), false, 0)
@@ -52,7 +52,7 @@ func (p *probe) start() {
 func (p *probe) wakeUp() {
 	w := p.writer
 	if w.markShardDown(p.shard); w.shards[p.shard].parkedCount == 0 {
-		p.cancel(nil) // The shard stays down; the next request for it starts another probe.
+		p.cancelOperation(nil) // The shard stays down; the next request for it starts another probe.
 	} else {
 		p.sleepUntil(w.now + w.config.MaxTimeout)
 	}
@@ -60,12 +60,12 @@ func (p *probe) wakeUp() {
 
 func (p *probe) handleReply(_ *request, reply *message.Message) {
 	p.writer.observeClusterTime(getOutcome(reply).ClusterTimeMs)
-	p.cancel(nil)
+	p.cancelOperation(nil)
 }
 
 func (p *probe) handleFailure(*request, *message.Failure) {}
 
-func (p *probe) cancel(error) {
+func (p *probe) cancelOperation(error) {
 	p.writer.shards[p.shard].probe = nil
 	p.finishTask()
 }
@@ -79,7 +79,7 @@ func (w *Writer) markShardDown(shard int) {
 	for _, t := range slices.Clone(w.tasks) {
 		for _, r := range t.requests {
 			if r.isLive && r.getShard() == shard && !r.isProbe() {
-				r.park()
+				r.parkRequest()
 			}
 		}
 		t.operation.handleShardDown(shard)
@@ -92,7 +92,7 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	outage := w.now - health.lastResultAt
 	health.lastResultAt, health.isDown = w.now, false
 	if health.probe != nil && &health.probe.task != receiver {
-		health.probe.cancel(nil)
+		health.probe.cancelOperation(nil)
 	}
 	if health.parkedCount == 0 {
 		return
@@ -104,7 +104,7 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	for _, t := range slices.Clone(w.tasks) {
 		for _, r := range t.requests {
 			if r.isParked && r.getShard() == shard {
-				r.unpark(spread)
+				r.resumeRequest(spread)
 			}
 		}
 	}

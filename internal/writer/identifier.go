@@ -114,7 +114,7 @@ type TimeQuery struct {
 	Err error
 }
 
-func (q *TimeQuery) start() {
+func (q *TimeQuery) startOperation() {
 	w := q.writer
 	shardCount := w.config.ShardCount
 	firstShard := int(w.environment.GetRandom() % uint64(shardCount))
@@ -128,13 +128,13 @@ func (q *TimeQuery) handleReply(_ *request, reply *message.Message) {
 	if q.writer.observeClusterTime(clusterTimeMs); clusterTimeMs != 0 {
 		q.finishTask()
 	} else if q.liveCount == 0 {
-		q.cancel(errNoClusterTime)
+		q.cancelOperation(errNoClusterTime)
 	}
 }
 
 func (q *TimeQuery) handleFailure(*request, *message.Failure) {}
 
-func (q *TimeQuery) cancel(cause error) {
+func (q *TimeQuery) cancelOperation(cause error) {
 	q.Err = cause
 	q.finishTask()
 }

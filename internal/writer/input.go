@@ -42,7 +42,7 @@ func (c *Condition) encodeTo(encoded *record.Condition) {
 	encoded.Kind, encoded.Name, encoded.Value, encoded.Counter, encoded.Version = c.Kind, c.Name, c.Value, c.Counter, c.Version
 }
 
-func (w *Write) clone() Write {
+func (w *Write) cloneWrite() Write {
 	clone := *w
 	clone.Value, clone.Fields, clone.Counters = bytes.Clone(w.Value), maps.Clone(w.Fields), maps.Clone(w.Counters)
 	for name, value := range w.Fields {

@@ -58,7 +58,7 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) (sample L
 		return sample
 	}
 	peer, timeout := w.findPeer(int(reply.Shard))
-	peer.repliedAt.store(w.now)
+	peer.repliedAt.setValue(w.now)
 	sample.IsRefused = failure.GetReason() == message.Failure_OVERLOADED
 	if r == nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		r = w.takeAbandonedRequest(reply.RequestId)
@@ -81,8 +81,8 @@ func isOwnTimeout(reply *message.Message) bool {
 
 // recordLatency samples the time to the result of r, unless a failure delayed it.
 func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *message.Message) LatencySample {
-	if r.measuredFrom > r.peer.answeredSentAt.load() {
-		r.peer.answeredSentAt.store(r.measuredFrom)
+	if r.measuredFrom > r.peer.answeredSentAt.getValue() {
+		r.peer.answeredSentAt.setValue(r.measuredFrom)
 	}
 	if r.hasWaited {
 		return LatencySample{}

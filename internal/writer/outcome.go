@@ -29,7 +29,9 @@ func NewOutcomeQuery(session *Session, id record.ID, shouldAbort bool) (*Outcome
 	return &OutcomeQuery{task: task{session: session}, id: id, shouldAbort: shouldAbort}, nil
 }
 
-func (q *OutcomeQuery) start() { q.sendStatusQuery(record.GetFinalAttempt(q.id), q.shouldAbort, 0) }
+func (q *OutcomeQuery) startOperation() {
+	q.sendStatusQuery(record.GetFinalAttempt(q.id), q.shouldAbort, 0)
+}
 
 func (q *OutcomeQuery) handleReply(_ *request, reply *message.Message) {
 	q.Result = q.learnOutcome(q.id, getOutcome(reply))
@@ -39,13 +41,13 @@ func (q *OutcomeQuery) handleReply(_ *request, reply *message.Message) {
 func (q *OutcomeQuery) handleFailure(r *request, failure *message.Failure) {
 	switch failure.Reason {
 	case message.Failure_ID_FROM_FUTURE:
-		q.cancel(newIDRangeError(q.id, failure.ClusterTimeMs, true))
+		q.cancelOperation(newIDRangeError(q.id, failure.ClusterTimeMs, true))
 	case message.Failure_INVALID:
-		q.cancel(r.convertRefusal(failure))
+		q.cancelOperation(r.convertRefusal(failure))
 	}
 }
 
-func (q *OutcomeQuery) cancel(cause error) {
+func (q *OutcomeQuery) cancelOperation(cause error) {
 	q.Err = cause
 	q.finishTask()
 }

@@ -40,21 +40,23 @@ func newPeerPerShard(shardCount int) PeerFinder {
 
 type atomicDuration struct{ nanoseconds atomic.Int64 }
 
-func (d *atomicDuration) load() time.Duration { return time.Duration(d.nanoseconds.Load()) }
+func (d *atomicDuration) getValue() time.Duration { return time.Duration(d.nanoseconds.Load()) }
 
-func (d *atomicDuration) store(value time.Duration) { d.nanoseconds.Store(int64(value)) }
+func (d *atomicDuration) setValue(value time.Duration) { d.nanoseconds.Store(int64(value)) }
 
 // latencyEstimator keeps exponentially weighted averages of the time from the first copy of a
 // request to its result, as in RFC 6298. Counting from the first copy errs toward longer timeouts.
 type latencyEstimator struct{ mean, deviation atomicDuration }
 
 func (e *latencyEstimator) addSample(sample time.Duration) {
-	mean, deviation := e.mean.load(), e.deviation.load()
-	e.mean.store(mean + (sample-mean)/8)
-	e.deviation.store(deviation + ((sample-mean).Abs()-deviation)/4)
+	mean, deviation := e.mean.getValue(), e.deviation.getValue()
+	e.mean.setValue(mean + (sample-mean)/8)
+	e.deviation.setValue(deviation + ((sample-mean).Abs()-deviation)/4)
 }
 
-func (e *latencyEstimator) getTimeout() time.Duration { return 2*e.mean.load() + 4*e.deviation.load() }
+func (e *latencyEstimator) getTimeout() time.Duration {
+	return 2*e.mean.getValue() + 4*e.deviation.getValue()
+}
 
 // findPeer returns the Peer of shard, and the timeout of the first copy of a request to it. The latency
 // of all peers is a lower bound, because it follows a slowdown of this process sooner than that of one.

@@ -115,7 +115,7 @@ func (r *Read) addConditionSlots(shardCount int) {
 	}
 }
 
-func (r *Read) start() {
+func (r *Read) startOperation() {
 	if r.transaction == nil || !r.transaction.hasRead {
 		r.snapshot.timestamp = r.session.GetToken()
 	}
@@ -142,7 +142,7 @@ func (r *Read) startRound() {
 		r.writer.countPath("R4 ReadAt")
 		r.sendRound(s.timestamp)
 	default:
-		r.finish(r.collectResult())
+		r.finishOperation(r.collectResult())
 	}
 }
 
@@ -221,12 +221,12 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 		default:
 			r.writer.countPath("R5 restart: key changed")
 			r.transaction.markContended(target.selection.Key)
-			r.finish(ErrRestart)
+			r.finishOperation(ErrRestart)
 			return
 		}
 	}
 	if err := cmp.Or(checkLimit("reply size in bytes", replyBytes, record.MaxReplyBytes), r.setReplyBytes(replyBytes)); err != nil {
-		r.finish(err)
+		r.finishOperation(err)
 	} else if r.liveCount == 0 {
 		r.writer.clock = max(r.writer.clock, s.timestamp)
 		r.startRound()
@@ -235,7 +235,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 
 func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	if refusal := request.convertRefusal(failure); refusal != nil {
-		r.finish(refusal)
+		r.finishOperation(refusal)
 		return
 	}
 	if failure.Reason != message.Failure_SNAPSHOT_TOO_OLD {
@@ -243,7 +243,7 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	}
 	r.writer.countPath("R4 restart: snapshot too old")
 	if slices.ContainsFunc(r.snapshot.slots, func(candidate slot) bool { return candidate.isExposed }) {
-		r.finish(ErrRestart)
+		r.finishOperation(ErrRestart)
 		return
 	}
 	r.retireRequests()
@@ -283,14 +283,14 @@ func (r *Read) collectResult() error {
 	return nil
 }
 
-func (r *Read) cancel(cause error) {
+func (r *Read) cancelOperation(cause error) {
 	if t := r.transaction; t != nil && t.restartCount > 0 && t.isGenerated {
 		cause = fmt.Errorf("%w: %w", ErrConflict, cause)
 	}
-	r.finish(cause)
+	r.finishOperation(cause)
 }
 
-func (r *Read) finish(err error) {
+func (r *Read) finishOperation(err error) {
 	_ = r.setReplyBytes(0) // A decrease cannot fail.
 	if r.Err = err; r.transaction != nil {
 		r.transaction.err = err

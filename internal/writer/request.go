@@ -51,14 +51,14 @@ func (t *task) sendRequest(r *request, shard int) {
 	t.liveCount++
 	w.observeRequest(shard)
 	if !w.shards[shard].isDown || r.isProbe() {
-		r.transmit(false)
+		r.sendCopy(false)
 		return
 	}
 	if w.parkedCount >= w.config.MaxParkedRequests {
 		t.isOverParkedLimit = true
 		t.scheduleTimer(w.now)
 	}
-	r.park()
+	r.parkRequest()
 	w.startProbe(shard)
 }
 
@@ -86,7 +86,7 @@ func (t *task) sendResolve(shards []int, attempt *record.AttemptRef, commitTs ui
 	}
 }
 
-func (r *request) transmit(isRetry bool) {
+func (r *request) sendCopy(isRetry bool) {
 	w := r.task.writer
 	peer, timeout := w.findPeer(r.getShard())
 	if peer != r.peer || r.isResumed {
@@ -120,13 +120,13 @@ func (r *request) getExtension() time.Duration {
 		r.isPostponed = true // This process has stalled, and the reply may be in its socket.
 		return min(lateness, timeout)
 	}
-	if isOvertaken := peer.answeredSentAt.load() > r.lastSentAt+timeout/4; isOvertaken {
+	if isOvertaken := peer.answeredSentAt.getValue() > r.lastSentAt+timeout/4; isOvertaken {
 		return 0
 	}
-	return min(peer.repliedAt.load()+timeout-w.now, timeout/2)
+	return min(peer.repliedAt.getValue()+timeout-w.now, timeout/2)
 }
 
-func (r *request) retransmit() {
+func (r *request) handleTimeout() {
 	w := r.task.writer
 	if delay := r.getExtension(); delay > 0 {
 		w.countPath("request timeout extended")
@@ -139,7 +139,7 @@ func (r *request) retransmit() {
 		r.timeoutCount++
 	}
 	// A shard that answers other requests is at the right address.
-	r.transmit(isSilent && !r.hasFailed)
+	r.sendCopy(isSilent && !r.hasFailed)
 	if isSilent {
 		w.startProbe(r.getShard())
 	}
@@ -176,14 +176,14 @@ func (r *request) handleFailure(failure *message.Failure) {
 	}
 }
 
-func (r *request) park() {
+func (r *request) parkRequest() {
 	r.setParked(true)
 	r.retransmitAt, r.wasParked = Never, true
 }
 
-// unpark resumes r after a random delay of up to spread, unless its attempt holds versions that block
+// resumeRequest resumes r after a random delay of up to spread, unless its attempt holds versions that block
 // other calls. If a copy was sent before, the shard may only have been slow, so its reply is awaited briefly.
-func (r *request) unpark(spread time.Duration) {
+func (r *request) resumeRequest(spread time.Duration) {
 	w := r.task.writer
 	r.setParked(false)
 	r.isResumed = true
@@ -194,7 +194,7 @@ func (r *request) unpark(spread time.Duration) {
 		spread = max(spread, w.getTimeout(r.getShard()))
 	}
 	if spread == 0 {
-		r.transmit(false)
+		r.sendCopy(false)
 		return
 	}
 	r.hasFailed = true
@@ -213,7 +213,7 @@ func (r *request) setParked(isParked bool) {
 	w.shards[r.getShard()].parkedCount += delta
 }
 
-func (r *request) retire() {
+func (r *request) retireRequest() {
 	if r.isLive {
 		if r.wasParked {
 			r.task.longestWait.addRequest(r)

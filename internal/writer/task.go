@@ -12,7 +12,7 @@ import (
 // Operation is a *Read, *Commit, *OutcomeQuery or *TimeQuery. It is started at most once.
 type Operation interface {
 	getTask() *task
-	start()
+	startOperation()
 	// handleReply receives the valid result of r, which is retired.
 	handleReply(r *request, reply *message.Message)
 	// handleFailure receives a failure that is not about routing. r is retransmitted after a backoff
@@ -22,8 +22,8 @@ type Operation interface {
 	handleShardDown(shard int)
 	// wakeUp is called at the time that was passed to sleepUntil.
 	wakeUp()
-	// cancel finishes the operation with an error that matches cause.
-	cancel(cause error)
+	// cancelOperation finishes the operation with an error that matches cause.
+	cancelOperation(cause error)
 }
 
 var errTooManyParked = errors.New("too many calls are already waiting for unreachable shards")
@@ -68,11 +68,11 @@ func (t *task) runTimers() {
 	w := t.writer
 	switch {
 	case t.call.Deadline <= w.now:
-		t.operation.cancel(t.explainCancellation(context.DeadlineExceeded))
+		t.operation.cancelOperation(t.explainCancellation(context.DeadlineExceeded))
 		return
 	case t.isOverParkedLimit:
 		w.countPath("parked request limit reached")
-		t.operation.cancel(t.explainCancellation(errTooManyParked))
+		t.operation.cancelOperation(t.explainCancellation(errTooManyParked))
 		return
 	case t.wakeAt <= w.now:
 		t.wakeAt = Never
@@ -82,7 +82,7 @@ func (t *task) runTimers() {
 	timerAt := min(t.call.Deadline, t.wakeAt)
 	for _, r := range t.requests {
 		if r.retransmitAt <= w.now {
-			r.retransmit()
+			r.handleTimeout()
 		}
 		timerAt = min(timerAt, r.retransmitAt)
 	}
@@ -93,7 +93,7 @@ func (t *task) runTimers() {
 // retireRequests stops all retransmissions and the sleep. Later replies are ignored.
 func (t *task) retireRequests() {
 	for _, r := range t.requests {
-		r.retire()
+		r.retireRequest()
 	}
 	t.requests, t.wakeAt, t.isOverParkedLimit = t.requests[:0], Never, false
 }

@@ -180,7 +180,7 @@ func (t *Transaction) AddWrite(write Write) {
 		t.err = fmt.Errorf("writes[%d]: %w", len(t.writes), err)
 		return
 	}
-	t.writes = append(t.writes, write.clone())
+	t.writes = append(t.writes, write.cloneWrite())
 }
 
 // NewCommit returns the commit of the buffered writes, with the reads as conditions (R6).
@@ -230,10 +230,10 @@ func (c *Commit) startClosureCommit() bool {
 	case errors.Is(c.failure, ErrInvalidArgument) || errors.Is(c.failure, ErrOverloaded):
 		c.finishRefused(c.failure)
 	case c.failure != nil:
-		c.cancel(c.failure)
+		c.cancelOperation(c.failure)
 	case c.isGenerated && len(c.plan.writtenShards) == 0 && len(c.afterIDs) == 0:
 		c.id = record.ID{} // The snapshot is serializable as it is.
-		c.finish(nil)
+		c.finishOperation(nil)
 	default:
 		return false
 	}

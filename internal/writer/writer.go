@@ -58,7 +58,7 @@ func New(config Config, environment Environment) *Writer {
 		pathCounts:    make(map[string]uint64),
 	}
 	w.abandonedRequests, _ = simplelru.NewLRU[uint64, transmission](maxAbandonedRequests, nil) // Fails only for a capacity below 1.
-	w.latency.mean.store(config.MinTimeout / 16)
+	w.latency.mean.setValue(config.MinTimeout / 16)
 	return w
 }
 
@@ -79,13 +79,13 @@ func (w *Writer) startTask(operation Operation, call Call) {
 	}
 	switch {
 	case call.CancelCause != nil:
-		operation.cancel(t.explainCancellation(call.CancelCause))
+		operation.cancelOperation(t.explainCancellation(call.CancelCause))
 	case call.Deadline <= w.now:
-		operation.cancel(t.explainCancellation(context.DeadlineExceeded))
+		operation.cancelOperation(t.explainCancellation(context.DeadlineExceeded))
 	case call.Refusal != nil:
-		operation.(admittedOperation).refuse(call.Refusal)
+		operation.(admittedOperation).refuseOperation(call.Refusal)
 	default:
-		operation.start()
+		operation.startOperation()
 	}
 }
 
@@ -93,7 +93,7 @@ func (w *Writer) startTask(operation Operation, call Call) {
 func (w *Writer) Cancel(operation Operation, cause error) {
 	w.now = w.environment.GetElapsed()
 	if t := operation.getTask(); !t.isDone {
-		operation.cancel(t.explainCancellation(cause))
+		operation.cancelOperation(t.explainCancellation(cause))
 	}
 }
 
@@ -135,7 +135,7 @@ func (w *Writer) Receive(reply *message.Message) {
 		r.task.endBlockage()
 	}
 	r.peer = nil // It is not abandoned.
-	r.retire()
+	r.retireRequest()
 	w.markShardUp(r.getShard(), r.task)
 	r.task.operation.handleReply(r, reply)
 }
@@ -171,7 +171,7 @@ func (w *Writer) drawBackoff(failureCount int) time.Duration {
 	if failureCount <= 1 {
 		return 0
 	}
-	return w.drawDuration(doubleDuration(w.latency.mean.load(), failureCount-2, w.config.MinTimeout))
+	return w.drawDuration(doubleDuration(w.latency.mean.getValue(), failureCount-2, w.config.MinTimeout))
 }
 
 // doubleDuration doubles duration count times, up to limit. The result is positive.

@@ -79,14 +79,14 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 			call.SendRequest = s.newFilteredSender(filter, operation)
 		}
 	}
-	s.start(operation, call)
+	s.startOperation(operation, call)
 	returnCredits(congestedNodes)
 	select {
 	case <-w.done:
 	case <-ctx.Done():
 		s.mutex.Lock()
 		s.writer.Cancel(operation, ctx.Err())
-		s.unlock()
+		s.unlockAndFlush()
 		<-w.done
 	}
 	c.readyAt = s.GetElapsed()

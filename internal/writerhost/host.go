@@ -136,7 +136,7 @@ func (h *Host) Close() error {
 		s.mutex.Lock()
 		s.writer.CancelAll(ErrClosed)
 		s.timer.Stop()
-		s.unlock()
+		s.unlockAndFlush()
 	}
 	return h.router.Close()
 }
@@ -147,7 +147,7 @@ func (h *Host) CancelRequest(requestID uint64, cause error) {
 	s := h.stripes[requestID&uint64(len(h.stripes)-1)]
 	s.mutex.Lock()
 	s.writer.CancelRequest(requestID, cause)
-	s.unlock()
+	s.unlockAndFlush()
 }
 
 // GetShardCount returns the number of shards.
@@ -182,7 +182,7 @@ func (h *Host) HandleConnectionLoss(shards []int) {
 	for _, s := range h.stripes {
 		s.mutex.Lock()
 		s.writer.HandleConnectionLoss(shards)
-		s.unlock()
+		s.unlockAndFlush()
 	}
 }
 

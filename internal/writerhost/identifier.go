@@ -41,7 +41,7 @@ func (h *Host) refreshTime() <-chan struct{} {
 	}
 	query := &timeQuery{startedAt: now, done: make(chan struct{}), hasEstimate: hasEstimate}
 	h.timeQuery = query
-	h.chooseStripe().start(&query.operation, writer.Call{Deadline: now + timeQueryTimeout, Done: func() { close(query.done) }})
+	h.chooseStripe().startOperation(&query.operation, writer.Call{Deadline: now + timeQueryTimeout, Done: func() { close(query.done) }})
 	return query.getFirstEstimate()
 }
 
@@ -67,6 +67,6 @@ func (h *Host) NewID(ctx context.Context, homeKeys []string) (record.ID, error) 
 	}
 	s := h.chooseStripe()
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndFlush()
 	return s.writer.NewID(homeKeys...), nil
 }

@@ -97,7 +97,7 @@ func newModel(t *testing.T, nodeCount, clientCount int) *model {
 		}}, Options{DefaultTimeout: modelCallTimeout})
 		require.NoError(t, err)
 	}
-	t.Cleanup(m.close)
+	t.Cleanup(m.closeHosts)
 	return m
 }
 
@@ -108,7 +108,7 @@ func (m *model) newProcess() *process {
 	return p
 }
 
-func (m *model) close() {
+func (m *model) closeHosts() {
 	for _, client := range m.clients {
 		assert.NoError(m.t, client.host.Close())
 	}

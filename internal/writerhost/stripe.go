@@ -10,7 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/writer"
 )
 
-// stripe is one Writer and its Environment. Whoever locks mutex ends with unlock or unlockWithoutFlush.
+// stripe is one Writer and its Environment. Whoever locks mutex ends with unlockAndFlush or unlockWithoutFlush.
 type stripe struct {
 	host   *Host
 	mutex  sync.Mutex
@@ -52,10 +52,10 @@ func (s *stripe) runTimers() {
 	s.mutex.Lock()
 	s.timerAt = writer.Never
 	s.writer.RunTimers()
-	s.unlock()
+	s.unlockAndFlush()
 }
 
-func (s *stripe) unlock() { s.host.flushRequests(s.unlockWithoutFlush()) }
+func (s *stripe) unlockAndFlush() { s.host.flushRequests(s.unlockWithoutFlush()) }
 
 // unlockWithoutFlush returns the argument for Host.flushRequests.
 func (s *stripe) unlockWithoutFlush() (sentCount int) {
@@ -72,10 +72,10 @@ func (s *stripe) unlockWithoutFlush() (sentCount int) {
 	return sentCount
 }
 
-// start starts operation, or cancels it if the Host is closed.
-func (s *stripe) start(operation writer.Operation, call writer.Call) {
+// startOperation starts operation, or cancels it if the Host is closed.
+func (s *stripe) startOperation(operation writer.Operation, call writer.Call) {
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndFlush()
 	if s.host.isClosed.Load() {
 		call.CancelCause = ErrClosed
 	}

@@ -111,8 +111,8 @@ var commitMutations = []mutation{
 	newMutation("C9.final", "all", "writer/reply.go",
 		"outcome.RecordAttemptNumber == record.FinalAttemptNumber", "true"),
 	newMutation("C9.unknown", "all", "writer/commit.go",
-		"c.finish(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})\n}", "c.finish(markNotCommitted(cause))\n}"),
+		"c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})\n}", "c.finishOperation(markNotCommitted(cause))\n}"),
 	newMutation("C9.confirmFailure", "all", "writer/commit.go",
-		"if c.isGenerated {\n\t\tc.finish(markNotCommitted(c.failure))",
-		"if true {\n\t\tc.finish(markNotCommitted(c.failure))"),
+		"if c.isGenerated {\n\t\tc.finishOperation(markNotCommitted(c.failure))",
+		"if true {\n\t\tc.finishOperation(markNotCommitted(c.failure))"),
 }

@@ -63,7 +63,7 @@ var readMutations = []mutation{
 	newMutation("R3.leadStarvation", "TestReadsDoNotStarveWrite", "agent/read.go",
 		"untilTs = min(untilTs, a.clock.Read())", ""),
 	newMutation("R3.history", "all", "item/base.go",
-		"view.revert(undo)", ""),
+		"view.revertWrite(undo)", ""),
 	newMutation("R3.createdTs", "all", "item/base.go",
 		"view.item.createdTs > snapshotTs", "false"),
 	newMutation("R4.token", "TestRaceSnapshotCoversTokenWithoutMessageClocks", "writer/read.go",

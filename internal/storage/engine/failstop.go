@@ -20,8 +20,8 @@ type failStopFS struct {
 	engine *Engine
 }
 
-// mutate runs operation unless the engine has failed, and records its error.
-func (f failStopFS) mutate(operation func() error) error {
+// runMutation runs operation unless the engine has failed, and records its error.
+func (f failStopFS) runMutation(operation func() error) error {
 	if f.engine.getFailure() != nil {
 		return nil
 	}
@@ -79,23 +79,23 @@ func (f failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 func (f failStopFS) OpenDir(name string) (vfs.File, error) { return f.wrapFile(f.FS.OpenDir(name)) }
 
 func (f failStopFS) Link(oldName, newName string) error {
-	return f.mutate(func() error { return f.FS.Link(oldName, newName) })
+	return f.runMutation(func() error { return f.FS.Link(oldName, newName) })
 }
 
 func (f failStopFS) Remove(name string) error {
-	return f.mutate(func() error { return f.FS.Remove(name) })
+	return f.runMutation(func() error { return f.FS.Remove(name) })
 }
 
 func (f failStopFS) RemoveAll(name string) error {
-	return f.mutate(func() error { return f.FS.RemoveAll(name) })
+	return f.runMutation(func() error { return f.FS.RemoveAll(name) })
 }
 
 func (f failStopFS) Rename(oldName, newName string) error {
-	return f.mutate(func() error { return f.FS.Rename(oldName, newName) })
+	return f.runMutation(func() error { return f.FS.Rename(oldName, newName) })
 }
 
 func (f failStopFS) MkdirAll(name string, mode fs.FileMode) error {
-	return f.mutate(func() error { return f.FS.MkdirAll(name, mode) })
+	return f.runMutation(func() error { return f.FS.MkdirAll(name, mode) })
 }
 
 func (f failStopFS) Lock(name string) (io.Closer, error) {
@@ -140,17 +140,17 @@ func (f failStopFile) Stat() (vfs.FileInfo, error) {
 }
 
 func (f failStopFile) Write(data []byte) (int, error) {
-	return len(data), f.parent.mutate(func() error {
+	return len(data), f.parent.runMutation(func() error {
 		_, err := f.File.Write(data)
 		return err
 	})
 }
 
-func (f failStopFile) Sync() error     { return f.parent.mutate(f.File.Sync) }
-func (f failStopFile) SyncData() error { return f.parent.mutate(f.File.SyncData) }
+func (f failStopFile) Sync() error     { return f.parent.runMutation(f.File.Sync) }
+func (f failStopFile) SyncData() error { return f.parent.runMutation(f.File.SyncData) }
 
 func (f failStopFile) SyncTo(length int64) (isFullSync bool, err error) {
-	err = f.parent.mutate(func() (err error) {
+	err = f.parent.runMutation(func() (err error) {
 		isFullSync, err = f.File.SyncTo(length)
 		return err
 	})

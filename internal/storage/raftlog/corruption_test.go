@@ -107,7 +107,7 @@ func TestReadOfDamagedEntryIsCorruption(t *testing.T) {
 }
 
 func TestOtherFormatVersionIsNotCorruption(t *testing.T) {
-	header := segmentHeader{number: 1}.encode()
+	header := segmentHeader{number: 1}.encodeHeader()
 	binary.LittleEndian.PutUint32(header[len(segmentMagic):], formatVersion+1)
 	_, err := openSegmentContent(t, appendChecksum(header[:segmentHeaderBytes-checksumBytes]))
 	require.ErrorIs(t, err, ErrUnsupportedFormat)
@@ -147,7 +147,7 @@ func FuzzOpen(f *testing.F) {
 		f.Add(payload[:len(payload)/2], payload[1:], checkpoint)
 	}
 	f.Fuzz(func(t *testing.T, checkpoint, payload, tail []byte) {
-		content := segmentHeader{number: 1}.encode()
+		content := segmentHeader{number: 1}.encodeHeader()
 		for _, data := range [][]byte{checkpoint, payload} {
 			frame := append(make([]byte, frameHeaderBytes), data...)
 			sealFrame(frame, 0, int64(len(content)), 0)

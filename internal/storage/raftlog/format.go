@@ -27,7 +27,7 @@ type segmentHeader struct {
 	previousLength int64
 }
 
-func (h segmentHeader) encode() []byte {
+func (h segmentHeader) encodeHeader() []byte {
 	buffer := binary.LittleEndian.AppendUint32([]byte(segmentMagic), formatVersion)
 	buffer = binary.LittleEndian.AppendUint64(buffer, h.number)
 	buffer = binary.LittleEndian.AppendUint64(buffer, h.salt)

@@ -47,7 +47,7 @@ func (t groupTable) validateUpdates(updates []Update) error {
 		if state := t[update.Group]; !isPending && state != nil {
 			current = indexRange{truncated: state.truncated.Index, last: state.lastIndex}
 		}
-		if err := current.advance(update); err != nil {
+		if err := current.applyUpdate(update); err != nil {
 			return fmt.Errorf("group %d: %w", update.Group, err)
 		}
 		ranges[update.Group] = current

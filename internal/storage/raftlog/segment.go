@@ -40,7 +40,7 @@ func initializeSegment(file vfs.File, number uint64, previousLength int64, check
 	// predict the salt and embed a frame in a value.
 	header := segmentHeader{number: number, salt: rand.Uint64(), previousLength: previousLength}
 	s := &segment{segmentHeader: header, file: file, length: segmentHeaderBytes, fileSize: info.Size()}
-	if _, err := file.WriteAt(header.encode(), 0); err != nil {
+	if _, err := file.WriteAt(header.encodeHeader(), 0); err != nil {
 		return nil, err
 	}
 	if err := s.appendFrame(checkpoint, 0); err != nil {

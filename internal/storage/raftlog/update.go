@@ -63,8 +63,8 @@ type indexRange struct {
 	truncated, last uint64
 }
 
-// advance moves the range past update, or returns an error if update does not fit it.
-func (r *indexRange) advance(update *Update) error {
+// applyUpdate moves the range past update, or returns an error if update does not fit it.
+func (r *indexRange) applyUpdate(update *Update) error {
 	if update.Remove {
 		*r = indexRange{}
 	}

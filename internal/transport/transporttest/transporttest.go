@@ -28,7 +28,7 @@ func NewCluster(t testing.TB, nodeCount, shardCount int) *Cluster {
 	cluster := &Cluster{listeners: map[topology.NodeID]net.Listener{}}
 	addresses := make([]string, nodeCount)
 	for index := range addresses {
-		listener := listen(t, ReserveAddress(t))
+		listener := openListener(t, ReserveAddress(t))
 		cluster.listeners[topology.NodeID(index+1)], addresses[index] = listener, listener.Addr().String()
 	}
 	var err error
@@ -46,7 +46,7 @@ func ReserveAddress(t testing.TB) string {
 	return address
 }
 
-func listen(t testing.TB, address string) net.Listener {
+func openListener(t testing.TB, address string) net.Listener {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -60,7 +60,7 @@ func (c *Cluster) TakeListener(t testing.TB, node topology.NodeID) net.Listener 
 		delete(c.listeners, node)
 		return listener
 	}
-	return listen(t, c.StorageNodes[node-1].Address)
+	return openListener(t, c.StorageNodes[node-1].Address)
 }
 
 // LoadCredentials returns the credentials of role. node is 0 unless role is RoleStorage.
