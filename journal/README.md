@@ -55,7 +55,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [large-records.md](large-records.md) | Why values of tens of MiB caused elections |
 | [storage-membership.md](storage-membership.md) | Moving replicas: configurations, ghost groups and dead voters |
 | [storage-disk-failures.md](storage-disk-failures.md) | Disk errors with Pebble inside the process |
-| [failover-under-load.md](failover-under-load.md) | The loss and return of a storage node under load |
+| [failover-under-load.md](failover-under-load.md) | The loss, return and rebuild of a storage node under load |
 
 ## Outside stores
 
@@ -149,8 +149,8 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
 | [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |
 | | Slow disk or follower: p99 within 1.5 times | 1.04 times | Met |
-| [Node lost](../docs/performance.md#faults-under-load) | Serves in 1.5 s; p99 within 2 times | 0.81 s; 1.4 times | Met |
-| | No pile-up afterwards | No failure, but p99 up to 3.6 times for 10 s | **Missed** |
+| [Node lost](../docs/performance.md#loss-and-return-of-a-node) | Serves in 1.5 s; p99 within 2 times | 0.88 s; 1.23 times | Met |
+| | No pile-up afterwards | No failure; p99 at most 1.12 times in the next 10 s, and 1.28 during the catch-up | Met; one run for a pause |
 | [Coordinators](../docs/performance.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 75%, unary 52%, JSON 56% | **Missed** for unary calls |
 | [400 processes](../docs/performance.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 s; at most 1.93% and 100 MiB | Met |
 | [400 machines](scaling.md) | 300,000/s for 5 minutes, p99 100 ms, 0.1% failures | 69,633/s, 292 ms, 0.39% before relays. With them, 102 nodes held the same rate per node and hot key as the target: 305 ms, 18 failures. | **Missed**; not run again at 400 |

@@ -56,9 +56,7 @@ because the other still refuses. A pause, a power loss or a partition closes no 
 
 A shorter election timeout would help those too. It was not tried: it would turn scheduling delays on a busy machine into elections.
 
-## Not solved
-
-Moving the leaderships back raises the p99 of that 5 s phase by a factor of 2.1 to 2.6. Nothing fails or accumulates.
+At this point the p99 of the phase after the return was still 2.1 to 2.6 times normal. I blamed the return of the leaderships, wrongly: see section 6.
 
 ## 5. The replay was faster than intended
 
@@ -84,3 +82,65 @@ That is weak evidence, since both of those runs were the first on their VM. What
 workers that the outage had added. It now ends idle workers beyond 2,048, as a server ends the goroutine of a request.
 
 The first effect stays. It lasts as long as the election timeout, and nobody may answer for the status key before that.
+
+## 6. The catch-up ran at ten times the write rate
+
+For 10 s after a return, the commit p99 was 1.7 to 3.6 times normal, and the node's memory doubled. A temporary build sampled each node every 100 ms, and the
+latencies every 500 ms, at 42,000/s on an otherwise idle 32-core VM. One run after a kill, with the others' commit latency:
+
+| Seconds after the return | p50, p99, ms | Log of the node, MB/s | Its cores | Its slowest sync, ms | Busiest other Raft loop | Shards that it leads |
+|---|---|---|---|---|---|---|
+| Before the fault | 13, 24 | 41 | 2.3 | 3 | 36% | 5 |
+| 0 to 0.5 | 15, 65 | 7 | 1.5 | 5 | 42% | 0 |
+| 0.5 to 1 | 31, 104 | 386 | 7.5 | 128 | 63% | 0 |
+| 1 to 1.5 | 30, 67 | 449 | 4.9 | 100 | 61% | 0 |
+| 2 to 2.5 | 13, 23 | 42 | 1.0 | 4 | 41% | 0 |
+| 3 to 3.5 | 14, 32 | 40 | 1.0 | 4 | 42% | 5 |
+| 4 to 4.5 | 13, 69 | 41 | 3.3 | 2 | 37% | 7 |
+
+The delay coincides with the log's backlog, which two leaders read from disk on their Raft loops and sent as fast as the node took it. Their own syncs slowed
+from 3 to 11-22 ms, since all nodes share one disk here. No snapshot was involved. The other suspects were not the cause:
+
+- *The node's replay of its own log* takes 5 cores for half a second. With the backlog limited, the p99 in that half second was 29 and 34 ms.
+- *Cold caches, or leadership before the catch-up.* Leadership returned a second after the catch-up, and the half second after it was normal.
+- *All shards return at once.* The p99 of the affected transactions is 80 to 140 ms in that half second, and the others' 28 to 57 ms. Returning one shard per
+  0.5 s spread this over six intervals of 37 to 59 ms, and left the others' ratio at 2.28 against 2.31. Not kept.
+
+Prototypes gave each shard a multiple of its own appends, plus one read per tick. One run each:
+
+| Limit | Fault | Log of the node, MB/s | Catch-up, s | Others' commit p99, after/before | Largest node afterwards, MiB |
+|---|---|---|---|---|---|
+| None | kill; pause | 450; 440 | 2; 1.5 | 2.31; 2.01 | 1,523; 1,487 |
+| 1 times | kill; pause | 73 | Over 10 | 1.07; 1.14 | 1,071; 1,063 |
+| 3 times | kill | 154 | 4.5 | 1.02 | 1,084 |
+
+The chosen limit gives about the last rate: twice a shard's appends, plus 32 MiB/s per sending node. A fixed rate would never catch up with a shard that writes faster.
+A share per node, unlike a read per tick, does not depend on the number of shards or the size of their entries. Unused credit decays instead of having a
+bound, because with a bound below one entry the follower would only keep pace. There is no limit on a nearly idle node, or while no other follower is current.
+
+| Kill, alternating, with change 7 | Others' commit p99, after/before | All commits during the catch-up | Catch-up, s | Largest node, MiB (835 before) |
+|---|---|---|---|---|
+| Unlimited | 2.10, 2.14, 2.20 | 2.73, 3.17, 2.99 | 2.0, 1.8, 1.8 | 1,830, 2,024, 1,925 |
+| Limited | 1.10, 1.12, 1.00 | 1.22, 1.28, 1.15 | 4.4, 4.9, 4.5 | 1,024, 1,052, 1,041 |
+
+The price is that the shards have two current replicas for 2.7 s longer. The third limited run had 2% steal time, and a p99 of 46 ms before the fault.
+
+## 7. The node came back with too many leaders
+
+In the same traces it ended with 7 of its group's 15 leaders, in 3 of the 3 unlimited runs, at 3.2 cores against 2.2. It reports no load until it has measured its own
+shards, so each peer also gave it a foreign one, and then refused it back for the 2 minutes of its hold-down. A node now receives foreign leaders only after it has accepted
+leaders for 3 s. It ended with 5 in all six traces of section 8. The one limited prototype run that finished its catch-up also ended with 5, so those six do not isolate this change.
+
+## 8. The rate of a rebuild
+
+`bench --scenario wipe` at 42,000/s with 1.2 million keys, alternating. The node receives 15 snapshots, up to eight at a time. Ratios are of all transactions from
+its start until every replica is current, against the unaffected ones before the fault.
+
+| `--rebuild-mib-per-second` | Seconds | Commit p99 | Read p99 |
+|---|---|---|---|
+| 256 | 2.0, 2.0, 2.0 | 1.55, 1.24, 2.07 | 1.46, 1.28, 1.52 |
+| 128 | 3.3, 3.5, 3.3 | 1.00, 1.40, 1.28 | 0.98, 1.44, 1.48 |
+| 128, two snapshots per sender instead of four; one later run | 3.5 | 1.13 | 1.10 |
+
+One run in three passed twice the normal p99, so the default is now 128. That alone would have taken a replica of 10.8 GB to 11 of the 14 minutes after which its
+snapshot starts again. Two snapshots per sender restore the 6 minutes. Rebuilds of minutes, and rebuilds on small machines, are not measured.

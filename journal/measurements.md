@@ -4,6 +4,22 @@ Every run behind [docs/performance.md](../docs/performance.md), which has the co
 Each section ran on a new, otherwise idle 32-core AMD EPYC VM, whose host had other tenants. Latencies are in ms, and 0 means that the
 workload has no reads. No run here had a violation. Case names are those of `benchmarks/measure.sh`, and the runs of a case are in order.
 
+## Return of a node, commit `a45562e`
+
+Triples are as in the next section. The outcome is: seconds until the shards served; failures of affected transactions; their commit p99 afterwards. The catch-up is
+its seconds, commit p99 and read p99. "Unlimited" is the same commit without changes 6 and 7 of [failover-under-load.md](failover-under-load.md); it alternated with `kill`.
+
+| Case | Transactions/s | Commit p99 | Read p99 | Failed | Oldest undecided, s | Node MiB | Outcome | Catch-up | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| kill:boards:42000, unlimited | 18699/18720/18735 | 34.8/35.7/73 | 17.7/19.1/37.2 | 0/0/0 | 1.26 | 836/941/1830 | 0.06/0/82 | 2/95/57.5 | 1391154 | 0 |
+| kill:boards:42000, unlimited | 18485/18508/18600 | 31.9/35.6/68.2 | 16.3/19.3/32.4 | 0/0/0 | 1.26 | 837/941/2024 | 0.08/0/78.8 | 1.83/101/56 | 1389250 | 0 |
+| kill:boards:42000, unlimited | 18714/18771/18852 | 30.8/32.5/67.8 | 16.3/17.2/31.7 | 0/0/0 | 1.25 | 827/945/1925 | 0.05/0/77.6 | 1.76/92/50.4 | 1390101 | 0 |
+| kill:boards:42000 | 18954/18912/18969 | 30.8/33.4/33.9 | 16.2/18/17.9 | 0/0/0 | 1.26 | 838/919/1024 | 0.06/0/38.9 | 4.4/37.7/19.8 | 1389567 | 0 |
+| kill:boards:42000 | 18745/18680/18698 | 32.4/34.8/36.4 | 17.1/18.4/18.9 | 0/0/0 | 1.26 | 819/944/1052 | 0.06/0/40.9 | 4.9/41.5/22 | 1389795 | 0 |
+| kill:boards:42000 | 18800/18862/18798 | 45.7/37.8/45.8 | 20.9/19.9/22.4 | 0/0/0 | 1.26 | 842/942/1041 | 0.08/0/52.7 | 4.5/52.7/26.2 | 1389436 | 2 |
+| pause:boards:42000 | 19091/19105/19157 | 31/35.9/33.8 | 16/19.7/17.2 | 0/0/0 | 1.72 | 827/984/1027 | 0.88/0/37.8 | 3.9/37.9/19.5 | 1389100 | 0 |
+| wipe:42000:128, 18 s | 18999/18970/18960 | 30.4/33/32.1 | 15.9/16.3/16.2 | 0/0/0 | 1.26 | 1752/1973/2151 | 0.01/0/37.2 | 3.5/34.3/17.5 | 852393 | 0 |
+
 ## Faults, commit `b31d451`
 
 Triples are before/during/after, for the unaffected transactions. The outcome is: seconds until the shards served; failures of affected transactions;

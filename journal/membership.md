@@ -94,5 +94,5 @@ the checker found no violation. This is one run. The worst second had a commit p
 ## The default rebuild rate
 
 It began at 64 MiB/s. The sizing for 20 TB showed, by calculation, that a rebuild at that rate restarts forever under peak load, because the sender's log
-passes its bound first. A shard would then keep two replicas with no error. The default is now 256 MiB/s. Its effect on foreground latency is not measured;
-the first release had no limit.
+passes its bound first. A shard would then keep two replicas with no error. The default became 256 MiB/s, and after a
+[measurement under load](failover-under-load.md#8-the-rate-of-a-rebuild) 128 MiB/s with half as many snapshots at a time. The first release had no limit.
