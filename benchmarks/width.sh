@@ -14,7 +14,7 @@ shapes=${SHAPES:-0:0:20000:256 1:10:20000:256 1:1048576:100:8 20:10:20000:64 20:
 cell_filter='
 def format: if . >= 10 then round else . * 10 | round / 10 end;
 .closed_loops | sort_by(.transactions_per_second) | map(.transactions_per_second | format) as $rates | (map(.failed_fraction) | max) as $failed |
-  " \($rates[1]) (\($rates[0])-\($rates[2])); \(map(1e6 / ([.transactions_per_core_second, 0.001] | max)) | sort[1] | round)" +
+  " \($rates[1]) (\($rates[0])-\($rates[2])); \(map(.transactions_per_core_second) | sort[1] | if . > 0 then 1e6 / . | round else "-" end)" +
   if $failed > 0.001 then "; \($failed * 100 | format)% failed |" else " |" end'
 
 exit_code=0

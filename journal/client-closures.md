@@ -56,4 +56,4 @@ Three nodes on six busy cores, one run of 6 s each:
 | `boards --keys-per-transaction 1000 --value-bytes 10 --keys 50000 --max-outstanding 8` | before | 13 | 67 | 4,293, and one failure |
 | | after | 27 | 64 | 2,884 |
 
-Reserving every key from the first run was not tried: it would delay blind writes behind each uncontended closure.
+[width.md](width.md#closures-of-1000-keys) has the later work on such closures. Reserving every key from the first run was not tried: it would delay blind writes behind each uncontended closure.
