@@ -107,6 +107,25 @@ gets the target of 50 ms instead. The refusals of 1,208 ms had waited for one no
 
 Each is one pair of runs. In the second, nothing failed in either, and the other commits had a p99 of 350 and 301 ms.
 
+At 42,000/s on an otherwise idle 32-core VM (a45562e), shards served again 0.06 to 0.08 s after a kill in three runs, and 0.88 s after a pause in one. The others' p99 was at most 1.23 times normal, and nothing was refused.
+
+## Large values
+
+Overload with values of 500 KB collapsed in the old code too. Credits ended that, but those that accrue with time admitted tens of MB per second, so they now shrink with the mean size of the requests.
+Three nodes on six shared cores, which served 143 commits/s with 24 in progress. Cells list runs; the first two of each were alternated.
+
+```sh
+jubilee bench --coordinators 0 --storage-nodes 3 --workload commits --keys 300 --value-bytes 500000 --keys-per-transaction 4 --warmup 1s --duration 12s --rate 200 --max-outstanding 400
+```
+
+| Code | Commits/s | p50, ms | Timeouts |
+|---|---|---|---|
+| 561a021 | 1, 5 | none, 4,366 | 999, 753 |
+| Credits | 83, 81, 65 | 1,252, 1,186, 1,421 | 64, 38, 41 |
+| Their rate follows the size | 87, 99, 76 | 410, 537, 597 | 0, 1, 1 |
+
+That is still only 53 to 69% of the peak. Nothing bounds the bytes that are sent before the first slow reply.
+
 ## Limits
 
 - A deep overload of all nodes takes about 10 s to settle in the model, because each client needs a slow reply from each node. Calls that queued before shedding began can be refused only after three quarters of their timeout.

@@ -45,9 +45,9 @@ func (t *transmission) getTransferTime() time.Duration {
 	return time.Duration(t.byteCount) * transferTimePerByte
 }
 
-func (w *Writer) observeRequest(shard int) {
-	if peer, _ := w.config.FindPeer(shard); peer.Observer != nil {
-		peer.Observer.ObserveRequest(w.now)
+func (w *Writer) observeRequest(r *request) {
+	if peer, _ := w.config.FindPeer(r.getShard()); peer.Observer != nil {
+		peer.Observer.ObserveRequest(r.byteCount, w.now)
 	}
 }
 

@@ -23,7 +23,7 @@ type Peer struct {
 type PeerObserver interface {
 	IsCongested(now time.Duration) bool
 	// ObserveRequest reports a new request, even one that is parked.
-	ObserveRequest(now time.Duration)
+	ObserveRequest(byteCount int, now time.Duration)
 	// ObserveReply reports a reply that ends the node's work on a request, even one that is no longer awaited.
 	ObserveReply(sample LatencySample, now time.Duration)
 }

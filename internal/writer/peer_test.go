@@ -19,8 +19,8 @@ type recordingObserver struct {
 	latencies    []time.Duration
 }
 
-func (o *recordingObserver) IsCongested(time.Duration) bool { return o.isCongested }
-func (o *recordingObserver) ObserveRequest(time.Duration)   { o.requestCount++ }
+func (o *recordingObserver) IsCongested(time.Duration) bool    { return o.isCongested }
+func (o *recordingObserver) ObserveRequest(int, time.Duration) { o.requestCount++ }
 
 func (o *recordingObserver) ObserveReply(sample LatencySample, _ time.Duration) {
 	o.latencies = append(o.latencies, sample.Latency)

@@ -49,7 +49,7 @@ func (t *task) sendRequest(r *request, shard int) {
 	w.requests[r.message.RequestId] = r
 	t.requests = append(t.requests, r)
 	t.liveCount++
-	w.observeRequest(shard)
+	w.observeRequest(r)
 	if !w.shards[shard].isDown || r.isProbe() {
 		r.sendCopy(false)
 		return
@@ -168,7 +168,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 	}
 	if failure.Reason != message.Failure_NOT_OWNER {
 		if r.task.operation.handleFailure(r, failure); r.isLive {
-			w.observeRequest(r.getShard()) // The retransmission starts the work again.
+			w.observeRequest(r) // The retransmission starts the work again.
 		}
 	} else if r.failureCount >= maxRedirectCount && w.shards[r.getShard()].lastResultAt <= r.firstSentAt {
 		w.markShardDown(r.getShard())

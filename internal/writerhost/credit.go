@@ -25,8 +25,11 @@ const (
 	// Credits also accrue with time. That replaces lost replies, makes the shares of several clients converge,
 	// and keeps a light load going while the latency has another cause. A cluster with more nodes has more
 	// clients, each with less traffic per node. So the rate per second is divided by the square of the number
-	// of nodes that the client uses, and by the load.
+	// of nodes that the client uses, and by the load. Each bytesPerCredit of the mean request count as a further request.
 	maxCreditRate, minCreditRate = 1152.0, 1.0
+	bytesPerCredit               = 8 << 10
+	// sizeSmoothing is the number of requests over which their size is averaged.
+	sizeSmoothing = 16
 )
 
 // creditWindow is the capacity of one node. It is unlimited until the node's latency exceeds its target, or a key is full.
@@ -34,10 +37,11 @@ const (
 // it answers them, and slower while it is above its target. A share of less than one request in flight works too.
 type creditWindow struct {
 	// congestedUntil is a time.Duration. It may be read without the mutex of the admission.
-	congestedUntil atomic.Int64
-	credits        float64
-	creditedAt     time.Duration
-	nodeCount      *atomic.Int64
+	congestedUntil   atomic.Int64
+	credits          float64
+	creditedAt       time.Duration
+	nodeCount        *atomic.Int64
+	meanRequestBytes float64
 
 	// latencyLoad is the mean ratio of latency to target. keyLoad is the latest report of a nearly full key,
 	// which lasts for loadSmoothing.
@@ -59,7 +63,7 @@ func (w *creditWindow) isCongested(now time.Duration) bool {
 func (w *creditWindow) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
 	if now > w.creditedAt {
 		nodeCount := float64(w.nodeCount.Load())
-		rate := max(maxCreditRate/(nodeCount*nodeCount)/max(w.getLoad(), 1), minCreditRate)
+		rate := max(maxCreditRate/(nodeCount*nodeCount)/max(w.getLoad(), 1)/(1+w.meanRequestBytes/bytesPerCredit), minCreditRate)
 		w.credits, w.creditedAt = w.credits+rate*(now-w.creditedAt).Seconds(), now
 	}
 	if w.credits <= 0 && w.isCongested(now) {
@@ -67,6 +71,11 @@ func (w *creditWindow) tryAcquire(now time.Duration) (ticket int64, isAcquired b
 	}
 	w.credits--
 	return 0, true
+}
+
+func (w *creditWindow) addRequest(byteCount int) {
+	w.credits--
+	w.meanRequestBytes += (float64(byteCount) - w.meanRequestBytes) / sizeSmoothing
 }
 
 func (w *creditWindow) addReply(sample writer.LatencySample, now time.Duration) {

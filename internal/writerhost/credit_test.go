@@ -75,3 +75,12 @@ func TestDenseTrafficHasALowerTarget(t *testing.T) {
 		require.Equal(t, isCongested, w.isCongested(now))
 	}
 }
+
+func TestLargeRequestsLowerTheCreditRate(t *testing.T) {
+	w := newCongestedWindow(3)
+	for range 1000 {
+		w.addRequest(15 * bytesPerCredit)
+	}
+	w.credits = -0.5
+	require.Equal(t, 4, w.drainCredits(3*time.Second))
+}

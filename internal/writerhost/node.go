@@ -23,9 +23,9 @@ type node struct {
 }
 
 // ObserveRequest implements writer.PeerObserver.
-func (n *node) ObserveRequest(now time.Duration) {
+func (n *node) ObserveRequest(byteCount int, now time.Duration) {
 	if n.window.isCongested(now) {
-		n.admission.updateCapacity(now, func() { n.window.credits-- })
+		n.admission.updateCapacity(now, func() { n.window.addRequest(byteCount) })
 	}
 }
 
