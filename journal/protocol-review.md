@@ -80,7 +80,8 @@ empty are still not excluded; the earlier one now fails when it tries to open th
 # Second review: the changes after 561a021
 
 A model that had written none of them read each of these commits. It found no wrong answer, lost write, data race or gain of privilege.
-It found one loss of service, and one gap in the tests. [review.md](review.md#fifth-review-the-changes-after-561a021) has the changed tests.
+It found one new loss of service, an older one, and a gap in the tests. A data directory of a4de8f6 with 501 items, one of 6 MB, opened unchanged.
+[review.md](review.md#fifth-review-the-changes-after-561a021) has the changed tests.
 
 ## Arguments
 
@@ -104,6 +105,12 @@ It found one loss of service, and one gap in the tests. [review.md](review.md#fi
 
 8ef47a9 bounded an agent's pending bytes by the memory budget, down to 2 MiB, and a request may have 16 MiB. On three nodes with `GOMEMLIMIT=384MiB`, at 500
 transactions per second, one put of 6 MB per second made 114 other transactions fail as overloaded, 2.3%. With 16 GiB none did. d70f0e4 counts large and small requests separately.
+
+## Updates of one key collapse beyond their timeout
+
+`jubilee bench --workload hot-update --keys 2000 --storage-nodes 3 --rate 1500 --duration 8s --timeout 2s` committed 22 and 17 transactions per second. With `--max-outstanding 4`, in alternating
+runs on the same busy machine, it committed 170 and 131. 561a021 committed 21, so the cause is older. Probably each turn goes to the oldest closure, which is about to time out; that was not confirmed.
+It is not fixed. An agent would have to know the deadline of a reservation, to refuse one that cannot get its turn in time.
 
 ## No fault test reached the mechanisms of a large cluster
 
