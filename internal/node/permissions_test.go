@@ -78,5 +78,6 @@ func TestClientCannotReplaceThePlacementTable(t *testing.T) {
 	require.NoError(t, err)
 	replies, _ := c.sendAsRole(credentials.RoleClient, transport.ChannelPlacement, &topologypb.Message{Version: table.Version, Table: newer.Encode(), RequestsTable: true})
 	transporttest.Receive(t, replies)
-	require.Never(t, func() bool { return c.nodes[1].GetPlacement().GetVersion() >= table.Version }, time.Second, 10*time.Millisecond)
+	node := c.nodes[1] // The last call of the condition can overlap the cleanup, which changes c.nodes.
+	require.Never(t, func() bool { return node.GetPlacement().GetVersion() >= table.Version }, time.Second, 10*time.Millisecond)
 }
