@@ -131,3 +131,8 @@ then held more than its limit with nothing to evict, and searched forever. The n
 **Fix.** No flush starts after a failure.
 
 **Regression test.** `TestRecordsOfAFailedFlushStayUnevictable` in `internal/storage/engine`.
+
+## A test of slow nodes depended on an idle machine
+
+`TestLeadersLeaveANodeThatStalls` timed out twice at a load average of about 200. It needs the stalled node's delay to be twice that of its peers, and the probable cause is that
+the peers stalled too. It now runs on a simulated clock, with the same stalls and checks, and no longer suspends the stalls after an election. It fails if the stalls are removed.

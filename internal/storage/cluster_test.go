@@ -68,6 +68,11 @@ func newCluster(t testing.TB, shardCount int, config Config) *testCluster {
 // startCluster starts a cluster whose logs and caches are tiny.
 func startCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *testCluster {
 	t.Parallel()
+	return startSerialCluster(t, shardCount, adjustments...)
+}
+
+// startSerialCluster is startCluster for a test that cannot call t.Parallel, as within synctest.Test.
+func startSerialCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *testCluster {
 	c := newCluster(t, shardCount, Config{
 		ClusterID: "test", DataDirectory: testDirectory, TickInterval: testTick, RequestTimeout: testTimeout,
 		LogSegmentBytes: 8 << 10, LogRetentionBytes: 32 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 2 << 10,

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -112,10 +113,16 @@ func TestLeadersLeaveAHotNodeAndReturnWhenItIsIdle(t *testing.T) {
 	c.waitUntilBalanced()
 }
 
+// The clock is simulated, because on a busy machine all three nodes stall.
 func TestLeadersLeaveANodeThatStalls(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, checkLeadersLeaveANodeThatStalls)
+}
+
+func checkLeadersLeaveANodeThatStalls(t *testing.T) {
 	const shardCount, slowNode = 6, 2
 	var isLoaded atomic.Bool
-	c := startCluster(t, shardCount, func(config *Config) {
+	c := startSerialCluster(t, shardCount, func(config *Config) {
 		config.MinBalancedRate = 100
 		config.TakeRequestCount = func(int) uint64 {
 			if isLoaded.Load() {
@@ -124,6 +131,15 @@ func TestLeadersLeaveANodeThatStalls(t *testing.T) {
 			return 0
 		}
 	})
+	var messageCount atomic.Int64
+	c.filter.Store(new(func(from, to NodeID, message []byte) bool { // Without jitter, a node reports no delay at all.
+		time.AfterFunc(time.Duration(1+messageCount.Add(1)%7)*20*time.Microsecond, func() {
+			if node := c.nodes[to].Load(); node != nil {
+				node.Receive(from, message)
+			}
+		})
+		return false
+	}))
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer isLoaded.Store(false)
@@ -142,13 +158,7 @@ func TestLeadersLeaveANodeThatStalls(t *testing.T) {
 	}
 	workers.Go(func() { // Each stall is well below the election timeout.
 		for ; isLoaded.Load(); time.Sleep(6 * testTick) {
-			inc, isLeader := c.nodes[slowNode].Load().current.Load(), isSlowNodeLeader()
-			inc.events.pushItem(func() {
-				// On a busy machine, elections can take its shards before it has moved any. It must then get them back.
-				if isLeader || inc.balancer.moveTick != 0 {
-					time.Sleep(3 * testTick)
-				}
-			})
+			c.nodes[slowNode].Load().current.Load().events.pushItem(func() { time.Sleep(3 * testTick) })
 		}
 	})
 	c.waitUntil("the slow node has given up its shards and accepts none", func() bool {
