@@ -136,3 +136,8 @@ then held more than its limit with nothing to evict, and searched forever. The n
 
 `TestLeadersLeaveANodeThatStalls` timed out twice at a load average of about 200. It needs the stalled node's delay to be twice that of its peers, and the probable cause is that
 the peers stalled too. It now runs on a simulated clock, with the same stalls and checks, and no longer suspends the stalls after an election. It fails if the stalls are removed.
+
+## Open: the fault suite under the race detector at a load average above 300
+
+On 18 shared cores, two cases of `TestCorruptFileIsRebuilt` completed only 75 and 83 of their first 100 writes within a minute, before any fault, and the package exceeded
+10 minutes. No answer was wrong. Three runs at load averages of 90 to 170 passed. The suite's timeouts are in real time, and are unchanged.
