@@ -34,7 +34,8 @@ The other rates need an edit of its list. Cells are commit p50 and p99 in ms, of
 
 On real processes, with a temporary patch that delayed each CAS by 15 ms on average and gave one field those 175 writes and 73 conditions per second
 (`boards` at 3,000/s for 10 s, three nodes, busy machine, one checked run each): 11% failed before, with the errors of the large run, and none after, with a commit p99 of 140 ms.
-On 21 separate machines at the same absolute rates, one transaction of 283,000 failed.
+On 21 separate machines at the same absolute rates, one transaction of 283,000 failed. On 102 machines, none of the 18 failures among
+22.9 million transactions concerned an access list ([scaling.md](scaling.md), run N).
 
 Two details came from the model:
 
