@@ -49,6 +49,8 @@ entries above and [the reservation without a conflict](hot-keys.md#the-wasted-fi
 | | After | 83,141 (79,926-83,519) | 256 (251-260) | **68.9** (41.5-113.0) | **78.5** (44.5-116.9) | 44% |
 
 The bold tails got worse, which the model had not predicted. The host also kept the VM waiting twice as long in the runs after the change.
+We suspected the single query, and allowed four to a fast shard. **That was not measured on real processes:** no idle machine was free, and six runs on a busy one were all
+overloaded. The raised timestamp is the other suspect, since it adds a step to a read that still needs a second round. Each change's gain by itself is known only from the model.
 
 ## Safety
 
