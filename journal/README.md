@@ -132,7 +132,7 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 15.8 ms and 7.5 ms in the worst runs | Met |
 | | Peak of 20,000 commits/s, list and value | 20,000 within limits | Met |
 | | 10,000 members at 70% of 100; 100,000 work | 91%; they work, at 21% | Met |
-| | Twice the peak: 80% goodput, quick refusals | 80 to 94%; p99 of 12 ms | Met |
+| | Twice the peak: 80% goodput, quick refusals | 90 and 95%; p99 of 31 ms, in [single runs of a prototype](node-admission.md) | Met |
 | | `hot-update` with 1,000 writers: 80%, no starvation | 91% | Met |
 | | A whole-item condition gets its turn | Tested, not timed | Met |
 | [Cut-off shard](../docs/performance.md#faults-under-load) | Others: 99.9% success, p99 within 1.5 times | 1 failure in 6 runs; 1.04 times | Met |
@@ -145,7 +145,7 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | [`boards`](../docs/performance.md#boards) | 60,000/s within limits | 50,000/s; 65,925/s at saturation | **Missed** |
 | | 3,000 per core | 2,385 | **Missed** |
 | | 90% of reads in one round | 91% or more | Met |
-| | Twice the peak: 80% goodput | 97%, 72% and 100%, on a contended host | **Missed** in one run |
+| | Twice the peak: 80% goodput | 91 and 94%, in [single runs of a prototype](node-admission.md) | Met there; not repeated |
 | | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
 | [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |
 | | Slow disk or follower: p99 within 1.5 times | 1.04 times | Met |

@@ -79,7 +79,7 @@ Each row removes one part from 868316b. Cells are calls done, of those that touc
 With 868316b, `hot-list` overload was worse than before. Above 1,024 undecided versions a key's record is full. The Prepares that found room were fast, the others starved, and reads diluted both.
 On 102 machines, the list's node got 18,650 Prepares/s for 10,000 commits offered. So this is the one signal that comes from the server: a Prepare's reply says how full its keys are, and that counts as the load.
 
-An otherwise idle 32-core VM, 6 nodes, 200,000 keys, thirds of 4 s, one run each. The rate is 95% of the peak, and then twice that. Latencies are p50 and p99 in ms.
+The tag `experiment-overload-signals` selects the signal with `Q` and the target with `DELAY`. An otherwise idle 32-core VM, 6 nodes, 200,000 keys, thirds of 4 s, one run each. The rate is 95% of the peak, and then twice that. Latencies are p50 and p99 in ms.
 
 | Workload | Client-wide signal | Node's target delay | Done before, during | Commits during | Refusals | Lag of the load generator |
 |---|---|---|---|---|---|---|
@@ -96,7 +96,7 @@ An otherwise idle 32-core VM, 6 nodes, 200,000 keys, thirds of 4 s, one run each
 At 114,000/s on busy cores it falls behind, and the median refusal follows its lag in every row.
 
 The slowest request is the best signal when all nodes are overloaded alike, but it lets one node throttle the calls to all others. So a node with dense traffic, whose mean latency is precise,
-gets the target of 50 ms instead. The refusals of 1,208 ms had waited for one node and were then refused by another; such a call is now kept.
+gets the target of 50 ms instead. The refusals of 1,208 ms had waited for one node and were then refused by another; such a call is now kept. Those two changes were not timed under overload on that VM.
 
 ## Real processes
 
