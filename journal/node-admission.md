@@ -92,6 +92,8 @@ The tag `experiment-overload-signals` selects the signal with `Q` and the target
 | | Fastest | 150 | 57,031; 53,591 | 470, 3,375 | 110, 344 | 98, 206 |
 | | Fastest | 50 | 56,838; 51,552 | 196, 1,526 | 3, 1,208 | 1, 58 |
 
+Before this work, three runs of 30 s kept 97%, 72% and 100% of the rate with `boards` (871094a, on a contended host, median refusals of 325 to 477 ms), and 94%, 80% and 92% with `hot-list` (e3baad8).
+
 **The slow refusals of `boards` were mostly the load generator's.** Latency counts from the scheduled start, and one goroutine generates all transactions, at 5.6 µs each in a profile.
 At 114,000/s on busy cores it falls behind, and the median refusal follows its lag in every row.
 
