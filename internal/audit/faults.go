@@ -45,6 +45,12 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 			return i.corruptFile(n)
 		})
 	},
+	// Every node starts without its data directory, and must serve nothing until the directories are back.
+	"unmount-all": func(i *injector, nodes []*node) {
+		i.restartNodes(syscall.SIGKILL, nodes, func(n *node) error { return os.Rename(n.DataDirectory, n.DataDirectory+".copy") })
+		time.Sleep(2 * i.maxStepTime)
+		i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
+	},
 	"old-copy": func(i *injector, nodes []*node) { i.restoreOldCopies(nodes[:1]) },
 	// Writes reach only A and B. A dies, B returns with an old copy, C returns, and A returns last.
 	"old-majority": func(i *injector, nodes []*node) {

@@ -112,7 +112,20 @@ func (h *history) printSummary(output io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(output, "%s %8d\n", name, counts[name])
 	}
-	fmt.Fprintf(output, "checked %d calls and %d transactions\n", len(h.calls), len(h.transactions))
+	fmt.Fprintf(output, "checked %d calls and %d transactions; %d wide ones were acknowledged\n", len(h.calls), len(h.transactions), h.countWideCommits())
+}
+
+func (h *history) countWideCommits() (commitCount int) {
+	isAcknowledged := map[sequence]bool{}
+	for _, c := range h.calls {
+		isAcknowledged[c.Transaction] = isAcknowledged[c.Transaction] || c.Result == resultCommitted
+	}
+	for _, t := range h.transactions {
+		if isAcknowledged[t.Number] && len(t.Reads) == wideSetCount {
+			commitCount++
+		}
+	}
+	return commitCount
 }
 
 // writeFile writes one JSON object per line: the transactions, then the calls.

@@ -65,7 +65,7 @@ func (e closureEndpoint) sendRequest(ctx context.Context, method string, body re
 		}
 		transactionOptions := jubilee.TransactionOptions{ID: uuid.MustParse(body.TransactionID)}
 		committed, err := session.RunTransaction(ctx, transactionOptions, func(ctx context.Context, tx *jubilee.Transaction) error {
-			items, err := readSequentially(ctx, &tx.Snapshot, body.Keys)
+			items, err := readInClosure(ctx, &tx.Snapshot, body.Keys)
 			if err == nil {
 				tx.AddWrites(convertSlice(e.getWrites(items), convertWrite)...)
 			}
@@ -74,6 +74,15 @@ func (e closureEndpoint) sendRequest(ctx context.Context, method string, body re
 		output.Version = committed.Version.String()
 		return err
 	})
+}
+
+// readInClosure reads the sets of the wide family with one call, and any others sequentially.
+func readInClosure(ctx context.Context, snapshot *jubilee.Snapshot, selectors []keySelector) ([]item, error) {
+	if len(selectors) < wideSetCount {
+		return readSequentially(ctx, snapshot, selectors)
+	}
+	items, err := snapshot.GetItems(ctx, convertSlice(selectors, convertSelector)...)
+	return convertSlice(items, convertItem), err
 }
 
 func readSequentially(ctx context.Context, snapshot *jubilee.Snapshot, selectors []keySelector) ([]item, error) {

@@ -19,7 +19,10 @@ import (
 // transactions replace or delete.
 const (
 	setsPerGeneration = 4
-	counterName       = "count"
+	// wideSetCount is the size of a generation of the wide family. A conditional transaction reads all of it,
+	// which makes it wide in the sense of docs/protocol.md.
+	wideSetCount = 300
+	counterName  = "count"
 	// bulkFamily writes enough bytes that nodes flush table files, release their logs and send snapshots.
 	bulkFamily     = "bulk"
 	registerSuffix = "/register"
@@ -50,13 +53,17 @@ type registerRead struct {
 type setFamily struct {
 	name             string
 	generationSize   int32
+	isWide           bool
 	transactionCount atomic.Int32
 }
 
 // newSetFamilies returns a hot family, one whose items are stored in chunks, one with large registers,
-// and many that are idle long enough for caches and tombstones to be collected.
+// a wide one, and many that are idle long enough for caches and tombstones to be collected.
 func newSetFamilies() []*setFamily {
-	families := []*setFamily{{name: "hot", generationSize: 48}, {name: "large", generationSize: 700}, {name: bulkFamily, generationSize: 48}}
+	families := []*setFamily{
+		{name: "hot", generationSize: 48}, {name: "large", generationSize: 700}, {name: bulkFamily, generationSize: 48},
+		{name: "wide", generationSize: 1000, isWide: true},
+	}
 	for index := range 200 {
 		families = append(families, &setFamily{name: fmt.Sprint("idle-", index), generationSize: 48})
 	}
@@ -67,6 +74,9 @@ func (f *setFamily) getGeneration() int32 { return f.transactionCount.Load() / f
 
 func (f *setFamily) getKeys(generation int32) []string {
 	keys := make([]string, setsPerGeneration)
+	if f.isWide {
+		keys = make([]string, wideSetCount)
+	}
 	for index := range keys {
 		keys[index] = fmt.Sprintf("%s/%d/%d", f.name, generation, index)
 	}
@@ -100,6 +110,8 @@ func (c *client) runSetStep(ctx context.Context) {
 		family = c.setFamilies[1]
 	case draw < c.bulkPercent+28:
 		family = selectElement(c.random, c.setFamilies)
+	case draw < c.bulkPercent+32:
+		family = c.setFamilies[3]
 	}
 	generation := family.getGeneration()
 	if c.drawPercent(3) {
@@ -218,8 +230,11 @@ func (c *client) writeSets(ctx context.Context, keys []string) {
 	s := c.addSetWrites(c.newSubmission(ctx, selectElement(c.random, keys)), keys)
 	switch draw := c.random.IntN(100); {
 	case draw < 35:
-		writes := s.body.Writes
-		selectors := convertSlice(c.selectKeys(keys, 2), func(key string) keySelector { return keySelector{Key: key} })
+		writes, readKeys := s.body.Writes, keys
+		if len(keys) < wideSetCount {
+			readKeys = c.selectKeys(keys, 2)
+		}
+		selectors := convertSlice(readKeys, func(key string) keySelector { return keySelector{Key: key} })
 		c.runReadModifyWrite(ctx, s, selectors, func(recorded *call, items []item) []write {
 			observeSets(recorded, items)
 			s.transaction.Reads = recorded.Sets
