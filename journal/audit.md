@@ -277,3 +277,86 @@ with no metadata left and no error in the nodes' logs on the 17 remaining VMs. T
 
 No run had more than 60 shards, so none reached the code for larger clusters: the status keys of a busy list from 160 shards, and the longer timeouts from 800.
 The runs on PostgreSQL and etcd were not repeated.
+
+## Fourth audit: large clusters, overload and the bootstrap
+
+This is again a model's work, independent of the code and of the earlier audits. **No run found a violation.**
+
+### Promises that are new since 39556f7
+
+The [earlier promises](#promises-and-their-checks) are unchanged. Most new mechanisms only promise to keep them, so the question is whether the audited traffic reaches
+each one. A build with counters, made with `go build -overlay`, answers that.
+
+| Promise | Check |
+|---|---|
+| Nodes without their data never form an empty cluster; one record of the bootstrap suffices | New fault `unmount-all`: all nodes run without their directories, and then with them. Any answer in between is a `wrong-total`, a `stale-read` or a lost write. |
+| A new cluster waits for all nodes; one erased group stays down while the others serve; read-only credentials need `node bootstrap`; that command has no effect on a later loss | A one-time script with six nodes confirmed each. |
+| Relays change no result, also when one fails, is replaced or cannot reach the destination | All checks, on 72 nodes and 800 shards |
+| A lazy follower, a limited catch-up and rounds cost only time | The same, with power losses |
+| A call that admission refuses has written nothing | `refused-and-committed`, with 1,500 clients |
+| Batches of conditions and writes on one field stay serializable (C3) | `write-skew`, `wrong-total` |
+| A ReadAt may use an earlier check (O7); a read is valid above the clock (R3) | `cycle`, `partial-removal`, `wrong-total`, `stale-read` |
+| Wide transactions are serializable among blind writes | New family of 300 sets, all of which a conditional transaction reads: `cycle` |
+| Large entries, handled beside the Raft loop and sent in fragments, are durable | `wrong-register`, `stale-read` |
+
+Not checked: every promise of time or memory, such as the admission's thresholds, the rates of catch-up and rebuilds and the memory budget; entries of tens of MiB; a failed disk write; more than 79 nodes.
+
+| Planted defect, one run of up to 2 minutes | Reported as |
+|---|---|
+| `unmount-all` also deletes `bootstrapped`, the [documented limit](../docs/storage.md#bootstrap) | `wrong-total` |
+| A wide commit sends only 256 of its 300 conditions | `cycle` |
+| R3.leadWait | `cycle`, `partial-removal`, `wrong-total`. A first run with only 6,452 calls missed it. |
+| O7.read | **Not detected** in two runs with 133,596 calls, under pauses and partitions. In the simulation, `TestRaceAdoptedCheckDoesNotServeRead` covers it. |
+
+### Two clusters on separate machines
+
+Twelve VMs in three zones held two clusters, so each fault hit both: a *small* one with one node per VM, and a *large* one with 72 nodes, 2 to 8 per VM, and 800 shards.
+Each had its own coordinator process and load VM. Both had `--snapshots --bulk-percent 1`, an ID retention of 20 s and a dead node timeout of 12 s.
+
+| Schedule | Clients | Faults | Builds |
+|---|---|---|---|
+| Membership, 345 s | 96 | All nodes run for 11 s without their directories, and only one VM keeps `bootstrapped`. Then the [earlier schedule](#on-separate-machines), with 4 spare VMs. The large cluster gains 7 nodes and loses 4, with `--max-moves 96`. | Small, 60 shards: unchanged. Large: counters, the thresholds of `internal/largecluster` except those for the node count and the cells, clients that use relays for 17 of every 20 s, and `LargeValueBytes` of 128 KiB. |
+| Overload, 125 s | 1,500 | Power loss of one VM, of all storage VMs and of the coordinators; a drain and its reversal; a pause; a zone cut off; a zone with delay and loss; two VMs that cannot reach the clients; emptied disks. | Counters, and **no changed threshold**. The small cluster had 12 shards, so that reads were wide. |
+
+| Commit | Schedule | Cluster | Calls | Transactions | Exports, restored backups |
+|---|---|---|---|---|---|
+| ad3de76 | Membership | Small | 479,468 | 137,543 | 19, 3 |
+| ad3de76 | Membership | Large | 299,652 | 94,249 | 11, 3 |
+| 99d4c15 | Overload | Small | 1,204,784 | 346,580 | 3, 3 |
+| 99d4c15 | Overload | Large | 1,148,611 | 352,707 | 2, 1 |
+
+Every cluster ended balanced, with no metadata left and no error in its logs. Every interval of 5 s had commits, except while the directories were missing.
+The counters omit a destroyed VM, and the last 3 s of each killed process.
+
+| Event | Large, ad3de76 | Large, overload | Small, overload |
+|---|---|---|---|
+| Replies that clients received through relays | 1,277,093 | 3,388,049 | 0 |
+| Replies that agents received through relays | 227,436 | 463,536 | 0 |
+| Relays replaced; requests that a relay returned | 2,387; 509 | 1,416; 331 | 0 |
+| Delayed Raft frames | 2,089,590 | 47,064 | 186,699 |
+| Refusals at the limit of one node | 1,989 | 56,219 | 86,034 |
+| Waiters overtaken by a batch (C3) | 17,505 | 39,206 | 29,974 |
+| ReadAts with an earlier check (O7) | 51,568 | 173,212 | 135,715 |
+| Writes that waited for a read's lead (R3) | 5,635 | 6,829 | 2,988 |
+| Wide reservations | 0 | 0 | 9,448 |
+| Large entries | 243 | 3 | 0 |
+
+Observations that break no promise:
+
+- Under overload almost no wide transaction committed within its timeout of 0.2 or 3 s: 10 and 8 were acknowledged, against 851 and 234 with 96 clients.
+- In the large cluster, one `node activate` timed out after 10 s with "no node runs the placement controller", while a zone was cut off and a VM of another lost power. Its repetition succeeded.
+
+Wrong guess: that the audit's traffic is too light for a client to start its relays. That holds for 96 clients, hence the forced build, but with 1,500 both the library and the coordinator started them.
+
+### On one machine, again
+
+Five runs of 3 minutes shared 18 cores with other load. All had `--snapshots`. The outside stores had three agent nodes, `--bulk-percent 1`, and the faults that need no data directory.
+*Low thresholds* are those of the large cluster above, with relays from one node.
+
+| Commit | Flags | Faults or rounds | Calls |
+|---|---|---|---|
+| ad3de76 | `--seed 101 --overlap --rotate --storage-nodes 6 --shards 12 --clients 10 --bulk-percent 1` | 12 rounds | 12,604 |
+| ad3de76 | The same with seed 105 and low thresholds | 12 rounds | 17,570 |
+| ad3de76 | `--seed 102 --rotate --clients 24 --bulk-percent 2` | 34 | 27,285 |
+| ad3de76 | `--seed 103 --store postgres://...`, PostgreSQL 18 | 42 | 44,676 |
+| ad3de76 | `--seed 104 --store etcd://...`, etcd 3.7 | 41 | 25,548 |
