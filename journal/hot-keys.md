@@ -70,3 +70,33 @@ Reading that code showed that a generated ID could move to its home shard after 
 
 [hot-cards.md](hot-cards.md#on-real-processes) has the runs: a third less CPU per commit, and 10% more commits. In a profile of a node afterwards, agents are 6%.
 The rest is the cost of four unbatched replicated writes: system calls, syncs and wake-ups.
+
+## Turns that came too late
+
+Turns go oldest first. Once the queue outlasted the timeout, each went to a closure that was about to time out. The old runs below show it: nearly all calls timed out in the read,
+and others in the commit, with an unknown outcome. In the simulator, `TestOverloadedKeyKeepsItsCommitRate` fails when late turns are not skipped (mutation `R6.lateTurn`).
+
+| Option | Verdict |
+|---|---|
+| Newest first under overload | Not tried. The order by ID is what prevents deadlocks between shards. |
+| The writer gives up earlier | Not tried. The turn would still go to a closure whose release is in flight. It already releases when it gives up. |
+| The read carries its timeout, and the agent skips a turn that is too late | Chosen. It skips only if the youngest waiter has twice the time, so short timeouts alone fail no call. |
+| Also refuse on arrival, from the measured time between turns | Chosen. At 1,500/s the queue fell from 2,400 waiters to about 300. Below 1,024 waiters it applies only after a skipped turn. |
+
+`jubilee bench --workload hot-update --keys 2000 --storage-nodes 3 --duration 8s --timeout 2s --rate R`, in commits/s. The runs alternated on 18 shared cores, at a load average of 40 to 80:
+
+| R | Old | New | New, with `--max-outstanding 4` |
+|---|---|---|---|
+| 1,500 | 56, 25, 82 | 98, 112, 172 | 118, 190, 164 |
+| 5,000 | 23 | 115 | |
+| 15,000 | 25 | 52 | |
+
+In the new runs every failure was `ErrOverloaded`, and none was a timeout or an unknown outcome. With `--rate 1500 --timeout 10s --max-outstanding 1000`, every admitted closure committed, at 182/s, within 5.8 s.
+
+The goal was 80% of the key's best rate at any offered rate. At 1,500/s the three pairs gave 83%, 59% and 105%, and an earlier version gave 84%, 78% and 68%. At higher rates it is missed.
+The agent's counters show why. At 1,500/s and 5,000/s, the turns follow each other with almost no timeouts or failed conditions, but each is slower: its commit latency rose from about 2.4 ms to 3.2 ms and 4 ms.
+Each refused closure costs the shard two reads and a release. At 15,000/s with `--max-outstanding 65536`, the latency reached 60 ms, the queue drained and lost its contention mark, thousands of closures made attempts
+that failed, and 4 commits/s remained. A refusal at the first read, or in the client, is the next thing to try.
+
+Two smaller changes came from those counters, and their gains were not measured by themselves. A release no longer visits the waiters behind one that reserves the whole item.
+A queue of 32 or more keeps its contention mark for three turns without a write, because one such turn made every arrival during the next one waste an attempt.

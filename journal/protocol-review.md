@@ -109,8 +109,7 @@ transactions per second, one put of 6 MB per second made 114 other transactions 
 ## Updates of one key collapse beyond their timeout
 
 `jubilee bench --workload hot-update --keys 2000 --storage-nodes 3 --rate 1500 --duration 8s --timeout 2s` committed 22 and 17 transactions per second. With `--max-outstanding 4`, in alternating
-runs on the same busy machine, it committed 170 and 131. 561a021 committed 21, so the cause is older. Probably each turn goes to the oldest closure, which is about to time out; that was not confirmed.
-It is not fixed. An agent would have to know the deadline of a reservation, to refuse one that cannot get its turn in time.
+runs on the same busy machine, it committed 170 and 131. 561a021 committed 21, so the cause is older. [hot-keys.md](hot-keys.md#turns-that-came-too-late) has the cause, the fix and what remains.
 
 ## No fault test reached the mechanisms of a large cluster
 

@@ -77,6 +77,7 @@ const (
 	pathReservationWait
 	pathReservationTimeout
 	pathWriteWaitedForTurn
+	pathTurnTooLate
 	pathRequestTimeout
 	pathOverloaded
 	pathKeyEvicted
@@ -157,6 +158,7 @@ var pathNames = [pathCount]string{
 	pathReservationWait:           "progress: read waited for its turn",
 	pathReservationTimeout:        "progress: turn timed out",
 	pathWriteWaitedForTurn:        "progress: write waited for a turn",
+	pathTurnTooLate:               "progress: turn too late for the deadline",
 	pathRequestTimeout:            "progress: request timed out",
 	pathOverloaded:                "progress: request refused as overloaded",
 	pathKeyEvicted:                "progress: key evicted",

@@ -24,10 +24,11 @@ type reservation struct {
 	// isWide means that a wide read added it. See widereservation.go.
 	isWide bool
 	// hasWritten reports that the transaction has prepared a write of the reserved part, and
-	// followsWrite that the one with the previous turn had.
+	// followsWrite that the one with the previous turn had. turndeadline.go also sets hasWritten to pass followsWrite on.
 	hasWritten, followsWrite bool
 	turnStartAt, turnEndAt   time.Duration
 	reader                   *readRequest // The newest read that uses this reservation.
+	queueEntry
 }
 
 // waitForTurns reports whether the read may proceed on each of its reserved keys.
@@ -42,6 +43,9 @@ func (r *readRequest) waitForTurns() bool {
 	reservations := r.reserveKeys(isWide)
 	if isWide {
 		r.abortEarlierWrites(reservations)
+	}
+	if r.refuseLateTurn(reservations) {
+		return false
 	}
 	for _, own := range reservations {
 		if r.blockingKey = own.key.key; !own.hasTurn {
@@ -72,6 +76,7 @@ func (r *readRequest) reserveKeys(isWide bool) (reservations []*reservation) {
 			footprint = item.NewWholeFootprint()
 		}
 		if own := r.agent.reserveKey(id, r.pins[index].key, footprint, isWide); own != nil {
+			own.updateDeadline(r)
 			own.reader, reservations = r, append(reservations, own)
 		}
 	}
@@ -144,7 +149,7 @@ func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint, 
 	if len(k.reservations) >= a.config.MaxPendingRequests {
 		return nil
 	}
-	own := &reservation{id: id, key: k, footprint: footprint, isWide: isWide}
+	own := &reservation{id: id, key: k, footprint: footprint, isWide: isWide, queueEntry: newQueueEntry(k, a.now)}
 	// Age order on every shard prevents deadlocks among reservations.
 	index, _ := slices.BinarySearchFunc(k.reservations, id, func(other *reservation, id record.ID) int { return other.id.Compare(id) })
 	k.pinCount++
@@ -157,6 +162,9 @@ func (a *Agent) reserveKey(id record.ID, k *keyState, footprint item.Footprint, 
 func (a *Agent) assignTurns(k *keyState, firstIndex int, followsWrite bool) {
 	for index := firstIndex; index < len(k.reservations); index++ {
 		own := k.reservations[index]
+		if previous := k.reservations[max(index-1, 0)]; index-1 > firstIndex && previous.footprint.IsWhole() && previous.id != own.id {
+			return // previous has blocked all later ones since before this change.
+		}
 		hasTurn := !slices.ContainsFunc(k.reservations[:index], func(older *reservation) bool {
 			return older.id != own.id && older.footprint.Overlaps(&own.footprint)
 		})
@@ -170,11 +178,13 @@ func (a *Agent) assignTurns(k *keyState, firstIndex int, followsWrite bool) {
 	}
 }
 
+func (a *Agent) getTurnLength() time.Duration { return turnTimeouts * a.getBlockerTimeout() }
+
 func (a *Agent) startTurn(own *reservation) {
 	if own.reader != nil {
 		own.key.watchKey(&own.reader.task) // It runs after the Prepares that waited for the previous turn.
 	}
-	own.turnStartAt, own.turnEndAt = a.now, a.now+turnTimeouts*a.getBlockerTimeout()
+	own.turnStartAt, own.turnEndAt = a.now, a.now+a.getTurnLength()
 	if own.isWide { // It must outlast the wait on the slowest shard.
 		own.turnEndAt = max(own.turnEndAt, a.now+a.config.OrphanTimeout)
 	}
@@ -201,6 +211,9 @@ func (a *Agent) releaseReservations(id record.ID) {
 		a.releaseWideWaiters(id)
 	}
 	for _, released := range a.reservations[id] {
+		if released.hasTurn && !released.isRefused {
+			released.endTurn(a.now)
+		}
 		k := released.key
 		index := slices.Index(k.reservations, released)
 		k.pinCount--

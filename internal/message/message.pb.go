@@ -276,21 +276,24 @@ const (
 	Failure_ATTEMPT_DECIDED Failure_Reason = 8
 	// The shard is closed until a restore completes (S8). Nothing was executed.
 	Failure_RESTORING Failure_Reason = 9
+	// Read: the turn on `key` would come too late for timeout_ms. The reservations on the shard have ended.
+	Failure_TURN_TOO_LATE Failure_Reason = 10
 )
 
 // Enum value maps for Failure_Reason.
 var (
 	Failure_Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "NOT_OWNER",
-		2: "IN_PROGRESS",
-		3: "OVERLOADED",
-		4: "BLOCKED",
-		5: "SNAPSHOT_TOO_OLD",
-		6: "INVALID",
-		7: "ID_FROM_FUTURE",
-		8: "ATTEMPT_DECIDED",
-		9: "RESTORING",
+		0:  "REASON_UNSPECIFIED",
+		1:  "NOT_OWNER",
+		2:  "IN_PROGRESS",
+		3:  "OVERLOADED",
+		4:  "BLOCKED",
+		5:  "SNAPSHOT_TOO_OLD",
+		6:  "INVALID",
+		7:  "ID_FROM_FUTURE",
+		8:  "ATTEMPT_DECIDED",
+		9:  "RESTORING",
+		10: "TURN_TOO_LATE",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -303,6 +306,7 @@ var (
 		"ID_FROM_FUTURE":     7,
 		"ATTEMPT_DECIDED":    8,
 		"RESTORING":          9,
+		"TURN_TOO_LATE":      10,
 	}
 )
 
@@ -744,7 +748,9 @@ type ReadRequest struct {
 	SnapshotTs uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	// Set with is_reserved keys: the ID that the transaction will commit under (number and nonce are
 	// ignored). Its reservations end when the agent learns an outcome of that ID, or after a timeout.
-	Reserver      *record.AttemptRef `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
+	Reserver *record.AttemptRef `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
+	// With reserver: the milliseconds from the first copy of this request to the call's deadline, or 0 if unknown.
+	TimeoutMs     uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +804,13 @@ func (x *ReadRequest) GetReserver() *record.AttemptRef {
 		return x.Reserver
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 // KeyState is the selected part of one item.
@@ -1942,12 +1955,14 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x03ALL\x10\x00\x12\t\n" +
 	"\x05NAMES\x10\x01\x12\t\n" +
 	"\x05RANGE\x10\x02\x12\f\n" +
-	"\bMETADATA\x10\x03\"\x9a\x01\n" +
+	"\bMETADATA\x10\x03\"\xb9\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x129\n" +
-	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\"\xc4\x01\n" +
+	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"\xc4\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
@@ -2036,7 +2051,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
 	"\x05items\x18\x03 \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12(\n" +
 	"\x10next_start_after\x18\x04 \x01(\tR\x0enextStartAfter\x12&\n" +
-	"\x0frestore_time_ms\x18\x05 \x01(\x03R\rrestoreTimeMs\"\x98\x03\n" +
+	"\x0frestore_time_ms\x18\x05 \x01(\x03R\rrestoreTimeMs\"\xab\x03\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -2044,7 +2059,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"owner_node\x18\x03 \x01(\rR\townerNode\x12%\n" +
 	"\x0eblocking_shard\x18\x04 \x01(\rR\rblockingShard\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12&\n" +
-	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\"\xb8\x01\n" +
+	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\"\xcb\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -2056,7 +2071,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aINVALID\x10\x06\x12\x12\n" +
 	"\x0eID_FROM_FUTURE\x10\a\x12\x13\n" +
 	"\x0fATTEMPT_DECIDED\x10\b\x12\r\n" +
-	"\tRESTORING\x10\t*;\n" +
+	"\tRESTORING\x10\t\x12\x11\n" +
+	"\rTURN_TOO_LATE\x10\n" +
+	"*;\n" +
 	"\fTrafficClass\x12\x0e\n" +
 	"\n" +
 	"FOREGROUND\x10\x00\x12\x0e\n" +

@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"jubilee.example/jubilee/internal/message"
@@ -187,7 +188,10 @@ func (r *Read) sendRound(snapshotTs uint64) {
 				}
 			}
 		}
-		call.request.hasWaited = call.read.Reserver != nil
+		if call.read.Reserver != nil {
+			call.request.hasWaited = true
+			call.read.TimeoutMs = uint32(min(max((r.call.Deadline-r.writer.now).Milliseconds(), 1), math.MaxUint32))
+		}
 		r.sendRequest(&call.request, shard)
 	}
 }

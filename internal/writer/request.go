@@ -233,6 +233,8 @@ func (r *request) convertRefusal(failure *message.Failure) error {
 	switch failure.Reason {
 	case message.Failure_OVERLOADED:
 		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
+	case message.Failure_TURN_TOO_LATE:
+		return fmt.Errorf("%w: too many transactions are queued on key %q to get a turn before the deadline", ErrOverloaded, failure.Key)
 	case message.Failure_RESTORING:
 		return fmt.Errorf("%w: it is closed until `jubilee restore` completes", &ShardError{Shard: r.getShard()})
 	case message.Failure_INVALID:
