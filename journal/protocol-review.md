@@ -79,7 +79,7 @@ empty are still not excluded; the earlier one now fails when it tries to open th
 
 # Second review: the changes after 561a021
 
-A model that had written none of them read each of these commits. It found no wrong answer, lost write, data race or gain of privilege.
+A model that had written none of them read the commits up to cbea753, except some changes of commands, scripts and documents. It found no wrong answer, lost write, data race or gain of privilege.
 It found one new loss of service, an older one, and a gap in the tests. A data directory of a4de8f6 with 501 items, one of 6 MB, opened unchanged.
 [review.md](review.md#fifth-review-the-changes-after-561a021) has the changed tests.
 
@@ -88,7 +88,7 @@ It found one new loss of service, an older one, and a gap in the tests. A data d
 | Change | Why it is safe |
 |---|---|
 | C2 after the CAS | The version has no acknowledgment until the reply, whose minCommitTs follows the refresh. The refresh now follows the CAS's ownership check, so a doubtful status requires another one, as for a read. |
-| C3 overtaking, room, wide turns | They only order waiters. A condition is still evaluated in one step with the search for undecided versions, and a write still waits for every evaluated guard. |
+| C3 overtaking, room, wide and late turns | They only order waiters. A condition is still evaluated in one step with the search for undecided versions, and a write still waits for every evaluated guard. |
 | R3, validUntilTs above the clock | The key has no undecided version then. A later one is acknowledged by this agent once its clock has passed the value, also after an eviction, or by a successor above the ceiling, which bounds the value. |
 | R3, the raised timestamp | It is a ReadAt inside the Read: at most the clock, covered by the ceiling, and refreshed again. Recency was settled by the first refresh. |
 | O7, the covered ReadAt, S8 | The arguments above hold. An adopted check carries the count of doubtful statuses from its own start. |
@@ -110,6 +110,7 @@ transactions per second, one put of 6 MB per second made 114 other transactions 
 
 `jubilee bench --workload hot-update --keys 2000 --storage-nodes 3 --rate 1500 --duration 8s --timeout 2s` committed 22 and 17 transactions per second. With `--max-outstanding 4`, in alternating
 runs on the same busy machine, it committed 170 and 131. 561a021 committed 21, so the cause is older. [hot-keys.md](hot-keys.md#turns-that-came-too-late) has the cause, the fix and what remains.
+After the fix, one such pair of runs committed 172 and 206.
 
 ## No fault test reached the mechanisms of a large cluster
 

@@ -227,6 +227,9 @@ This is also a model's review, made independently of the writing. [protocol-revi
 | The contended field (9ec5bef); the poller's pause (d97bd5b); agent rounds (67f70c7) | More cases, with the same bounds |
 | Stale frames of a recycled segment (e09ed7f) | As strict. It uses segments without padding, and still asserts that an intact stale frame follows. |
 | The store's test network, conformance tick and `faultfs` (d236306) | Stricter: every message is inspected, and the tick is a quarter. The file's contents are the same. |
+| The stalling node (354735b) | As strict: the same expectations on a simulated clock, and the stalls no longer depend on the node's role. |
+| The client's placement table (c7353ce) | The same assertion |
+| The audit's traffic (cbea753) | It gains wide transactions and a fault. The checker is unchanged. |
 | The benchmark's failure count (e9642ae) | An abort is no failure only if the resubmission of that ID saw the false condition. The history is unchanged. |
 
 For style it read all of those commits, and most of the agent, the transport and the coordinator, the writer's commits and reads, and the store's loop, recovery and leadership.
