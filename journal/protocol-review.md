@@ -79,7 +79,7 @@ empty are still not excluded; the earlier one now fails when it tries to open th
 
 # Second review: the changes after 561a021
 
-A model that had written none of them read the commits up to cbea753, except some changes of commands, scripts and documents. It found no wrong answer, lost write, data race or gain of privilege.
+A model that had written none of them read the commits up to d1cf628, except some changes of commands, scripts and documents. It found no wrong answer, lost write, data race or gain of privilege.
 It found one new loss of service, an older one, and a gap in the tests. A data directory of a4de8f6 with 501 items, one of 6 MB, opened unchanged.
 [review.md](review.md#fifth-review-the-changes-after-561a021) has the changed tests.
 
