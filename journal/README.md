@@ -19,6 +19,7 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [status-queries.md](status-queries.md) | Bounding the status queries to a slow shard |
 | [contended-conditions.md](contended-conditions.md) | Conditions and writes of one field in alternating batches |
 | [hot-cards.md](hot-cards.md) | The messages and second read rounds of hot cards; a latency model of 2,000 shards |
+| [agent-rounds.md](agent-rounds.md) | Rounds of the agent loops, and the savings that did not show |
 | [cpu-per-transaction.md](cpu-per-transaction.md) | Allocation, profile-guided optimization, pauses and loops once the profile is flat |
 | [orphans.md](orphans.md) | The cost of abandoned commits |
 | [cut-off-shard.md](cut-off-shard.md) | Keys blocked by an unreachable status shard, and rule G9 |
@@ -138,13 +139,13 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | [Cut-off shard](../docs/performance.md#faults-under-load) | Others: 99.9% success, p99 within 1.5 times | 1 failure in 6 runs; 1.04 times | Met |
 | | Errors name the shard; blocked keys near zero | 0 to 4 unnamed of about 6,000; 0 to 18 keys | Missed by a few |
 | [Churn](bounded-metadata.md) | Level for 30 minutes; zero within 120 s | Level from minute 12; zero within 72 s | Met |
-| [Peers](../docs/comparisons.md) | Peak 5 times on `peer-mix` and `peer-write` | 2.8 and 3.3 times | **Missed** |
+| [Peers](../docs/comparisons.md) | Peak 5 times on `peer-mix` and `peer-write` | 3.7 and 3.3 times, on a contended host | **Missed** |
 | | Peak 2 times on `peer-uniform` | 2.4 times | Met |
 | | Per core 2 times | 2.2 and 2.6 times | Met |
-| | 2 times the classic design | 3.5 times, one run | Met |
-| [`boards`](../docs/performance.md#boards) | 60,000/s within limits | 50,000/s; 65,925/s at saturation | **Missed** |
-| | 3,000 per core | 2,385 | **Missed** |
-| | 90% of reads in one round | 91% or more | Met |
+| | 2 times the classic design | 5.0 times | Met |
+| [`boards`](../docs/performance.md#boards) | 60,000/s within limits | 50,000/s in one run of three; 60,000/s above the limits | **Missed** |
+| | 3,000 per core | 2,588 (2,446 to 3,076) at 50,000/s | **Missed** |
+| | 90% of reads in one round | 95% or more | Met |
 | | Twice the peak: 80% goodput | 91 and 94%, in [single runs of a prototype](node-admission.md) | Met there; not repeated |
 | | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
 | [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |

@@ -4,6 +4,40 @@ Every run behind [docs/performance.md](../docs/performance.md), which has the co
 Each section ran on a new, otherwise idle 32-core AMD EPYC VM, whose host had other tenants. Latencies are in ms, and 0 means that the
 workload has no reads. No run here had a violation. Case names are those of `benchmarks/measure.sh`, and the runs of a case are in order.
 
+## Load and peers, commits `99d4c15` and `c289722`
+
+The `boards` runs are in the order in which they ran; the second rate was to be 68,000/s if the first two had kept the limits. The host became contended afterwards: the
+virtual CPUs waited 1,074 s in all. The saturation runs lasted 5 s, and time remained for only two pairs.
+
+| Case | Transactions/s | Commits/s | Per core | Commit p50/p99/max | Read p50/p99 | One round, % | Failed/shed | Within limits | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+|boards:60000|59927|29909|2612|26.7/73.4/438|12.1/43|96.4|0/0|no|1991683|0|
+|boards:60000|59928|29936|2548|26.6/90.2/612|12.1/53.9|96.2|0/0|no|1989632|0|
+|boards:50000|49902|24922|2446|21.9/50/382|10.2/29|97.7|0/0|no|1661209|0|
+|boards:60000|59927|29921|2553|27.4/114/742|12.3/71|95.9|0/0|no|1992100|0|
+|boards:50000|49894|24906|2588|20.8/46.9/330|9.8/26.9|97.9|0/0|no|1660701|0|
+|boards:50000|49989|24918|3076|17.9/34.6/346|8.6/19|98.3|0/0|yes|1664069|0|
+|saturation of baseline|8784|4416|410|169/334/979|46.5/195|91.5|0/457170|no|82817|13|
+|saturation|23598|11759|1366|58.2/151/602|20.6/88.9|98|0/382187|no|202581|14|
+|saturation of baseline|8570|4234|415|170/369/1063|49.7/236|91.1|0/458680|no|74826|18|
+|saturation|23240|11651|1375|58.4/159/796|20/95.6|97.9|0/383163|no|184099|16|
+
+Closed loops, as transactions/s, per core, commit p99 and failures. The three rounds had 64, 111 and 52 s of steal time.
+
+| Workload | System | 2,048 in progress | 8,192 |
+|---|---|---|---|
+| peer-mix | jubilee | 78017/5145/70/0; 29094/2236/344/0; 33331/2426/150/0 | 94021/5031/139/0; 26405/1865/3566/835; 32230/2001/458/0 |
+| peer-mix | etcd | 9678/895/243/0; 7941/661/286/0; 10681/953/231/0 | 8720/796/1016/0; 5837/604/1257/0; 8120/782/1009/0 |
+| peer-write | jubilee | 14329/1114/352/0; 13956/1118/244/0; 17245/1272/210/0 | 15999/1161/937/0; 16352/1175/1153/0; 18346/1265/797/0 |
+| peer-write | etcd | 5162/542/433/0; 4977/525/484/0; 5160/511/466/0 | 3644/233/2247/88967; 3627/256/2281/65496; 4214/269/2010/84653 |
+
+`boards` on `c289722`, with 3 s of steal time and no failure. A comparison with both peers preceded it; my timeout of 520 s ended that before it wrote its results.
+
+| System | 32 in progress | 256 | 2,048 |
+|---|---|---|---|
+| jubilee | 7072/618/12; 7492/661/10; 7539/653/10 | 21724/2251/30; 21810/2223/28; 22208/2246/27 | 46444/3124/128; 52888/3461/197; 55283/3580/107 |
+| classic | 5580/478/38; 5860/502/32; 6332/543/30 | 8459/744/1229; 8213/698/1286; 8561/760/1165 | 10206/949/3254; 10673/1025/3019; 10756/1017/3000 |
+
 ## Return of a node, commit `a45562e`
 
 Triples are as in the next section. The outcome is: seconds until the shards served; failures of affected transactions; their commit p99 afterwards. The catch-up is
