@@ -47,3 +47,15 @@ reported violation and a process that runs out of memory.
   resolved it in the store. The agent does not read a key again while it has versions.
 - If the store reports every applied CAS as timed out, a Prepare never finishes: the retry mismatches, the key is reloaded,
   and a repeated Prepare always writes. One CAS that is reported correctly ends this.
+
+## A token that arrives during a transaction (the oracle was wrong)
+
+One of 1,000,000 seeds on 9925b23 reported a violation: `--seed 60550 --profile sessions`. A session received another session's token between two reads of one
+transaction. The second read omitted a write whose commitTs was below that token. The write committed 3.7 ms after the read had started, and the token was older still, so the write
+was not in the token's causal past. The oracle had taken every smaller timestamp for a dependency, which holds only where the token has set the snapshot: at a transaction's first read.
+The first release behaves the same.
+
+| Option | Verdict |
+|---|---|
+| Raise the snapshot to the token at every read | Rejected by reasoning. In a session that several goroutines share, each read would fetch all earlier keys again, and restart if one had changed. No guarantee would be gained. |
+| Require of a later read all writes up to the first read's token, and those up to a later token that had committed before the read started | Chosen. Every causal dependency of that token is among them. |

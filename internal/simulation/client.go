@@ -42,7 +42,7 @@ func (c *client) mergeToken(other *client) {
 }
 
 func (c *client) startCall() callContext {
-	return callContext{startSequence: c.nextSequence(), startTimeMs: c.getWallTimeMs(), dependencyTs: c.dependencyTs}
+	return callContext{startSequence: c.nextSequence(), startTimeMs: c.getWallTimeMs(), dependencyTs: c.dependencyTs, snapshotFloorTs: c.dependencyTs}
 }
 
 // observeTimestamp records that a result revealed the write with commitTs (T2).

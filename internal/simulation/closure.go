@@ -29,8 +29,10 @@ type closureRun struct {
 	closure
 	transaction  *writer.Transaction
 	restartCount int
-	observations []observation
-	writes       []writer.Write
+	// snapshotFloorTs is that of the first read of the current run.
+	snapshotFloorTs uint64
+	observations    []observation
+	writes          []writer.Write
 	// done receives the last operation of a read-write closure, and nil for a read-only one.
 	done func(*writer.Commit)
 }
@@ -65,6 +67,10 @@ func (r *closureRun) runStep(index int) {
 		return
 	}
 	call := r.startCall()
+	if index == 0 {
+		r.snapshotFloorTs = call.snapshotFloorTs
+	}
+	call.snapshotFloorTs = r.snapshotFloorTs
 	if r.isTracing() {
 		r.logEvent("%s CLOSURE READ %d on %s: %s", r.name, index, r.host.name, formatMessage(&message.ReadRequest{Keys: step.keys}))
 	}

@@ -43,6 +43,14 @@ type callContext struct {
 	// dependencyTs is the largest commit timestamp that the session had observed. The oracle
 	// derives it from the commits, not from the session token.
 	dependencyTs uint64
+	// snapshotFloorTs is dependencyTs at the first read of the call's transaction (R4). It is lower
+	// than dependencyTs if the session has received a token since.
+	snapshotFloorTs uint64
+}
+
+// mayDependOn reports whether write can precede the call in its session's causal order.
+func (c callContext) mayDependOn(write keyWrite) bool {
+	return write.commitTs <= c.dependencyTs && write.commitSequence < c.startSequence
 }
 
 // submission is one request of a client to commit an ID.
@@ -227,8 +235,7 @@ func (o *oracle) checkRequestIdentity(t *transaction, request *submission, isReu
 func (o *oracle) recordFailedCondition(call callContext, key string, condition *record.Condition, token uint64) uint64 {
 	names, timestamp := getConditionNames(condition), uint64(0)
 	for _, write := range o.writes[key] {
-		mayBeDependency := write.commitTs <= call.dependencyTs && write.commitSequence < call.startSequence
-		if write.names&names != 0 && (write.isAcknowledgedBefore(call.startSequence) || mayBeDependency) {
+		if write.names&names != 0 && (write.isAcknowledgedBefore(call.startSequence) || call.mayDependOn(write)) {
 			timestamp = write.commitTs
 		}
 	}

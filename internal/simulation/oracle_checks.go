@@ -60,7 +60,7 @@ func (o *oracle) checkObservation(r *observation) uint64 {
 	}
 	for _, write := range o.writes[r.key] {
 		isAcknowledged := write.isAcknowledgedBefore(r.startSequence)
-		if write.commitTs <= r.snapshotTs || !isAcknowledged && write.commitTs > r.dependencyTs {
+		if write.commitTs <= r.snapshotTs || !isAcknowledged && write.commitTs > r.snapshotFloorTs && !r.mayDependOn(write) {
 			continue
 		}
 		if _, requiredTs := o.replayKey(r.key, names, write.commitTs); requiredTs != write.commitTs {
