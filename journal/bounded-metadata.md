@@ -154,6 +154,9 @@ one heavily shared machine, with the cut from 420 to 1,320 s. Memory and disk ar
 - 5,487,424 transactions were checked, with no violation. 141,074 failed as unavailable, 239 were unknown and 19 aborted. 96,254 were refused as overloaded, while
   test suites also ran on the machine.
 
+The same command on 99d4c15, after the limit per node and the changes to the caches, was as level. From 720 to 1,800 s the largest node had 1,005 to 1,062 MiB of memory and
+571 to 574 MiB of disk. All counts were zero 72 s after the load. 5,589,260 transactions were checked with no violation; 145,246 failed as unavailable, 217 were unknown, and none was refused.
+
 ## Earlier runs
 
 | Build | What happened |
