@@ -2,6 +2,10 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/wait"
@@ -19,9 +23,14 @@ func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
 				steps = append(steps, []string{kind, "begin"}, []string{kind, "switch"}, []string{kind, "finish"})
 			}
 		}
+		kind, step := steps[0][0], steps[0][1]
+		logs, err := c.readCoordinatorLogs()
+		if err != nil {
+			return err
+		}
 		// A step waits for nodes that are down, so it can need several attempts.
 		for {
-			_, err := c.runCommand(ctx, "rotate", steps[0][0], steps[0][1], "--timeout=5s")
+			_, err := c.runCommand(ctx, "rotate", kind, step, "--timeout=5s")
 			if err == nil {
 				c.rotationStepCount++
 				break
@@ -33,6 +42,37 @@ func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
 				return nil
 			}
 		}
+		if step == "begin" && kind != "certificates" {
+			if err := c.waitForReload(ctx, kind, logs); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+func (c *cluster) readCoordinatorLogs() ([][]byte, error) {
+	logs := make([][]byte, len(c.Coordinators))
+	for index, coordinator := range c.Coordinators {
+		var err error
+		if logs[index], err = os.ReadFile(coordinator.LogPath); err != nil {
+			return nil, err
+		}
+	}
+	return logs, nil
+}
+
+// waitForReload waits until each coordinator has logged, after previousLogs, a reload of kind or its own start.
+// `jubilee rotate` requires that before the step switch, and a paused coordinator reloads nothing.
+func (c *cluster) waitForReload(ctx context.Context, kind string, previousLogs [][]byte) error {
+	pattern := regexp.MustCompile(`msg="(credentials reloaded".*` + strings.TrimSuffix(kind, "-key") + `|coordinator started")`)
+	return waitUntil(ctx, func(context.Context) error {
+		logs, err := c.readCoordinatorLogs()
+		for index, text := range logs {
+			if !pattern.Match(text[len(previousLogs[index]):]) {
+				return fmt.Errorf("%s shows no reload of %s", c.Coordinators[index].LogPath, kind)
+			}
+		}
+		return err
+	})
 }
