@@ -127,7 +127,7 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | Area | Target | Measured | Verdict |
 |---|---|---|---|
 | [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 206 of 206 mutations detected | Met |
-| [Audit](audit.md) | No broken promise on separate machines | 2 runs on 18 machines, over 500,000 calls each | Met; at most 60 shards |
+| [Audit](audit.md) | No broken promise on separate machines | On 9925b23 and 19 machines: 993,811 calls on 12 nodes, and 716,909 on 72 nodes with 800 shards and relays forced on | Met; at most 79 nodes |
 | [Orphans](../docs/performance.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 98%; commits 1.29 times, reads 1.51 in the worst run | Met, but for that run's reads |
 | | Settled within 2 s | 1.26 s | Met |
 | [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 15.8 ms and 7.5 ms in the worst runs | Met |

@@ -280,7 +280,7 @@ The runs on PostgreSQL and etcd were not repeated.
 
 ## Fourth audit: large clusters, overload and the bootstrap
 
-This is again a model's work, independent of the code and of the earlier audits. **No run found a violation.**
+This is again a model's work, independent of the code and of the earlier audits. **No run showed a wrong answer or a lost write.** [One failed](#refusals-during-a-rotation), because the audit had skipped a step of a rotation.
 
 ### Promises that are new since 39556f7
 
@@ -296,6 +296,7 @@ each one. A build with counters, made with `go build -overlay`, answers that.
 | A call that admission refuses has written nothing | `refused-and-committed`, with 1,500 clients |
 | Batches of conditions and writes on one field stay serializable (C3) | `write-skew`, `wrong-total` |
 | A ReadAt may use an earlier check (O7); a read is valid above the clock (R3) | `cycle`, `partial-removal`, `wrong-total`, `stale-read` |
+| A closure that is refused because its turn would come too late has written nothing (from 9925b23) | `refused-and-committed`. The large cluster refused 29,032 turns. |
 | Wide transactions are serializable among blind writes | New family of 300 sets, all of which a conditional transaction reads: `cycle` |
 | Large entries, handled beside the Raft loop and sent in fragments, are durable | `wrong-register`, `stale-read` |
 
@@ -324,22 +325,24 @@ Each had its own coordinator process and load VM. Both had `--snapshots --bulk-p
 | ad3de76 | Membership | Large | 299,652 | 94,249 | 11, 3 |
 | 99d4c15 | Overload | Small | 1,204,784 | 346,580 | 3, 3 |
 | 99d4c15 | Overload | Large | 1,148,611 | 352,707 | 2, 1 |
+| 9925b23 | Membership, with 256 clients for 335 s | Small | 993,811 | 275,648 | 14, 3 |
+| 9925b23 | The same | Large | 716,909 | 219,679 | 9, 3 |
 
-Every cluster ended balanced, with no metadata left and no error in its logs. Every interval of 5 s had commits, except while the directories were missing.
+None has a violation. Every cluster ended balanced, with no metadata left and no error in its logs. Every interval of 5 s had commits, except while the directories were missing and, on 9925b23, while all storage VMs were down.
 The counters omit a destroyed VM, and the last 3 s of each killed process.
 
-| Event | Large, ad3de76 | Large, overload | Small, overload |
-|---|---|---|---|
-| Replies that clients received through relays | 1,277,093 | 3,388,049 | 0 |
-| Replies that agents received through relays | 227,436 | 463,536 | 0 |
-| Relays replaced; requests that a relay returned | 2,387; 509 | 1,416; 331 | 0 |
-| Delayed Raft frames | 2,089,590 | 47,064 | 186,699 |
-| Refusals at the limit of one node | 1,989 | 56,219 | 86,034 |
-| Waiters overtaken by a batch (C3) | 17,505 | 39,206 | 29,974 |
-| ReadAts with an earlier check (O7) | 51,568 | 173,212 | 135,715 |
-| Writes that waited for a read's lead (R3) | 5,635 | 6,829 | 2,988 |
-| Wide reservations | 0 | 0 | 9,448 |
-| Large entries | 243 | 3 | 0 |
+| Event | Large, ad3de76 | Large, overload | Small, overload | Large, 9925b23 |
+|---|---|---|---|---|
+| Replies that clients received through relays | 1,277,093 | 3,388,049 | 0 | 3,003,224 |
+| Replies that agents received through relays | 227,436 | 463,536 | 0 | 484,695 |
+| Relays replaced; requests that a relay returned | 2,387; 509 | 1,416; 331 | 0 | 3,195; 838 |
+| Delayed Raft frames | 2,089,590 | 47,064 | 186,699 | 2,992,996 |
+| Refusals at the limit of one node | 1,989 | 56,219 | 86,034 | 2,007 |
+| Waiters overtaken by a batch (C3) | 17,505 | 39,206 | 29,974 | 45,259 |
+| ReadAts with an earlier check (O7) | 51,568 | 173,212 | 135,715 | 143,797 |
+| Writes that waited for a read's lead (R3) | 5,635 | 6,829 | 2,988 | 10,612 |
+| Wide reservations | 0 | 0 | 9,448 | 0 |
+| Large entries | 243 | 3 | 0 | 450 |
 
 Observations that break no promise:
 
@@ -350,8 +353,8 @@ Wrong guess: that the audit's traffic is too light for a client to start its rel
 
 ### On one machine, again
 
-Five runs of 3 minutes shared 18 cores with other load. All had `--snapshots`. The outside stores had three agent nodes, `--bulk-percent 1`, and the faults that need no data directory.
-*Low thresholds* are those of the large cluster above, with relays from one node.
+Five runs at a time shared 18 cores with other load, for 3 minutes, or 5 on 9925b23. All had `--snapshots`. The outside stores had three agent nodes, `--bulk-percent 1`, and the faults that need no data directory.
+*Low thresholds* are those of the large cluster above, with relays from one node. All passed but one.
 
 | Commit | Flags | Faults or rounds | Calls |
 |---|---|---|---|
@@ -360,3 +363,25 @@ Five runs of 3 minutes shared 18 cores with other load. All had `--snapshots`. T
 | ad3de76 | `--seed 102 --rotate --clients 24 --bulk-percent 2` | 34 | 27,285 |
 | ad3de76 | `--seed 103 --store postgres://...`, PostgreSQL 18 | 42 | 44,676 |
 | ad3de76 | `--seed 104 --store etcd://...`, etcd 3.7 | 41 | 25,548 |
+| ab0fdd7 | The same five, with seeds 201 to 205 | 36 rounds, 143 faults | 420,146 |
+| 9925b23 | Seed 301: `--overlap`, as above | 33 rounds | 98,849 |
+| 9925b23 | Seed 305: `--overlap` with low thresholds | 28 rounds | 69,337 |
+| 9925b23 | Seed 302: single faults. **Failed** with 14 `invalid-reply`. | 65 | 140,275 |
+| 9925b23 | Seed 303: PostgreSQL | 77 | 274,774 |
+| 9925b23 | Seed 304: etcd | 80 | 113,881 |
+
+### Refusals during a rotation
+
+In the failed run, a coordinator refused the API token for 50 ms after a pause of 4 s. Its log shows the cause: `rotate api-token begin` and `switch` both fell into the pause, so it
+reloaded the files only after the callers had the new token. The last refusal and the reload have the same millisecond. The history has no other violation.
+
+The audit was wrong. `begin` prints that the operator must wait until every coordinator has logged its reload, and the audit waited 3 s instead. `docs/operations.md` was incomplete too: it promised
+that no call fails, without that condition, which it now states. The audit now waits for the log line, for both kinds of token. A refusal is still a violation.
+
+| Nodes of 9925b23, with | Audit before | Audit after |
+|---|---|---|
+| `--rotate --faults pause-coordinator --fault-time 5s --duration 100s --clients 10 --bulk-percent 0`, seed 1 | 122 violations; those printed are refusals of API and session tokens | None in 23,093 calls |
+| The same, seeds 2 and 3 | None in 74,761 calls | None in 75,085 calls |
+| The flags of the failed run | 14 violations | None in 233,994 calls and 86 rotation steps |
+
+A coordinator could instead reload its files before it refuses a token. That was not built: it would help only where the files have already arrived, and would let any caller cause disk reads.
