@@ -59,3 +59,13 @@ The first release behaves the same.
 |---|---|
 | Raise the snapshot to the token at every read | Rejected by reasoning. In a session that several goroutines share, each read would fetch all earlier keys again, and restart if one had changed. No guarantee would be gained. |
 | Require of a later read all writes up to the first read's token, and those up to a later token that had committed before the read started | Chosen. Every causal dependency of that token is among them. |
+
+A review confirmed this by logging the merges: the token arrived at 52.698 ms, between reads that started at 51.638 and 53.624 ms, and the write committed at 57.337 ms.
+It also found a second precondition: the seed drops every message clock, a fault that production does not have. A Read carries the session token as its clock, which forces
+undecided writes above it. The weaker rule therefore applies only to seeds that drop clocks; all others keep the original one. `late_token_test.go` covers both.
+
+The review also showed that after a restart a key is fetched with the run's first read, so a later first `GetItem` of it misses what the session committed in between.
+That is one consistent snapshot, like a repeated read, and docs/guarantees.md now says so.
+
+The oracle remains stricter than the guarantees in one case, which a script reproduced. Without message clocks, a later read omits a write whose commit CAS
+the store has applied but not yet reported. Nobody can have observed that write, yet the oracle reports it if it is below a later token.

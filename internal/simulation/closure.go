@@ -29,7 +29,7 @@ type closureRun struct {
 	closure
 	transaction  *writer.Transaction
 	restartCount int
-	// snapshotFloorTs is that of the first read of the current run.
+	// snapshotFloorTs is that of the first read of the current run, or of the latest read if no message clock is lost.
 	snapshotFloorTs uint64
 	observations    []observation
 	writes          []writer.Write
@@ -67,7 +67,8 @@ func (r *closureRun) runStep(index int) {
 		return
 	}
 	call := r.startCall()
-	if index == 0 {
+	// A later read carries the session token as its message clock (T1), so only a lost clock lowers its floor.
+	if index == 0 || r.clockLossRate == 0 {
 		r.snapshotFloorTs = call.snapshotFloorTs
 	}
 	call.snapshotFloorTs = r.snapshotFloorTs

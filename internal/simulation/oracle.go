@@ -43,8 +43,8 @@ type callContext struct {
 	// dependencyTs is the largest commit timestamp that the session had observed. The oracle
 	// derives it from the commits, not from the session token.
 	dependencyTs uint64
-	// snapshotFloorTs is dependencyTs at the first read of the call's transaction (R4). It is lower
-	// than dependencyTs if the session has received a token since.
+	// snapshotFloorTs is the timestamp up to which a read must return every write. It is dependencyTs,
+	// or, if messages lose their clocks, dependencyTs at the first read of the call's transaction (R4).
 	snapshotFloorTs uint64
 }
 
