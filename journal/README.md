@@ -128,16 +128,16 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 |---|---|---|---|
 | [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 206 of 206 mutations detected | Met |
 | [Audit](audit.md) | No broken promise on separate machines | On 9925b23 and 19 machines: 993,811 calls on 12 nodes, and 716,909 on 72 nodes with 800 shards and relays forced on | Met; at most 79 nodes |
-| [Orphans](../docs/performance.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 98%; commits 1.29 times, reads 1.51 in the worst run | Met, but for that run's reads |
+| [Orphans](../docs/performance.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 99%; 1.09 times. Killed clients: 1.24 times, but 7.6 in a run with 13% steal time | Met, but for that run |
 | | Settled within 2 s | 1.26 s | Met |
-| [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 15.8 ms and 7.5 ms in the worst runs | Met |
-| | Peak of 20,000 commits/s, list and value | 20,000 within limits | Met |
-| | 10,000 members at 70% of 100; 100,000 work | 91%; they work, at 21% | Met |
-| | Twice the peak: 80% goodput, quick refusals | 90 and 95%; p99 of 31 ms, in [single runs of a prototype](node-admission.md) | Met |
-| | `hot-update` with 1,000 writers: 80%, no starvation | 91% | Met |
+| [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 17.2 ms and 7.4 ms in the worst `hot-list` runs | Met |
+| | Peak of 20,000 commits/s, list and value | 20,000 within limits, except `hot-put` with random IDs: commit p99 of 52 to 69 ms | **Missed** for that case |
+| | 10,000 members at 70% of 100; 100,000 work | 95%; they work, at 33% | Met |
+| | [Twice the peak](../docs/performance.md#overload): 80% goodput, quick refusals | 125 to 151% of 45,000/s; refusal p99 of at most 18 ms | Met at 90,000/s offered, which is only 1.4 times the rate served |
+| | `hot-update` with 1,000 writers: 80%, no starvation | 86 to 101% | Met |
 | | A whole-item condition gets its turn | Tested, not timed | Met |
-| [Cut-off shard](../docs/performance.md#faults-under-load) | Others: 99.9% success, p99 within 1.5 times | 1 failure in 6 runs; 1.04 times | Met |
-| | Errors name the shard; blocked keys near zero | 0 to 4 unnamed of about 6,000; 0 to 18 keys | Missed by a few |
+| [Cut-off shard](../docs/performance.md#faults-under-load) | Others: 99.9% success, p99 within 1.5 times | 2 failures in 6 runs; 1.11 times | Met |
+| | Errors name the shard; blocked keys near zero | All named it; 0 to 14 keys, and 0 to 9 at the end | Errors met; **missed** by a few keys |
 | [Churn](bounded-metadata.md) | Level for 30 minutes; zero within 120 s | Level from minute 12; zero within 72 s | Met |
 | [Peers](../docs/comparisons.md) | Peak 5 times on `peer-mix` and `peer-write` | 3.7 and 3.3 times, on a contended host | **Missed** |
 | | Peak 2 times on `peer-uniform` | 2.4 times | Met |
@@ -146,14 +146,14 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | [`boards`](../docs/performance.md#boards) | 60,000/s within limits | 50,000/s in one run of three; 60,000/s above the limits | **Missed** |
 | | 3,000 per core | 2,588 (2,446 to 3,076) at 50,000/s | **Missed** |
 | | 90% of reads in one round | 95% or more | Met |
-| | Twice the peak: 80% goodput | 91 and 94%, in [single runs of a prototype](node-admission.md) | Met there; not repeated |
+| | [Twice the peak](../docs/performance.md#overload): 80% goodput | 120%, 77% and 118% of 65,000/s; refusal p99 of 0.4 to 1.4 s | **Missed** in one run, with 6% steal time |
 | | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
 | [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |
 | | Slow disk or follower: p99 within 1.5 times | 1.04 times | Met |
-| [Node lost](../docs/performance.md#loss-and-return-of-a-node) | Serves in 1.5 s; p99 within 2 times | 0.88 s; 1.23 times | Met |
-| | No pile-up afterwards | No failure; p99 at most 1.12 times in the next 10 s, and 1.28 during the catch-up | Met; one run for a pause |
-| [Coordinators](../docs/performance.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 75%, unary 52%, JSON 56% | **Missed** for unary calls |
-| [400 processes](../docs/performance.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 s; at most 1.93% and 100 MiB | Met |
+| [Node lost](../docs/performance.md#loss-and-return-of-a-node) | Serves in 1.5 s; p99 within 2 times | Kill: 0.08 s; 1.11 times. Pause: 1.1 s; reads 3.9 times in one run | **Missed** for the p99 in a pause |
+| | No pile-up afterwards | No failure; p99 at most 1.12 times afterwards, and 1.29 during the catch-up | Met, except in a run that 29% steal time overloaded throughout |
+| [Coordinators](../docs/performance.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 90%, unary 61%, JSON 63%; 62%, 48% and 35% in a contended round | **Missed** for unary calls, and in that round |
+| [400 processes](../docs/performance.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 to 9.5 s; at most 1.87% and 90 MiB | Met |
 | [400 machines](scaling.md) | 300,000/s for 5 minutes, p99 100 ms, 0.1% failures | 69,633/s, 292 ms, 0.39% before relays. With them, 102 nodes held the same rate per node and hot key as the target: 305 ms, 18 failures. | **Missed**; not run again at 400 |
 | | Peak per node 80% of that at 50 | 30% | **Missed** |
 | | Power loss and a cut: p99 within 2 times | 1.36 and 0.77 times, at 50,000/s | Met |

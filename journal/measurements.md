@@ -4,6 +4,111 @@ Every run behind [docs/performance.md](../docs/performance.md), which has the co
 Each section ran on a new, otherwise idle 32-core AMD EPYC VM, whose host had other tenants. Latencies are in ms, and 0 means that the
 workload has no reads. No run here had a violation. Case names are those of `benchmarks/measure.sh`, and the runs of a case are in order.
 
+## Interfaces, list sizes, a pause, killed clients and idle cost, commit `5ba868c`
+
+The virtual CPUs together waited 55, 32 and 833 s for the host in the three rounds. The library ran first in each, so in the third it escaped the contention that lowered the shares.
+
+| Case | Transactions/s | Commits/s | Per core | Commit p50/p99/max | Read p50/p99 | One round, % | Failed/shed | Within limits | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| via:library | 46854 | 23363 | 2538 | 29/64/339 | 11.2/32.3 | 94.9 | 0/265174 | no | 333332 | 6 |
+| via:library | 52618 | 26278 | 2712 | 24.6/64.5/248 | 10.3/32.1 | 94.3 | 0/235718 | no | 370916 | 2 |
+| via:library | 54262 | 27197 | 2876 | 24.2/52.7/368 | 10.1/26 | 94.4 | 0/227376 | no | 384300 | 2 |
+| via:grpc | 42808 | 21350 | 1844 | 29.3/61.1/296 | 14.8/34.6 | 92.7 | 0/285223 | no | 302051 | 1 |
+| via:grpc | 47324 | 23577 | 2008 | 25.8/66.6/386 | 13.4/33.3 | 92.6 | 0/262375 | no | 333835 | 0 |
+| via:grpc | 33586 | 16836 | 1736 | 37.5/106/569 | 16.8/53.9 | 93.2 | 0/331568 | no | 254328 | 9 |
+| via:grpc-unary | 31194 | 15594 | 1357 | 36.4/87/389 | 24/50.6 | 95.8 | 0/343873 | no | 218616 | 2 |
+| via:grpc-unary | 31842 | 15905 | 1361 | 35.4/78.9/243 | 24.2/47 | 96.2 | 0/340317 | no | 224126 | 1 |
+| via:grpc-unary | 25922 | 12863 | 1327 | 46.7/110/397 | 26/59.4 | 95.9 | 0/369488 | no | 183766 | 12 |
+| via:json | 32903 | 16409 | 1344 | 38.3/89.2/381 | 18.9/49.4 | 91.9 | 0/334188 | no | 226691 | 2 |
+| via:json | 33106 | 16547 | 1354 | 37.8/94.6/485 | 18.7/51.3 | 92.2 | 0/334946 | no | 226345 | 2 |
+| via:json | 19118 | 9526 | 1073 | 65.6/270/590 | 28.5/224 | 92.7 | 0/404306 | no | 134601 | 17 |
+| members:100 | 42494 | 21235 | 4040 | 19.4/28.2/152 | 7.4/13.5 | 99.9 | 0/237358 | no | 294594 | 0 |
+| members:100 | 43089 | 21568 | 4154 | 19/28.7/73.7 | 7.2/14.1 | 99.9 | 0/234341 | no | 298379 | 0 |
+| members:100 | 34721 | 17281 | 3529 | 24.7/37.5/106 | 8.5/16.8 | 99.9 | 0/275266 | no | 245221 | 6 |
+| members:10000 | 40371 | 20238 | 3389 | 20.5/35.5/71.2 | 7.5/16.1 | 100 | 0/247090 | no | 281001 | 0 |
+| members:10000 | 40270 | 20114 | 3425 | 20.5/33.8/147 | 7.6/16.8 | 100 | 0/247741 | no | 280099 | 0 |
+| members:10000 | 27768 | 13842 | 2580 | 30.6/66.7/216 | 9.6/32 | 100 | 0/311598 | no | 195459 | 14 |
+| members:100000 | 14092 | 7016 | 1392 | 51.7/156/221 | 21.7/103 | 99.8 | 0/379744 | no | 99818 | 0 |
+| members:100000 | 14004 | 7030 | 1473 | 53.2/145/367 | 22.2/90.8 | 100 | 0/380172 | no | 94742 | 0 |
+| members:100000 | 9078 | 4532 | 1134 | 79.2/221/292 | 32.6/169 | 99.8 | 0/405373 | no | 65426 | 10 |
+
+Scenarios ran with `BENCH_FLAGS="--duration 18s"`. Triples are before/during/after, for the unaffected transactions. The outcome of a pause is the seconds until the shards
+served, the failures of affected transactions and their commit p99 afterwards; then the catch-up's seconds, commit p99 and read p99. That of a crash is the fewest and most commits in flight at a kill.
+
+| Case | Transactions/s | Commit p99 | Read p99 | Failed | Oldest undecided, s | Node MiB | Outcome | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| pause:boards:42000 | 18325/18288/18266 | 33.7/64.6/34.5 | 17/66.9/17.5 | 0/0/0 | 2.2 | 822/979/1023 | 0.91/0/39.5; 2.3/39.5/19.9 | 887217 | 0 |
+| pause:boards:42000 | 17545/17516/17505 | 34.2/53.9/38.2 | 18.4/36.1/19.5 | 0/0/0 | 1.9 | 823/1014/1041 | 0.83/0/46.7; 2.3/44.2/23.3 | 883761 | 0 |
+| pause:boards:42000 | 14405/15134/14260 | 931/728/378 | 735/580/271 | 27964/21102/24886 | 1.84 | 955/1028/1052 | 1.1/118404/452; 1.13/399/288 | 676376 | 29 |
+| client-crash:hot-list:10000 | 9982/10085/10054 | 12.4/14.6/12.2 | 5.6/6.6/5.5 | 0/0/0 | 1.22 | 801/826/831 | 300/300 | 214686 | 0 |
+| client-crash:hot-list:10000 | 9993/10023/9982 | 15.4/16.2/13 | 6.2/7.7/5.9 | 0/0/0 | 1.22 | 812/825/825 | 293/300 | 213894 | 0 |
+| client-crash:hot-list:10000 | 9964/9990/10036 | 39.6/164/26.1 | 14.2/108/9.3 | 0/0/0 | 1.25 | 724/737/752 | 299/300 | 213806 | 13 |
+
+The read p99 during a pause was 1.23 times normal in the one run of `a45562e`. That pause lasted 10 s, so its outage was a smaller part of the phase than here. Whether
+that or a change of the code explains the rise was not tested.
+
+| `benchmarks/idle.sh`: start, ms | Percent of a core, median/maximum | Resident MiB, median/maximum |
+|---|---|---|
+| 4117 | 1.33/1.8 | 66.78/90.45 |
+| 4189 | 1.33/1.87 | 66.84/89.03 |
+| 9466 | 1.33/1.73 | 67.25/88.82 |
+
+## Hot keys, orphans, a cut-off shard and overload, commit `597aef0`
+
+The virtual CPUs together waited 56, 70 and 8 s for the host in the three rounds. With random IDs, `hot-put` at 20,000/s had a commit p99 of 24 to 33 ms on `c77be54`, and now exceeds
+the limit with no steal time. The two commits were not timed alternately, and the cause was not profiled.
+
+| Case | Transactions/s | Commits/s | Per core | Commit p50/p99/max | Read p50/p99 | One round, % | Failed/shed | Within limits | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| hot-update:4 | 285 | 285 | 85.4 | 14/18.3/19.2 | 0/0 | 0 | 0/13501 | no | 2909 | 1 |
+| hot-update:4 | 373 | 373 | 109 | 10.7/12.8/14.1 | 0/0 | 0 | 0/13199 | no | 3464 | 0 |
+| hot-update:4 | 301 | 301 | 87.7 | 13.2/16.5/18.3 | 0/0 | 0 | 0/13441 | no | 3042 | 0 |
+| hot-update:1000 | 276 | 276 | 74.6 | 3570/3652/3656 | 0/0 | 0 | 0/13506 | no | 3841 | 0 |
+| hot-update:1000 | 322 | 322 | 87.7 | 3052/3115/3123 | 0/0 | 0 | 0/13287 | no | 4159 | 0 |
+| hot-update:1000 | 305 | 305 | 83 | 3131/3310/3312 | 0/0 | 0 | 0/13257 | no | 4003 | 0 |
+| hot-list:10000:home | 10007 | 5000 | 1064 | 9.4/17.2/60.2 | 3.1/7.2 | 100 | 0/0 | yes | 71074 | 0 |
+| hot-list:10000:home | 10057 | 5036 | 1103 | 8.3/14.1/57.7 | 3/6.1 | 100 | 0/0 | yes | 71256 | 0 |
+| hot-list:10000:home | 10020 | 4972 | 1108 | 8.4/14.3/61.2 | 2.9/6 | 100 | 0/0 | yes | 71161 | 0 |
+| hot-list:10000:random | 10055 | 5006 | 945 | 8.5/15.2/55.9 | 2.8/7.4 | 100 | 0/0 | yes | 71198 | 3 |
+| hot-list:10000:random | 9919 | 4966 | 873 | 6.4/12.2/20.2 | 2.1/6.3 | 100 | 0/0 | yes | 70803 | 0 |
+| hot-list:10000:random | 10004 | 5010 | 898 | 6.6/13.3/57.3 | 2.2/6.8 | 100 | 0/0 | yes | 71043 | 0 |
+| hot-list:40000:home | 39835 | 19911 | 3349 | 23/48.1/214 | 7.7/20.9 | 100 | 0/0 | yes | 280250 | 3 |
+| hot-list:40000:home | 39902 | 19890 | 3616 | 18.7/31.4/71.1 | 6.7/13.7 | 100 | 0/0 | yes | 280373 | 0 |
+| hot-list:40000:home | 39951 | 19974 | 3484 | 19.5/40.3/168 | 7/19.5 | 100 | 0/0 | yes | 280554 | 0 |
+| hot-list:40000:random | 39998 | 20009 | 3310 | 15.3/30/125 | 6.9/20.3 | 99.9 | 0/0 | yes | 281179 | 0 |
+| hot-list:40000:random | 39964 | 19991 | 3505 | 13.8/23.3/179 | 6.3/14.4 | 100 | 0/0 | yes | 280815 | 0 |
+| hot-list:40000:random | 39943 | 19992 | 3503 | 13.8/23.7/122 | 6.3/14.2 | 100 | 0/0 | yes | 280402 | 0 |
+| hot-put:20000:home | 19972 | 19972 | 2153 | 16.9/30.8/112 | 0/0 | 0 | 0/0 | yes | 140555 | 0 |
+| hot-put:20000:home | 19898 | 19898 | 2359 | 15.5/25.6/80.8 | 0/0 | 0 | 0/0 | yes | 140511 | 0 |
+| hot-put:20000:home | 20089 | 20089 | 2182 | 17/27.5/136 | 0/0 | 0 | 0/0 | yes | 141083 | 0 |
+| hot-put:20000:random | 20015 | 20015 | 2004 | 17/69.1/134 | 0/0 | 0 | 0/0 | no | 141397 | 0 |
+| hot-put:20000:random | 20024 | 20024 | 2197 | 15.6/51.6/123 | 0/0 | 0 | 0/0 | no | 141054 | 0 |
+| hot-put:20000:random | 20003 | 20003 | 2061 | 16.1/62.9/136 | 0/0 | 0 | 0/0 | no | 141039 | 0 |
+
+Scenarios ran with `BENCH_FLAGS="--duration 18s"`, and triples are as above. The outcome of `orphans` is the abandoned commits, and that of `overload` the refusals' p50, p99 and count. That of a cut is:
+seconds until the shard served; failures of affected transactions; errors that did not name it; the longest overrun of a deadline in ms; the most blocked keys; those blocked at the end.
+
+| Case | Transactions/s | Commit p99 | Read p99 | Failed | Oldest undecided, s | Node MiB | Outcome | Checked | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| orphans:boards:20000 | 20037/19941/20022 | 29.6/23.9/22.4 | 12.7/12.5/10.6 | 0/0/0 | 1.26 | 766/771/773 | 1800 | 425694 | 1 |
+| orphans:boards:20000 | 19975/20017/19998 | 23.1/22.8/20.7 | 11.1/11.4/9.6 | 0/0/0 | 1.26 | 793/794/796 | 1737 | 425755 | 0 |
+| orphans:boards:20000 | 20052/20036/19992 | 24.1/24.3/21.8 | 11.7/12.6/9.8 | 0/0/0 | 1.26 | 776/781/784 | 1795 | 426086 | 0 |
+| orphans:hot-list:10000 | 10028/9966/9900 | 14.6/15.9/13.6 | 6.3/6.8/6.2 | 0/0/0 | 1.25 | 824/843/864 | 1757 | 214507 | 0 |
+| orphans:hot-list:10000 | 9938/10007/9988 | 13.3/12.8/13.1 | 5.8/5.7/5.7 | 0/0/0 | 1.25 | 823/825/838 | 1840 | 214901 | 0 |
+| orphans:hot-list:10000 | 9923/10009/10034 | 17.1/14.2/14.3 | 6.7/6.6/6.6 | 0/0/0 | 1.25 | 781/784/806 | 1736 | 215042 | 0 |
+| cut-shard:home | 19020/18986/18932 | 27.1/24.2/27.1 | 13.4/11.8/13.3 | 0/1/0 | 6.2 | 888/908/938 | 6/973/0/4.3/6/4 | 422036 | 0 |
+| cut-shard:home | 19030/19084/19065 | 27.1/25.9/28.6 | 13.2/12.8/14.3 | 0/0/0 | 5.8 | 907/915/931 | 6/1178/0/4.2/2/1 | 423168 | 0 |
+| cut-shard:home | 18978/18917/19001 | 29.8/25.6/27.1 | 15.2/12.9/13.2 | 0/0/0 | 1.25 | 899/912/937 | 6/1095/0/3.8/0/0 | 422282 | 0 |
+| cut-shard:random | 18940/18882/18872 | 27.9/26.7/30 | 15/15.1/15.8 | 0/1/0 | 5.8 | 899/915/948 | 6/1183/0/4/14/9 | 421882 | 0 |
+| cut-shard:random | 18871/18807/18790 | 31.5/30.5/32.5 | 17/16.3/16.9 | 0/0/0 | 5.9 | 892/907/958 | 6/1255/0/5.8/3/2 | 421631 | 0 |
+| cut-shard:random | 18939/18890/18821 | 27.9/28.5/29.5 | 15.1/16.8/14.9 | 0/0/0 | 5.9 | 901/914/947 | 6/1199/0/5.8/2/1 | 422786 | 0 |
+| overload:hot-list:45000 | 44898/67757/45684 | 36.9/218/30.8 | 17.3/192/15.3 | 0/129260/462 | 1.27 | 856/908/924 | 0.15/4.7/129260 | 1089046 | 0 |
+| overload:hot-list:45000 | 45076/56182/45512 | 69.2/247/40.8 | 31.7/224/20.3 | 0/198551/1073 | 1.28 | 831/852/854 | 0.16/17.9/198551 | 1020332 | 0 |
+| overload:hot-list:45000 | 44920/64509/45400 | 35.7/199/49.8 | 16/174/32 | 0/149846/163 | 1.26 | 862/915/903 | 0.15/5.3/149846 | 1067725 | 0 |
+| overload:boards:65000 | 64863/78089/66940 | 50/736/60.9 | 27.5/639/38.3 | 1/293849/2385 | 1.3 | 914/1061/1081 | 8.2/369/293849 | 1459282 | 0 |
+| overload:boards:65000 | 65058/50028/58605 | 105/1938/892 | 58.8/1880/844 | 3/436420/79936 | 1.29 | 930/971/1017 | 299/1391/436420 | 1243068 | 6 |
+| overload:boards:65000 | 65059/76821/65526 | 50.3/1416/47.9 | 27.8/1357/29 | 0/304854/6307 | 1.36 | 922/1090/1092 | 7.8/1105/304854 | 1444764 | 0 |
+
 ## Load and peers, commits `99d4c15` and `c289722`
 
 The `boards` runs are in the order in which they ran; the second rate was to be 68,000/s if the first two had kept the limits. The host became contended afterwards: the
