@@ -126,12 +126,12 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 
 | Area | Target | Measured | Verdict |
 |---|---|---|---|
-| [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 206 of 206 mutations detected | Met |
+| [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 238 of 238 mutations detected | Met |
 | [Audit](audit.md) | No broken promise on separate machines | On 9925b23 and 19 machines: 993,811 calls on 12 nodes, and 716,909 on 72 nodes with 800 shards and relays forced on | Met; at most 79 nodes |
 | [Orphans](../docs/performance.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 99%; 1.09 times. Killed clients: 1.24 times, but 7.6 in a run with 13% steal time | Met, but for that run |
 | | Settled within 2 s | 1.26 s | Met |
 | [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 17.2 ms and 7.4 ms in the worst `hot-list` runs | Met |
-| | Peak of 20,000 commits/s, list and value | 20,000 within limits, except `hot-put` with random IDs: commit p99 of 52 to 69 ms | **Missed** for that case |
+| | Peak of 20,000 commits/s, list and value | 20,000 within limits, except `hot-put` with random IDs: commit p99 of 45 to 93 ms | **Missed** for that case |
 | | 10,000 members at 70% of 100; 100,000 work | 95%; they work, at 33% | Met |
 | | [Twice the peak](../docs/performance.md#overload): 80% goodput, quick refusals | 125 to 151% of 45,000/s; refusal p99 of at most 18 ms | Met at 90,000/s offered, which is only 1.4 times the rate served |
 | | `hot-update` with 1,000 writers: 80%, no starvation | 86 to 101% | Met |
@@ -143,8 +143,8 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | | Peak 2 times on `peer-uniform` | 2.4 times | Met |
 | | Per core 2 times | 2.2 and 2.6 times | Met |
 | | 2 times the classic design | 5.0 times | Met |
-| [`boards`](../docs/performance.md#boards) | 60,000/s within limits | 50,000/s in one run of three; 60,000/s above the limits | **Missed** |
-| | 3,000 per core | 2,588 (2,446 to 3,076) at 50,000/s | **Missed** |
+| [`boards`](../docs/performance.md#boards) | 60,000/s within limits | In three runs of three on one VM; in none on another | Met on a quiet host only |
+| | 3,000 per core | 3,004 to 3,421 on two VMs; 2,446 to 3,076 on a third | Met on a quiet host only |
 | | 90% of reads in one round | 95% or more | Met |
 | | [Twice the peak](../docs/performance.md#overload): 80% goodput | 120%, 77% and 118% of 65,000/s; refusal p99 of 0.4 to 1.4 s | **Missed** in one run, with 6% steal time |
 | | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |

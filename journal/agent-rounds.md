@@ -69,11 +69,23 @@ Jubilee alone, closed loops of 2 s, one run each, on three VMs. The code include
 
 The nodes then use 10.2 to 10.9 of the 12 cores, so CPU bounds the peak: 115 µs per `peer-mix` transaction. Five times etcd's earlier 22,294/s would need about 95.
 
-## The final runs did not confirm the gain
+## Runs of 30 s
 
 Five of [six runs of 30 s](measurements.md) gave 2,446 to 2,612 per core, no more than the code before on another VM, and the sixth 3,076. The spread of one command shows that the host's speed
 changed. But I did not alternate with the old code on that VM, so a cost of longer runs, or of later commits, is not excluded. The one such pair, on the first VM in its slow phase,
 was 2,178 for the old code and 2,601 for the new. Rounds add about 2 ms to the median read, and the read p99 is the limit that fails first.
+
+A later comparison settled it. One VM alternated `benchmarks/measure.sh JUBILEE_BINARY boards:50000` on three builds; cells have the runs in order.
+
+| Build | Per core | Commit p99, ms | Read p99, ms |
+|---|---|---|---|
+| 561a021, before these changes; its first run had 8% steal time | 2,496; 2,492; 2,552 | 129; 41; 35 | 81; 21; 19 |
+| 01769ed with `minPacedRate = 0`, so without rounds | 2,660; 2,591; 2,532 | 26; 29; 29 | 13; 15; 14 |
+| 01769ed | 3,038; 3,004; 3,079 | 36; 38; 39 | 20; 21; 19 |
+
+Rounds gain 17% per core, and cost 10 ms of commit p99 and 6 ms of read p99. The other changes gain 4% together, and about as much latency as rounds cost. We kept rounds, since throughput per core is the key number.
+On another VM, 60,000/s was within limits in three runs: 3,137, 3,254 and 3,421 per core, with commit p99 of 41, 39 and 43 ms and read p99 of 24, 21 and 24 ms.
+In one run of 120 s at 50,000/s there, the commit p99 of the seconds that were logged, one in ten, stayed between 29 and 39 ms.
 
 ## Steps that stay
 

@@ -100,3 +100,19 @@ that failed, and 4 commits/s remained. A refusal at the first read, or in the cl
 
 Two smaller changes came from those counters, and their gains were not measured by themselves. A release no longer visits the waiters behind one that reserves the whole item.
 A queue of 32 or more keeps its contention mark for three turns without a write, because one such turn made every arrival during the next one waste an attempt.
+
+## Open: the tail of `hot-put` with random IDs
+
+At 20,000 commits/s the commit p99 now exceeds its limit of 50 ms in most runs. Rows of one length alternated on one otherwise idle 32-core VM, and no call failed.
+
+| Build | Timed | Commit p99, ms | Slowest commit, ms |
+|---|---|---|---|
+| c77be54 | 12 s | 31, 30, 27 | 80, 50, 43 |
+| 01769ed | 12 s | 64, 67, 47 | 146, 145, 126 |
+| 561a021 | 5 s | 72, 66, 71 | 154, 123, 157 |
+| 01769ed | 5 s | 62, 93, 45 | 217, 171, 146 |
+| The same without agent rounds | 5 s | 65, 44, 68 | 146, 131, 137 |
+| The same with 2,048 versions per key | 5 s | 92, 63, 66 | 175, 115, 154 |
+
+So the cause lies between c77be54 and 561a021, and is neither rounds nor a full record. The one second that each 12 s run of 01769ed logged had a p99 of 22 to 24 ms, which suggests a short stall.
+The [moves of leaders away from a hot node](hot-nodes.md) date from that range, and with random IDs they would move status shards. That guess is untested, and the case was not profiled.
