@@ -131,7 +131,7 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | [Orphans](../docs/performance.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 99%; 1.09 times. Killed clients: 1.24 times, but 7.6 in a run with 13% steal time | Met, but for that run |
 | | Settled within 2 s | 1.26 s | Met |
 | [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 17.2 ms and 7.4 ms in the worst `hot-list` runs | Met |
-| | Peak of 20,000 commits/s, list and value | 20,000 within limits, except `hot-put` with random IDs: commit p99 of 45 to 93 ms | **Missed** for that case |
+| | Peak of 20,000 commits/s, list and value | 20,000 within limits, except `hot-put` with random IDs: commit p99 of 45 to 93 ms while leaders move, then 27 to 33 | Met, but **missed** in the first 12 s of that case |
 | | 10,000 members at 70% of 100; 100,000 work | 95%; they work, at 33% | Met |
 | | [Twice the peak](../docs/performance.md#overload): 80% goodput, quick refusals | 125 to 151% of 45,000/s; refusal p99 of at most 18 ms | Met at 90,000/s offered, which is only 1.4 times the rate served |
 | | `hot-update` with 1,000 writers: 80%, no starvation | 86 to 101% | Met |
@@ -150,7 +150,7 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
 | [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |
 | | Slow disk or follower: p99 within 1.5 times | 1.04 times | Met |
-| [Node lost](../docs/performance.md#loss-and-return-of-a-node) | Serves in 1.5 s; p99 within 2 times | Kill: 0.08 s; 1.11 times. Pause: 1.1 s; reads 3.9 times in one run | **Missed** for the p99 in a pause |
+| [Node lost](../docs/performance.md#loss-and-return-of-a-node) | Serves in 1.5 s; p99 within 2 times | Kill: 0.08 s; 1.11 times. Pause: 1.1 s; reads 3.9 times in one run, and up to 19 on a shared machine | **Missed** for the p99 in a pause |
 | | No pile-up afterwards | No failure; p99 at most 1.12 times afterwards, and 1.29 during the catch-up | Met, except in a run that 29% steal time overloaded throughout |
 | [Coordinators](../docs/performance.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 90%, unary 61%, JSON 63%; 62%, 48% and 35% in a contended round | **Missed** for unary calls, and in that round |
 | [400 processes](../docs/performance.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 to 9.5 s; at most 1.87% and 90 MiB | Met |

@@ -101,9 +101,9 @@ that failed, and 4 commits/s remained. A refusal at the first read, or in the cl
 Two smaller changes came from those counters, and their gains were not measured by themselves. A release no longer visits the waiters behind one that reserves the whole item.
 A queue of 32 or more keeps its contention mark for three turns without a write, because one such turn made every arrival during the next one waste an attempt.
 
-## Open: the tail of `hot-put` with random IDs
+## The tail of `hot-put` with random IDs
 
-At 20,000 commits/s the commit p99 now exceeds its limit of 50 ms in most runs. Rows of one length alternated on one otherwise idle 32-core VM, and no call failed.
+At 20,000 commits/s the commit p99 exceeds its limit of 50 ms in most short runs. Rows of one length alternated on one otherwise idle 32-core VM, and no call failed.
 
 | Build | Timed | Commit p99, ms | Slowest commit, ms |
 |---|---|---|---|
@@ -114,5 +114,7 @@ At 20,000 commits/s the commit p99 now exceeds its limit of 50 ms in most runs. 
 | The same without agent rounds | 5 s | 65, 44, 68 | 146, 131, 137 |
 | The same with 2,048 versions per key | 5 s | 92, 63, 66 | 175, 115, 154 |
 
-So the cause lies between c77be54 and 561a021, and is neither rounds nor a full record. The one second that each 12 s run of 01769ed logged had a p99 of 22 to 24 ms, which suggests a short stall.
-The [moves of leaders away from a hot node](hot-nodes.md) date from that range, and with random IDs they would move status shards. That guess is untested, and the case was not profiled.
+So the cause lies between c77be54 and 561a021, and is neither rounds nor a full record.
+It is the [moves of leaders away from the hot node](hot-nodes.md), which with random IDs are moves of status shards. In a run with `--progress` on a shared machine, that node gave up its four other
+shards 3 s apart, and seconds 1, 4, 7 and 10 had a p99 of 56, 73, 76 and 92 ms, against 24 to 55 in the others. With `--warmup 14s --duration 8s`, which excludes the moves, three runs there gave 33, 31 and 27 ms.
+So the cost is paid once, when a key becomes hot. We kept the moves.
