@@ -23,41 +23,93 @@ linters:
       require-specific: true
     depguard:
       rules:
-        storage-has-no-transaction-logic:
-          files:
-            - "**/internal/storage/**"
-            - "**/kv/**"
+        # One rule for each group of packages, which names the groups that it may import. internal/verify may import all.
+        base:
+          files: ["**/internal/base/**", "!$test"]
           list-mode: lax
           allow:
-            - jubilee.example/jubilee/internal/storage
-            - jubilee.example/jubilee/internal/storeserver
-            - jubilee.example/jubilee/internal/transport/transporttest$
-            - jubilee.example/jubilee/internal/wait$
-            - jubilee.example/jubilee/kv
+            - jubilee.example/jubilee/internal/base/
           deny:
             - pkg: jubilee.example/jubilee
-        protocol-has-no-io:
-          files:
-            - "**/internal/{agent,hlc,item,message,record,writer}/*"
-            - "!$test"
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
           list-mode: lax
           allow:
-            - jubilee.example/jubilee/internal/hlc$
-            - jubilee.example/jubilee/internal/item$
-            - jubilee.example/jubilee/internal/message$
-            - jubilee.example/jubilee/internal/record$
+            - jubilee.example/jubilee/internal/protocol/
             - jubilee.example/jubilee/kv$
           deny:
             - pkg: jubilee.example/jubilee
             - pkg: net
             - pkg: os
+        storage:
+          files: ["**/internal/storage/**", "**/kv/**", "!$test"]
+          list-mode: lax
+          allow:
+            - jubilee.example/jubilee/internal/base/
+            - jubilee.example/jubilee/internal/storage
+            - jubilee.example/jubilee/kv
+          deny:
+            - pkg: jubilee.example/jubilee
+        config:
+          files: ["**/internal/config/**", "!$test"]
+          list-mode: lax
+          allow:
+            - jubilee.example/jubilee/internal/base/
+            - jubilee.example/jubilee/internal/config/
+            - jubilee.example/jubilee/internal/protocol/
+          deny:
+            - pkg: jubilee.example/jubilee
+        network:
+          files: ["**/internal/network/**", "!$test"]
+          list-mode: lax
+          allow:
+            - jubilee.example/jubilee/internal/base/
+            - jubilee.example/jubilee/internal/config/
+            - jubilee.example/jubilee/internal/network/
+            - jubilee.example/jubilee/internal/protocol/
+          deny:
+            - pkg: jubilee.example/jubilee
+        cluster:
+          files: ["**/internal/cluster/**", "!$test"]
+          list-mode: lax
+          allow:
+            - jubilee.example/jubilee/internal/base/
+            - jubilee.example/jubilee/internal/cluster/
+            - jubilee.example/jubilee/internal/config/
+            - jubilee.example/jubilee/internal/network/
+            - jubilee.example/jubilee/internal/protocol/
+            - jubilee.example/jubilee/kv$
+          deny:
+            - pkg: jubilee.example/jubilee
+        client:
+          files: ["**/internal/client/**", "!$test"]
+          list-mode: lax
+          allow:
+            - jubilee.example/jubilee/internal/base/
+            - jubilee.example/jubilee/internal/client/
+            - jubilee.example/jubilee/internal/cluster/
+            - jubilee.example/jubilee/internal/config/
+            - jubilee.example/jubilee/internal/network/
+            - jubilee.example/jubilee/internal/protocol/
+          deny:
+            - pkg: jubilee.example/jubilee
+        server:
+          files: ["**/internal/server/**", "**/jubileeagent/*", "!$test"]
+          deny:
+            - pkg: jubilee.example/jubilee/internal/tools
+            - pkg: jubilee.example/jubilee/internal/verify
+        tools:
+          files: ["**/internal/tools/**", "!$test"]
+          deny:
+            - pkg: jubilee.example/jubilee/internal/verify
         # The rule covers every package that it allows, so it bounds all that a user of the library compiles.
         client-library-is-light:
           files:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
-            - "**/internal/{atomicfile,commitfault,credentials,hlc,message,placement,record,relay,router,token,topology,transport,wait,writer,writerhost}/*"
-            - "**/internal/topology/topologypb/*"
+            - "**/internal/{client,config}/**"
+            - "**/internal/{base/atomicfile,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/protocol/{hlc,message,record,token,writer}/*"
             - "!$test"
           list-mode: strict
           allow:
@@ -72,22 +124,18 @@ linters:
             - go.yaml.in/yaml
             - golang.org/x/sys
             - google.golang.org/protobuf
-            - jubilee.example/jubilee/internal/atomicfile$
-            - jubilee.example/jubilee/internal/commitfault$
-            - jubilee.example/jubilee/internal/credentials$
-            - jubilee.example/jubilee/internal/hlc$
-            - jubilee.example/jubilee/internal/message$
-            - jubilee.example/jubilee/internal/placement$
-            - jubilee.example/jubilee/internal/record$
-            - jubilee.example/jubilee/internal/relay$
-            - jubilee.example/jubilee/internal/router$
-            - jubilee.example/jubilee/internal/token$
-            - jubilee.example/jubilee/internal/topology$
-            - jubilee.example/jubilee/internal/topology/topologypb$
-            - jubilee.example/jubilee/internal/transport$
-            - jubilee.example/jubilee/internal/wait$
-            - jubilee.example/jubilee/internal/writer$
-            - jubilee.example/jubilee/internal/writerhost$
+            - jubilee.example/jubilee/internal/base/atomicfile$
+            - jubilee.example/jubilee/internal/base/wait$
+            - jubilee.example/jubilee/internal/client/
+            - jubilee.example/jubilee/internal/cluster/placement$
+            - jubilee.example/jubilee/internal/config/
+            - jubilee.example/jubilee/internal/network/relay$
+            - jubilee.example/jubilee/internal/network/transport$
+            - jubilee.example/jubilee/internal/protocol/hlc$
+            - jubilee.example/jubilee/internal/protocol/message$
+            - jubilee.example/jubilee/internal/protocol/record$
+            - jubilee.example/jubilee/internal/protocol/token$
+            - jubilee.example/jubilee/internal/protocol/writer$
             - jubilee.example/jubilee/kv$
         only-the-executable-links-adapters:
           files:
@@ -95,30 +143,16 @@ linters:
             - "!$test"
             - "!${config-path}/{benchmarks,cmd}/**"
             - "!**/kv/{etcd,postgres}/*"
-            - "!**/internal/{externalstore,storeserver}/*"
+            - "!**/internal/{server/externalstore,verify/storeserver}/*"
           deny:
             - pkg: github.com/jackc/pgx
             - pkg: go.etcd.io/etcd
-            - pkg: jubilee.example/jubilee/internal/externalstore
+            - pkg: jubilee.example/jubilee/internal/server/externalstore
             - pkg: jubilee.example/jubilee/kv/etcd
             - pkg: jubilee.example/jubilee/kv/postgres
-        servers-have-no-test-tools:
-          files:
-            - "**/internal/{admin,agenthost,clustertime,coordinator,externalstore,gossip,heap,lease,monitoring,node,remotestore}/*"
-            - "**/jubileeagent/*"
-            - "!$test"
-          deny:
-            - pkg: jubilee.example/jubilee/internal/bench
-            - pkg: jubilee.example/jubilee/internal/faults
-            - pkg: jubilee.example/jubilee/internal/history
-            - pkg: jubilee.example/jubilee/internal/localcluster
-            - pkg: jubilee.example/jubilee/internal/simulation
-            - pkg: jubilee.example/jubilee/internal/storeserver
-            - pkg: jubilee.example/jubilee/internal/testbinary
-            - pkg: jubilee.example/jubilee/internal/workload
         checker-shares-no-code-with-the-product:
           files:
-            - "**/internal/history/*"
+            - "**/internal/verify/history/*"
           deny:
             - pkg: jubilee.example/jubilee
 formatters:

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/message"
-	"jubilee.example/jubilee/internal/router"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 // echoRouter answers every request with success, so that a benchmark measures the client.

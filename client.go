@@ -9,12 +9,12 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/router"
-	"jubilee.example/jubilee/internal/token"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/writer"
-	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/token"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // Options configures a Client. The zero value selects the defaults.

@@ -3,9 +3,9 @@ package jubilee
 import (
 	"errors"
 
-	"jubilee.example/jubilee/internal/token"
-	"jubilee.example/jubilee/internal/writer"
-	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/protocol/token"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // The outcome classes of an error from [Session.Commit] or [Session.RunTransaction]. No error matches

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/commitfault"
+	"jubilee.example/jubilee/internal/client/commitfault"
 )
 
 func TestSessionSettlesUnknownCommitBeforeItsNextCommit(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"iter"
 	"slices"
 
-	"jubilee.example/jubilee/internal/message"
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 const defaultPageSize = 1000

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"jubilee.example/jubilee/internal/message"
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/writer"
-	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // Session orders its calls causally: whoever sees one of its commits also sees everything that the

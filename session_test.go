@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 func TestWritesApplyInOrder(t *testing.T) {

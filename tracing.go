@@ -8,7 +8,7 @@ import (
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/trace"
 
-	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // The attributes of spans. Error messages are not recorded, because they contain keys.

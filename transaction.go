@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/writer"
-	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // Snapshot serves the reads of one run of a closure, all from one consistent state. It is not safe

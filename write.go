@@ -1,8 +1,8 @@
 package jubilee
 
 import (
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // Write is one change of one key. Writes read nothing, so they never conflict with each other. A

@@ -1,6 +1,6 @@
 # The agent's CPU is memory latency
 
-`go test ./internal/agent -bench Cards -cpu 1` runs one commit and one read of 6 keys through five agents over a map. The
+`go test ./internal/protocol/agent -bench Cards -cpu 1` runs one commit and one read of 6 keys through five agents over a map. The
 first version took 196 µs for the pair, with 357 allocations and 40 KB, harness included. Allocation and garbage collection
 were over half of that. The machine was busy and repeats differ by up to 40%, so only large effects show.
 

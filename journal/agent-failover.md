@@ -32,7 +32,7 @@ Its cost is five small writes and ten reads per shard per second, also when idle
 
 ## Measurements
 
-On a heavily loaded machine, with `go test -v ./internal/externalstore`, every shard served again 1.2, 1.3 and 1.4 s after a SIGKILL. After
+On a heavily loaded machine, with `go test -v ./internal/server/externalstore`, every shard served again 1.2, 1.3 and 1.4 s after a SIGKILL. After
 a SIGSTOP the test saw 2.1, 3.1 and 5.2 s, but each of its status calls waits 1 s for the paused node. With three etcd members under load,
 pausing one leader for 9 s and killing the next moved no lease: all 15 stayed in term 1.
 

@@ -9,7 +9,7 @@ leadership moves, and not share a garbage collector with the store. It costs a n
 ## What was built
 
 The bundled store became one more outside store. `jubilee storage --external-agents` runs no agents and serves raw operations on
-`ChannelStore`. `jubilee agent` reaches them through `internal/remotestore`, with the batching of `kv/adapter`.
+`ChannelStore`. `jubilee agent` reaches them through `internal/server/remotestore`, with the batching of `kv/adapter`.
 
 - **A role of its own.** Raw operations bypass the protocol, so the transport accepts that channel only with `agent.crt`. A test sends the
   same CAS with the client, admin and agent certificates, and finds only the last in the store.

@@ -4,8 +4,8 @@
 
 The benchmark's checker and the simulation's oracle were written with knowledge of the protocol, so they can share its
 mistakes. The audit was written from the requirements, the public interface and the user documents, without reading
-`internal/history`, `internal/workload` or `internal/bench`. Its only internal imports are the admin client and the
-configuration loader, for message faults, and `internal/wait`.
+`internal/verify/history`, `internal/verify/workload` or `internal/verify/bench`. Its only internal imports are the admin client and the
+configuration loader, for message faults, and `internal/base/wait`.
 
 ## Promises and their checks
 
@@ -180,7 +180,7 @@ Commit b03bc63 ran on 12 two-core VMs in 3 zones, 4 spares, a coordinator with T
 A power loss drops unsynced writes and closes no connection.
 
 ```sh
-go run ./internal/audit --config cluster.yaml --coordinator-url https://api1:7400 --shards 60 --id-retention 20s \
+go run ./internal/verify/audit --config cluster.yaml --coordinator-url https://api1:7400 --shards 60 --id-retention 20s \
   --snapshots --bulk-percent 1 --clients 96 --duration 330s
 ```
 
@@ -316,7 +316,7 @@ Each had its own coordinator process and load VM. Both had `--snapshots --bulk-p
 
 | Schedule | Clients | Faults | Builds |
 |---|---|---|---|
-| Membership, 345 s | 96 | All nodes run for 11 s without their directories, and only one VM keeps `bootstrapped`. Then the [earlier schedule](#on-separate-machines), with 4 spare VMs. The large cluster gains 7 nodes and loses 4, with `--max-moves 96`. | Small, 60 shards: unchanged. Large: counters, the thresholds of `internal/largecluster` except those for the node count and the cells, clients that use relays for 17 of every 20 s, and `LargeValueBytes` of 128 KiB. |
+| Membership, 345 s | 96 | All nodes run for 11 s without their directories, and only one VM keeps `bootstrapped`. Then the [earlier schedule](#on-separate-machines), with 4 spare VMs. The large cluster gains 7 nodes and loses 4, with `--max-moves 96`. | Small, 60 shards: unchanged. Large: counters, the thresholds of `internal/verify/largecluster` except those for the node count and the cells, clients that use relays for 17 of every 20 s, and `LargeValueBytes` of 128 KiB. |
 | Overload, 125 s | 1,500 | Power loss of one VM, of all storage VMs and of the coordinators; a drain and its reversal; a pause; a zone cut off; a zone with delay and loss; two VMs that cannot reach the clients; emptied disks. | Counters, and **no changed threshold**. The small cluster had 12 shards, so that reads were wide. |
 
 | Commit | Schedule | Cluster | Calls | Transactions | Exports, restored backups |

@@ -1,7 +1,7 @@
 # Bugs in the agent and the writer that the simulation found
 
 Seed numbers change with every edit of the simulator, so each bug has a scripted test in
-`internal/simulation/regression_test.go`.
+`internal/verify/simulation/regression_test.go`.
 
 ## 1. A read missed an acknowledged write (P1, P2)
 

@@ -119,7 +119,7 @@ old code also passed most runs. So the cause was not established. [large-records
 benchmark had caused it: it submits one commit in 500 twice, a false condition aborts the ID, and the slower submission hears only "aborted". The benchmark now
 counts that transaction as a false condition if the other submission reports one. Every other abort is still a failure.
 
-**Regression test.** `TestAbortCountsAsAFailureUnlessTheResubmissionFoundAFalseCondition` in `internal/bench`.
+**Regression test.** `TestAbortCountsAsAFailureUnlessTheResubmissionFoundAFalseCondition` in `internal/verify/bench`.
 
 ## Two failed flushes hung the Raft loop
 

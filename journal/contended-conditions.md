@@ -21,7 +21,7 @@ Nothing was aborted. Prepares waited for 2 s, failed as blocked, and rejoined th
 A Prepare that no version and no evaluated condition blocks may overtake the conflicting waiters (C3). The first to overtake a waiter fixes who else may: those
 queued at that moment. So all waiting conditions run together, then all waiting writes, and the rate no longer matters.
 
-`go test ./internal/simulation -run ContendedField -v` offers one such field for 10 s in a latency model, where an uncontended commit takes 37 ms.
+`go test ./internal/verify/simulation -run ContendedField -v` offers one such field for 10 s in a latency model, where an uncontended commit takes 37 ms.
 The other rates need an edit of its list. Cells are commit p50 and p99 in ms, of these transactions only.
 
 | Rate of `boards` | Arrival order | Batches |

@@ -7,7 +7,7 @@ by kind. So we built a latency model: the real agents, writers and generator ove
 It has no processor costs and no queues, and runs read-modify-writes as plain writes. It counts messages and waits; it does not predict throughput.
 
 ```sh
-go test ./internal/simulation -run NONE -bench BoardsModel -benchtime 1x -model-rate 300000   # 2,000 shards; 3 minutes
+go test ./internal/verify/simulation -run NONE -bench BoardsModel -benchtime 1x -model-rate 300000   # 2,000 shards; 3 minutes
 ```
 
 Beyond its own Reads, Prepares, Begins and Commits, the shard of the top card received half a ReadAt per Read, took part in more status queries than it had Reads, and got a Resolve for each of its own commits.
@@ -91,4 +91,4 @@ What remains is a transaction with two hot keys. Its status key can be on only o
 ## A full record
 
 At 1,024 versions every change of the key woke all waiting Prepares, after the new arrivals. On separate machines the goodput of a hot card then fell to a fifth. Writes now get room in arrival order,
-and only those that fit are woken. `go test ./internal/simulation -run FullRecord -v` offers twice the limit: 1,834 commits waited 1,461,642 times before, and 4,069 times after. This changes only when a permitted step happens.
+and only those that fit are woken. `go test ./internal/verify/simulation -run FullRecord -v` offers twice the limit: 1,834 commits waited 1,461,642 times before, and 4,069 times after. This changes only when a permitted step happens.

@@ -28,7 +28,7 @@ to 25,393 transactions/s (one run each, busy machine).
 
 ## The agent's cost does not grow with the list
 
-`go test ./internal/agent -bench Hot -cpu 1 -benchtime 60000x`: one member change and one member read per operation, five
+`go test ./internal/protocol/agent -bench Hot -cpu 1 -benchtime 60000x`: one member change and one member read per operation, five
 agents on one thread over a map, one run each on a busy machine.
 
 | Members | µs | Bytes stored |

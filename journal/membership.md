@@ -28,7 +28,7 @@ when its table has misled it.
 
 ## The planner
 
-`go test -v ./internal/placement -run LargeCluster` prints these figures: 399 nodes in 3 zones, 1,995 shards, 2 Raft peers per node at the start.
+`go test -v ./internal/cluster/placement -run LargeCluster` prints these figures: 399 nodes in 3 zones, 1,995 shards, 2 Raft peers per node at the start.
 
 | Step | Moves | Peers, mean / max: plain greedy | With reserved moves (chosen) |
 |---|---|---|---|

@@ -18,7 +18,7 @@ differences. The cost is that nodes have no latency histogram; latency comes fro
 
 A coordinator has no existing counters, so each call reads the clock twice and updates a histogram and a counter whose labels were resolved
 in advance: 122 to 125 ns on one core, 204 to 249 ns when 8 threads do nothing else, and no allocation
-(`go test ./internal/coordinator -run '^$' -bench RecordCall -cpu 1,8`).
+(`go test ./internal/server/coordinator -run '^$' -bench RecordCall -cpu 1,8`).
 
 The listener is off by default, because several nodes on one host cannot share a default port. The systemd units turn it on.
 

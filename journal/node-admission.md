@@ -8,11 +8,11 @@ Multiplying all timeouts by five at 2,000 shards had only moved the threshold.
 
 ## The model
 
-Real processes on a shared machine were too noisy: other work starved the whole cluster. `internal/writerhost/model_test.go` runs the production clients,
+Real processes on a shared machine were too noisy: other work starved the whole cluster. `internal/client/writerhost/model_test.go` runs the production clients,
 routing tables and agents in virtual time. A process handles its input in order, at a fixed cost per message, so nothing is saved by batching. Leaders never change.
 
 ```sh
-go test ./internal/writerhost -run 'Saturated|Stalling|Jitter' -v -nodes 60 -clients 30 -rate 4000
+go test ./internal/client/writerhost -run 'Saturated|Stalling|Jitter' -v -nodes 60 -clients 30 -rate 4000
 ```
 
 A client then makes 9 calls/s to each node, as on the 400 machines. *Saturated* means a capacity of half the messages that the process got before. *Stalling* means

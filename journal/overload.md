@@ -74,7 +74,7 @@ the handler. `boards` on an otherwise idle 32-core VM, thirds of 3 s, one run ea
 | JSON with the first rule below | 27,956, 24,936 | 3, 766 | 96, 666 | refused in 76 ms at p50, 420 at p99 |
 
 With gRPC the connection saturates before the cluster does, so the coordinator sees no overload. With JSON it refuses within 1 ms, but a refusal costs
-an HTTP exchange. Both need a decision in the caller. The Go client of `bench` has two rules, in `internal/coordinator/throttle.go`:
+an HTTP exchange. Both need a decision in the caller. The Go client of `bench` has two rules, in `internal/server/coordinator/throttle.go`:
 
 1. After each refusal by the coordinator it refuses up to 8 calls itself, within 100 ms, and at most every second call.
 2. It keeps at most 1,024 calls in progress while successful ones take more than 50 ms on average. A fixed bound would let calls that wait for a down shard block the others.

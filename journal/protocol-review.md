@@ -120,7 +120,7 @@ Relays start at 64 nodes, and agent rounds, delayed Raft frames and the catch-up
 |---|---|
 | 64 processes under load | Too much for a test on two cores |
 | Flags or variables that lower the thresholds | Five packages would carry settings that only a test uses. |
-| Edit the thresholds for one build, as the mutation checks do | Chosen: `internal/largecluster`. An edit that no longer applies fails the test, and so does a mechanism that no process reached. |
+| Edit the thresholds for one build, as the mutation checks do | Chosen: `internal/verify/largecluster`. An edit that no longer applies fails the test, and so does a mechanism that no process reached. |
 
 It passed 20 runs on two cores, and 5 with every process under the race detector. The same build measured a faulty relay, on 12 nodes of a shared machine, with one run each.
 The figures are for the transactions that use no shard of that node:

@@ -13,7 +13,7 @@ lines of every other test file.
 | `TestFailingDisk` waits for two of three nodes | As strict. The first version, which waited for one particular node, was never committed; I judged it from `storage-fault-tests.md`. A node without a quorum does no I/O. One failing node must still report and reopen. |
 | The five-second vote test closes its nodes at the end | As strict: only the cleanup changed. It restarts closed nodes on a simulated clock, so it bounds timers, and neither log replay nor file verification. |
 | `C1.horizon` is listed as redundant | Accepted. C6 refuses the commit, and the mutation of that clause is detected. |
-| `C7.resolve` is listed as redundant | Accepted: it changes only latency. At least four unit tests of `internal/writer` fail with it. |
+| `C7.resolve` is listed as redundant | Accepted: it changes only latency. At least four unit tests of `internal/protocol/writer` fail with it. |
 | The engine's model test went from 8,000 to 4,000 steps, and its concurrent test from 300 to 150 flushes | **Less strict; restored.** Both pass. The package takes 29 s under `-race` on two cores. |
 | The test network does not decode messages above 16 MiB | As strict for the faults, whose messages are far smaller. The receiver still validates them. The change followed a lost election under `-race`, which shows that a 40 MiB batch occupies the Raft loop. |
 | `TestKnownFailure10` times out two CASes instead of all | The old test was wrong. I ran it: no write ever gets a result, and the commit correctly ends as unknown. |
@@ -84,7 +84,7 @@ source and the failing run's log, without running the tests.
 
 This is also a model's review, made independently of the writing. It read the non-test Go and TypeScript that changed up to
 13cacd3, and the later changes to placement and leader balancing. It did not read the simulator's mutation tables,
-`internal/audit` or the changes in `benchmarks/`. Reading found no defect in the Raft membership rules or the snapshot rules; that
+`internal/verify/audit` or the changes in `benchmarks/`. Reading found no defect in the Raft membership rules or the snapshot rules; that
 is weaker evidence than their fault tests.
 
 ## Changed tests
@@ -110,7 +110,7 @@ is weaker evidence than their fault tests.
 All other edits follow a renamed function or a changed message, or only add cases. The first versions of the simulated readers, the
 kill test and the peers test were never committed, so I judged the committed ones.
 
-Two tests of `internal/node` had timed out on an overloaded machine. Their Prepare got one reply timeout of 200 ms, and a late reply
+Two tests of `internal/server/node` had timed out on an overloaded machine. Their Prepare got one reply timeout of 200 ms, and a late reply
 was discarded. With 0.1 ms both failed as reported. Prepare is now retransmitted, and the package passes with 0.1 ms.
 `TestAbandonedBackupExpiresAndLeavesNothing` still assumes that ten commits fit in a lease of 8 s.
 
@@ -135,21 +135,21 @@ committed (the coordinator sends every started call's result first), and that th
 | Question | Result |
 |---|---|
 | Imports | Only the store and the protocol had `depguard` rules. Four more now cover the library's dependencies, the adapters, the servers and the checker. Each rule reported a planted import. |
-| Logic that stood several times | A sleep, a retry loop and a blocking store call are now `internal/wait`. Five builds of the executable are `internal/testbinary`. The checks of flags are in one file. |
+| Logic that stood several times | A sleep, a retry loop and a blocking store call are now `internal/base/wait`. Five builds of the executable are `internal/verify/testbinary`. The checks of flags are in one file. |
 | Dead code | `deadcode -test ./...` reported only the untested handler above. |
 | Size | No function exceeds 65 lines. One test file has 523 lines; no other source file exceeds 500. |
 | Files | Three files of one function were merged. `transport.SetNodes` no longer starts a goroutine on its first call. |
 
 Left as they are:
 
-- `internal/backup` imports the checker, for `verify-backup --history-file`. It is one file, and the executable links both anyway.
+- `internal/tools/backup` imports the checker, for `verify-backup --history-file`. It is one file, and the executable links both anyway.
 - Three packages replace a file atomically in their own way: with a lock and resumption, as a staged set, and without a directory sync.
 - Only tests call `credentials.NewFixedSecrets`.
 - Some methods have a name of one word, such as `advance` and `validate`. Most implement an interface of the protocol's state machines.
 
 # Third review: the audit, the comparisons, and the changes after 13cacd3
 
-This is also a model's review, made independently of the writing. It read the non-test code of `internal/audit` and `benchmarks/`, and the changes from 13cacd3 to 89ff122 in the
+This is also a model's review, made independently of the writing. It read the non-test code of `internal/verify/audit` and `benchmarks/`, and the changes from 13cacd3 to 89ff122 in the
 coordinator, import, export, restore, the transport, leader balancing, the writer and the commands. It did not read the simulator's changes or the examples.
 
 | Finding | Result |
@@ -159,7 +159,7 @@ coordinator, import, export, restore, the transport, leader balancing, the write
 | A run that stalled skipped its final reads, and so could hide a lost write. | It attempts them. |
 | `--overlap` logged a death where it had only replaced a disk, and deleted a saved copy concurrently with the step that uses it. | Fixed. |
 | `churn.sh` with fewer than 4 minutes cut off no shard. | It refuses them. |
-| The benchmark, the audit and the peers had their own sleeps and retry loops. | They use `internal/wait`. |
+| The benchmark, the audit and the peers had their own sleeps and retry loops. | They use `internal/base/wait`. |
 
 The etcd quota test changed twice (89ff122, 3367bb3). The first change required the refusal only 512 KiB above the limit, which was slightly looser. The present version is as strict as the
 original in what it asserts: it writes only while etcd is at or below the limit, and requires the refusal, its message, no alarm, and a resumption. Its deadline is 2 minutes instead of 1 and now includes the filling.
@@ -177,8 +177,8 @@ Left as they are:
 
 # Fourth review: the packages around the protocol, read whole
 
-This is also a model's review, made independently of the writing, at 561a021 and the commits that followed it within the hour. It read this non-test code in full: `internal/admin`, `backup`, `externalstore`, `lease`,
-`monitoring`, `peergroup`, `placement` and `remotestore`; `kv/adapter` and `kv/etcd`; the TypeScript client; and the example application. Of `cmd/jubilee`, `kv/postgres`, `internal/audit`, `bench`,
+This is also a model's review, made independently of the writing, at 561a021 and the commits that followed it within the hour. It read this non-test code in full: `internal/cluster/admin`, `backup`, `externalstore`, `lease`,
+`monitoring`, `peergroup`, `placement` and `remotestore`; `kv/adapter` and `kv/etcd`; the TypeScript client; and the example application. Of `cmd/jubilee`, `kv/postgres`, `internal/verify/audit`, `bench`,
 `credentials` and `history` it read most of what is new since a4de8f6. It did not read the store, the transport, the agent, the writer, the coordinator or the simulator, which were being changed. Tests were only searched.
 
 | Finding | Result |

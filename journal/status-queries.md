@@ -12,7 +12,7 @@ every 250 ms, needed or not. The first fix multiplied those times by up to five,
 - A query is repeated after three round trips: the last one to that shard, or the mean over all shards if that is longer. The limits are 0.1 and 1 s.
 - The periodic query is gone. A request asks when it needs an outcome, a key asks when 8 commits cannot fold, and the abort of an orphan (G1) learns the rest.
 
-`go test ./internal/simulation -run Backlog -v` delays the messages to one of eight shards by 300 ms, and puts every status key there. Over 10 s:
+`go test ./internal/verify/simulation -run Backlog -v` delays the messages to one of eight shards by 300 ms, and puts every status key there. Over 10 s:
 
 | Transactions/s | Queries to it, before | After | Read p99, before and after |
 |---|---|---|---|

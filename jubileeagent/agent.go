@@ -16,10 +16,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"jubilee.example/jubilee/internal/lease"
-	"jubilee.example/jubilee/internal/monitoring"
-	"jubilee.example/jubilee/internal/node"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/cluster/lease"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/monitoring"
+	"jubilee.example/jubilee/internal/server/node"
 	"jubilee.example/jubilee/kv"
 )
 

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/agenthost"
-	"jubilee.example/jubilee/internal/hlc"
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/router"
-	"jubilee.example/jubilee/internal/token"
-	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/token"
+	"jubilee.example/jubilee/internal/server/agenthost"
 	"jubilee.example/jubilee/kv/memory"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"jubilee.example/jubilee/internal/message"
-	"jubilee.example/jubilee/internal/router"
-	"jubilee.example/jubilee/internal/writerhost"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 // outcomeFaults loses Commit messages, or the replies that report success, of all clients.

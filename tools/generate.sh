@@ -19,7 +19,7 @@ for package in "${packages[@]}"; do
     options=",\"features=$features\""
     # With "pool", a repeated field decodes into the elements within its capacity. message.Decode supplies them.
     for name in ReadRequest ReadReply PrepareRequest KeyPrepare StatusRequest StatusReply; do
-      options+=",\"pool=$module/internal/message.$name\""
+      options+=",\"pool=$module/internal/protocol/message.$name\""
     done
     plugin=$(format_plugin protoc-gen-go-vtproto "$options")
   fi

@@ -13,10 +13,10 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/commitfault"
-	"jubilee.example/jubilee/internal/localcluster"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/client/commitfault"
+	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 // TestMain lets the test executable serve as a storage node.

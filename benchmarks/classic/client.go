@@ -18,9 +18,9 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 // connectionCount is the number of connections per node. It equals the default client count of bench.

@@ -12,10 +12,10 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/commitfault"
-	"jubilee.example/jubilee/internal/wait"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/client/commitfault"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/workload"
 	"jubilee.example/jubilee/kv"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 // The fields of an item stay encoded, so that one member of a long list is read or changed with a

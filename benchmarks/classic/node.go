@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/admin"
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/heap"
-	"jubilee.example/jubilee/internal/node"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/server/node"
 	"jubilee.example/jubilee/internal/storage"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/transport"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -58,7 +58,7 @@ func RunNode(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	heap.Configure()
+	memlimit.Configure()
 	n := &storeNode{leaders: make([]atomic.Uint32, cluster.ShardCount)}
 	n.adminServer = admin.NewServer(n)
 	// The store may dial a peer, and so receive its frames, before Open returns.

@@ -6,8 +6,8 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/workload"
 	"jubilee.example/jubilee/kv"
 )
 

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/transport"
-	"jubilee.example/jubilee/internal/wait"
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 const storeRetryDelay = 10 * time.Millisecond

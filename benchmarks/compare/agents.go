@@ -5,8 +5,8 @@ import (
 	"errors"
 	"path/filepath"
 
-	"jubilee.example/jubilee/internal/externalstore"
-	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/server/externalstore"
+	"jubilee.example/jubilee/internal/tools/localcluster"
 )
 
 // These systems are `jubilee agent` processes in front of another system.

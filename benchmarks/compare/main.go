@@ -13,7 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"jubilee.example/jubilee/benchmarks/classic"
-	"jubilee.example/jubilee/internal/heap"
+	"jubilee.example/jubilee/internal/base/memlimit"
 )
 
 type command struct {
@@ -79,7 +79,7 @@ func runCommandLine(arguments []string) error {
 	if _, err := newParser(&c).Parse(arguments); err != nil {
 		return err
 	}
-	heap.Configure()
+	memlimit.Configure()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	return c.runComparison(ctx, os.Stdout, os.Stderr)

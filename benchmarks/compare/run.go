@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 const startTimeout = 2 * time.Minute

@@ -11,8 +11,8 @@ import (
 
 	"jubilee.example/jubilee/benchmarks/classic"
 	"jubilee.example/jubilee/benchmarks/peers"
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/localcluster"
+	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/bench"
 )
 
 const (

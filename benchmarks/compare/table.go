@@ -8,7 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"jubilee.example/jubilee/internal/bench"
+	"jubilee.example/jubilee/internal/verify/bench"
 )
 
 // row holds the main figures of one successful run.

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/freeport"
+	"jubilee.example/jubilee/internal/base/freeport"
 )
 
 // etcdFlags applies to all three members; journal/peers.md has the measurements.

@@ -13,8 +13,8 @@ import (
 	"github.com/google/uuid"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 func findBinary(t *testing.T, name string) string {

@@ -15,7 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/freeport"
+	"jubilee.example/jubilee/internal/base/freeport"
 )
 
 // nobodyID is the user and group that run PostgreSQL if the caller is root, which it refuses.

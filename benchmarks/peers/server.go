@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"jubilee.example/jubilee/internal/wait"
+	"jubilee.example/jubilee/internal/base/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"jubilee.example/jubilee/internal/admin"
+	"jubilee.example/jubilee/internal/cluster/admin"
 )
 
 // runAdministration calls action with an admin client, and with timeout as its deadline. A refusal has the exit code exitUsage.

@@ -3,10 +3,10 @@ package main
 import (
 	"context"
 
-	"jubilee.example/jubilee/internal/externalstore"
-	"jubilee.example/jubilee/internal/heap"
-	"jubilee.example/jubilee/internal/node"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/externalstore"
+	"jubilee.example/jubilee/internal/server/node"
 )
 
 func init() {
@@ -26,7 +26,7 @@ func (c *agentCommand) Run(ctx context.Context, env *environment) error {
 			return nil, err
 		}
 		config.External = node.ExternalConfig{Store: store, IgnoreLeases: c.IgnoreLeases}
-		config.CacheBytes = min(heap.GetBudgetBytes(), node.MaxDefaultCacheBytes)
+		config.CacheBytes = min(memlimit.GetBudgetBytes(), node.MaxDefaultCacheBytes)
 		return store.Close, nil
 	})
 }

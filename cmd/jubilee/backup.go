@@ -7,9 +7,10 @@ import (
 	"strconv"
 	"strings"
 
-	"jubilee.example/jubilee/internal/backup"
-	"jubilee.example/jubilee/internal/heap"
-	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/tools/backup"
+	"jubilee.example/jubilee/internal/verify/backupcheck"
+	"jubilee.example/jubilee/internal/verify/history"
 )
 
 func init() {
@@ -82,7 +83,7 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	defer heap.ReserveHeadroom(loadHeadroomBytes)()
+	defer memlimit.ReserveHeadroom(loadHeadroomBytes)()
 	client, err := c.connectAsClient(config)
 	if err != nil {
 		return err
@@ -124,7 +125,7 @@ func (c *verifyBackupCommand) checkHistory(ctx context.Context, source *backup.D
 	if err != nil {
 		return err
 	}
-	report, err := source.CheckHistory(ctx, files...)
+	report, err := backupcheck.CheckHistory(ctx, source.VisitShard, source.ShardCount, source.Time, files...)
 	if err == nil && report.ViolationCount > 0 {
 		err = withExitCode(exitViolation, fmt.Errorf("check the backup against the history: %s", report))
 	}

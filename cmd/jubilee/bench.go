@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/faults"
-	"jubilee.example/jubilee/internal/heap"
-	"jubilee.example/jubilee/internal/localcluster"
-	"jubilee.example/jubilee/internal/workload"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/faults"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 func init() {
@@ -148,7 +148,7 @@ func (c *benchCommand) Run(ctx context.Context, env *environment) error {
 
 // runBenchmark returns neither a result nor an error in a process other than the first.
 func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, faultKinds []faults.Kind, distribution *bench.Distribution) (*bench.Result, error) {
-	heap.Configure()
+	memlimit.Configure()
 	result, err := bench.Run(ctx, bench.Options{
 		Workload: workload.Config{
 			Name: c.Workload, Seed: c.Seed, KeyCount: c.Keys, MemberCount: c.Members,

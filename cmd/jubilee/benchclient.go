@@ -5,7 +5,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"jubilee.example/jubilee/internal/bench"
+	"jubilee.example/jubilee/internal/verify/bench"
 )
 
 func init() {

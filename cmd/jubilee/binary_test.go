@@ -17,9 +17,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/freeport"
-	"jubilee.example/jubilee/internal/testbinary"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/base/freeport"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 // processTimeout bounds every wait for a process. Only a failing test reaches it.

@@ -7,10 +7,10 @@ import (
 	"net"
 	"time"
 
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/history"
-	"jubilee.example/jubilee/internal/peergroup"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/history"
+	"jubilee.example/jubilee/internal/verify/peergroup"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/history"
+	"jubilee.example/jubilee/internal/verify/history"
 )
 
 func TestCheckReportsVerdictInExitCode(t *testing.T) {

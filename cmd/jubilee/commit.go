@@ -7,8 +7,8 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
-	"jubilee.example/jubilee/internal/coordinator"
-	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
 func init() {

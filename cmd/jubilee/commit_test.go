@@ -11,10 +11,10 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/token"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/token"
 )
 
 func newUUIDv7() string { return uuid.Must(uuid.NewV7()).String() }

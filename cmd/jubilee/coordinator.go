@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/coordinator"
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/heap"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
 const coordinatorHeadroomBytes = 64 << 20
@@ -60,8 +60,8 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	defer stopMonitor()
-	heap.Configure()
-	defer heap.ReserveHeadroom(coordinatorHeadroomBytes)()
+	memlimit.Configure()
+	defer memlimit.ReserveHeadroom(coordinatorHeadroomBytes)()
 	options.Logger = env.Logger
 	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls, TracerProvider: tracerProvider})
 	if err != nil {

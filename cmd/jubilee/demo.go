@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"jubilee.example/jubilee/internal/bench"
-	"jubilee.example/jubilee/internal/demo"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/demo"
 )
 
 func init() {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/testbinary"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 // runDemo runs the demo, and sends SIGINT to its process group at the first line that starts with linePrefix,

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/testbinary"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 // runInstalledTool returns the output of a program, and skips the test if it is not installed.

@@ -7,7 +7,7 @@ import (
 	"io"
 	"log/slog"
 
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 const (

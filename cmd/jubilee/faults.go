@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"jubilee.example/jubilee/internal/admin"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 func init() {

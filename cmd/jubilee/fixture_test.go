@@ -16,13 +16,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/coordinator"
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/record"
-	"jubilee.example/jubilee/internal/remotestore"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/coordinator"
+	"jubilee.example/jubilee/internal/server/remotestore"
 	"jubilee.example/jubilee/internal/storage"
-	"jubilee.example/jubilee/internal/testbinary"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/kv"
 )
 

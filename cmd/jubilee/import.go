@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"jubilee.example/jubilee/internal/backup"
-	"jubilee.example/jubilee/internal/heap"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/tools/backup"
 )
 
 func init() {
@@ -24,7 +24,7 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 	if c.File == "-" {
 		return withExitCode(exitUsage, errors.New("import reads its input twice, so it needs a file instead of standard input"))
 	}
-	defer heap.ReserveHeadroom(loadHeadroomBytes)()
+	defer memlimit.ReserveHeadroom(loadHeadroomBytes)()
 	config, err := c.loadConfig()
 	if err != nil {
 		return err

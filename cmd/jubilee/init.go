@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"jubilee.example/jubilee/internal/bootstrap"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 func init() {

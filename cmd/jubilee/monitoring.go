@@ -13,8 +13,8 @@ import (
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
-	"jubilee.example/jubilee/internal/monitoring"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/monitoring"
 )
 
 const traceFlushTimeout = 2 * time.Second

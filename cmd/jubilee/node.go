@@ -11,9 +11,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"jubilee.example/jubilee/internal/admin"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/topology/topologypb"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
 
 // seedCount is the number of addresses that `node print-config` chooses.

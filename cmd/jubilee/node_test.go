@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/transport/transporttest"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
 func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {

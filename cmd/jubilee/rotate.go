@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"jubilee.example/jubilee/internal/admin"
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/wait"
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 const rotationPollInterval = 500 * time.Millisecond

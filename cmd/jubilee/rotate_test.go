@@ -16,11 +16,11 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
-	"jubilee.example/jubilee/internal/coordinator"
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/transport"
-	"jubilee.example/jubilee/internal/transport/transporttest"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
 // rotationLoad increments two counters atomically through the library, and reads them through a

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"jubilee.example/jubilee/internal/heap"
-	"jubilee.example/jubilee/internal/node"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/node"
 )
 
 // serverFlags are the flags that storage and agent share.
@@ -33,7 +33,7 @@ func (f *serverFlags) runNode(ctx context.Context, env *environment, kind string
 		return err
 	}
 	defer stopMonitor()
-	heap.Configure()
+	memlimit.Configure()
 	config := node.Config{Cluster: cluster, NodeID: id, EnableFaultHooks: f.EnableFaultHooks, Logger: env.Logger}
 	release, err := completeConfig(&config)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/rogpeppe/go-internal/lockedfile"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/coordinator"
+	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
 // sessionFlags are the flags of the commands that run one library call.

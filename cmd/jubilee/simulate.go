@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"jubilee.example/jubilee/internal/simulation"
+	"jubilee.example/jubilee/internal/verify/simulation"
 )
 
 func init() {

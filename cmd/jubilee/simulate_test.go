@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/simulation"
+	"jubilee.example/jubilee/internal/verify/simulation"
 )
 
 func runSimulate(t *testing.T, arguments ...string) (exitCode int, stdout, stderr string) {

@@ -6,9 +6,9 @@ import (
 	"os"
 	"time"
 
-	"jubilee.example/jubilee/internal/admin"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/writer"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // profileTransferTimeout is the time that `profile` waits in addition to --duration.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/transport/transporttest"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
 func TestStatusAndProfileCommands(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"jubilee.example/jubilee/internal/node"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/node"
 )
 
 func init() { registerCommand[storageCommand]("storage", "Run one storage node.") }

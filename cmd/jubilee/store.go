@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"reflect"
 
-	"jubilee.example/jubilee/internal/credentials"
-	"jubilee.example/jubilee/internal/externalstore"
-	"jubilee.example/jubilee/internal/lease"
-	"jubilee.example/jubilee/internal/node"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/cluster/lease"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/externalstore"
+	"jubilee.example/jubilee/internal/server/node"
 	"jubilee.example/jubilee/kv"
 )
 

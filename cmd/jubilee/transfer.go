@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/backup"
-	"jubilee.example/jubilee/internal/router"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/tools/backup"
 )
 
 const (

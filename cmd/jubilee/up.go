@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"jubilee.example/jubilee/internal/localcluster"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/tools/localcluster"
 )
 
 func init() {

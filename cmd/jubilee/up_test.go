@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/api/jubileev1"
-	"jubilee.example/jubilee/internal/coordinator"
-	"jubilee.example/jubilee/internal/localcluster"
-	"jubilee.example/jubilee/internal/testbinary"
-	"jubilee.example/jubilee/internal/topology"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/coordinator"
+	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 func readThroughCoordinator(t *testing.T, options coordinator.ClientOptions, key string) string {

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"runtime/debug"
 
-	"jubilee.example/jubilee/internal/backup"
-	"jubilee.example/jubilee/internal/record"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/storage"
-	"jubilee.example/jubilee/internal/topology"
-	"jubilee.example/jubilee/internal/transport"
+	"jubilee.example/jubilee/internal/tools/backup"
 )
 
 func init() { registerCommand[versionCommand]("version", "Print the release and the format versions.") }

@@ -12,8 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"jubilee.example/jubilee/internal/storeserver"
-	"jubilee.example/jubilee/internal/transport/transporttest"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 	"jubilee.example/jubilee/kv/kvtest"

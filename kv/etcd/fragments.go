@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
-	"jubilee.example/jubilee/internal/wait"
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 )

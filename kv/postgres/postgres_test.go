@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/storeserver"
+	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 	"jubilee.example/jubilee/kv/postgres"

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"jubilee.example/jubilee/internal/wait"
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/kv"
 )
 

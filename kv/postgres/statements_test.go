@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/storeserver"
+	"jubilee.example/jubilee/internal/verify/storeserver"
 )
 
 // A plan that reads the whole table would survive until the next ANALYZE, however much the table grew.

@@ -1,0 +1,180 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/cluster/placement"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/relay"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const seedTimeout = 3 * time.Second
+
+// Client is the Router of a process that is not a storage node.
+type Client struct {
+	transport *transport.Transport
+	coalescer *transport.Coalescer
+	relays    *relay.Sender
+	table     *Table
+	follower  *placement.Follower
+	receiver  Receiver
+	guards    guardTable
+}
+
+var _ Router = (*Client)(nil)
+
+// NewClient loads the client certificate of cluster and returns a Router that connects to each node
+// when it first sends to it. If cluster lists only seeds, it waits up to seedTimeout for the placement
+// table. logger may be nil.
+func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
+	return newClient(cluster, credentials.RoleClient, receiver, logger)
+}
+
+// NewAdminClient is NewClient with the admin certificate, which snapshot requests need.
+func NewAdminClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
+	return newClient(cluster, credentials.RoleAdmin, receiver, logger)
+}
+
+func newClient(cluster *topology.Config, role credentials.Role, receiver Receiver, logger *slog.Logger) (*Client, error) {
+	clientCredentials, err := credentials.Load(cluster, credentials.Identity{Role: role})
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{receiver: receiver}
+	initial := topology.NewPlacement(cluster)
+	client.transport = transport.New(transport.Config{
+		Cluster:           cluster,
+		Placement:         initial,
+		Credentials:       clientCredentials,
+		Handler:           client.handleFrames,
+		OnNodeUnreachable: client.handleUnreachableNode,
+		Logger:            logger,
+	})
+	client.coalescer = transport.NewCoalescer(client.transport)
+	client.relays = relay.NewSender(relay.Config{Transport: client.transport, Placement: initial})
+	client.table = NewTable(initial, client.relays)
+	client.follower = placement.NewFollower(placement.FollowerConfig{
+		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, Logger: logger,
+	})
+	if initial.GetVersion() == 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), seedTimeout)
+		defer cancel()
+		_ = client.follower.Fetch(ctx) // GetConnectionError reports a failure, and the Follower retries.
+	}
+	client.follower.Start()
+	return client, nil
+}
+
+// Send implements Router.
+func (c *Client) Send(request *message.Message, isRetry bool) bool {
+	isSent := c.table.Send(request, isRetry, c.coalescer.GetBatch(c.guards.isDeferrable(request)))
+	if isRetry || !isSent {
+		c.follower.RequestRefresh()
+	}
+	return isSent
+}
+
+// Flush implements Router.
+func (c *Client) Flush(requestCount, callCount int) {
+	c.coalescer.Submit(requestCount, callCount)
+	c.relays.AdaptToLoad(c.coalescer.GetLoad())
+}
+
+// GetLeader implements Router.
+func (c *Client) GetLeader(shard int) (topology.NodeID, time.Duration) {
+	return c.table.GetLeader(shard)
+}
+
+// Close implements Router.
+func (c *Client) Close() error {
+	c.follower.Close()
+	c.transport.Close()
+	return nil
+}
+
+// GetConnectionError returns the reason why each unreachable replica of shard is unreachable, or
+// nil. It explains a timeout, for example by a refused certificate.
+func (c *Client) GetConnectionError(shard int) error {
+	failures := []error{c.follower.GetError()}
+	for _, node := range c.table.GetPlacement().GetHolders(shard) {
+		if err := c.transport.GetFailure(node); err != nil {
+			failures = append(failures, fmt.Errorf("storage node %d: %w", node, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
+	DecodeFrames(connection, frames, func(replies []*message.Message) {
+		c.table.Observe(connection.GetPeer().NodeID, replies)
+		c.receiver.ReceiveReplies(replies)
+	})
+	var relayed []*message.Message
+	c.relays.ReceiveReplies(connection, frames, func(from topology.NodeID, reply *message.Message) {
+		relayed = append(slices.Grow(relayed, len(frames)-len(relayed)), reply)
+		c.table.Observe(from, relayed[len(relayed)-1:])
+		if reply.GetFailure().GetReason() == message.Failure_NOT_OWNER {
+			c.follower.RequestRefresh() // Only a direct refusal comes with the version of the node's table.
+		}
+	})
+	if len(relayed) > 0 {
+		c.receiver.ReceiveReplies(relayed)
+	}
+	for _, frame := range frames {
+		if frame.Channel == transport.ChannelPlacement {
+			c.follower.Receive(connection, frame.Payload)
+		}
+	}
+}
+
+func (c *Client) handlePlacementChange(next *topology.Placement) {
+	c.relays.SetPlacement(next)
+	if shards := c.table.SetPlacement(next); len(shards) > 0 {
+		c.receiver.HandleConnectionLoss(shards)
+	}
+}
+
+func (c *Client) handleUnreachableNode(node topology.NodeID) {
+	c.follower.RequestRefresh()
+	shards := c.table.GetRoutedShards(node)
+	for _, relayed := range c.relays.ListRelayedNodes(node) {
+		shards = append(shards, c.table.GetRoutedShards(relayed)...)
+	}
+	if len(shards) > 0 {
+		c.receiver.HandleConnectionLoss(shards)
+	}
+}
+
+var messageSlicePool = sync.Pool{New: func() any { return new([]*message.Message) }}
+
+// DecodeFrames passes the messages in the ChannelProtocol frames, if there are any, to consume,
+// which must not retain the slice. A malformed message closes connection.
+func DecodeFrames(connection *transport.Connection, frames []transport.Frame, consume func([]*message.Message)) {
+	messages := messageSlicePool.Get().(*[]*message.Message)
+	for _, frame := range frames {
+		if frame.Channel != transport.ChannelProtocol {
+			continue
+		}
+		decoded, err := message.Decode(frame.Payload)
+		if err != nil {
+			connection.Refuse(fmt.Errorf("decode protocol message: %w", err))
+			break
+		}
+		*messages = append(*messages, decoded)
+	}
+	if len(*messages) > 0 {
+		consume(*messages)
+	}
+	clear(*messages)
+	*messages = (*messages)[:0]
+	messageSlicePool.Put(messages)
+}

@@ -1,0 +1,201 @@
+package router
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// Network is the part of transport.Transport that a Table uses.
+type Network interface {
+	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
+	GetFailure(node topology.NodeID) error
+}
+
+// route is the immutable routing state of one shard.
+type route struct {
+	target topology.NodeID
+	// suspect is 0, or a former target that was silent when a request timed out. The other replicas
+	// name it as the leader until their election ends, so their hints to it are ignored, and requests
+	// keep going to a replica that answers. It gets a few copies, in case it is alive.
+	suspect   topology.NodeID
+	changedAt time.Duration
+}
+
+type shardState struct {
+	route atomic.Pointer[route]
+	// leader belongs to the node that last served the shard.
+	leader atomic.Pointer[activity]
+}
+
+// view is the part of a Table that one version of the placement determines.
+type view struct {
+	*topology.Placement
+	activities map[topology.NodeID]*activity // The keys are immutable.
+}
+
+// getActivity returns a temporary value for a node that is not in the placement.
+func (v *view) getActivity(node topology.NodeID) *activity {
+	if found := v.activities[node]; found != nil {
+		return found
+	}
+	return newActivity(node)
+}
+
+// Table chooses the replica for each request, and learns from replies. It is lock-free.
+type Table struct {
+	network    Network
+	view       atomic.Pointer[view]
+	shards     []shardState
+	getElapsed func() time.Duration
+}
+
+// NewTable returns a Table that routes each shard to its preferred leader.
+func NewTable(placement *topology.Placement, network Network) *Table {
+	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
+	table := &Table{
+		network:    network,
+		shards:     make([]shardState, placement.GetShardCount()),
+		getElapsed: func() time.Duration { return time.Since(origin) },
+	}
+	table.view.Store(&view{})
+	table.SetPlacement(placement)
+	return table
+}
+
+// GetPlacement returns the placement that the Table uses.
+func (t *Table) GetPlacement() *topology.Placement { return t.view.Load().Placement }
+
+// SetPlacement routes each shard whose target is no holder in placement to its preferred leader, and
+// returns those shards. Calls must be sequential.
+func (t *Table) SetPlacement(placement *topology.Placement) (reroutedShards []int) {
+	previous, next := t.view.Load(), &view{Placement: placement, activities: map[topology.NodeID]*activity{}}
+	for _, node := range placement.GetNodes() {
+		next.activities[node.ID] = previous.getActivity(node.ID)
+	}
+	t.view.Store(next)
+	for shard := range t.shards {
+		if current := t.shards[shard].route.Load(); current == nil || !slices.Contains(placement.GetHolders(shard), current.target) {
+			t.shards[shard].route.Store(&route{target: placement.GetReplicas(shard)[0]})
+			t.shards[shard].leader.Store(next.getActivity(placement.GetReplicas(shard)[0]))
+			reroutedShards = append(reroutedShards, shard)
+		}
+	}
+	return reroutedShards
+}
+
+// Send is Router.Send. batch may be nil.
+func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Batch) bool {
+	shard := int(request.Shard)
+	if shard >= len(t.shards) {
+		return false
+	}
+	current := t.shards[shard].route.Load()
+	if t.network.GetFailure(current.target) != nil {
+		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.suspect)
+	} else if isRetry && t.isSilent(current) {
+		// A target that answers anything would say NOT_OWNER if it were not the leader.
+		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.target)
+	}
+	if ExpectsReply(request) {
+		if current.suspect != 0 && t.view.Load().getActivity(current.suspect).takeProbe(t.getElapsed()) {
+			t.network.Send(current.suspect, transport.ChannelProtocol, request, batch)
+		}
+		if target := t.view.Load().getActivity(current.target); target.unansweredAt.Load() == 0 {
+			target.unansweredAt.Store(int64(t.getElapsed()))
+		}
+	}
+	return t.network.Send(current.target, transport.ChannelProtocol, request, batch)
+}
+
+// GetLeader is Router.GetLeader.
+func (t *Table) GetLeader(shard int) (topology.NodeID, time.Duration) {
+	leader := t.shards[shard].leader.Load()
+	return leader.node, leader.getNormalSilence()
+}
+
+// isSilent also keeps two moves of a route that timeouts cause a silence threshold apart.
+func (t *Table) isSilent(current *route) bool {
+	target := t.view.Load().getActivity(current.target)
+	unansweredAt := time.Duration(target.unansweredAt.Load())
+	return unansweredAt != 0 && t.getElapsed()-max(current.changedAt, unansweredAt) >= target.getSilenceThreshold()
+}
+
+// findNextReplica returns the first reachable replica after the target, preferring one that is not
+// the suspect. It returns the target if there is none.
+func (t *Table) findNextReplica(shard int, current *route) topology.NodeID {
+	replicas := t.view.Load().GetHolders(shard)
+	targetIndex, next := slices.Index(replicas, current.target), current.target
+	for offset := 1; offset < len(replicas); offset++ {
+		if candidate := replicas[(targetIndex+offset)%len(replicas)]; t.network.GetFailure(candidate) == nil {
+			if next = candidate; candidate != current.suspect {
+				break
+			}
+		}
+	}
+	return next
+}
+
+// replaceRoute changes the route of shard, unless it is no longer current, and returns the route.
+func (t *Table) replaceRoute(shard int, current *route, target, suspect topology.NodeID) *route {
+	if suspect == target {
+		suspect = 0
+	}
+	if target != current.target || suspect != current.suspect {
+		t.shards[shard].route.CompareAndSwap(current, &route{target: target, suspect: suspect, changedAt: t.getElapsed()})
+	}
+	return t.shards[shard].route.Load()
+}
+
+// Observe learns from the replies among messages, which the storage node from sent.
+func (t *Table) Observe(from topology.NodeID, messages []*message.Message) {
+	sender := t.view.Load().activities[from]
+	if sender == nil {
+		return
+	}
+	hasReply := false
+	for _, m := range messages {
+		if shard := int(m.Shard); IsReply(m) && shard < len(t.shards) {
+			hasReply = true
+			t.observeReply(sender, shard, m.GetFailure())
+		}
+	}
+	if hasReply {
+		sender.recordReply(t.getElapsed())
+	}
+}
+
+func (t *Table) observeReply(sender *activity, shard int, failure *message.Failure) {
+	current, replicas := t.shards[shard].route.Load(), t.view.Load().GetHolders(shard)
+	from, hint := sender.node, failure.GetOwnerNode()
+	switch {
+	case !slices.Contains(replicas, from) && from != current.target:
+	case failure.GetReason() != message.Failure_NOT_OWNER:
+		t.replaceRoute(shard, current, from, 0)
+		if leader := &t.shards[shard].leader; leader.Load() != sender {
+			leader.Store(sender)
+		}
+	case from == current.suspect:
+		t.replaceRoute(shard, current, current.target, 0)
+	case from != current.target: // The route has changed since the request was sent.
+	case !slices.Contains(replicas, hint):
+		// The target knows no leader, and may be the one that is isolated.
+		if next := t.findNextReplica(shard, current); next != current.suspect {
+			t.replaceRoute(shard, current, next, current.suspect)
+		}
+	case hint == current.suspect && time.Duration(t.view.Load().getActivity(hint).repliedAt.Load()) < current.changedAt:
+	case t.network.GetFailure(hint) == nil:
+		t.replaceRoute(shard, current, hint, current.suspect)
+	}
+}
+
+// GetRoutedShards returns the shards whose requests go to node.
+func (t *Table) GetRoutedShards(node topology.NodeID) []int {
+	return slices.DeleteFunc(t.view.Load().GetShards(node), func(shard int) bool {
+		return t.shards[shard].route.Load().target != node
+	})
+}

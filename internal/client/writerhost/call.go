@@ -1,0 +1,114 @@
+package writerhost
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/client/commitfault"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+// Call is an admitted call of the public API. Its operations run one at a time, on one stripe.
+type Call struct {
+	stripe   *stripe
+	deadline time.Duration
+	// readyAt is the arrival of the call, and then the end of its latest operation.
+	readyAt time.Duration
+	// slot identifies the admission, and sample is that of the latest operation that has one.
+	slot   int64
+	sample writer.LatencySample
+}
+
+// waiter wakes the goroutine that waits for an operation.
+type waiter struct {
+	done   chan struct{}
+	signal func()
+	// shards is a buffer.
+	shards []int
+}
+
+func newWaiter() any {
+	done := make(chan struct{}, 1)
+	return &waiter{done: done, signal: func() { done <- struct{}{} }}
+}
+
+// BeginCall admits a call, which must then End, or refuses it with ErrClosed, writer.ErrOverloaded or
+// the error of ctx. It waits while the cluster is congested.
+func (h *Host) BeginCall(ctx context.Context) (Call, error) {
+	if h.isClosed.Load() {
+		return Call{}, ErrClosed
+	}
+	if h.inFlightCount.Add(1) > int64(h.options.MaxInFlight) {
+		h.inFlightCount.Add(-1)
+		return Call{}, fmt.Errorf("%w: the client has MaxInFlight %d calls in progress", writer.ErrOverloaded, h.options.MaxInFlight)
+	}
+	call, now := Call{stripe: h.chooseStripe()}, h.getElapsed()
+	call.readyAt = now
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		call.deadline = deadline.Sub(h.origin)
+	} else {
+		call.deadline = now + min(h.options.DefaultTimeout, writer.Never-now)
+	}
+	var err error
+	if call.slot, err = h.admission.waitForCapacity(ctx, now, now, call.deadline); err != nil {
+		h.inFlightCount.Add(-1)
+	}
+	return call, err
+}
+
+// End releases the capacity that the call took.
+func (c *Call) End() {
+	h := c.stripe.host
+	now := h.getElapsed()
+	h.admission.updateCapacity(now, func() { h.limit.releaseSlot(c.slot, c.sample, now) })
+	h.inFlightCount.Add(-1)
+}
+
+// Run returns when operation has finished: with its result, at the call's deadline, or when ctx ends.
+// It first waits while a node that operation uses is congested, and may refuse it with writer.ErrOverloaded.
+func (c *Call) Run(ctx context.Context, operation writer.Operation) {
+	s, w := c.stripe, c.stripe.host.waiters.Get().(*waiter)
+	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
+	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
+	var congestedNodes []nodeShard
+	congestedNodes, call.Refusal = s.host.waitForNodes(ctx, w.shards, c.readyAt, c.deadline)
+	if _, isCommit := operation.(*writer.Commit); isCommit {
+		if filter := commitfault.NewFilter(ctx); filter != nil {
+			call.SendRequest = s.newFilteredSender(filter, operation)
+		}
+	}
+	s.startOperation(operation, call)
+	returnCredits(congestedNodes)
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+		s.mutex.Lock()
+		s.writer.Cancel(operation, ctx.Err())
+		s.unlockAndFlush()
+		<-w.done
+	}
+	c.readyAt = s.GetElapsed()
+	s.host.waiters.Put(w)
+	if sample := writer.GetLatencySample(operation); sample.Latency > 0 {
+		c.sample = sample
+	}
+}
+
+func (s *stripe) newFilteredSender(filter *commitfault.Filter, operation writer.Operation) func(*message.Message, bool) {
+	return func(request *message.Message, isRetry bool) {
+		action := filter.FilterMessage(request)
+		if action.ShouldSend && action.Delay > 0 {
+			time.AfterFunc(action.Delay, func() {
+				s.host.router.Send(request, false)
+				s.host.flushRequests(1)
+			})
+		} else if action.ShouldSend {
+			s.SendRequest(request, isRetry)
+		}
+		if action.ShouldAbandon {
+			s.deferredCalls = append(s.deferredCalls, func() { s.writer.Cancel(operation, commitfault.ErrAbandoned) })
+		}
+	}
+}

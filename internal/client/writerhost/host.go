@@ -1,0 +1,205 @@
+// Package writerhost runs the state machines of package writer for blocking callers.
+//
+// A caller runs the first step of its operation itself, the router's
+// goroutines run the steps that replies cause, and the caller is woken once, at the end. The state
+// is divided into stripes, each a Writer with its own mutex and timer.
+package writerhost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.opentelemetry.io/otel/trace"
+
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/token"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+const (
+	defaultTimeout     = 10 * time.Second
+	defaultMaxInFlight = 65536
+	// maxStripeCount is a trade-off: each stripe learns latencies, hot keys and down shards alone.
+	maxStripeCount = 32
+)
+
+// ErrClosed is the cause in the error of a call during or after Close.
+var ErrClosed = errors.New("client is closed")
+
+// Options has the fields of jubilee.Options.
+type Options struct {
+	DefaultTimeout time.Duration
+	MaxInFlight    int
+	Logger         *slog.Logger
+	TracerProvider trace.TracerProvider
+}
+
+// Cluster describes the cluster that a Host uses.
+type Cluster struct {
+	ShardCount int
+	Tokens     *token.Codec
+	Connect    func(router.Receiver) (router.Router, error)
+	// WatchTokens, if set, keeps the secrets of Tokens current until ctx ends.
+	WatchTokens func(ctx context.Context)
+}
+
+// Host is the representation of jubilee.Client. Its methods are safe for concurrent use.
+type Host struct {
+	options       Options
+	cluster       Cluster
+	router        router.Router
+	origin        time.Time
+	stripes       []*stripe
+	isClosed      atomic.Bool
+	inFlightCount atomic.Int64
+	admission     *admission
+	limit         concurrencyLimit // The capacity of admission.
+	nodes         nodeTable
+	tracer        trace.Tracer // nil without a TracerProvider.
+	stopWatcher   context.CancelFunc
+	watcher       sync.WaitGroup
+	// waiters is not global, because a channel must not pass between the bubbles of testing/synctest.
+	waiters sync.Pool
+
+	timeMutex sync.Mutex
+	timeQuery *timeQuery
+}
+
+// New validates options and connects to cluster.
+func New(cluster Cluster, options Options) (*Host, error) {
+	if options.DefaultTimeout < 0 || options.MaxInFlight < 0 {
+		return nil, fmt.Errorf("%w: DefaultTimeout %s and MaxInFlight %d must not be negative",
+			writer.ErrInvalidArgument, options.DefaultTimeout, options.MaxInFlight)
+	}
+	if options.DefaultTimeout == 0 {
+		options.DefaultTimeout = defaultTimeout
+	}
+	if options.MaxInFlight == 0 {
+		options.MaxInFlight = defaultMaxInFlight
+	}
+	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
+	h.limit = concurrencyLimit{callCount: headroomCallCount, load: minLoad}
+	h.admission = newAdmission(&h.limit, options.MaxInFlight, clientSheddingDuration, h.getElapsed)
+	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
+	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
+	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
+	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byID: map[topology.NodeID]*node{}}
+	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
+		found, normalSilence := h.findNode(shard)
+		return &found.peer, normalSilence
+	}
+	config.RequestIDStride = uint64(stripeCount)
+	// Calls that wait for down shards leave at least half of the capacity to the others.
+	config.MaxParkedRequests = max(1, options.MaxInFlight/2/stripeCount)
+	for index := range stripeCount {
+		config.FirstRequestID = rand.Uint64()*uint64(stripeCount) + uint64(index)
+		h.stripes = append(h.stripes, newStripe(h, config))
+	}
+	var err error
+	if h.router, err = cluster.Connect(h); err != nil {
+		return nil, err
+	}
+	if options.TracerProvider != nil {
+		h.tracer = options.TracerProvider.Tracer("jubilee.example/jubilee")
+	}
+	var ctx context.Context
+	if ctx, h.stopWatcher = context.WithCancel(context.Background()); cluster.WatchTokens != nil {
+		h.watcher.Go(func() { cluster.WatchTokens(ctx) })
+	}
+	h.refreshTime()
+	return h, nil
+}
+
+// Close cancels the running operations and closes the router. Further calls have no effect.
+func (h *Host) Close() error {
+	if h.isClosed.Swap(true) {
+		return nil
+	}
+	h.stopWatcher()
+	h.watcher.Wait()
+	h.admission.admitAll()
+	for _, known := range h.nodes.listNodes() {
+		known.admission.admitAll()
+	}
+	for _, s := range h.stripes {
+		s.mutex.Lock()
+		s.writer.CancelAll(ErrClosed)
+		s.timer.Stop()
+		s.unlockAndFlush()
+	}
+	return h.router.Close()
+}
+
+// CancelRequest ends the call that awaits the reply to requestID, with cause in its error. Package
+// jubileetest uses it to inject an unknown outcome.
+func (h *Host) CancelRequest(requestID uint64, cause error) {
+	s := h.stripes[requestID&uint64(len(h.stripes)-1)]
+	s.mutex.Lock()
+	s.writer.CancelRequest(requestID, cause)
+	s.unlockAndFlush()
+}
+
+// GetShardCount returns the number of shards.
+func (h *Host) GetShardCount() int { return h.cluster.ShardCount }
+
+// GetTracer returns nil if the Host has no TracerProvider.
+func (h *Host) GetTracer() trace.Tracer { return h.tracer }
+
+// GetTokens returns the codec of the cluster's session tokens.
+func (h *Host) GetTokens() *token.Codec { return h.cluster.Tokens }
+
+// ReceiveReplies implements router.Receiver.
+func (h *Host) ReceiveReplies(replies []*message.Message) {
+	sentCount := 0
+	for _, reply := range replies {
+		s := h.stripes[reply.RequestId&uint64(len(h.stripes)-1)]
+		s.mutex.Lock()
+		s.writer.Receive(reply)
+		sentCount += s.unlockWithoutFlush()
+	}
+	h.flushRequests(sentCount)
+}
+
+func (h *Host) flushRequests(sentCount int) {
+	if sentCount > 0 {
+		h.router.Flush(sentCount, int(h.inFlightCount.Load()))
+	}
+}
+
+// HandleConnectionLoss implements router.Receiver.
+func (h *Host) HandleConnectionLoss(shards []int) {
+	for _, s := range h.stripes {
+		s.mutex.Lock()
+		s.writer.HandleConnectionLoss(shards)
+		s.unlockAndFlush()
+	}
+}
+
+// ExplainError adds the state of the connections to an error that names a shard, so that a refused
+// certificate or a stopped node is not reported as a mere timeout.
+func (h *Host) ExplainError(err error) error {
+	var shardError *writer.ShardError
+	client, isClient := h.router.(*router.Client)
+	if !isClient || !errors.As(err, &shardError) || shardError.Shard >= h.cluster.ShardCount {
+		return err
+	}
+	if connectionError := client.GetConnectionError(shardError.Shard); connectionError != nil {
+		return fmt.Errorf("%w (%s)", err, strings.ReplaceAll(connectionError.Error(), "\n", "; "))
+	}
+	return err
+}
+
+func (h *Host) getElapsed() time.Duration { return time.Since(h.origin) }
+
+func (h *Host) chooseStripe() *stripe { return h.stripes[rand.IntN(len(h.stripes))] }

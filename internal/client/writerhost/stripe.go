@@ -1,0 +1,83 @@
+package writerhost
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+// stripe is one Writer and its Environment. Whoever locks mutex ends with unlockAndFlush or unlockWithoutFlush.
+type stripe struct {
+	host   *Host
+	mutex  sync.Mutex
+	writer *writer.Writer
+	// timer fires at timerAt, which is never after the Writer's next timer. It is not moved later
+	// when operations finish, so that most operations do not touch it.
+	timer   *time.Timer
+	timerAt time.Duration
+	// deferredCalls holds calls of the Writer that arose inside one of its callbacks.
+	deferredCalls []func()
+	// sentCount counts the requests sent since mutex was locked.
+	sentCount int
+}
+
+func newStripe(host *Host, config writer.Config) *stripe {
+	s := &stripe{host: host, timerAt: writer.Never}
+	s.writer = writer.New(config, s)
+	s.timer = time.AfterFunc(writer.Never, s.runTimers)
+	return s
+}
+
+func (s *stripe) GetElapsed() time.Duration { return s.host.getElapsed() }
+
+func (s *stripe) GetRandom() uint64 { return rand.Uint64() }
+
+// SendRequest reports a request that the router drops as NOT_OWNER, which retransmits it soon.
+func (s *stripe) SendRequest(request *message.Message, isRetry bool) {
+	s.sentCount++
+	if s.host.router.Send(request, isRetry) || !router.ExpectsReply(request) {
+		return
+	}
+	s.deferredCalls = append(s.deferredCalls, func() {
+		failure := &message.Message_Failure{Failure: &message.Failure{Reason: message.Failure_NOT_OWNER}}
+		s.writer.Receive(&message.Message{Shard: request.Shard, RequestId: request.RequestId, Body: failure})
+	})
+}
+
+func (s *stripe) runTimers() {
+	s.mutex.Lock()
+	s.timerAt = writer.Never
+	s.writer.RunTimers()
+	s.unlockAndFlush()
+}
+
+func (s *stripe) unlockAndFlush() { s.host.flushRequests(s.unlockWithoutFlush()) }
+
+// unlockWithoutFlush returns the argument for Host.flushRequests.
+func (s *stripe) unlockWithoutFlush() (sentCount int) {
+	for index := 0; index < len(s.deferredCalls); index++ {
+		s.deferredCalls[index]()
+	}
+	s.deferredCalls = nil
+	if next := s.writer.GetNextTimer(); next < s.timerAt {
+		s.timerAt = next
+		s.timer.Reset(next - s.GetElapsed())
+	}
+	sentCount, s.sentCount = s.sentCount, 0
+	s.mutex.Unlock()
+	return sentCount
+}
+
+// startOperation starts operation, or cancels it if the Host is closed.
+func (s *stripe) startOperation(operation writer.Operation, call writer.Call) {
+	s.mutex.Lock()
+	defer s.unlockAndFlush()
+	if s.host.isClosed.Load() {
+		call.CancelCause = ErrClosed
+	}
+	s.writer.Start(operation, call)
+}

@@ -1,0 +1,241 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+const (
+	maxConcurrentNodes = 64
+	maxHotKeys         = 20
+	readyPollInterval  = 50 * time.Millisecond
+)
+
+// ClusterStatus is the state of a cluster, as `jubilee status --json` prints it.
+type ClusterStatus struct {
+	ClusterID          string `json:"cluster_id"`
+	ReachableNodeCount int    `json:"reachable_node_count"`
+	ServingShardCount  int    `json:"serving_shard_count"`
+	UnavailableShards  []int  `json:"unavailable_shards"`
+	// Key is set if StatusOptions.Key is.
+	Key *KeyReport `json:"key,omitempty"`
+
+	// These counts are sums over the shards that have an agent. StatusRecords is nil unless it was
+	// requested. They are lower bounds unless AreCountsComplete.
+	TentativeVersions int64  `json:"tentative_versions"`
+	StatusRecords     *int64 `json:"status_records"`
+	Tombstones        int64  `json:"tombstones"`
+	// UndecidedAttempts counts an attempt once per shard that knows it.
+	UndecidedAttempts int64 `json:"undecided_attempts"`
+	BlockedKeys       int64 `json:"blocked_keys"`
+	AreCountsComplete bool  `json:"are_counts_complete"`
+
+	// OldestUndecided is nil if no attempt is undecided.
+	OldestUndecided *UndecidedTransaction `json:"oldest_undecided"`
+	// HotKeys lists the most often written keys, in descending order of rate.
+	HotKeys []*HotKey `json:"hot_keys"`
+	// Membership describes the placement table.
+	Membership Membership `json:"membership"`
+	// Nodes is in ascending order of ID, and Shards is indexed by shard.
+	Nodes  []NodeReport  `json:"nodes"`
+	Shards []ShardReport `json:"shards"`
+}
+
+// UndecidedTransaction is a transaction whose outcome the agent of Shard does not know.
+type UndecidedTransaction struct {
+	TransactionID string  `json:"transaction_id"`
+	Shard         int     `json:"shard"`
+	AgeSeconds    float64 `json:"age_seconds"`
+}
+
+// NodeReport holds the Status of a node, or the Error that prevented its retrieval.
+type NodeReport struct {
+	ID      topology.NodeID `json:"id"`
+	Address string          `json:"address"`
+	Zone    string          `json:"zone"`
+	// Membership is "active", "draining" or "leaving". IsDead is set while its replicas are rebuilt elsewhere.
+	Membership string      `json:"membership"`
+	IsDead     bool        `json:"is_dead"`
+	Error      string      `json:"error,omitempty"`
+	Status     *NodeStatus `json:"status"`
+}
+
+// ShardReport summarizes the replicas of one shard.
+type ShardReport struct {
+	Shard    int                                    `json:"shard"`
+	Replicas [topology.ReplicaCount]topology.NodeID `json:"replicas"`
+	// Leader is the reachable node that leads in the highest term, or 0.
+	Leader    topology.NodeID `json:"leader"`
+	IsServing bool            `json:"is_serving"`
+	// VotingReplicaCount counts the reachable replicas that are neither failed nor recovering.
+	VotingReplicaCount int `json:"voting_replica_count"`
+}
+
+// MarshalJSON prints every field, with the names of the proto file.
+func (s *NodeStatus) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(s)
+}
+
+// UnmarshalJSON is the inverse of MarshalJSON.
+func (s *NodeStatus) UnmarshalJSON(data []byte) error { return protojson.Unmarshal(data, s) }
+
+// IsVoting reports whether the replica has caught up and counts toward a quorum.
+func (r *ReplicaStatus) IsVoting() bool { return r.GetRole() == "follower" || r.GetRole() == "leader" }
+
+// GetClusterStatus asks every node. Those that fail, or do not answer before ctx ends, have an
+// Error in the result. options may be nil.
+func (c *Client) GetClusterStatus(ctx context.Context, options *StatusOptions) *ClusterStatus {
+	current, reports := c.queryNodes(ctx, options, func(*NodeStatus) {})
+	return summarizeNodes(c.cluster.ClusterID, current, reports, options)
+}
+
+// queryNodes returns the newest table that any node has, and a report for each of its nodes. It calls
+// onStatus, sequentially, as each node answers. Without a table, one report holds the error.
+func (c *Client) queryNodes(ctx context.Context, options *StatusOptions, onStatus func(*NodeStatus)) (*topology.Placement, []NodeReport) {
+	if len(c.cluster.Seeds) > 0 && c.GetPlacement().GetVersion() <= topology.InitialVersion {
+		if err := c.follower.Fetch(ctx); c.GetPlacement().GetVersion() == 0 {
+			return c.GetPlacement(), []NodeReport{{Error: err.Error()}}
+		}
+	}
+	reportsByID, queriedAddresses := map[topology.NodeID]NodeReport{}, map[topology.NodeID]string{}
+	for {
+		current := c.GetPlacement()
+		var reports []NodeReport
+		var missingNodes []topology.Node
+		for _, node := range current.GetNodes() {
+			if report, isQueried := reportsByID[node.ID]; isQueried && queriedAddresses[node.ID] == node.Address {
+				reports = append(reports, report)
+			} else {
+				missingNodes, queriedAddresses[node.ID] = append(missingNodes, node), node.Address
+			}
+		}
+		if len(missingNodes) == 0 {
+			return current, reports
+		}
+		for _, report := range c.querySomeNodes(ctx, missingNodes, options, onStatus) {
+			reportsByID[report.ID] = report
+		}
+	}
+}
+
+func (c *Client) querySomeNodes(ctx context.Context, nodes []topology.Node, options *StatusOptions, onStatus func(*NodeStatus)) []NodeReport {
+	reports := make([]NodeReport, len(nodes))
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentNodes)
+	for index, node := range nodes {
+		group.Go(func() error {
+			status, err := c.GetNodeStatus(ctx, node.ID, options)
+			reports[index] = NodeReport{ID: node.ID, Status: status}
+			if err != nil {
+				reports[index].Error = err.Error()
+				return nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			onStatus(status)
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return reports
+}
+
+// CheckReady returns nil if every shard is serving. It does not wait for further nodes once it
+// knows that, so dead and paused nodes do not delay it.
+func (c *Client) CheckReady(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	servingShards := map[uint32]bool{}
+	_, reports := c.queryNodes(ctx, nil, func(status *NodeStatus) {
+		for _, replica := range status.GetReplicas() {
+			if replica.IsServing {
+				servingShards[replica.Shard] = true
+			}
+		}
+		if len(servingShards) == c.cluster.ShardCount {
+			cancel()
+		}
+	})
+	if len(servingShards) == c.cluster.ShardCount {
+		return nil
+	}
+	err := fmt.Errorf("%d of %d shards are serving", len(servingShards), c.cluster.ShardCount)
+	if index := slices.IndexFunc(reports, func(report NodeReport) bool { return report.Error != "" }); index >= 0 {
+		return fmt.Errorf("%w; %s", err, reports[index].Error)
+	}
+	return err
+}
+
+// WaitUntilReady repeats CheckReady until it succeeds or ctx ends.
+func (c *Client) WaitUntilReady(ctx context.Context) error {
+	if err := wait.ForSuccess(ctx, readyPollInterval, func() error { return c.CheckReady(ctx) }); err != nil {
+		return fmt.Errorf("wait until every shard serves: %w", err)
+	}
+	return nil
+}
+
+func summarizeNodes(clusterID string, placement *topology.Placement, nodes []NodeReport, options *StatusOptions) *ClusterStatus {
+	status := &ClusterStatus{
+		ClusterID: clusterID, Nodes: nodes, Shards: make([]ShardReport, placement.GetShardCount()),
+		HotKeys: []*HotKey{}, AreCountsComplete: true,
+	}
+	if options.GetCountStatusRecords() {
+		status.StatusRecords = new(int64)
+	}
+	leaders := make([]*ReplicaStatus, len(status.Shards))
+	for _, node := range nodes {
+		if node.Status != nil {
+			status.ReachableNodeCount++
+		}
+		for _, replica := range node.Status.GetReplicas() {
+			shard := &status.Shards[replica.Shard]
+			if replica.IsVoting() {
+				shard.VotingReplicaCount++
+			}
+			if replica.Role == "leader" && replica.Term >= leaders[replica.Shard].GetTerm() {
+				leaders[replica.Shard], shard.Leader, shard.IsServing = replica, node.ID, replica.IsServing
+			}
+		}
+	}
+	for shard, leader := range leaders {
+		status.Shards[shard].Shard, status.Shards[shard].Replicas = shard, placement.GetReplicas(shard)
+		if leader.GetIsServing() {
+			status.ServingShardCount++
+		}
+		status.addAgent(shard, leader.GetAgent())
+	}
+	status.addMembership(placement.GetTable(), leaders)
+	status.addDiagnosis(options.GetKey())
+	slices.SortStableFunc(status.HotKeys, func(a, b *HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
+	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxHotKeys)]
+	return status
+}
+
+// addAgent adds the counts of the agent of shard, which is nil if the shard has none.
+func (s *ClusterStatus) addAgent(shard int, agent *AgentStatus) {
+	if !agent.GetIsScanned() || s.StatusRecords != nil && agent.StatusRecords == nil {
+		s.AreCountsComplete = false
+	}
+	if s.StatusRecords != nil {
+		*s.StatusRecords += int64(agent.GetStatusRecords())
+	}
+	s.TentativeVersions += int64(agent.GetTentativeVersions())
+	s.Tombstones += int64(agent.GetTombstones())
+	s.UndecidedAttempts += int64(agent.GetUndecidedAttempts())
+	s.BlockedKeys += int64(agent.GetBlockedKeys())
+	s.HotKeys = append(s.HotKeys, agent.GetHotKeys()...)
+	if agent.GetOldestUndecidedId() != "" && (s.OldestUndecided == nil || agent.OldestUndecidedSeconds > s.OldestUndecided.AgeSeconds) {
+		s.OldestUndecided = &UndecidedTransaction{TransactionID: agent.OldestUndecidedId, Shard: shard, AgeSeconds: agent.OldestUndecidedSeconds}
+	}
+}

@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+const (
+	mebibyte = 1 << 20
+	// maxQuietClockOffsetSeconds is the largest clock offset that is not reported as a problem.
+	maxQuietClockOffsetSeconds = 2
+)
+
+// Format returns the status as text. Unless includesAllShards, it lists only the degraded shards.
+func (s *ClusterStatus) Format(includesAllShards bool) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	s.writeSummary(table)
+
+	fmt.Fprint(table, "\nNODE\tADDRESS\tZONE\tMEMBERSHIP\tSERVING\tVOTING\tUPTIME\tCPU\tMEMORY\tDISK\tSTATE\n")
+	for _, node := range s.Nodes {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Zone, "-"), formatMembership(node), formatNode(node))
+	}
+	s.Membership.writeMoves(table)
+	header := "\nSHARD\tLEADER\tREPLICAS\tVOTING\tSERVING\n"
+	for _, shard := range s.Shards {
+		if includesAllShards || !shard.IsServing || shard.VotingReplicaCount < topology.ReplicaCount {
+			leader := "none"
+			if shard.Leader != 0 {
+				leader = fmt.Sprint(shard.Leader)
+			}
+			fmt.Fprintf(table, "%s%d\t%s\t%v\t%d\t%t\n", header, shard.Shard, leader, shard.Replicas, shard.VotingReplicaCount, shard.IsServing)
+			header = ""
+		}
+	}
+	if len(s.HotKeys) > 0 {
+		fmt.Fprint(table, "\nHOT KEY\tWRITES/S\n")
+	}
+	for _, hotKey := range s.HotKeys {
+		fmt.Fprintf(table, "%q\t%d\n", hotKey.Key, hotKey.WritesPerSecond)
+	}
+	s.Key.writeReport(table)
+	table.Flush()
+	return strings.TrimSuffix(text.String(), "\n")
+}
+
+func (s *ClusterStatus) writeSummary(table io.Writer) {
+	qualifier, statusRecords := "", "not counted"
+	if !s.AreCountsComplete {
+		qualifier = "at least "
+	}
+	if s.StatusRecords != nil {
+		statusRecords = qualifier + strconv.FormatInt(*s.StatusRecords, 10)
+	}
+	fmt.Fprintf(table, "cluster\t%s\n", s.ClusterID)
+	fmt.Fprintf(table, "nodes\t%d of %d reachable\n", s.ReachableNodeCount, len(s.Nodes))
+	fmt.Fprintf(table, "shards\t%d of %d serving\n", s.ServingShardCount, len(s.Shards))
+	s.writeUnavailableShards(table)
+	s.Membership.writeSummary(table)
+	fmt.Fprintf(table, "tentative versions\t%s%d\n", qualifier, s.TentativeVersions)
+	fmt.Fprintf(table, "status records\t%s\n", statusRecords)
+	fmt.Fprintf(table, "tombstones\t%s%d\n", qualifier, s.Tombstones)
+	fmt.Fprintf(table, "blocked keys\t%s%d\n", qualifier, s.BlockedKeys)
+	fmt.Fprintf(table, "undecided attempts\t%s%d\n", qualifier, s.UndecidedAttempts)
+	if oldest := s.OldestUndecided; oldest != nil {
+		fmt.Fprintf(table, "oldest undecided\t%s on shard %d, for %.3fs\n", oldest.TransactionID, oldest.Shard, oldest.AgeSeconds)
+	}
+}
+
+// formatNode returns the columns from SERVING to STATE.
+func formatNode(node NodeReport) string {
+	status := node.Status
+	if status == nil {
+		return strings.Repeat("-\t", 6) + node.Error
+	}
+	servingCount, votingCount := 0, 0
+	for _, replica := range status.Replicas {
+		if replica.IsServing {
+			servingCount++
+		}
+		if replica.IsVoting() {
+			votingCount++
+		}
+	}
+	return fmt.Sprintf("%d\t%d/%d\t%s\t%.1fs\t%d MiB\t%d MiB\t%s", servingCount, votingCount, len(status.Replicas),
+		time.Duration(status.UptimeSeconds)*time.Second, status.CpuSeconds, status.ResidentBytes/mebibyte,
+		(status.LogBytes+status.EngineBytes)/mebibyte, describeState(status))
+}
+
+// describeState names the most serious problem of a node.
+func describeState(status *NodeStatus) string {
+	if status.DiskError != "" {
+		return "disk error: " + status.DiskError
+	}
+	if status.StoreError != "" {
+		return "store error: " + status.StoreError
+	}
+	if status.BootstrapError != "" {
+		return status.BootstrapError
+	}
+	for _, replica := range status.Replicas {
+		switch {
+		case len(replica.WaitingFor) > 0:
+			return fmt.Sprintf("shard %d is %s, waiting for nodes %v", replica.Shard, replica.Role, replica.WaitingFor)
+		case !replica.IsVoting():
+			return fmt.Sprintf("shard %d is %s", replica.Shard, replica.Role)
+		case !replica.IsServing && replica.Agent.GetLastError() != "":
+			return fmt.Sprintf("agent of shard %d stopped: %s", replica.Shard, replica.Agent.LastError)
+		}
+	}
+	switch {
+	case status.ClusterTimeMs == 0:
+		return "cluster time is unknown"
+	case math.Abs(status.ClockOffsetSeconds) > maxQuietClockOffsetSeconds:
+		return fmt.Sprintf("system clock differs from the cluster time by %+.0fs", status.ClockOffsetSeconds)
+	}
+	return "ok"
+}

@@ -1,0 +1,260 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/placement"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+)
+
+const (
+	membershipPollInterval = 200 * time.Millisecond
+	// attemptTimeout bounds the wait for one node, which may be paused.
+	attemptTimeout = 3 * time.Second
+)
+
+// ErrRefused marks the errors of a membership request that no repetition can make succeed.
+var ErrRefused = errors.New("refused")
+
+// repeatUntilSuccess calls attempt until it returns nil or ErrRefused, or ctx ends.
+func repeatUntilSuccess(ctx context.Context, attempt func() error) error {
+	return wait.ForSuccess(ctx, membershipPollInterval, attempt, ErrRefused)
+}
+
+// askController sends request to each holder of the table's shard, until isAnswer accepts a reply.
+func (c *Client) askController(ctx context.Context, request *Request, isAnswer func(*Reply) bool) (*Reply, error) {
+	if c.cluster.Store != nil {
+		return nil, fmt.Errorf("%w: a cluster with an outside store has a fixed membership", ErrRefused)
+	}
+	var lastErr error
+	known := c.GetPlacement()
+	for _, node := range known.GetHolders(placement.TableShard) {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		reply, err := c.sendRequest(attemptContext, node, request)
+		cancel()
+		if reply != nil && isAnswer(reply) {
+			return reply, nil
+		} else if err != nil {
+			lastErr = fmt.Errorf("storage node %d: %w", node, err)
+		}
+	}
+	// The shard may have left all of these nodes.
+	fetchContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if err := c.follower.FetchUntil(fetchContext, placement.IsNewerThan(known)); lastErr == nil {
+		lastErr = err
+	}
+	if lastErr == nil {
+		return nil, errors.New("no node runs the placement controller")
+	}
+	return nil, fmt.Errorf("no node runs the placement controller; %w", lastErr)
+}
+
+// ChangeMembership repeats change until the controller has stored or refused it. If ctx ends first, the
+// change may or may not take effect.
+func (c *Client) ChangeMembership(ctx context.Context, change *topologypb.Change) error {
+	request := &Request{Body: &Request_ChangeMembership{ChangeMembership: change}}
+	return repeatUntilSuccess(ctx, func() error {
+		reply, err := c.askController(ctx, request, func(reply *Reply) bool { return !reply.IsRetryable })
+		if reply.GetError() != "" {
+			return fmt.Errorf("%w: %s", ErrRefused, reply.Error)
+		}
+		return err
+	})
+}
+
+// Configure changes the settings that are not nil. With none, it only brings GetPlacement up to date.
+func (c *Client) Configure(ctx context.Context, settings *topologypb.Change_SetSettings) error {
+	return c.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_SetSettings_{SetSettings: settings}})
+}
+
+// SetNodeState drains or removes nodes, or makes them active again. It changes none if the current
+// table refuses the change of any.
+func (c *Client) SetNodeState(ctx context.Context, state topologypb.Node_State, ids ...topology.NodeID) error {
+	if err := c.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
+		return err
+	}
+	expected, changes := c.GetPlacement(), make([]*topologypb.Change, len(ids))
+	for index, id := range ids {
+		changes[index] = &topologypb.Change{Body: &topologypb.Change_SetState_{SetState: &topologypb.Change_SetState{Id: id, State: state}}}
+		var err error
+		if expected, err = placement.ApplyChange(expected, changes[index]); err != nil {
+			return fmt.Errorf("%w, and no node was changed: %w", ErrRefused, err)
+		}
+	}
+	for index, change := range changes {
+		if err := c.ChangeMembership(ctx, change); err != nil {
+			return fmt.Errorf("change state of node %d, after nodes %v: %w", ids[index], ids[:index], err)
+		}
+	}
+	return nil
+}
+
+// AddNode issues the certificate of a new storage node and adds it to the table. If replacedID is not 0,
+// the new node receives the replicas of that one, which then leaves. The result has the lowest ID above
+// all that were ever used, or the ID of the node that already has the address.
+func (c *Client) AddNode(ctx context.Context, node topology.Node, replacedID topology.NodeID) (topology.Node, error) {
+	if err := c.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
+		return node, err
+	}
+	current := c.GetPlacement()
+	node.ID = slices.MaxFunc(current.GetTable().Nodes, func(a, b *topologypb.Node) int { return int(a.Id) - int(b.Id) }).Id + 1
+	if index := slices.IndexFunc(current.GetNodes(), func(other topology.Node) bool { return other.Address == node.Address }); index >= 0 {
+		node.ID = current.GetNodes()[index].ID
+	}
+	change := &topologypb.Change{Body: &topologypb.Change_AddNode_{AddNode: &topologypb.Change_AddNode{
+		Node: &topologypb.Node{Id: node.ID, Address: node.Address, ListenAddress: node.ListenAddress, Zone: node.Zone}, ReplacedId: replacedID,
+	}}}
+	// A change that is refused must not leave a key behind, and a node without a key must not be added.
+	if _, err := placement.ApplyChange(current, change); err != nil {
+		return node, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	if err := credentials.IssueStorageCertificate(c.cluster, node.ID); err != nil {
+		return node, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	if err := c.ChangeMembership(ctx, change); err != nil {
+		return node, err
+	}
+	return c.GetPlacement().GetNode(node.ID)
+}
+
+// checkController returns an error unless isDone returns true for the controller's status and its table.
+func (c *Client) checkController(ctx context.Context, isDone func(*ControllerStatus, *topology.Placement) bool) error {
+	request := &Request{Body: &Request_GetStatus{GetStatus: &StatusOptions{}}}
+	reply, err := c.askController(ctx, request, func(reply *Reply) bool { return reply.Status.GetController() != nil })
+	if err != nil {
+		return err
+	}
+	if current := c.GetPlacement(); reply.Status.PlacementVersion != current.GetVersion() || !isDone(reply.Status.Controller, current) {
+		return fmt.Errorf("the controller reports %q", reply.Status.Controller.PendingWork)
+	}
+	return nil
+}
+
+// WaitUntilBalanced waits until the controller has nothing left to do, and every replica votes.
+func (c *Client) WaitUntilBalanced(ctx context.Context) error {
+	return repeatUntilSuccess(ctx, func() error {
+		if err := c.checkController(ctx, func(status *ControllerStatus, _ *topology.Placement) bool { return status.PendingWork == "" }); err != nil {
+			return err
+		}
+		// The controller notices a failure only seconds later.
+		current := c.GetPlacement()
+		holders := slices.DeleteFunc(slices.Clone(current.GetNodes()), func(node topology.Node) bool { return len(current.GetShards(node.ID)) == 0 })
+		for _, report := range c.querySomeNodes(ctx, holders, nil, func(*NodeStatus) {}) {
+			if report.Error != "" {
+				return errors.New(report.Error)
+			}
+			for _, shard := range current.GetShards(report.ID) {
+				if !slices.ContainsFunc(report.Status.Replicas, func(replica *ReplicaStatus) bool { return int(replica.Shard) == shard && replica.IsVoting() }) {
+					return fmt.Errorf("the replica of shard %d on node %d does not vote", shard, report.ID)
+				}
+			}
+		}
+		return c.checkUnchanged(current)
+	})
+}
+
+func (c *Client) checkUnchanged(previous *topology.Placement) error {
+	if c.GetPlacement() != previous {
+		return errors.New("the placement table is changing")
+	}
+	return nil
+}
+
+// WaitUntilEmpty waits until the nodes have no replicas, and those that are leaving are removed.
+func (c *Client) WaitUntilEmpty(ctx context.Context, nodes []topology.NodeID) error {
+	return repeatUntilSuccess(ctx, func() error {
+		return c.checkController(ctx, func(_ *ControllerStatus, current *topology.Placement) bool {
+			return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool {
+				return len(current.GetShards(node)) > 0 || topology.FindNode(current.GetTable(), node).GetState() == topologypb.Node_LEAVING
+			})
+		})
+	})
+}
+
+// WaitUntilStoppable waits until every shard keeps serving if the nodes stop together, and every one of
+// them can recover when it restarts.
+func (c *Client) WaitUntilStoppable(ctx context.Context, nodes []topology.NodeID) error {
+	return repeatUntilSuccess(ctx, func() error {
+		if err := c.follower.FetchUntil(ctx, placement.ListsNodes(nodes...)); err != nil && c.GetPlacement().GetVersion() <= topology.InitialVersion {
+			return err
+		}
+		current := c.GetPlacement()
+		var peers []topology.Node
+		for _, node := range current.GetNodes() {
+			if slices.Contains(nodes, node.ID) || slices.ContainsFunc(current.GetPeers(node.ID), func(peer topology.NodeID) bool { return slices.Contains(nodes, peer) }) {
+				peers = append(peers, node)
+			}
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		reports := c.querySomeNodes(attemptContext, peers, nil, func(*NodeStatus) {})
+		return cmp.Or(c.checkUnchanged(current), checkStoppable(current, reports, nodes))
+	})
+}
+
+func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []topology.NodeID) error {
+	replicas := map[int]map[topology.NodeID]*ReplicaStatus{}
+	for _, node := range nodes {
+		if topology.FindNode(current.GetTable(), node) == nil {
+			return fmt.Errorf("%w: the cluster has no node with id %d", ErrRefused, node)
+		}
+		for _, shard := range current.GetShards(node) {
+			replicas[shard] = map[topology.NodeID]*ReplicaStatus{}
+		}
+	}
+	for _, report := range reports {
+		for _, replica := range report.Status.GetReplicas() {
+			if shardReplicas := replicas[int(replica.Shard)]; shardReplicas != nil {
+				shardReplicas[report.ID] = replica
+			}
+		}
+	}
+	for shard := range current.GetShardCount() {
+		if replicas[shard] != nil {
+			if err := checkShardSurvives(current, shard, replicas[shard], nodes); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func checkShardSurvives(current *topology.Placement, shard int, replicas map[topology.NodeID]*ReplicaStatus, stoppedNodes []topology.NodeID) error {
+	if move := current.GetTable().Shards[shard].Move; move != nil {
+		return fmt.Errorf("shard %d is moving from node %d to node %d", shard, move.Source, move.Target)
+	}
+	holders := current.GetHolders(shard)
+	survivors := slices.DeleteFunc(slices.Clone(holders), func(node topology.NodeID) bool { return slices.Contains(stoppedNodes, node) })
+	if len(survivors) < topology.ReplicaCount-1 {
+		return fmt.Errorf("%w: shard %d has replicas %v, of which only one may stop at a time", ErrRefused, shard, holders)
+	}
+	var leader *ReplicaStatus
+	for _, replica := range replicas {
+		if replica.IsServing && replica.Term >= leader.GetTerm() {
+			leader = replica
+		}
+	}
+	for _, node := range survivors {
+		switch replica := replicas[node]; {
+		case replica == nil:
+			return fmt.Errorf("node %d reports no replica of shard %d", node, shard)
+		case !replica.IsVoting():
+			return fmt.Errorf("the replica of shard %d on node %d is %s", shard, node, replica.Role)
+		case slices.Contains(leader.GetLaggingNodes(), node):
+			return fmt.Errorf("the replica of shard %d on node %d is behind its leader", shard, node)
+		}
+	}
+	if leader == nil {
+		return fmt.Errorf("shard %d is not serving", shard)
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/kv"
+)
+
+// journal/agent-failover.md explains these values. Durations are in polls, not in elapsed time, so
+// that neither a pause of this process nor an outage of the store counts against a holder.
+const (
+	// pollInterval is the period at which a holder renews a lease and other candidates read it.
+	pollInterval = 200 * time.Millisecond
+	// expiryPolls is the number of consecutive reads without a renewal after which a lease is taken.
+	expiryPolls = 5
+	// requestTimeout bounds a read or a renewal. A holder without a renewal for so long stops its agent.
+	requestTimeout = 3 * time.Second
+	// The preferred candidate takes its lease back after minFailbackPolls successful reads. The number
+	// doubles whenever it loses the lease, and starts over after it has held it for maxFailbackPolls.
+	minFailbackPolls = 50
+	maxFailbackPolls = 1600
+	// releaseTimeout bounds the handover at shutdown.
+	releaseTimeout = time.Second
+)
+
+// Config configures a Candidate. Every field is required.
+type Config struct {
+	Store   kv.Store
+	Cluster *topology.Config
+	Shard   int
+	NodeID  topology.NodeID
+	// Incarnation is a random number that identifies this process.
+	Incarnation uint64
+	// Rank is the node's index among the candidates of Shard. Rank 0 is preferred.
+	Rank int
+	// OnChange reports the holder, which is 0 if it is unknown, and whether this process is the holder.
+	OnChange func(holder topology.NodeID, isHolder bool)
+	Logger   *slog.Logger
+}
+
+// Status is a Candidate's view of its lease.
+type Status struct {
+	Holder   topology.NodeID
+	IsHolder bool
+	Term     uint64
+	// Err is the reason why the store does not serve the shard, or nil.
+	Err error
+}
+
+// Candidate competes for the lease of one shard.
+type Candidate struct {
+	config Config
+	status atomic.Pointer[Status]
+
+	record  leaseRecord
+	version kv.Version // Of record; 0 if the record must be read again.
+	// unchangedPolls counts the consecutive reads that found version, and heldPolls the consecutive renewals.
+	unchangedPolls, heldPolls int
+	// healthyPolls counts the consecutive reads since the last failure or loss of the lease.
+	healthyPolls, failbackPolls int
+	renewedAt                   time.Time
+}
+
+// NewCandidate returns a Candidate that does nothing until Run.
+func NewCandidate(config Config) *Candidate {
+	c := &Candidate{config: config, failbackPolls: minFailbackPolls}
+	c.status.Store(&Status{})
+	return c
+}
+
+// GetStatus may be called concurrently with Run.
+func (c *Candidate) GetStatus() Status { return *c.status.Load() }
+
+// Run competes until ctx ends, and then releases the lease.
+func (c *Candidate) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		// Shutdown does not cancel a renewal, whose version the release needs.
+		requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		err := c.runPoll(requestContext)
+		cancel()
+		if err != nil {
+			c.handleFailure(err)
+		}
+		// The candidates of a process wake together, so the store combines their requests.
+		select {
+		case <-time.After(pollInterval - time.Since(processStartTime)%pollInterval):
+		case <-ctx.Done():
+		}
+	}
+	c.releaseLease()
+}
+
+var processStartTime = time.Now()
+
+func (c *Candidate) isHolder() bool {
+	return c.record.Holder == c.config.NodeID && c.record.Incarnation == c.config.Incarnation
+}
+
+func (c *Candidate) runPoll(ctx context.Context) error {
+	if c.version == 0 || !c.isHolder() {
+		if err := c.readLease(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
+	case c.isHolder():
+		return c.writeLease(ctx, c.record, true)
+	case c.isLeaseAvailable():
+		return c.writeLease(ctx, c.newAcquisition(), true)
+	case c.config.Rank == 0 && c.healthyPolls >= c.failbackPolls:
+		// The agent starts at the next poll, when the live holder has noticed. Two agents would depose each other.
+		return c.writeLease(ctx, c.newAcquisition(), false)
+	}
+	return nil
+}
+
+// isLeaseAvailable gives each rank two polls more than the one before it, so that the preferred live
+// candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
+func (c *Candidate) isLeaseAvailable() bool {
+	if c.record.Holder == 0 && (c.record.Term > 0 || c.config.Rank == 0) {
+		return true
+	}
+	return c.unchangedPolls >= expiryPolls+2*max(c.config.Rank-1, 0)
+}
+
+func (c *Candidate) newAcquisition() leaseRecord {
+	acquired := c.record
+	acquired.Holder, acquired.Incarnation, acquired.Term = c.config.NodeID, c.config.Incarnation, acquired.Term+1
+	return acquired
+}
+
+func (c *Candidate) readLease(ctx context.Context) error {
+	current, version, err := readRecord(ctx, c.config.Store, c.config.Cluster, c.config.Shard)
+	if err != nil {
+		return err
+	}
+	if c.unchangedPolls++; version != c.version {
+		c.unchangedPolls = 0
+	}
+	wasHolder := c.isHolder()
+	c.record, c.version = current, version
+	if c.isHolder() {
+		return nil
+	}
+	if wasHolder {
+		c.healthyPolls, c.heldPolls, c.failbackPolls = 0, 0, min(2*c.failbackPolls, maxFailbackPolls)
+	}
+	c.healthyPolls++
+	status := Status{Term: current.Term}
+	if current.Holder != c.config.NodeID { // A redirect to this node would be a loop.
+		status.Holder = current.Holder
+	}
+	c.publishStatus(status)
+	return nil
+}
+
+func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgent bool) error {
+	result, err := executeOperation(ctx, c.config.Store, c.config.Shard, next.newSwap(c.version))
+	if err != nil {
+		return err
+	}
+	if result.Mismatch {
+		return c.readLease(ctx)
+	}
+	c.record, c.version, c.renewedAt = next, result.Version, time.Now()
+	if c.heldPolls++; c.heldPolls >= maxFailbackPolls {
+		c.failbackPolls = minFailbackPolls
+	}
+	if startsAgent {
+		c.publishStatus(Status{Holder: next.Holder, IsHolder: true, Term: next.Term})
+	}
+	return nil
+}
+
+// handleFailure keeps the agent, and its caches, through a short outage. After a longer one it stops
+// the agent, so that clients look for a node that can reach the store.
+func (c *Candidate) handleFailure(err error) {
+	c.version, c.unchangedPolls, c.healthyPolls, c.heldPolls = 0, 0, 0, 0
+	if !c.GetStatus().IsHolder || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) {
+		c.publishStatus(Status{Term: c.record.Term, Err: err})
+	}
+}
+
+func (c *Candidate) publishStatus(status Status) {
+	previous := *c.status.Swap(&status)
+	if status.Err != nil && previous.Err == nil {
+		c.config.Logger.Warn("store does not serve shard", "shard_id", c.config.Shard, "error", status.Err)
+	}
+	if status.IsHolder != previous.IsHolder {
+		c.config.Logger.Info("shard lease changed", "shard_id", c.config.Shard, "is_holder", status.IsHolder, "term", status.Term)
+	}
+	if status.IsHolder != previous.IsHolder || status.Holder != previous.Holder {
+		c.config.OnChange(status.Holder, status.IsHolder)
+	}
+}
+
+func (c *Candidate) releaseLease() {
+	c.publishStatus(Status{Term: c.record.Term})
+	if c.version == 0 || !c.isHolder() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	c.record.Holder = 0
+	_, _ = executeOperation(ctx, c.config.Store, c.config.Shard, c.record.newSwap(c.version)) // Otherwise the lease expires.
+}

@@ -1,0 +1,166 @@
+package lease
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/memory"
+)
+
+// testNode is a candidate with its own connection to the store. The tests run in simulated time.
+type testNode struct {
+	kv.Store
+	candidate   *Candidate
+	stop        context.CancelFunc
+	isCutOff    atomic.Bool
+	writeDelay  atomic.Int64
+	changeCount atomic.Int32
+}
+
+func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	switch {
+	case n.isCutOff.Load():
+		done(nil, kv.ErrUnavailable)
+	case batch.Operations[0].Kind == kv.Get:
+		n.Store.Submit(shard, batch, done)
+	default:
+		time.AfterFunc(time.Duration(n.writeDelay.Load()), func() { n.Store.Submit(shard, batch, done) })
+	}
+}
+
+func newCluster() *topology.Config { return topology.NewConfig(1, time.Minute, nil, nil) }
+
+// runWithNodes calls test once the preferred of three nodes holds the lease.
+func runWithNodes(t *testing.T, test func(t *testing.T, nodes []*testNode)) {
+	synctest.Test(t, func(t *testing.T) {
+		store, cluster := memory.NewStore(1), newCluster()
+		require.NoError(t, initializeStore(t.Context(), store, cluster))
+		nodes := make([]*testNode, 3)
+		for rank := range nodes {
+			n := &testNode{Store: store}
+			n.candidate = NewCandidate(Config{
+				Store: n, Cluster: cluster, NodeID: topology.NodeID(rank + 1), Incarnation: rand.Uint64(), Rank: rank,
+				OnChange: func(topology.NodeID, bool) { n.changeCount.Add(1) }, Logger: slog.New(slog.DiscardHandler),
+			})
+			var ctx context.Context
+			ctx, n.stop = context.WithCancel(context.Background())
+			go n.candidate.Run(ctx)
+			nodes[rank] = n
+		}
+		defer func() {
+			for _, n := range nodes {
+				n.stop()
+			}
+			time.Sleep(time.Minute)
+		}()
+		requireHolders(t, nodes, time.Second, 1)
+		test(t, nodes)
+	})
+}
+
+// requireHolders waits for delay, and then checks which nodes run an agent.
+func requireHolders(t *testing.T, nodes []*testNode, delay time.Duration, expected ...int) {
+	t.Helper()
+	time.Sleep(delay)
+	synctest.Wait()
+	var actual []int
+	for index, n := range nodes {
+		if n.candidate.GetStatus().IsHolder {
+			actual = append(actual, index+1)
+		}
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestTakeoverAndFailback(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		nodes[0].isCutOff.Store(true)
+		requireHolders(t, nodes, 700*time.Millisecond, 1)
+		requireHolders(t, nodes, 3*time.Second, 2)
+		require.EqualValues(t, 2, nodes[2].candidate.GetStatus().Holder)
+		nodes[1].isCutOff.Store(true)
+		requireHolders(t, nodes, 4*time.Second, 3)
+		nodes[0].isCutOff.Store(false)
+		requireHolders(t, nodes, 15*time.Second, 3)
+		requireHolders(t, nodes, 10*time.Second, 1)
+	})
+}
+
+func TestShutdownHandsOverAtOnce(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		nodes[2].isCutOff.Store(true)
+		nodes[0].stop()
+		requireHolders(t, nodes, pollInterval, 2)
+	})
+}
+
+func TestOutageOrSlownessOfTheStoreMovesNoLease(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		for _, n := range nodes {
+			n.writeDelay.Store(int64(2 * time.Second))
+		}
+		requireHolders(t, nodes, time.Minute, 1)
+		require.EqualValues(t, 1, nodes[0].changeCount.Load())
+		for _, n := range nodes {
+			n.writeDelay.Store(0)
+			n.isCutOff.Store(true)
+		}
+		requireHolders(t, nodes, time.Minute)
+		for _, n := range nodes {
+			n.isCutOff.Store(false)
+		}
+		requireHolders(t, nodes, time.Second, 1)
+		require.EqualValues(t, 1, nodes[0].candidate.GetStatus().Term)
+	})
+}
+
+func TestIntermittentNodeTakesItsLeaseBackEverLessOften(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		for range 100 {
+			nodes[0].isCutOff.Store(true)
+			time.Sleep(5 * time.Second)
+			nodes[0].isCutOff.Store(false)
+			time.Sleep(30 * time.Second)
+		}
+		requireHolders(t, nodes, 0, 2)
+		require.EqualValues(t, 4, nodes[1].candidate.GetStatus().Term)
+	})
+}
+
+func TestWrongStoreIsRefused(t *testing.T) {
+	store, cluster := memory.NewStore(2), newCluster()
+	readShard := func() error {
+		_, err := executeOperation(t.Context(), GuardedStore{store}, 0, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
+		return err
+	}
+	require.ErrorIs(t, VerifyStore(t.Context(), store, cluster), ErrWrongStore)
+	require.ErrorIs(t, readShard(), kv.ErrUnavailable)
+
+	require.NoError(t, initializeStore(t.Context(), store, cluster))
+	require.NoError(t, VerifyStore(t.Context(), store, cluster))
+	require.NoError(t, readShard())
+	require.ErrorContains(t, initializeStore(t.Context(), store, cluster), "already initialized")
+	require.ErrorContains(t, initializeStore(t.Context(), store, newCluster()), "belongs to cluster "+cluster.ClusterID)
+	cluster.ShardCount = 2
+	_, _, err := readRecord(t.Context(), store, cluster, 0)
+	require.ErrorContains(t, err, "shard 0 of 2 was initialized as shard 0 of 1")
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	cluster := newCluster()
+	f.Add(leaseRecord{FormatVersion: formatVersion, ShardCount: 1}.newSwap(0).Value)
+	f.Fuzz(func(t *testing.T, value []byte) {
+		_, err := decodeRecord(cluster, 0, kv.Result{Version: 1, Value: value})
+		require.ErrorIs(t, err, ErrWrongStore, "no input has the random cluster ID")
+	})
+}

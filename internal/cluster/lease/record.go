@@ -1,0 +1,133 @@
+// Package lease selects, through an outside store, which agent node runs the agent of each shard.
+// A lease only prevents wasted work: two agents on one shard are safe (O1 to O5).
+//
+// The lease record also names the cluster and the shard. Only CreateCluster creates it, so a store
+// that is empty, reordered or used by another cluster is refused.
+package lease
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// storeKey is outside the key ranges of package record.
+	storeKey      = "l"
+	formatVersion = 1
+	// maxConcurrentShards bounds the requests of CreateCluster and VerifyStore.
+	maxConcurrentShards = 256
+)
+
+// ErrWrongStore means that a shard of the store does not hold that shard of this cluster.
+var ErrWrongStore = errors.New("wrong store")
+
+// leaseRecord is stored in big-endian order.
+type leaseRecord struct {
+	FormatVersion     uint8
+	ClusterID         uuid.UUID
+	Shard, ShardCount uint32
+	// Holder is 0 if the lease is free. Incarnation distinguishes the processes of one node.
+	Holder      topology.NodeID
+	Incarnation uint64
+	// Term counts the acquisitions.
+	Term uint64
+}
+
+func (r leaseRecord) newSwap(expected kv.Version) kv.Operation {
+	value, _ := binary.Append(nil, binary.BigEndian, r) // Every field has a fixed size.
+	return kv.Operation{Kind: kv.CompareAndSwap, Key: storeKey, ExpectedVersion: expected, Value: value}
+}
+
+func newMissingShardError(shard int) error {
+	return fmt.Errorf("%w: shard %d is missing from its server: the order or number of the servers, or the prefix, differs from that at initialization, or data was lost", ErrWrongStore, shard)
+}
+
+// decodeRecord parses what a Get of storeKey found, and checks that it belongs to shard of cluster.
+func decodeRecord(cluster *topology.Config, shard int, result kv.Result) (decoded leaseRecord, err error) {
+	if result.Version == 0 {
+		return decoded, newMissingShardError(shard)
+	}
+	byteCount, err := binary.Decode(result.Value, binary.BigEndian, &decoded)
+	switch {
+	case err != nil || byteCount != len(result.Value) || decoded.FormatVersion != formatVersion:
+		return decoded, fmt.Errorf("%w: the lease record of shard %d does not have format version %d", ErrWrongStore, shard, formatVersion)
+	case decoded.ClusterID.String() != cluster.ClusterID:
+		return decoded, fmt.Errorf("%w: shard %d belongs to cluster %s, not to %s; use that cluster's files, recreate them with `jubilee init --cluster-id`, or use another prefix", ErrWrongStore, shard, decoded.ClusterID, cluster.ClusterID)
+	case int(decoded.Shard) != shard || int(decoded.ShardCount) != cluster.ShardCount:
+		return decoded, fmt.Errorf("%w: shard %d of %d was initialized as shard %d of %d", ErrWrongStore, shard, cluster.ShardCount, decoded.Shard, decoded.ShardCount)
+	}
+	return decoded, nil
+}
+
+// executeOperation waits for the result of one operation.
+func executeOperation(ctx context.Context, store kv.Store, shard int, operation kv.Operation) (kv.Result, error) {
+	results, err := wait.ForCallback(ctx, func(done func([]kv.Result, error)) {
+		store.Submit(shard, kv.Batch{Operations: []kv.Operation{operation}}, done)
+	})
+	switch {
+	case err == nil:
+		return results[0], nil
+	case errors.Is(err, ctx.Err()) && !errors.Is(err, kv.ErrUnavailable):
+		return kv.Result{}, fmt.Errorf("%w: no reply from the store: %w", kv.ErrUnavailable, err)
+	}
+	return kv.Result{}, err
+}
+
+func readRecord(ctx context.Context, store kv.Store, cluster *topology.Config, shard int) (leaseRecord, kv.Version, error) {
+	result, err := executeOperation(ctx, store, shard, kv.Operation{Kind: kv.Get, Key: storeKey})
+	if err != nil {
+		return leaseRecord{}, 0, err
+	}
+	decoded, err := decodeRecord(cluster, shard, result)
+	return decoded, result.Version, err
+}
+
+func visitShards(shardCount int, visit func(shard int) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentShards)
+	for shard := range shardCount {
+		group.Go(func() error { return visit(shard) })
+	}
+	return group.Wait()
+}
+
+// VerifyStore returns an error if a shard that answers before ctx ends is not that of cluster, or if
+// its server is unsafe. Other shards are verified when they answer.
+func VerifyStore(ctx context.Context, store kv.Store, cluster *topology.Config) error {
+	return visitShards(cluster.ShardCount, func(shard int) error {
+		if _, _, err := readRecord(ctx, store, cluster, shard); errors.Is(err, ErrWrongStore) || errors.Is(err, kv.ErrInvalidRequest) || errors.Is(err, kv.ErrMisconfigured) {
+			return err
+		}
+		return nil
+	})
+}
+
+// GuardedStore fails every batch that ends with a Get of an absent shard record. An agent reads that
+// record before it serves and before each reply, so it never mistakes a store that was emptied or
+// replaced for a shard without keys.
+type GuardedStore struct{ kv.Store }
+
+// Submit implements kv.Store.
+func (g GuardedStore) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	last := len(batch.Operations) - 1
+	if last < 0 || batch.Operations[last].Kind != kv.Get || batch.Operations[last].Key != record.ShardKey {
+		g.Store.Submit(shard, batch, done)
+		return
+	}
+	g.Store.Submit(shard, batch, func(results []kv.Result, err error) {
+		if err == nil && results[last].Version == 0 {
+			results, err = nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, newMissingShardError(shard))
+		}
+		done(results, err)
+	})
+}

@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+)
+
+// ApplyChange returns the next version of current, or current itself if change has no effect.
+func ApplyChange(current *topology.Placement, change *topologypb.Change) (*topology.Placement, error) {
+	table := proto.CloneOf(current.GetTable())
+	var err error
+	switch body := change.GetBody().(type) {
+	case *topologypb.Change_AddNode_:
+		err = addNode(table, body.AddNode)
+	case *topologypb.Change_SetState_:
+		err = setState(table, body.SetState.GetId(), body.SetState.GetState())
+	case *topologypb.Change_SetAddress_:
+		if _, err = current.GetNode(body.SetAddress.GetId()); err == nil {
+			setAddress(topology.FindNode(table, body.SetAddress.GetId()), body.SetAddress)
+		}
+	case *topologypb.Change_SetSettings_:
+		table.Settings = &topologypb.Settings{
+			DeadNodeTimeoutMs: *cmp.Or(body.SetSettings.DeadNodeTimeoutMs, new(table.Settings.GetDeadNodeTimeoutMs())),
+			MaxMoves:          *cmp.Or(body.SetSettings.MaxMoves, new(table.Settings.GetMaxMoves())),
+		}
+	default:
+		err = errors.New("membership change has no known body")
+	}
+	if err != nil {
+		return nil, err
+	}
+	if proto.Equal(table, current.GetTable()) {
+		return current, nil
+	}
+	table.Version++
+	return topology.NewPlacementFromTable(table)
+}
+
+func addNode(table *topologypb.Table, request *topologypb.Change_AddNode) error {
+	requested, replacedID := request.GetNode(), request.GetReplacedId()
+	added := &topologypb.Node{Id: requested.GetId(), Address: requested.GetAddress(), ListenAddress: requested.GetListenAddress(), Zone: requested.GetZone()}
+	replaced := topology.FindNode(table, replacedID)
+	added.Zone = cmp.Or(added.Zone, replaced.GetZone())
+	switch existing := topology.FindNode(table, added.Id); {
+	case replacedID == added.Id && replacedID != 0:
+		return fmt.Errorf("node %d cannot replace itself: to replace its disk, restart it with an empty directory", replacedID)
+	case strings.ContainsFunc(requested.GetZone(), unicode.IsControl):
+		return fmt.Errorf("zone %.300q has a control character", added.Zone)
+	case existing == nil:
+		table.Nodes = append(table.Nodes, added)
+		slices.SortFunc(table.Nodes, func(a, b *topologypb.Node) int { return cmp.Compare(a.Id, b.Id) })
+	case existing.State == topologypb.Node_REMOVED:
+		return fmt.Errorf("id %d belongs to a removed node, and is never used again", added.Id)
+	case existing.Address != added.Address || existing.Zone != added.Zone:
+		return fmt.Errorf("node %d exists, with address %q and zone %q", added.Id, existing.Address, existing.Zone)
+	}
+	if replacedID == 0 {
+		return nil
+	}
+	if err := setState(table, replacedID, topologypb.Node_LEAVING); err != nil {
+		return err
+	}
+	if replaced.State != topologypb.Node_REMOVED {
+		replaced.Successor = added.Id
+	}
+	return nil
+}
+
+func setAddress(node *topologypb.Node, request *topologypb.Change_SetAddress) {
+	const maxFormerAddresses = 16
+	former := slices.DeleteFunc(append(node.FormerAddresses, node.Address), func(address string) bool { return address == request.Address })
+	node.FormerAddresses = former[max(0, len(former)-maxFormerAddresses):]
+	node.Address, node.ListenAddress = request.Address, request.ListenAddress
+}
+
+func setState(table *topologypb.Table, id topology.NodeID, state topologypb.Node_State) error {
+	node := topology.FindNode(table, id)
+	switch {
+	case node == nil:
+		return fmt.Errorf("the cluster has no node with id %d", id)
+	case state < topologypb.Node_ACTIVE || state > topologypb.Node_LEAVING:
+		return fmt.Errorf("state %s cannot be requested", state)
+	case node.State == topologypb.Node_REMOVED && state == topologypb.Node_LEAVING:
+		return nil
+	case node.State == topologypb.Node_REMOVED:
+		return fmt.Errorf("node %d was removed from the cluster", id)
+	}
+	node.State, node.Successor = state, 0
+	activeCount := 0
+	for _, other := range table.Nodes {
+		if other.State == topologypb.Node_ACTIVE {
+			activeCount++
+		}
+	}
+	if activeCount < topology.ReplicaCount {
+		return fmt.Errorf("without node %d the cluster has %d active nodes, below the minimum %d: add a node first", id, activeCount, topology.ReplicaCount)
+	}
+	return nil
+}

@@ -1,0 +1,355 @@
+// Package placement keeps the placement table: the Follower of each process tracks it, and the
+// Controller changes it. docs/membership.md describes the design.
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/network/transport"
+)
+
+const (
+	// pollInterval is the mean time between two polls of an idle process, and minPollInterval the least.
+	pollInterval    = 30 * time.Second
+	minPollInterval = 250 * time.Millisecond
+	// maxUnansweredPolls is the number of consecutive unanswered polls after which the seeds are asked.
+	maxUnansweredPolls = 3
+	// requestInterval is the least time between two requests that announcements cause.
+	requestInterval = 50 * time.Millisecond
+	// fetchWidth is the number of addresses that Fetch dials at a time, and fetchTimeout its limit for each.
+	fetchWidth   = 4
+	fetchTimeout = 2 * time.Second
+)
+
+// FollowerConfig configures a Follower. Cluster, Initial and Transport are required.
+type FollowerConfig struct {
+	Cluster   *topology.Config
+	Initial   *topology.Placement
+	Transport *transport.Transport
+	// OnChange receives each newer table, after the Transport and before GetPlacement. Calls are sequential.
+	OnChange func(*topology.Placement)
+	// GetNeighbors returns the nodes to which a storage node announces each new version, and which it polls.
+	GetNeighbors func() []topology.NodeID
+	Logger       *slog.Logger
+}
+
+// Follower holds the newest placement table that its process has seen. A process that hears of a
+// newer version requests it from the sender. Its methods are safe for concurrent use.
+type Follower struct {
+	config       FollowerConfig
+	current      atomic.Pointer[topology.Placement]
+	installMutex sync.Mutex
+	lastError    atomic.Pointer[error]
+
+	// received holds a table that awaits Install. Further ones are dropped, and requested again.
+	received        chan []byte
+	refreshRequests chan struct{}
+	// announcer is the last connection that announced a newer version.
+	announcer           atomic.Pointer[transport.Connection]
+	announcements       chan struct{}
+	unansweredPollCount atomic.Int32
+
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// NewFollower returns a Follower whose table changes only through Install and Fetch, until Start.
+func NewFollower(config FollowerConfig) *Follower {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetNeighbors == nil {
+		config.GetNeighbors = func() []topology.NodeID { return nil }
+	}
+	f := &Follower{
+		config: config, cancel: func() {},
+		received: make(chan []byte, 1), refreshRequests: make(chan struct{}, 1), announcements: make(chan struct{}, 1),
+	}
+	f.current.Store(config.Initial)
+	return f
+}
+
+// Start follows the cluster's table in the background, until Close.
+func (f *Follower) Start() {
+	var ctx context.Context
+	ctx, f.cancel = context.WithCancel(context.Background())
+	f.workers.Go(func() { f.runInstaller(ctx) })
+	f.workers.Go(func() { f.runPoller(ctx) })
+}
+
+// Close ends the work of Start.
+func (f *Follower) Close() {
+	f.cancel()
+	f.workers.Wait()
+}
+
+// GetPlacement returns the current table.
+func (f *Follower) GetPlacement() *topology.Placement { return f.current.Load() }
+
+// GetError returns nil, or the reason why the process has no table.
+func (f *Follower) GetError() error {
+	if err := f.lastError.Load(); err != nil && f.GetPlacement().GetVersion() == 0 {
+		return *err
+	}
+	return nil
+}
+
+// Install makes next the current table, unless that is at least as new. It refuses the table of a
+// cluster with another configuration.
+func (f *Follower) Install(next *topology.Placement) error {
+	f.installMutex.Lock()
+	defer f.installMutex.Unlock()
+	current := f.GetPlacement()
+	if err := CheckCompatible(current, next); err != nil || next.GetVersion() <= current.GetVersion() {
+		return err
+	}
+	f.config.Transport.SetNodes(next)
+	if f.config.OnChange != nil {
+		f.config.OnChange(next)
+	}
+	f.current.Store(next)
+	for _, neighbor := range f.config.GetNeighbors() {
+		f.config.Transport.Send(neighbor, transport.ChannelPlacement, f.NewAnnouncement(), nil)
+	}
+	return nil
+}
+
+// InstallEncoded is Install for the result of Placement.Encode.
+func (f *Follower) InstallEncoded(encoded []byte) error {
+	next, err := topology.DecodePlacement(encoded)
+	if err != nil {
+		return err
+	}
+	return f.Install(next)
+}
+
+// CheckCompatible returns an error unless the two tables descend from the same configuration.
+func CheckCompatible(local, other *topology.Placement) error {
+	switch {
+	case other.GetShardCount() != local.GetShardCount():
+		return fmt.Errorf("the placement table has %d shards, but shard_count is %d", other.GetShardCount(), local.GetShardCount())
+	case local.GetVersion() != 0 && other.GetFingerprint() != local.GetFingerprint():
+		return fmt.Errorf("the placement table has fingerprint %016x, but storage_nodes implies %016x: restore the original list, or replace it by seeds",
+			other.GetFingerprint(), local.GetFingerprint())
+	}
+	return nil
+}
+
+// NewAnnouncement returns a message that states the current version.
+func (f *Follower) NewAnnouncement() *topologypb.Message {
+	return &topologypb.Message{Version: f.GetPlacement().GetVersion()}
+}
+
+// NewRequest returns a message that asks for a newer table.
+func (f *Follower) NewRequest() *topologypb.Message {
+	return &topologypb.Message{Version: f.GetPlacement().GetVersion(), RequestsTable: true}
+}
+
+// Receive handles the payload of a transport.ChannelPlacement frame, and does not block. It returns
+// the message if a storage node sent it, and otherwise nil.
+func (f *Follower) Receive(connection *transport.Connection, payload []byte) *topologypb.Message {
+	received, current := &topologypb.Message{}, f.GetPlacement()
+	if err := received.UnmarshalVT(payload); err != nil {
+		connection.Refuse(fmt.Errorf("decode placement message: %w", err))
+		return nil
+	}
+	if received.RequestsTable {
+		reply := &topologypb.Message{Version: current.GetVersion()}
+		if received.Version < reply.Version {
+			reply.Table = current.Encode()
+		}
+		connection.Send(transport.ChannelPlacement, reply, nil)
+	}
+	if connection.GetPeer().Role != credentials.RoleStorage {
+		return nil
+	}
+	f.unansweredPollCount.Store(0)
+	switch {
+	case received.Version <= current.GetVersion():
+	case len(received.Table) > 0:
+		offerValue(f.received, received.Table)
+	default:
+		f.announcer.Store(connection)
+		offerValue(f.announcements, struct{}{})
+	}
+	return received
+}
+
+func offerValue[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+// RequestRefresh makes the Follower ask a node for a newer table soon. It does not block.
+func (f *Follower) RequestRefresh() { offerValue(f.refreshRequests, struct{}{}) }
+
+// runInstaller turns a burst of announcements into one request, and a second after requestInterval.
+func (f *Follower) runInstaller(ctx context.Context) {
+	announcements := f.announcements
+	var intervalEnd <-chan time.Time
+	for {
+		select {
+		case encoded := <-f.received:
+			if err := f.InstallEncoded(encoded); err != nil {
+				f.recordError(err)
+			}
+		case <-announcements:
+			f.announcer.Load().Send(transport.ChannelPlacement, f.NewRequest(), nil)
+			announcements, intervalEnd = nil, time.After(requestInterval)
+		case <-intervalEnd:
+			announcements = f.announcements
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (f *Follower) recordError(err error) {
+	if previous := f.lastError.Swap(&err); previous == nil || (*previous).Error() != err.Error() {
+		f.config.Logger.Warn("placement table is not available", "error", err)
+	}
+}
+
+func (f *Follower) runPoller(ctx context.Context) {
+	for {
+		if f.GetPlacement().GetVersion() != 0 {
+			select {
+			case <-f.refreshRequests:
+			case <-time.After(pollInterval/2 + rand.N(pollInterval)):
+			case <-ctx.Done():
+				return
+			}
+		}
+		nodes := f.GetPlacement().GetNodes()
+		if neighbors := f.config.GetNeighbors(); len(neighbors) > 0 {
+			f.config.Transport.Send(neighbors[rand.N(len(neighbors))], transport.ChannelPlacement, f.NewRequest(), nil)
+		} else if len(nodes) > 0 {
+			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.NewRequest(), nil)
+		}
+		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
+			f.unansweredPollCount.Store(0)
+			_ = f.fetchFromAddresses(ctx, f.config.Cluster.Seeds, IsNewerThan(f.GetPlacement())) // GetError reports a failure.
+		}
+		if wait.ForDuration(ctx, minPollInterval) != nil {
+			return
+		}
+	}
+}
+
+// Fetch asks the seeds, and then the nodes of the configuration file, until one answers.
+func (f *Follower) Fetch(ctx context.Context) error {
+	return f.FetchUntil(ctx, func(*topology.Placement) bool { return true })
+}
+
+// Requirement reports whether a table is recent enough for its user.
+type Requirement func(*topology.Placement) bool
+
+// IsNewerThan requires a later version than that of previous.
+func IsNewerThan(previous *topology.Placement) Requirement {
+	return func(current *topology.Placement) bool { return current.GetVersion() > previous.GetVersion() }
+}
+
+// ListsNodes requires an entry for each of nodes.
+func ListsNodes(nodes ...topology.NodeID) Requirement {
+	return func(current *topology.Placement) bool {
+		return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return topology.FindNode(current.GetTable(), node) == nil })
+	}
+}
+
+// FetchUntil is Fetch, but asks further nodes while the table does not meet requirement: a removed node,
+// or one with an old disk, answers with a stale table. It returns nil if any node has answered.
+func (f *Follower) FetchUntil(ctx context.Context, requirement Requirement) error {
+	addresses := slices.Clone(f.config.Cluster.Seeds)
+	for _, index := range rand.Perm(len(f.config.Cluster.StorageNodes)) {
+		addresses = append(addresses, f.config.Cluster.StorageNodes[index].Address)
+	}
+	return f.fetchFromAddresses(ctx, addresses, requirement)
+}
+
+// FetchFromAllSeeds returns when every seed has answered or failed.
+func (f *Follower) FetchFromAllSeeds(ctx context.Context) {
+	var fetches sync.WaitGroup
+	for _, address := range f.config.Cluster.Seeds {
+		fetches.Go(func() { _ = f.fetchFromAddress(ctx, address) })
+	}
+	fetches.Wait()
+}
+
+func (f *Follower) fetchFromAddresses(ctx context.Context, addresses []string, requirement Requirement) (err error) {
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hasAnswer := false
+	for group := range slices.Chunk(addresses, fetchWidth) {
+		results := make(chan error, len(group))
+		for _, address := range group {
+			fetches.Go(func() {
+				if err := f.fetchFromAddress(ctx, address); err != nil {
+					results <- fmt.Errorf("get placement table from %s: %w", address, err)
+				} else {
+					results <- nil
+				}
+			})
+		}
+		for range group {
+			if err = <-results; err != nil {
+				continue
+			}
+			if hasAnswer = true; requirement(f.GetPlacement()) {
+				return nil
+			}
+		}
+	}
+	if hasAnswer {
+		return nil
+	}
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		f.lastError.Store(&err)
+	}
+	return err
+}
+
+func (f *Follower) fetchFromAddress(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	replies := make(chan *topologypb.Message, 1)
+	connection, err := f.config.Transport.DialSeed(ctx, address, func(_ *transport.Connection, frames []transport.Frame) {
+		for _, frame := range frames {
+			if reply := new(topologypb.Message); frame.Channel == transport.ChannelPlacement && reply.UnmarshalVT(frame.Payload) == nil {
+				offerValue(replies, reply)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	connection.Send(transport.ChannelPlacement, f.NewRequest(), nil)
+	select {
+	case reply := <-replies:
+		if len(reply.Table) > 0 {
+			return f.InstallEncoded(reply.Table)
+		} else if reply.Version == 0 || reply.Version > f.GetPlacement().GetVersion() {
+			return errors.New("the node sent no table")
+		}
+		return nil
+	case <-connection.GetContext().Done():
+		return context.Cause(connection.GetContext())
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

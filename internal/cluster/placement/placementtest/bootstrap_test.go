@@ -1,0 +1,80 @@
+package placementtest
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/localcluster"
+)
+
+// restartEmpty erases the data directories of nodes together, and starts them.
+func (c *testCluster) restartEmpty(nodes []*localcluster.Node, erasesMarker bool) {
+	for _, node := range nodes {
+		require.NoError(c.t, node.Wipe())
+	}
+	if erasesMarker {
+		require.NoError(c.t, os.Remove(filepath.Join(c.Config.CredentialsDirectory, bootstrap.MarkerFileName)))
+	}
+	for _, node := range nodes {
+		require.NoError(c.t, node.Start())
+	}
+}
+
+// requireBlocked checks that the shards of nodes neither serve nor report a stored key as absent, and returns such a key.
+func (c *testCluster) requireBlocked(nodes []*localcluster.Node) (key string) {
+	c.waitForStatus("the nodes have decided", func(status *admin.ClusterStatus) bool {
+		return len(status.UnavailableShards) == 0 || !slices.ContainsFunc(nodes, func(node *localcluster.Node) bool {
+			return status.Nodes[node.ID-1].Status.GetBootstrapError() == ""
+		})
+	})
+	for index := 0; ; index++ {
+		if key, _ = getMarker(index); slices.Contains(c.admin.GetPlacement().GetShards(nodes[0].ID), record.GetKeyShard(key, c.Config.ShardCount)) {
+			break
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	_, err := c.openClient(c.ConfigPath).NewSession().Read(ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}})
+	require.Error(c.t, err, "read of a key whose replicas are all erased")
+	return key
+}
+
+func TestErasedInitialNodesDoNotFormANewCluster(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	c.restartEmpty(c.StorageNodes, false)
+	key := c.requireBlocked(c.StorageNodes)
+
+	require.Contains(t, c.runNodeCommand("bootstrap"), "3 shards were started empty")
+	result, err := c.openClient(c.ConfigPath).NewSession().Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}})
+	require.NoError(t, err)
+	require.Empty(t, result.Items[0].Value)
+	require.Contains(t, c.runNodeCommand("bootstrap"), "0 shards were started empty")
+
+	// The command has no effect on a later loss.
+	c.restartEmpty(c.StorageNodes, false)
+	c.requireBlocked(c.StorageNodes)
+}
+
+func TestReinstalledHostsDoNotStartTheirShardsEmpty(t *testing.T) {
+	for name, shard := range map[string]int{"with the arbiter": 0, "without the arbiter": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 6, "", "", "", "", "", "")
+			var nodes []*localcluster.Node
+			for _, id := range c.admin.GetPlacement().GetReplicas(shard) {
+				nodes = append(nodes, c.getNode(id))
+			}
+			c.restartEmpty(nodes, true)
+			c.requireBlocked(nodes)
+		})
+	}
+}

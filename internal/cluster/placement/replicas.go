@@ -1,0 +1,196 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// evacuateNodes moves replicas off the nodes that should hold none, first off those that are out of
+// service. It reports whether every such replica that can move is moving.
+func (p *planner) evacuateNodes() (isEvacuated bool) {
+	isEvacuated = true
+	for _, isInService := range []bool{false, true} {
+		for shard := range p.replicas {
+			position := slices.IndexFunc(p.replicas[shard][:], func(node *nodeState) bool { return !node.isRetained() && node.IsInService == isInService })
+			if position < 0 || p.table.Shards[shard].Move != nil {
+				continue
+			}
+			donor := p.replicas[shard][position]
+			target := p.getSuccessor(donor)
+			if target == nil || slices.Contains(p.replicas[shard][:], target) {
+				target = p.chooseTarget(shard, position)
+			}
+			switch {
+			case target == nil:
+				p.notePendingWork("no node in service can take the replica of shard %d from node %d", shard, donor.Id)
+			case !target.IsInService:
+				p.notePendingWork("node %d, which replaces node %d, is not in service", target.Id, donor.Id)
+			case !p.hasQuorum(shard):
+				p.notePendingWork("shard %d cannot move, because fewer than 2 of its replicas vote", shard)
+			// Until its move starts, a replica that is out of service keeps the other two from restarting.
+			case p.canStart(target) || !isInService && p.freeMoveCount > 0:
+				p.applyMove(candidateMove{shard, position, target})
+			default:
+				isEvacuated = false
+			}
+		}
+	}
+	return isEvacuated
+}
+
+// chooseTarget returns the best node for the replica at position of shard, or nil. It ignores the
+// limits on concurrent moves: waiting for the best node saves a later move.
+func (p *planner) chooseTarget(shard, position int) (best *nodeState) {
+	var bestCost [5]int
+	for _, target := range p.nodes {
+		if !target.canReceive() || slices.Contains(p.replicas[shard][:], target) {
+			continue
+		}
+		move := candidateMove{shard, position, target}
+		cost := [...]int{max(0, target.replicaCount+1-p.capacity), -p.getZoneGain(move), target.replicaCount, p.getPeerCost(move), target.incomingCount}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = target, cost
+		}
+	}
+	return best
+}
+
+// getZoneGain returns the change in the number of zones of the shard.
+func (p *planner) getZoneGain(move candidateMove) int {
+	replicas := p.replicas[move.shard]
+	before := countZones(replicas)
+	replicas[move.position] = move.target
+	return countZones(replicas) - before
+}
+
+func countZones(replicas [topology.ReplicaCount]*nodeState) (zoneCount int) {
+	for index, node := range replicas {
+		if !slices.ContainsFunc(replicas[:index], func(other *nodeState) bool { return other.Zone == node.Zone }) {
+			zoneCount++
+		}
+	}
+	return zoneCount
+}
+
+// getPeerCost is lower for a move that concentrates the shards of each node on fewer peers. Its first
+// term counts the pairs of peers that the move creates and dissolves. Among equals, the second prefers
+// a move from a pair with few shards in common to one with many.
+func (p *planner) getPeerCost(move candidateMove) int {
+	const pairCost = 1 << 20
+	donor, cost := p.getDonor(move), 0
+	for _, peer := range p.replicas[move.shard] {
+		if peer == donor {
+			continue
+		}
+		donorCount, targetCount := donor.sharedCounts[peer], move.target.sharedCounts[peer]
+		if targetCount == 0 {
+			cost += pairCost
+		}
+		if donorCount == 1 {
+			cost -= pairCost
+		}
+		cost += donorCount - targetCount
+	}
+	return cost
+}
+
+// isMovable reports whether shard may move although none of its replicas has to.
+func (p *planner) isMovable(shard int) bool {
+	return !slices.ContainsFunc(p.replicas[shard][:], func(node *nodeState) bool { return !node.canReceive() || !node.isVoting(shard) })
+}
+
+// spreadOverZones moves a replica of each shard that can gain a zone.
+func (p *planner) spreadOverZones() {
+	zones := map[string]bool{}
+	for _, node := range p.nodes {
+		if node.canReceive() && node.replicaCount < p.capacity {
+			zones[node.Zone] = true
+		}
+	}
+	for shard, replicas := range p.replicas {
+		if countZones(replicas) == topology.ReplicaCount || p.table.Shards[shard].Move != nil || !p.isMovable(shard) {
+			continue
+		}
+		unusedZoneCount, position := len(zones), -1
+		for index, node := range replicas {
+			hasZone := func(other *nodeState) bool { return other.Zone == node.Zone }
+			if zones[node.Zone] && !slices.ContainsFunc(replicas[:index], hasZone) {
+				unusedZoneCount--
+			}
+			isDuplicate := slices.ContainsFunc(replicas[:index], hasZone) || slices.ContainsFunc(replicas[index+1:], hasZone)
+			if isDuplicate && (position < 0 || node.replicaCount >= replicas[position].replicaCount) {
+				position = index
+			}
+		}
+		if unusedZoneCount == 0 {
+			continue
+		}
+		move := candidateMove{shard, position, p.chooseTarget(shard, position)}
+		if move.target == nil || move.target.replicaCount >= p.capacity || p.getZoneGain(move) <= 0 {
+			continue
+		}
+		if p.canStart(move.target) {
+			p.applyMove(move)
+		} else if p.freeMoveCount <= 0 {
+			return
+		}
+	}
+}
+
+// balanceReplicas moves replicas to the nodes with the fewest, from nodes that have at least two more.
+func (p *planner) balanceReplicas() {
+	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() })
+	compareLoad := func(a, b *nodeState) int {
+		return cmp.Or(cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.Id, b.Id))
+	}
+	isAnyWaiting := false
+	for len(targets) > 0 {
+		target := slices.MinFunc(targets, compareLoad)
+		// While an emptier node waits, a move to a node at the mean could prove unnecessary.
+		if slices.MaxFunc(p.nodes, compareLoad).replicaCount < target.replicaCount+2 || isAnyWaiting && target.replicaCount >= p.meanReplicaCount {
+			return
+		}
+		move, isFound := p.chooseDonor(target)
+		if isFound && p.canStart(target) {
+			if p.table.Shards[move.shard].Move == nil {
+				p.applyMove(move)
+			} else {
+				// The target waits for this shard. New nodes then take whole shards, and form groups.
+				p.reserveMove(move)
+			}
+			continue
+		}
+		if isAnyWaiting = isAnyWaiting || isFound; isFound && p.freeMoveCount <= 0 {
+			return
+		}
+		targets = slices.DeleteFunc(targets, func(node *nodeState) bool { return node == target })
+	}
+}
+
+// chooseDonor returns the best move that improves the balance by giving target a replica. It costs a
+// shard a zone only to relieve a node above its capacity.
+func (p *planner) chooseDonor(target *nodeState) (best candidateMove, isFound bool) {
+	var bestCost [3]int
+	for shard := range p.replicas {
+		for position, donor := range p.replicas[shard] {
+			if donor.replicaCount < target.replicaCount+2 || slices.Contains(p.replicas[shard][:], target) || !p.isMovable(shard) {
+				continue
+			}
+			if donor.Id == p.table.Shards[shard].Move.GetTarget() {
+				continue
+			}
+			move := candidateMove{shard, position, target}
+			zoneGain := p.getZoneGain(move)
+			if zoneGain < 0 && (donor.replicaCount <= p.capacity || target.replicaCount >= p.capacity) {
+				continue
+			}
+			cost := [...]int{-zoneGain, -donor.replicaCount, p.getPeerCost(move)}
+			if !isFound || slices.Compare(cost[:], bestCost[:]) < 0 {
+				best, bestCost, isFound = move, cost, true
+			}
+		}
+	}
+	return best, isFound
+}

@@ -1,0 +1,32 @@
+package credentials
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// IssueStorageCertificate writes the certificate and key of a storage node to the credentials
+// directory, which must have the CA's key. It keeps valid files of that node, and overwrites nothing.
+func IssueStorageCertificate(config *topology.Config, node topology.NodeID) error {
+	identity := Identity{Role: RoleStorage, NodeID: node}
+	if _, err := os.Lstat(filepath.Join(config.CredentialsDirectory, identity.String()+keySuffix)); err == nil {
+		_, err = Load(config, identity)
+		return err
+	}
+	trusted, err := readAuthorities(config)
+	if err != nil {
+		return err
+	}
+	authority, err := trusted.loadIssuer(filepath.Join(config.CredentialsDirectory, authorityName+keySuffix))
+	if err != nil {
+		return fmt.Errorf("issue certificate %s: %w", identity, err)
+	}
+	files := fileSet{}
+	if _, err := files.issueCertificate(identity.String(), authority, newTemplate(config, identity)); err != nil {
+		return err
+	}
+	return files.writeFiles(config.CredentialsDirectory, 0o600)
+}

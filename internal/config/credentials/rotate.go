@@ -1,0 +1,181 @@
+package credentials
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"jubilee.example/jubilee/internal/base/atomicfile"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// Step is one of the three steps of a rotation. Every process must have the files of one step before
+// the next is taken. A step that was interrupted can be repeated.
+type Step string
+
+const (
+	// StepBegin creates the new credential, and makes it accepted next to the old one.
+	StepBegin Step = "begin"
+	// StepSwitch puts the new credential to use.
+	StepSwitch Step = "switch"
+	// StepFinish ends the acceptance of the old credential.
+	StepFinish Step = "finish"
+)
+
+// ErrStepOrder means that the previous step of a rotation has not been taken.
+var ErrStepOrder = errors.New("rotation steps are out of order")
+
+// nextAuthorityName names the key of the new CA between StepBegin and StepSwitch.
+const nextAuthorityName = "ca-next"
+
+func newStepOrderError(step, expected Step) error {
+	return fmt.Errorf("%w: step is %q, expected %q", ErrStepOrder, step, expected)
+}
+
+// RotateAPIToken takes one step of replacing the API token, and returns the names of the changed files.
+func RotateAPIToken(config *topology.Config, step Step) ([]string, error) {
+	return rotateSecret(config.CredentialsDirectory, apiTokenFile, step)
+}
+
+// RotateSessionTokenKey is RotateAPIToken for the key of session tokens.
+func RotateSessionTokenKey(config *topology.Config, step Step) ([]string, error) {
+	return rotateSecret(config.CredentialsDirectory, sessionTokenKeyFile, step)
+}
+
+// rotateSecret lists the old and the new secret as accepted throughout, so each step changes one file.
+func rotateSecret(directory, name string, step Step) ([]string, error) {
+	current, accepted, err := readSecretFiles(filepath.Join(directory, name))
+	if err != nil {
+		return nil, err
+	}
+	isBegun := len(accepted) > 0
+	isSwitched := isBegun && current == accepted[len(accepted)-1]
+	var files fileSet
+	switch {
+	case step == StepBegin && isSwitched:
+		return nil, newStepOrderError(step, StepFinish)
+	case step == StepBegin && isBegun:
+		return []string{name + acceptedSuffix}, nil
+	case step == StepBegin:
+		files = fileSet{name + acceptedSuffix: append([]byte(current+"\n"), generateSecret()...)}
+	case !isBegun:
+		return nil, newStepOrderError(step, StepBegin)
+	case step == StepSwitch:
+		files = fileSet{name: []byte(accepted[len(accepted)-1] + "\n")}
+	case !isSwitched:
+		return nil, newStepOrderError(step, StepSwitch)
+	default: // An empty file reaches other hosts by the same copy command as every other change.
+		files = fileSet{name + acceptedSuffix: nil}
+	}
+	return files.replaceFiles(directory)
+}
+
+// RotateCertificates takes one step of replacing the CA and every certificate, and returns the names of
+// the changed files. It does not need the key of the old CA. Before StepSwitch and StepFinish it calls
+// checkCluster with the fingerprint of the new CA, and changes nothing if that fails. checkCluster
+// returns the cluster's storage nodes, which receive certificates even if the directory has none for them.
+func RotateCertificates(config *topology.Config, step Step, checkCluster func(fingerprint string) ([]topology.NodeID, error)) ([]string, error) {
+	trusted, err := readAuthorities(config)
+	if err != nil {
+		return nil, err
+	}
+	directory, newest := config.CredentialsDirectory, trusted[len(trusted)-1]
+	_, err = os.Stat(filepath.Join(directory, nextAuthorityName+keySuffix))
+	isBegun, isSwitched := len(trusted) > 1, len(trusted) > 1 && errors.Is(err, fs.ErrNotExist)
+	switch {
+	case isSwitched && step != StepFinish:
+		return nil, newStepOrderError(step, StepFinish)
+	case step == StepBegin && isBegun:
+		return []string{authorityName + certificateSuffix}, nil
+	case step == StepBegin:
+		return addAuthority(config, trusted)
+	case !isBegun:
+		return nil, newStepOrderError(step, StepBegin)
+	case step == StepFinish && !isSwitched:
+		return nil, newStepOrderError(step, StepSwitch)
+	}
+	nodes, err := checkCluster(getFingerprint(newest))
+	if err != nil {
+		return nil, err
+	}
+	if step == StepSwitch {
+		return reissueCertificates(config, trusted, nodes)
+	}
+	return fileSet{authorityName + certificateSuffix: encodeCertificate(newest.Raw)}.replaceFiles(directory)
+}
+
+func addAuthority(config *topology.Config, trusted authorities) ([]string, error) {
+	files := fileSet{}
+	next, err := files.issueCertificate(nextAuthorityName, nil, newAuthorityTemplate(config))
+	if err != nil {
+		return nil, err
+	}
+	// The key is durable before the certificate is listed.
+	delete(files, nextAuthorityName+certificateSuffix)
+	if _, err := files.replaceFiles(config.CredentialsDirectory); err != nil {
+		return nil, err
+	}
+	bundle := append(encodeCertificate(trusted[0].Raw), encodeCertificate(next.Leaf.Raw)...)
+	return fileSet{authorityName + certificateSuffix: bundle}.replaceFiles(config.CredentialsDirectory)
+}
+
+func reissueCertificates(config *topology.Config, trusted authorities, nodes []topology.NodeID) ([]string, error) {
+	directory := config.CredentialsDirectory
+	nextKeyPath := filepath.Join(directory, nextAuthorityName+keySuffix)
+	issuer, err := trusted.loadIssuer(nextKeyPath)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	identities := listIdentities(config)
+	for _, entry := range entries {
+		if identity, err := parseIdentityName(strings.TrimSuffix(entry.Name(), certificateSuffix)); err == nil {
+			identities = append(identities, identity)
+		}
+	}
+	for _, node := range nodes {
+		identities = append(identities, Identity{Role: RoleStorage, NodeID: node})
+	}
+	files := fileSet{}
+	for _, identity := range identities {
+		if files[identity.String()+keySuffix] != nil {
+			continue
+		}
+		if _, err := files.issueCertificate(identity.String(), issuer, newTemplate(config, identity)); err != nil {
+			return nil, err
+		}
+	}
+	names, err := files.replaceFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	return names, atomicfile.Rename(nextKeyPath, filepath.Join(directory, authorityName+keySuffix))
+}
+
+// replaceFiles durably replaces each file by a rename, and returns the sorted names. All are written
+// first, so that a certificate and its key disagree only between two renames.
+func (f fileSet) replaceFiles(directory string) ([]string, error) {
+	staging, err := os.MkdirTemp(directory, ".rotation-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(staging)
+	if err := f.writeFiles(staging, 0o600); err != nil {
+		return nil, err
+	}
+	names := slices.Sorted(maps.Keys(f))
+	for _, name := range names {
+		if err := os.Rename(filepath.Join(staging, name), filepath.Join(directory, name)); err != nil {
+			return nil, err
+		}
+	}
+	return names, atomicfile.SyncDirectory(directory)
+}

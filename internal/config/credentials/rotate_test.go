@@ -1,0 +1,93 @@
+package credentials
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+var allSteps = []Step{StepBegin, StepSwitch, StepFinish}
+
+func acceptCluster(string) ([]topology.NodeID, error) { return []topology.NodeID{7}, nil }
+
+func TestOnlyAdjacentCertificateStepsInteroperate(t *testing.T) {
+	config := initializeTestCluster(t)
+	require.NoError(t, os.Remove(filepath.Join(config.CredentialsDirectory, "ca.key")), "a rotation does not need the old key")
+	servers, clients := []*Credentials{loadIdentity(t, config, storageIdentity)}, []*Credentials{loadIdentity(t, config, clientIdentity)}
+	for _, step := range allSteps {
+		_, err := RotateCertificates(config, step, acceptCluster)
+		require.NoError(t, err)
+		servers, clients = append(servers, loadIdentity(t, config, storageIdentity)), append(clients, loadIdentity(t, config, clientIdentity))
+	}
+	for serverStep, server := range servers {
+		for clientStep, client := range clients {
+			_, err := runHandshake(t, server.NewServerConfig(), client.NewClientConfig(1))
+			require.Equal(t, max(serverStep-clientStep, clientStep-serverStep) <= 1, err == nil, "server %d, client %d: %v", serverStep, clientStep, err)
+		}
+	}
+	loadIdentity(t, config, Identity{Role: RoleStorage, NodeID: 7})
+	require.NoError(t, IssueStorageCertificate(config, 8))
+	loadIdentity(t, config, Identity{Role: RoleStorage, NodeID: 8})
+}
+
+func TestStepsOutOfOrderChangeNothing(t *testing.T) {
+	config := initializeTestCluster(t)
+	for name, rotate := range map[string]func(Step) ([]string, error){
+		"certificates":      func(step Step) ([]string, error) { return RotateCertificates(config, step, acceptCluster) },
+		"API token":         func(step Step) ([]string, error) { return RotateAPIToken(config, step) },
+		"session token key": func(step Step) ([]string, error) { return RotateSessionTokenKey(config, step) },
+	} {
+		refusedSteps := [][]Step{{StepSwitch, StepFinish}, {StepFinish}, {StepBegin}}
+		for index := range 2 * len(allSteps) {
+			paths, _ := filepath.Glob(filepath.Join(config.CredentialsDirectory, "*"))
+			files := &Source[int]{paths: paths}
+			expected := files.hashFiles()
+			for _, refused := range refusedSteps[index%3] {
+				_, err := rotate(refused)
+				require.ErrorIs(t, err, ErrStepOrder, "%s: %s before %s", name, refused, allSteps[index%3])
+			}
+			require.Equal(t, expected, files.hashFiles())
+			_, err := rotate(allSteps[index%3])
+			require.NoError(t, err, name)
+		}
+	}
+}
+
+func TestFailedClusterCheckKeepsTheCertificates(t *testing.T) {
+	config := initializeTestCluster(t)
+	before := loadIdentity(t, config, clientIdentity).GetCurrent()
+	_, err := RotateCertificates(config, StepBegin, nil)
+	require.NoError(t, err)
+	errNotReady := errors.New("not ready")
+	_, err = RotateCertificates(config, StepSwitch, func(string) ([]topology.NodeID, error) { return nil, errNotReady })
+	require.ErrorIs(t, err, errNotReady)
+	require.True(t, before.HasSameCertificate(loadIdentity(t, config, clientIdentity).GetCurrent()))
+}
+
+func TestSourceLoadsOnlyStableAndValidFiles(t *testing.T) {
+	config := initializeTestCluster(t)
+	tokens, err := LoadAPITokens(config)
+	require.NoError(t, err)
+	original, path := tokens.GetCurrent(), filepath.Join(config.CredentialsDirectory, apiTokenFile)
+	for _, partial := range []string{"0123456789abcdef", "0123456789abcdef01", "short"} {
+		require.NoError(t, os.WriteFile(path, []byte(partial), 0o600))
+		_, err = tokens.pollFiles()
+		require.NoError(t, err)
+	}
+	_, err = tokens.pollFiles()
+	require.ErrorContains(t, err, "has 5 characters")
+	require.Same(t, original, tokens.GetCurrent())
+
+	require.NoError(t, os.WriteFile(path, []byte("0123456789abcdef\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(path+acceptedSuffix, []byte("\r\nfedcba9876543210\r\n"), 0o600))
+	for range 2 {
+		_, err = tokens.pollFiles()
+		require.NoError(t, err)
+	}
+	require.Equal(t, &Secrets{[]byte("0123456789abcdef"), []byte("fedcba9876543210")}, tokens.GetCurrent())
+}

@@ -1,0 +1,189 @@
+package topology
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+)
+
+// InitialVersion is the version of the placement that the configuration file implies.
+const InitialVersion = 1
+
+// Placement is one version of the placement table: the storage nodes, and the nodes that hold the
+// replicas of each shard. It is immutable.
+type Placement struct {
+	table      *topologypb.Table
+	encoded    func() []byte
+	nodes      []Node
+	holders    [][]NodeID
+	nodeShards map[NodeID][]int
+}
+
+// NewPlacement returns the initial placement of a valid configuration. If that lists only seeds, the
+// result has version 0, no nodes and no replicas.
+func NewPlacement(config *Config) *Placement {
+	table := &topologypb.Table{Shards: make([]*topologypb.Shard, config.ShardCount)}
+	if len(config.StorageNodes) == 0 {
+		return indexTable(table)
+	}
+	table.Version = InitialVersion
+	table.Settings = &topologypb.Settings{DeadNodeTimeoutMs: uint64(DefaultDeadNodeTimeout.Milliseconds()), MaxMoves: DefaultMaxMoves}
+	for _, node := range config.StorageNodes {
+		table.Nodes = append(table.Nodes, &topologypb.Node{Id: node.ID, Address: node.Address, ListenAddress: node.ListenAddress, Zone: node.Zone})
+	}
+	slices.SortFunc(table.Nodes, func(a, b *topologypb.Node) int { return cmp.Compare(a.Id, b.Id) })
+	var encoded []byte
+	for shard, replicas := range computeInitialReplicas(config) {
+		table.Shards[shard] = &topologypb.Shard{Replicas: replicas}
+		for _, node := range replicas {
+			encoded = binary.BigEndian.AppendUint32(encoded, node)
+		}
+	}
+	table.Fingerprint = xxhash.Sum64(encoded)
+	return indexTable(table)
+}
+
+// computeInitialReplicas depends only on the shard count and on the IDs and zones of the storage
+// nodes. They form groups of three to five, and a shard stays within one group, so a node has at most
+// four Raft peers. Stored data depends on the result: any change needs a new FormatVersion.
+func computeInitialReplicas(config *Config) [][]NodeID {
+	// Node i joins group i mod groupCount, which puts consecutive nodes of one zone in different groups.
+	nodes := slices.SortedFunc(slices.Values(config.StorageNodes), func(a, b Node) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.ID, b.ID))
+	})
+	groupCount := len(nodes) / ReplicaCount
+	groups := make([][]NodeID, groupCount)
+	for index, node := range nodes {
+		groups[index%groupCount] = append(groups[index%groupCount], node.ID)
+	}
+
+	shards := make([][]NodeID, config.ShardCount)
+	for shard := range shards {
+		leaderIndex := shard % len(nodes)
+		group, position := groups[leaderIndex%groupCount], leaderIndex/groupCount
+		for offset := range ReplicaCount {
+			shards[shard] = append(shards[shard], group[(position+offset)%len(group)])
+		}
+		// Alternating the second preference divides a failed leader's shards between two nodes.
+		if shard/len(nodes)%2 == 1 {
+			slices.Reverse(shards[shard][1:])
+		}
+	}
+	return shards
+}
+
+func indexTable(table *topologypb.Table) *Placement {
+	p := &Placement{table: table, holders: make([][]NodeID, len(table.Shards)), nodeShards: map[NodeID][]int{}}
+	p.encoded = sync.OnceValue(func() []byte { return encodeTable(table) })
+	for _, node := range table.Nodes {
+		if node.State != topologypb.Node_REMOVED {
+			p.nodes = append(p.nodes, convertNode(node))
+		}
+	}
+	for index, shard := range table.Shards {
+		p.holders[index] = ListHolders(shard)
+		for _, node := range p.holders[index] {
+			p.nodeShards[node] = append(p.nodeShards[node], index)
+		}
+	}
+	return p
+}
+
+func convertNode(node *topologypb.Node) Node {
+	return Node{ID: node.Id, Address: node.Address, ListenAddress: node.ListenAddress, Zone: node.Zone}
+}
+
+// ListHolders returns the desired replicas of shard, followed by the other nodes that may have a
+// replica during a move. The caller must not modify the result.
+func ListHolders(shard *topologypb.Shard) []NodeID {
+	holders := slices.Clip(shard.GetReplicas())
+	if move := shard.GetMove(); move != nil {
+		for _, node := range append([]NodeID{move.Source}, move.AbandonedTargets...) {
+			if !slices.Contains(holders, node) {
+				holders = append(holders, node)
+			}
+		}
+	}
+	return holders
+}
+
+// GetVersion returns the version of the table, or 0 if the process has no table yet.
+func (p *Placement) GetVersion() uint64 { return p.table.Version }
+
+// GetTable returns the table, which the caller must not modify.
+func (p *Placement) GetTable() *topologypb.Table { return p.table }
+
+// GetNodes returns the storage nodes that are not removed, in ascending order of ID. The caller must
+// not modify the result.
+func (p *Placement) GetNodes() []Node { return p.nodes }
+
+// ListDialAddresses returns the address at which a process with config reaches each node. An address in config
+// overrides the table's, unless the table has replaced it.
+func (p *Placement) ListDialAddresses(config *Config) map[NodeID]string {
+	addresses := make(map[NodeID]string, len(p.nodes))
+	for _, node := range p.nodes {
+		addresses[node.ID] = node.Address
+	}
+	for _, node := range config.StorageNodes {
+		if addresses[node.ID] != "" && !slices.Contains(FindNode(p.table, node.ID).FormerAddresses, node.Address) {
+			addresses[node.ID] = node.Address
+		}
+	}
+	return addresses
+}
+
+// GetNode returns the storage node with the given ID, unless it is unknown or removed.
+func (p *Placement) GetNode(id NodeID) (Node, error) {
+	switch node := FindNode(p.table, id); {
+	case node == nil:
+		return Node{}, fmt.Errorf("placement table version %d has no node with id %d", p.table.Version, id)
+	case node.State == topologypb.Node_REMOVED:
+		return Node{}, fmt.Errorf("storage node %d was removed from the cluster", id)
+	default:
+		return convertNode(node), nil
+	}
+}
+
+// GetShardCount returns the number of shards.
+func (p *Placement) GetShardCount() int { return len(p.holders) }
+
+// GetReplicas returns the desired replicas of shard, with the preferred leader first.
+func (p *Placement) GetReplicas(shard int) (replicas [ReplicaCount]NodeID) {
+	copy(replicas[:], p.holders[shard])
+	return replicas
+}
+
+// GetInitialReplicas returns the replicas of shard in the initial version. The caller must not modify the result.
+func (p *Placement) GetInitialReplicas(shard int) []NodeID {
+	if initial := p.table.Shards[shard].InitialReplicas; len(initial) > 0 {
+		return initial
+	}
+	return p.table.Shards[shard].Replicas
+}
+
+// GetHolders is ListHolders for the shard with the given index.
+func (p *Placement) GetHolders(shard int) []NodeID { return p.holders[shard] }
+
+// GetShards returns the shards of which node is a holder, in ascending order.
+func (p *Placement) GetShards(node NodeID) []int { return slices.Clone(p.nodeShards[node]) }
+
+// GetPeers returns the other nodes that share a shard with node, in ascending order.
+func (p *Placement) GetPeers(node NodeID) []NodeID {
+	var peers []NodeID
+	for _, shard := range p.nodeShards[node] {
+		peers = append(peers, p.holders[shard]...)
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(peer NodeID) bool { return peer == node })
+}
+
+// GetFingerprint returns a hash of the cluster's initial placement, or 0 at version 0. Data
+// directories and peers compare it to detect an edit of the configuration that would look for data on
+// other nodes or shards.
+func (p *Placement) GetFingerprint() uint64 { return p.table.Fingerprint }

@@ -1,0 +1,97 @@
+// Package relay lets the protocol messages of a large cluster share packets. The storage nodes form
+// cells. A process sends its requests for all nodes of a cell to one of them, the relay, which forwards
+// them, and the replies return the same way. A relay keeps no state per request, and may lose messages
+// like any link. journal/relays.md has the measurements.
+package relay
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// hop is the position of an envelope on its path.
+type hop uint8
+
+const (
+	hopRequest hop = iota // From the origin to the relay. The address is the destination node.
+	hopForward            // From the relay to the destination. The address is the origin's connection.
+	hopReturn             // From the destination to the relay, with the same address.
+	hopReply              // From the relay to the origin. The address is the destination node.
+	hopRefusal            // A request that the relay gives back, because it cannot reach the destination.
+	hopCount
+)
+
+const headerBytes = 8
+
+// envelope is the payload of a frame on transport.ChannelRelay.
+type envelope struct {
+	hop hop
+	// intervalUnits is the write interval that a client asks for in a request, or zero.
+	intervalUnits uint8
+	// A reply reports the load of both nodes that it has passed.
+	relayLoad, destinationLoad load
+	address                    uint32
+	// The body is an encoded message.Message: decoded in an envelope that this process has created, or else encoded.
+	decoded *message.Message
+	encoded []byte
+}
+
+// SizeVT implements transport.Payload.
+func (e *envelope) SizeVT() int { return headerBytes + e.decoded.SizeVT() + len(e.encoded) }
+
+// MarshalToSizedBufferVT implements transport.Payload.
+func (e *envelope) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	buffer[0], buffer[1], buffer[2], buffer[3] = byte(e.hop), e.intervalUnits, byte(e.relayLoad), byte(e.destinationLoad)
+	binary.BigEndian.PutUint32(buffer[4:], e.address)
+	byteCount, err := e.decoded.MarshalToSizedBufferVT(buffer[headerBytes:])
+	return headerBytes + byteCount + copy(buffer[headerBytes:], e.encoded), err
+}
+
+// parsePayload reads a payload that a peer with the given role has sent. The body aliases payload.
+func (e *envelope) parsePayload(payload []byte, sender credentials.Role) error {
+	if len(payload) < headerBytes {
+		return fmt.Errorf("relay envelope has %d bytes, expected at least %d", len(payload), headerBytes)
+	}
+	*e = envelope{
+		hop: hop(payload[0]), intervalUnits: payload[1], relayLoad: load(payload[2]), destinationLoad: load(payload[3]),
+		address: binary.BigEndian.Uint32(payload[4:]), encoded: payload[headerBytes:],
+	}
+	if e.hop >= hopCount || e.hop != hopRequest && sender != credentials.RoleStorage {
+		return fmt.Errorf("role %s may not send a relay envelope with hop %d", sender, e.hop)
+	}
+	return nil
+}
+
+// decodeBody returns nil if the body is malformed. That is no fault of the relay, which does not read it.
+func (e *envelope) decodeBody() *message.Message {
+	decoded, err := message.Decode(e.encoded)
+	if err != nil {
+		return nil
+	}
+	return decoded
+}
+
+// visitEnvelopes calls visit for each frame on transport.ChannelRelay. An invalid one closes connection.
+func visitEnvelopes(connection *transport.Connection, frames []transport.Frame, visit func(*envelope)) {
+	var received *envelope
+	for _, frame := range frames {
+		if frame.Channel != transport.ChannelRelay {
+			continue
+		}
+		if received == nil {
+			received = &envelope{}
+		}
+		if err := received.parsePayload(frame.Payload, connection.GetPeer().Role); err != nil {
+			connection.Refuse(err)
+			return
+		}
+		visit(received)
+	}
+}
+
+// isRelayable excludes snapshot requests, since a destination does not learn the role of the origin.
+func isRelayable(m *message.Message) bool { return m != nil && m.GetSnapshot() == nil }

@@ -1,0 +1,198 @@
+package relay
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// testNodeCount gives cells of three nodes. The first has the nodes 1 to 3.
+const testNodeCount = 36
+
+// delivery is a message that an endpoint has received. peer is set in a relayed reply.
+type delivery struct {
+	requestID, returnAddress uint64
+	peer                     topology.NodeID
+	isDirect                 bool
+}
+
+// endpoint is a storage node, or a client, which uses only the Sender of its Server. Its clock stands still.
+type endpoint struct {
+	*Server
+	transport  *transport.Transport
+	deliveries chan delivery
+	elapsed    atomic.Int64
+}
+
+func startEndpoint(t *testing.T, cluster *transporttest.Cluster, id topology.NodeID) *endpoint {
+	e, role := &endpoint{deliveries: make(chan delivery, 1024)}, credentials.RoleStorage
+	if id == 0 {
+		role = credentials.RoleClient
+	}
+	e.transport = transport.New(transport.Config{
+		Cluster: cluster.Config, Credentials: cluster.LoadCredentials(t, role, id), Handler: e.handleFrames, DeadPeerTimeout: time.Hour,
+		HandshakeTimeout: time.Hour,
+	})
+	t.Cleanup(e.transport.Close)
+	e.Server = NewServer(Config{Transport: e.transport, Placement: topology.NewPlacement(cluster.Config), Self: id, minNodeCount: 1}, func() bool { return false })
+	e.getElapsed = func() time.Duration { return time.Hour + time.Duration(e.elapsed.Load()) }
+	if id != 0 {
+		e.transport.Serve(cluster.TakeListener(t, id))
+	}
+	return e
+}
+
+func (e *endpoint) handleFrames(connection *transport.Connection, frames []transport.Frame) {
+	if e.config.Self == 0 {
+		e.ReceiveReplies(connection, frames, e.HandleReply)
+	} else {
+		e.Receive(connection, frames, e)
+	}
+	for _, frame := range frames {
+		if direct := (&message.Message{}); frame.Channel == transport.ChannelProtocol && direct.UnmarshalVT(frame.Payload) == nil {
+			e.deliveries <- delivery{requestID: direct.RequestId, isDirect: true}
+		}
+	}
+}
+
+func (e *endpoint) HandleRequest(returnAddress uint64, request *message.Message) {
+	e.deliveries <- delivery{requestID: request.RequestId, returnAddress: returnAddress}
+}
+
+func (e *endpoint) HandleReply(from topology.NodeID, reply *message.Message) {
+	e.deliveries <- delivery{requestID: reply.RequestId, peer: from}
+}
+
+func (e *endpoint) sendRead(node topology.NodeID, requestID uint64) {
+	e.Send(node, transport.ChannelProtocol, &message.Message{RequestId: requestID, Body: &message.Message_Read{Read: &message.ReadRequest{}}}, nil)
+}
+
+// startClient returns an active client whose relay for the first cell is node 1, and that is connected to nodes.
+func startClient(t *testing.T, cluster *transporttest.Cluster, nodes ...topology.NodeID) *endpoint {
+	client := startEndpoint(t, cluster, 0)
+	client.AdaptToLoad(startFrameRate, startInterval)
+	first := client.grid.Load().members[1]
+	first.cell.relay, first.cell.reviewAt = first, 2*time.Hour
+	for _, node := range nodes {
+		transporttest.WaitUntil(t, "the client is connected", func() bool { return client.transport.Connect(node) })
+	}
+	return client
+}
+
+// expectRoundTrip has destination answer one relayed request of origin.
+func expectRoundTrip(t *testing.T, origin, destination *endpoint, requestID uint64) {
+	origin.sendRead(destination.config.Self, requestID)
+	request := transporttest.Receive(t, destination.deliveries)
+	require.Equal(t, requestID, request.requestID)
+	require.True(t, IsReturnAddress(request.returnAddress))
+	destination.SendReply(request.returnAddress, &message.Message{RequestId: requestID}, nil)
+	require.Equal(t, delivery{requestID: requestID, peer: destination.config.Self}, transporttest.Receive(t, origin.deliveries))
+}
+
+func TestRepliesReturnToTheirOriginsThroughOneConnection(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	nodes := []*endpoint{startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2), startEndpoint(t, cluster, 3)}
+	clients := []*endpoint{startClient(t, cluster), startClient(t, cluster)}
+	var requestID uint64
+	for _, origin := range append(clients, startEndpoint(t, cluster, 5)) {
+		for _, destination := range nodes {
+			requestID++
+			expectRoundTrip(t, origin, destination, requestID)
+		}
+	}
+	for _, client := range clients {
+		require.Equal(t, 1, client.transport.GetStatistics().ConnectionCount)
+		require.Equal(t, []topology.NodeID{2, 3}, client.ListRelayedNodes(1))
+		require.Empty(t, client.ListRelayedNodes(2))
+	}
+}
+
+func TestRequestsAvoidASilentRelay(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	destination := startEndpoint(t, cluster, 2)
+	startEndpoint(t, cluster, 3)
+	client := startClient(t, cluster, 2, 3) // Node 1 never answers.
+	client.sendRead(2, 1)
+	client.elapsed.Add(int64(silenceTimeout))
+	expectRoundTrip(t, client, destination, 2)
+}
+
+func TestRequestsGoDirectlyWhileTheRelayLosesThem(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	relay, destination := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2)
+	require.NoError(t, relay.transport.SetFaults(transport.Faults{BlockedDestinations: []topology.NodeID{2}}))
+	client := startClient(t, cluster, 1, 2)
+	client.sendRead(2, 1)
+	expectRoundTrip(t, client, relay, 2)
+	client.elapsed.Add(int64(silenceTimeout))
+	client.sendRead(2, 3)
+	require.Equal(t, delivery{requestID: 3, isDirect: true}, transporttest.Receive(t, destination.deliveries))
+
+	require.NoError(t, relay.transport.SetFaults(transport.Faults{}))
+	client.elapsed.Add(int64(bypassDuration) + 1)
+	expectRoundTrip(t, client, destination, 4)
+}
+
+func TestRelayGivesBackARequestForANodeThatItDoesNotKnow(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	relay, destination := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2)
+	older := *cluster.Config
+	older.StorageNodes = older.StorageNodes[2:]
+	relay.transport.SetNodes(topology.NewPlacement(&older))
+	startClient(t, cluster).sendRead(2, 1)
+	require.Equal(t, delivery{requestID: 1, isDirect: true}, transporttest.Receive(t, destination.deliveries))
+}
+
+func TestDestinationDropsWhatMayNotBeRelayed(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	startEndpoint(t, cluster, 1)
+	destination, client := startEndpoint(t, cluster, 2), startClient(t, cluster, 1)
+	snapshot := &message.Message{RequestId: 1, Body: &message.Message_Snapshot{Snapshot: &message.SnapshotRequest{}}}
+	client.transport.Send(1, transport.ChannelRelay, &envelope{hop: hopRequest, address: 2, decoded: snapshot}, nil)
+	client.transport.Send(1, transport.ChannelRelay, &envelope{hop: hopRequest, address: 2, encoded: []byte{0xff}}, nil)
+	expectRoundTrip(t, client, destination, 2)
+
+	client.Send(2, transport.ChannelProtocol, snapshot, nil)
+	require.Equal(t, delivery{requestID: 1, isDirect: true}, transporttest.Receive(t, destination.deliveries))
+
+	connection := client.transport.GetNodeConnection(1)
+	connection.Send(transport.ChannelRelay, &envelope{hop: hopReply, address: 2}, nil)
+	transporttest.Receive(t, connection.GetContext().Done())
+}
+
+func TestClientUsesRelaysOnlyWhileItSendsManySlowCalls(t *testing.T) {
+	client := startEndpoint(t, transporttest.NewCluster(t, 3, 3), 0)
+	for index, step := range []struct {
+		rateShare, latencyShare float64
+		expected                bool
+	}{{0.9, 5, false}, {5, 0.9, false}, {1, 1, true}, {0.8, 0.8, true}, {0.6, 5, false}, {1, 1, true}, {5, 0.6, false}} {
+		client.AdaptToLoad(step.rateShare*startFrameRate, time.Duration(step.latencyShare*float64(startInterval)))
+		require.Equal(t, step.expected, client.isActive.Load(), "step %d", index)
+	}
+}
+
+func FuzzParseEnvelope(f *testing.F) {
+	f.Add([]byte{0, 30, 1, 2, 0, 0, 0, 7, 0x08, 0x01})
+	f.Add([]byte{3, 0, 1, 2, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var parsed envelope
+		if parsed.parsePayload(payload, credentials.RoleClient) == nil {
+			require.Equal(t, hopRequest, parsed.hop)
+		}
+		if parsed.parsePayload(payload, credentials.RoleStorage) != nil {
+			return
+		}
+		actual := make([]byte, parsed.SizeVT())
+		byteCount, err := parsed.MarshalToSizedBufferVT(actual)
+		require.NoError(t, err)
+		require.Equal(t, payload, actual[:byteCount])
+	})
+}

@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// A return address has addressFlag, the ID of the connection on which the request arrived, and the ID of the
+// origin's connection at the relay. The latter is zero if this node is the relay.
+const (
+	addressFlag     = 1 << 62
+	connectionBits  = 31
+	maxConnectionID = 1<<connectionBits - 1
+)
+
+// IsReturnAddress distinguishes the addresses that a Server creates from the IDs of connections.
+func IsReturnAddress(address uint64) bool { return address&addressFlag != 0 }
+
+// Handler consumes the messages that reach a storage node through relays. Its methods must not block.
+type Handler interface {
+	// HandleRequest may pass returnAddress, which is below 1<<63, to Server.SendReply at any later time.
+	HandleRequest(returnAddress uint64, request *message.Message)
+	HandleReply(from topology.NodeID, reply *message.Message)
+}
+
+// Server is a storage node's part as origin, relay and destination. Its methods are safe for concurrent use.
+type Server struct {
+	*Sender
+	meter loadMeter
+}
+
+// NewServer returns the Server of the node config.Self. While isSlow returns true, origins prefer other relays.
+func NewServer(config Config, isSlow func() bool) *Server {
+	return &Server{Sender: NewSender(config), meter: loadMeter{isSlow: isSlow}}
+}
+
+// Receive forwards the envelopes among frames, or passes their messages to handler.
+func (s *Server) Receive(connection *transport.Connection, frames []transport.Frame, handler Handler) {
+	var batch transport.Batch
+	work := 0
+	visitEnvelopes(connection, frames, func(received *envelope) {
+		if received.intervalUnits != 0 {
+			s.pacer.SetInterval(limitInterval(time.Duration(received.intervalUnits) * intervalUnit))
+		}
+		switch {
+		case received.hop == hopForward:
+			work += executionWork
+			executeRequest(connection, received.address, received, handler)
+		case received.hop == hopRequest && received.address == s.config.Self:
+			work += executionWork
+			executeRequest(connection, 0, received, handler)
+		case received.hop == hopRequest:
+			work++
+			s.forwardRequest(connection, received, &batch)
+		case received.hop == hopReturn:
+			s.returnReply(connection, received, &batch)
+		default:
+			s.receiveReply(connection, received, handler.HandleReply)
+		}
+	})
+	batch.Flush()
+	if work > 0 {
+		s.connectNeighbors(s.grid.Load())
+		s.meter.addWork(time.Now(), work)
+	}
+}
+
+// executeRequest drops a request that it cannot answer. The origin then sends it directly.
+func executeRequest(connection *transport.Connection, originID uint32, received *envelope, handler Handler) {
+	request := received.decodeBody()
+	if isRelayable(request) && max(connection.GetID(), uint64(originID)) <= maxConnectionID {
+		handler.HandleRequest(addressFlag|connection.GetID()<<connectionBits|uint64(originID), request)
+	}
+}
+
+func (s *Server) forwardRequest(origin *transport.Connection, received *envelope, batch *transport.Batch) {
+	network, node := s.config.Transport, received.address
+	received.hop, received.address = hopForward, uint32(origin.GetID())
+	if origin.GetID() <= maxConnectionID && len(received.encoded) <= maxRelayedBytes && network.GetFailure(node) == nil {
+		if destination := network.GetNodeConnection(node); destination != nil && s.pacer.Send(destination, transport.ChannelRelay, received, batch) {
+			return
+		}
+	}
+	received.hop, received.address, received.relayLoad = hopRefusal, node, s.meter.getLoad()
+	s.pacer.Send(origin, transport.ChannelRelay, received, batch)
+}
+
+func (s *Server) returnReply(destination *transport.Connection, received *envelope, batch *transport.Batch) {
+	if origin := s.config.Transport.GetConnection(uint64(received.address)); origin != nil {
+		received.hop, received.address, received.relayLoad = hopReply, destination.GetPeer().NodeID, s.meter.getLoad()
+		s.pacer.Send(origin, transport.ChannelRelay, received, batch)
+	}
+}
+
+// SendReply answers a request that Handler.HandleRequest has received. batch may be nil.
+func (s *Server) SendReply(returnAddress uint64, reply *message.Message, batch *transport.Batch) {
+	connection := s.config.Transport.GetConnection(returnAddress >> connectionBits & maxConnectionID)
+	if connection == nil {
+		return
+	}
+	sent := &envelope{hop: hopReturn, address: uint32(returnAddress & maxConnectionID), destinationLoad: s.meter.getLoad(), decoded: reply}
+	if sent.address == 0 {
+		sent.hop, sent.address, sent.relayLoad = hopReply, s.config.Self, sent.destinationLoad
+	}
+	s.pacer.Send(connection, transport.ChannelRelay, sent, batch)
+}

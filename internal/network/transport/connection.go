@@ -1,0 +1,274 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/credentials"
+)
+
+// writeChunkBytes is the most plaintext that one system call carries, and the most that Batch.Flush
+// encrypts on the caller's goroutine.
+const writeChunkBytes = 256 << 10
+
+var errInvalidFrame = errors.New("invalid frame")
+
+// Connection is one TLS connection with a send queue. Frames can be queued while it is still being
+// dialled. Its methods are safe for concurrent use.
+type Connection struct {
+	transport *Transport
+	id        uint64
+	peer      credentials.Identity
+	handler   Handler
+	// link is set if the Connection is, or was, the route to a storage node.
+	link *link
+
+	ctx    context.Context // Ends when the connection closes; its cause is the reason.
+	cancel context.CancelCauseFunc
+	// session is nil until the handshake has ended.
+	session atomic.Pointer[session]
+
+	mutex      sync.Mutex
+	queue      *[]byte // Frames not yet given to TLS; nil if there are none.
+	hasMessage bool    // queue holds more than keepalives.
+	isClosed   bool
+	// isWriting gives one goroutine the right to write. If it is set, that goroutine will check the
+	// queue again. A value in wakeups passes the right to runWriter.
+	isWriting bool
+	wakeups   chan struct{}
+	// writeTime is the time of the last write. dueTime is zero unless a throttle holds the queue.
+	writeTime, dueTime time.Time
+	frameMeter         frameMeter
+	// isPaced means that a Pacer will write the queue.
+	isPaced atomic.Bool
+
+	// See checkLiveness.
+	unansweredTicks, unacknowledgedTicks tickCounter
+}
+
+// GetID returns a number below 1<<63 that no other Connection of the Transport has had.
+func (c *Connection) GetID() uint64 { return c.id }
+
+// GetPeer returns the identity in the peer's certificate.
+func (c *Connection) GetPeer() credentials.Identity { return c.peer }
+
+// GetContext returns a context that ends when the connection closes. Its cause is the reason.
+func (c *Connection) GetContext() context.Context { return c.ctx }
+
+// Close closes the connection and discards its queue.
+func (c *Connection) Close() { c.cancel(ErrClosed) }
+
+// Refuse closes the connection because the peer sent something invalid, and logs reason.
+func (c *Connection) Refuse(reason error) {
+	c.transport.logRefusal(fmt.Errorf("peer %s: %w", c.peer, reason))
+	c.cancel(reason)
+}
+
+// Send queues a frame without blocking. It returns false if it dropped the frame, because the
+// connection is closed, the queue is full, or the payload exceeds MaxPayloadBytes. batch may be nil.
+func (c *Connection) Send(channel Channel, payload Payload, batch *Batch) bool {
+	if faults := c.transport.faults.Load(); faults != nil && channel != ChannelAdmin {
+		return faults.sendFrame(c, channel, payload, batch)
+	}
+	return c.enqueueFrame(channel, payload, batch)
+}
+
+func (c *Connection) enqueueFrame(channel Channel, payload Payload, batch *Batch) bool {
+	size := payload.SizeVT()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queuedBytes := 0
+	if c.queue != nil {
+		queuedBytes = len(*c.queue)
+	}
+	if c.isClosed || size > MaxPayloadBytes || c.transport.isQueueFull(channel, queuedBytes, size) {
+		c.transport.droppedFrameCount.Add(1)
+		return false
+	}
+	wasEmpty := c.queue == nil
+	if wasEmpty {
+		c.queue = getBuffer()
+	}
+	var err error
+	if *c.queue, err = appendFrame(*c.queue, channel, payload, size); err != nil {
+		c.transport.config.Logger.Error("message cannot be encoded", "error", err)
+	}
+	c.transport.accountQueue(queuedBytes, len(*c.queue))
+	c.hasMessage = c.hasMessage || err == nil && channel != channelKeepalive
+	switch {
+	case c.isWriting:
+	case batch == nil || len(*c.queue) > writeChunkBytes:
+		c.isWriting = true
+		c.wakeups <- struct{}{}
+	case batch == &heldBatch:
+	case batch.coalescer == nil:
+		batch.addConnection(c)
+	case !wasEmpty && c.dueTime.IsZero(): // The Coalescer has the connection.
+	case !batch.coalescer.throttle.holdQueue(c, batch.isDeferring):
+		c.dueTime = time.Time{}
+		batch.coalescer.addConnection(c)
+	}
+	return err == nil
+}
+
+// takeQueue removes and returns the queued frames, or gives up the right to write if there are none.
+// The caller holds the mutex.
+func (c *Connection) takeQueue() *[]byte {
+	queue := c.queue
+	if queue != nil {
+		c.unacknowledgedTicks.stopCount()
+		if c.hasMessage {
+			c.unansweredTicks.startCount()
+		}
+		c.transport.writeCount.Add(1)
+		c.writeTime, c.dueTime = time.Now(), time.Time{}
+	}
+	c.queue, c.hasMessage, c.isWriting = nil, false, queue != nil
+	return queue
+}
+
+// flushInline writes the queue on the caller's goroutine if that cannot block, which saves the
+// wake-up of runWriter. It passes any remainder to runWriter.
+func (c *Connection) flushInline() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isWriting || c.queue == nil {
+		return
+	}
+	queue, session := c.takeQueue(), c.session.Load()
+	c.mutex.Unlock()
+	if _, err := session.stream.Write(*queue); err != nil {
+		c.cancel(err)
+	}
+	c.transport.releaseQueue(queue)
+	isFlushed := session.socket.tryFlush()
+	c.mutex.Lock()
+	if c.isWriting = !isFlushed || c.queue != nil; c.isWriting {
+		c.wakeups <- struct{}{}
+	}
+}
+
+// runSession serves session until the connection closes.
+func (c *Connection) runSession(session *session) {
+	c.session.Store(session)
+	context.AfterFunc(c.ctx, func() { session.socket.Close() })
+	c.transport.goroutines.Go(func() { c.cancel(c.runWriter(session)) })
+	c.releaseResources(c.runReader(session))
+}
+
+// runWriter starts with the right to write.
+func (c *Connection) runWriter(session *session) error {
+	for {
+		if err := session.socket.flushOutput(c.transport.config.DeadPeerTimeout); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		queue := c.takeQueue()
+		c.mutex.Unlock()
+		if queue == nil {
+			select {
+			case <-c.wakeups:
+				continue
+			case <-c.ctx.Done():
+				return nil
+			}
+		}
+		if err := c.writeQueue(session, queue); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Connection) writeQueue(session *session, queue *[]byte) error {
+	defer c.transport.releaseQueue(queue)
+	for chunk := range slices.Chunk(*queue, writeChunkBytes) {
+		if _, err := session.stream.Write(chunk); err != nil {
+			return err
+		}
+		if err := session.socket.flushOutput(c.transport.config.DeadPeerTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Connection) runReader(session *session) error {
+	reader := frameReader{source: session.stream, sender: c.peer.Role, receiver: c.transport.config.Credentials.Identity.Role}
+	for !c.transport.pollers.shouldAdopt(c, session) {
+		if err := c.receiveBatch(&reader); err != nil {
+			return err
+		}
+	}
+	return c.transport.pollers.serveConnection(c, session, &reader)
+}
+
+// receiveBatch performs one read, and passes its frames to the handler.
+func (c *Connection) receiveBatch(reader *frameReader) error {
+	frames, err := reader.readBatch()
+	if err != nil {
+		return err
+	}
+	c.unansweredTicks.stopCount()
+	if len(frames) > 0 || reader.hasPartialFrame() {
+		c.unacknowledgedTicks.startCount()
+	}
+	if faults := c.transport.faults.Load(); faults != nil {
+		frames = faults.filterReceived(c, frames)
+	}
+	if len(frames) > 0 {
+		c.transport.receivedFrameCount.Add(uint64(len(frames)))
+		c.handler(c, frames)
+	}
+	return nil
+}
+
+// releaseResources releases a connection that failed with err, unless it was closed for another reason.
+func (c *Connection) releaseResources(err error) {
+	c.cancel(err)
+	c.mutex.Lock()
+	if c.queue != nil {
+		c.transport.releaseQueue(c.queue)
+	}
+	c.isClosed, c.queue = true, nil
+	c.mutex.Unlock()
+	c.transport.connections.Delete(c.id)
+	c.transport.connectionCount.Add(-1)
+	if errors.Is(err, errInvalidFrame) {
+		c.Refuse(err)
+	}
+	if c.link != nil {
+		c.link.handleFailure(c)
+	}
+}
+
+// Batch collects the connections that one goroutine has sent on, until it calls Flush. The zero
+// value is ready for use. It is not safe for concurrent use.
+type Batch struct {
+	connections []*Connection
+	coalescer   *Coalescer // Set in the batches of a Coalescer.
+	isDeferring bool
+}
+
+// batchSearchLength bounds the search for a duplicate. One that is missed only costs a lock.
+const batchSearchLength = 8
+
+func (b *Batch) addConnection(connection *Connection) {
+	if !slices.Contains(b.connections[max(len(b.connections)-batchSearchLength, 0):], connection) {
+		b.connections = append(b.connections, connection)
+	}
+}
+
+// Flush transmits the frames that were sent with b, with one system call per connection, on the
+// caller's goroutine. It does not block.
+func (b *Batch) Flush() {
+	for _, connection := range b.connections {
+		connection.flushInline()
+	}
+	clear(b.connections)
+	b.connections = b.connections[:0]
+}

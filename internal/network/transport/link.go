@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/credentials"
+)
+
+// The delay between two dials doubles between these bounds, with a jitter of 50%.
+const (
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+)
+
+// link is the route to one storage node on one lane.
+type link struct {
+	transport *Transport
+	node      NodeID
+	lane      lane
+
+	// current is nil, being dialled, or established. It changes under mutex.
+	current atomic.Pointer[Connection]
+	// failure is the reason why the last connection ended; nil once another is established.
+	failure atomic.Pointer[error]
+
+	mutex       sync.Mutex
+	redialDelay time.Duration
+	redialAt    time.Time
+}
+
+// getConnection returns the connection of l, which it starts to dial if necessary, or nil during the
+// delay after a failure.
+func (l *link) getConnection() *Connection {
+	if connection := l.current.Load(); connection != nil {
+		return connection
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.current.Load() == nil && !time.Now().Before(l.redialAt) {
+		l.transport.startGoroutine(l.prepareDial())
+	}
+	return l.current.Load()
+}
+
+// prepareDial installs a new connection, and returns the function that dials and serves it.
+func (l *link) prepareDial() func() {
+	t := l.transport
+	connection := t.newConnection(credentials.Identity{Role: credentials.RoleStorage, NodeID: l.node}, t.config.Handler)
+	connection.link = l
+	l.current.Store(connection)
+	return func() {
+		session, err := t.dialSession(connection.ctx, l.node, l.lane)
+		if err != nil {
+			connection.releaseResources(err)
+			return
+		}
+		l.offerConnection(connection)
+		connection.runSession(session)
+	}
+}
+
+// offerConnection makes an authenticated connection the route, unless l has an established one. A
+// connection that the peer dialled serves as well as any, so a node that returns is reachable at once.
+func (l *link) offerConnection(connection *Connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if current := l.current.Load(); current == nil || current.session.Load() == nil {
+		l.current.Store(connection)
+	}
+	l.redialDelay = 0
+	if l.failure.Swap(nil) != nil {
+		l.transport.config.Logger.Info("connection restored", "peer_node_id", l.node, "lane", l.lane)
+	}
+}
+
+func (l *link) handleFailure(connection *Connection) {
+	t := l.transport
+	l.mutex.Lock()
+	if t.ctx.Err() != nil || !l.current.CompareAndSwap(connection, nil) {
+		l.mutex.Unlock()
+		return
+	}
+	err := context.Cause(connection.ctx)
+	isFirstFailure := l.failure.Swap(&err) == nil
+	l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
+	l.redialAt = time.Now().Add(l.redialDelay/2 + rand.N(l.redialDelay))
+	l.mutex.Unlock()
+
+	if isFirstFailure {
+		t.config.Logger.Warn("connection failed", "peer_node_id", l.node, "lane", l.lane, "error", err)
+		if l.lane == laneProtocol && t.config.OnNodeUnreachable != nil {
+			t.config.OnNodeUnreachable(l.node)
+		}
+	}
+}

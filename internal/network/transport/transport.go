@@ -1,0 +1,269 @@
+// Package transport carries frames between the processes of a cluster over mutual TLS. Sending
+// never blocks and may lose frames. docs/network.md describes the wire format and the limits.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// NodeID identifies a storage node.
+type NodeID = topology.NodeID
+
+// ErrClosed is the reason why a connection ended if this process closed it.
+var ErrClosed = errors.New("connection closed locally")
+
+const (
+	// maxPendingHandshakes bounds unauthenticated connections. Further ones wait in the listen backlog.
+	maxPendingHandshakes = 512
+	acceptRetryDelay     = 50 * time.Millisecond
+	refusalLogInterval   = time.Second
+	// minManyConnections is the number of connections from which pollers and the throttle are used.
+	minManyConnections = 32
+)
+
+// Handler consumes the frames of one read from connection. Calls are concurrent and must not block.
+// The frames and their payloads are valid only during the call.
+type Handler func(connection *Connection, frames []Frame)
+
+// Config configures a Transport. Cluster and Credentials are required.
+type Config struct {
+	Cluster     *topology.Config
+	Credentials *credentials.Credentials
+	// Placement supplies the first storage nodes. The default is the initial placement of Cluster.
+	Placement *topology.Placement
+	// Handler receives the frames of every connection, except those opened by Dial.
+	Handler Handler
+	// OnNodeUnreachable, if set, is called when GetFailure(node) changes from nil to an error. It
+	// must not block.
+	OnNodeUnreachable func(node NodeID)
+	// MaxQueueBytes is the size of a connection's send queue at which further frames are dropped.
+	// The default is 64 MiB.
+	MaxQueueBytes int
+	// MaxTotalQueueBytes bounds all send queues together, including what is being written. At the
+	// bound, a frame is dropped unless it is for ChannelRaft or its queue stays within 64 KiB. The
+	// default is 256 MiB.
+	MaxTotalQueueBytes int
+	// DeadPeerTimeout is how long a peer may fail to accept a connection, accept bytes, or send
+	// anything after a message to it. The default is 3 s.
+	DeadPeerTimeout time.Duration
+	// HandshakeTimeout bounds authentication. The default is 5 s.
+	HandshakeTimeout time.Duration
+	// Logger defaults to discarding all records.
+	Logger *slog.Logger
+
+	// minManyConnections replaces the constant of that name, in tests.
+	minManyConnections int64
+}
+
+// Transport owns the connections of one process. Its methods are safe for concurrent use.
+type Transport struct {
+	config               Config
+	wireVersion          uint16
+	placementFingerprint uint64
+	nodes                atomic.Pointer[map[NodeID]*destination] // Copied on write.
+	connections          sync.Map                                // From ID to *Connection.
+	connectionCount      atomic.Int64
+	lastConnectionID     atomic.Uint64
+	pollers              pollerSet
+	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	closeMutex sync.Mutex // Orders the start of a goroutine with Close.
+	goroutines sync.WaitGroup
+
+	lastRefusalLogTime                                atomic.Int64
+	delayedBytes, meteredQueueBytes                   atomic.Int64
+	receivedFrameCount, droppedFrameCount, writeCount atomic.Uint64
+}
+
+// New returns a Transport that dials each storage node when it first sends to it.
+func New(config Config) *Transport {
+	config.MaxQueueBytes = cmp.Or(config.MaxQueueBytes, 64<<20)
+	config.MaxTotalQueueBytes = cmp.Or(config.MaxTotalQueueBytes, 256<<20)
+	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
+	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Placement == nil {
+		config.Placement = topology.NewPlacement(config.Cluster)
+	}
+	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint()}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.SetNodes(config.Placement)
+	t.goroutines.Go(t.monitorLiveness)
+	t.goroutines.Go(t.monitorCredentials)
+	return t
+}
+
+// Close closes the listener and every connection. No callback runs after it returns.
+func (t *Transport) Close() {
+	t.closeMutex.Lock()
+	t.cancel(ErrClosed)
+	t.closeMutex.Unlock()
+	t.goroutines.Wait()
+}
+
+// hasManyConnections reports whether most reads and writes would carry a single frame.
+func (t *Transport) hasManyConnections() bool {
+	return t.connectionCount.Load() >= cmp.Or(t.config.minManyConnections, minManyConnections)
+}
+
+// startGoroutine runs function, and reports true, unless the Transport is closed.
+func (t *Transport) startGoroutine(function func()) bool {
+	t.closeMutex.Lock()
+	defer t.closeMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.goroutines.Go(function)
+	return true
+}
+
+func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *Connection {
+	connection := &Connection{
+		transport: t, id: t.lastConnectionID.Add(1), peer: peer, handler: handler,
+		isWriting: true, isClosed: t.ctx.Err() != nil, wakeups: make(chan struct{}, 1),
+	}
+	connection.ctx, connection.cancel = context.WithCancelCause(t.ctx)
+	t.connections.Store(connection.id, connection)
+	t.connectionCount.Add(1)
+	return connection
+}
+
+// Send is Connection.Send on the connection to node. It also returns false during the delay after a
+// failed dial.
+func (t *Transport) Send(node NodeID, channel Channel, payload Payload, batch *Batch) bool {
+	if destination := t.getDestination(node); destination != nil {
+		if connection := destination.links[channel.getLane()].getConnection(); connection != nil {
+			return connection.Send(channel, payload, batch)
+		}
+	}
+	t.droppedFrameCount.Add(1)
+	return false
+}
+
+// GetFailure returns nil, or the reason why the last connection to the storage node failed if none
+// has been established since. In that case it dials again, once the delay has passed.
+func (t *Transport) GetFailure(node NodeID) error {
+	destination := t.getDestination(node)
+	if destination == nil {
+		return errUnknownNode
+	}
+	link := &destination.links[laneProtocol]
+	failure := link.failure.Load()
+	if failure == nil {
+		return nil
+	}
+	link.getConnection()
+	return *failure
+}
+
+// GetConnection returns the open connection with the given ID, or nil.
+func (t *Transport) GetConnection(id uint64) *Connection {
+	value, _ := t.connections.Load(id)
+	connection, _ := value.(*Connection)
+	return connection
+}
+
+// Dial opens a connection to node that Send does not use, and that has its own handler. The caller
+// closes it. ctx applies only to the dial.
+func (t *Transport) Dial(ctx context.Context, node NodeID, handler Handler) (*Connection, error) {
+	session, err := t.dialSession(ctx, node, laneProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return t.startConnection(session, handler)
+}
+
+func (t *Transport) startConnection(session *session, handler Handler) (*Connection, error) {
+	connection := t.newConnection(session.peer, handler)
+	if !t.startGoroutine(func() { connection.runSession(session) }) {
+		session.socket.Close()
+		return nil, ErrClosed
+	}
+	return connection, nil
+}
+
+// Listen binds the address of a storage node, for Serve.
+func Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: tcpKeepaliveInterval}).Listen(context.Background(), "tcp", address)
+}
+
+// Serve accepts connections from a TCP listener in the background, until Close closes it.
+func (t *Transport) Serve(listener net.Listener) {
+	tlsConfig := withFullRecords(t.config.Credentials.NewServerConfig())
+	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	t.goroutines.Go(func() {
+		<-t.ctx.Done()
+		listener.Close()
+	})
+	t.goroutines.Go(func() {
+		for t.ctx.Err() == nil {
+			socket, err := listener.Accept()
+			if err != nil {
+				t.logRefusal(err) // For example, the process has no free file descriptor.
+				select {
+				case <-time.After(acceptRetryDelay):
+				case <-t.ctx.Done():
+				}
+				continue
+			}
+			pendingHandshakes <- struct{}{}
+			t.goroutines.Go(func() {
+				session, err := t.openSession(t.ctx, socket, laneProtocol, func(socket net.Conn) *tls.Conn { return tls.Server(socket, tlsConfig) })
+				<-pendingHandshakes
+				if err != nil {
+					t.logRefusal(err)
+					return
+				}
+				t.serveSession(session)
+			})
+		}
+	})
+}
+
+func (t *Transport) serveSession(session *session) {
+	connection := t.newConnection(session.peer, t.config.Handler)
+	// A storage node that this process does not know may connect: one of the two needs a newer table.
+	if destination := t.getDestination(session.peer.NodeID); destination != nil && session.peer != t.config.Credentials.Identity {
+		connection.link = &destination.links[session.lane]
+		connection.link.offerConnection(connection)
+	}
+	connection.runSession(session)
+}
+
+// logRefusal logs at most one refused connection per refusalLogInterval.
+func (t *Transport) logRefusal(err error) {
+	interval := time.Now().UnixNano() / int64(refusalLogInterval)
+	if t.ctx.Err() == nil && t.lastRefusalLogTime.Swap(interval) != interval {
+		t.config.Logger.Warn("connection refused", "error", err)
+	}
+}
+
+// Statistics holds the gauges and counters of a Transport.
+type Statistics struct {
+	ConnectionCount int
+	// DroppedFrameCount counts the calls of Send that returned false. WriteCount counts batches.
+	ReceivedFrameCount, DroppedFrameCount, WriteCount uint64
+}
+
+// GetStatistics returns the current statistics.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{
+		ConnectionCount:    int(t.connectionCount.Load()),
+		ReceivedFrameCount: t.receivedFrameCount.Load(),
+		DroppedFrameCount:  t.droppedFrameCount.Load(),
+		WriteCount:         t.writeCount.Load(),
+	}
+}

@@ -1,0 +1,144 @@
+// Package agent implements the shard agent of docs/protocol.md as a deterministic state machine.
+// It has no goroutines, I/O, clock or random source: an Environment supplies them.
+//
+// The host calls Receive and the store callbacks for any number of events, then Flush once. It
+// calls Flush again no later than the time that Flush returned. Calls must be serialized.
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// ErrDeposed means that another agent has taken the shard (O5).
+var ErrDeposed = errors.New("another agent has taken the shard")
+
+// Agent serves one shard for one epoch. It iterates over no map, so that its output depends only
+// on its input.
+type Agent struct {
+	config      Config
+	environment Environment
+	now         time.Duration
+	clock       hlc.Clock
+	// flushTs is a reading of the clock after the arrival of every request in progress, and after every
+	// load. The requests of one Flush refresh at it, so a version is refreshed once for all of them (C2, R1).
+	flushTs    hlc.Timestamp
+	err        error
+	pathCounts [pathCount]uint64
+
+	scheduler
+	ownership
+	storeQueue
+	requestTable
+	keyCache
+	attemptTable
+	queryTable
+	statusCache
+	collector
+	preImageCollector
+	reservations map[record.ID][]*reservation
+	// wideWaiters are the wide reads that have reserved nothing yet.
+	wideWaiters []*readRequest
+	// chunkRunCount is the serial number of the newest chunk run of this epoch.
+	chunkRunCount uint64
+}
+
+// New returns an agent that takes the shard (O1) at its first Flush.
+func New(config Config, environment Environment) *Agent {
+	now := environment.GetElapsed()
+	a := &Agent{
+		config:       config,
+		environment:  environment,
+		now:          now,
+		clock:        hlc.NewClock(now),
+		requestTable: requestTable{requests: map[requestKey]*request{}},
+		keyCache:     keyCache{keys: map[string]*keyState{}},
+		attemptTable: attemptTable{attempts: map[record.Attempt]*attemptState{}},
+		queryTable:   queryTable{queries: map[uint64]*query{}, queryQueues: map[int]*queryQueue{}, lastQueryID: config.Owner},
+		statusCache:  statusCache{statuses: map[record.ID]*statusState{}},
+		reservations: map[record.ID][]*reservation{},
+	}
+	a.scheduleAfter(0, a.readShardForTakeover)
+	return a
+}
+
+// Receive handles a request, a notification, or the reply to one of the agent's own requests.
+// The agent retains m and does not modify it. Until it is ready it answers NOT_OWNER.
+func (a *Agent) Receive(from Address, m *message.Message) {
+	if m.Clock > hlc.MaxValid {
+		return
+	}
+	a.updateTime()
+	a.clock.Observe(m.Clock) // T1
+	switch body := m.Body.(type) {
+	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin, *message.Message_Commit, *message.Message_Status, *message.Message_Snapshot:
+		a.acceptRequest(from, m)
+	case *message.Message_Resolve:
+		if a.IsReady() && body.Resolve.GetCommitTs() <= hlc.MaxValid {
+			a.learnOutcome(body.Resolve.GetAttempt().Decode(), body.Resolve.GetCommitTs())
+		}
+	case *message.Message_StatusReply:
+		a.handleStatusReply(m.RequestId, body.StatusReply)
+	case *message.Message_Failure:
+		a.handleQueryFailure(m.RequestId, body.Failure)
+	}
+}
+
+// Flush runs due timers and runnable requests, and submits store batches and queries. It returns
+// the elapsed time at which it must be called again.
+func (a *Agent) Flush() time.Duration {
+	if a.err != nil {
+		return never
+	}
+	a.updateTime()
+	a.runTimers()
+	if !a.IsReady() {
+		return a.getTimerDeadline()
+	}
+	a.flushTs = a.clock.Tick()
+	a.runTasks()
+	deadline := min(a.expireRequests(), a.reviewAttempts(), a.evictStatuses(), a.trimHistories(), a.maintainCeiling(), a.queueRewrites())
+	if a.err != nil {
+		return never
+	}
+	a.writeKeys()
+	a.writeShard()
+	a.sendQueries()
+	a.submitBatches()
+	a.evictKeys()
+	if len(a.runnableTasks) > 0 || len(a.changedKeys) > 0 {
+		return a.now
+	}
+	return min(deadline, a.getTimerDeadline())
+}
+
+// IsReady reports whether the agent has taken the shard and has not stopped.
+func (a *Agent) IsReady() bool { return a.storedShard != nil && a.err == nil }
+
+// Err returns nil, or the reason why the agent has stopped for good: ErrDeposed, or a record that
+// it cannot decode. The host discards it, and may create another after a backoff.
+func (a *Agent) Err() error { return a.err }
+
+// GetSettled returns the stored settledTs and exceptions of the shard (G5), or nil. The caller
+// must not modify the result.
+func (a *Agent) GetSettled() *record.Settled { return a.storedShard.GetSettled() }
+
+func (a *Agent) updateTime() {
+	a.now = a.environment.GetElapsed()
+	a.clock.Advance(a.now)
+}
+
+// stopWithError ends the agent. The senders of pending requests are told to look for the next owner.
+func (a *Agent) stopWithError(err error) {
+	if a.err != nil {
+		return
+	}
+	a.err = err
+	for r := range a.requestsByAge.iterateValues() {
+		a.sendFailure(r.requestKey, &message.Failure{Reason: message.Failure_NOT_OWNER})
+	}
+}

@@ -1,0 +1,191 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+const (
+	// reviewsPerTimeout is how often an undecided attempt is reviewed within OrphanTimeout.
+	reviewsPerTimeout = 4
+	// maxTimeoutDoublings bounds how often timeouts double with the attempt number.
+	maxTimeoutDoublings = 4
+)
+
+// attemptState is an undecided attempt that has versions, guards or Prepares on this shard.
+type attemptState struct {
+	record.Attempt
+	encoded       *record.AttemptRef
+	statusShard   int
+	versions      []*version
+	guards        []*guard
+	prepares      []*task
+	inlineVersion [1]*version
+	inlinePrepare [1]*task
+	isEnded       bool
+	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
+	hasReplied bool
+	repliedAt  time.Duration
+
+	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
+	// and will commit above it (R2). requiredTs is the value that waiting requests need.
+	undecidedAtTs, requiredTs hlc.Timestamp
+	// isOverdue reports that a waiter has asked for the outcome, before it may abort the attempt.
+	isOverdue, isAbortRequested bool
+	// queryQueue is set while the attempt is in that queue or in one of its queries, since queriedAt.
+	queryQueue *queryQueue
+	queriedAt  time.Duration
+}
+
+// guard holds off the writes that overlap a condition (C3).
+type guard struct {
+	key       *keyState
+	attempt   *attemptState
+	request   *prepareRequest
+	footprint *item.Footprint
+	// maxCommitTs is Infinity until the condition has been evaluated.
+	maxCommitTs hlc.Timestamp
+}
+
+func (g *guard) isEvaluated() bool { return g.maxCommitTs != hlc.Infinity }
+
+type attemptTable struct {
+	attempts    map[record.Attempt]*attemptState
+	reviewQueue delayQueue[*attemptState]
+	// lastSequence numbers the Prepares in the order in which they queue (C3).
+	lastSequence uint64
+	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.
+	commitLatency time.Duration
+}
+
+func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
+	decoded := encoded.Decode()
+	attempt := a.attempts[decoded]
+	if attempt == nil {
+		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
+		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
+		a.attempts[decoded] = attempt
+		a.reviewQueue.pushValue(attempt, a.now)
+	}
+	return attempt
+}
+
+func (s *attemptState) markReplied(now time.Duration) {
+	if !s.hasReplied {
+		s.hasReplied, s.repliedAt = true, now
+	}
+}
+
+// learnOutcome applies a final outcome. commitTs is 0 if the attempt aborted or was retracted.
+func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
+	a.clock.Observe(commitTs) // T1
+	if commitTs != 0 || !a.isReservedForLaterAttempt(target) {
+		a.releaseReservations(target.ID)
+	}
+	attempt := a.attempts[target]
+	if attempt == nil {
+		return
+	}
+	if commitTs != 0 && attempt.hasReplied {
+		addLatencySample(&a.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout)
+	}
+	for _, v := range attempt.versions {
+		a.resolveVersion(v, commitTs)
+	}
+	a.endAttempt(attempt)
+}
+
+// learnExpiry handles an attempt whose status record is gone or never existed. It may have committed.
+func (a *Agent) learnExpiry(attempt *attemptState) {
+	for _, v := range attempt.versions { // G3
+		v.state, v.attempt = versionExpired, nil
+		a.requestWrite(v.key)
+		a.markChanged(v.key)
+	}
+	for _, g := range attempt.guards {
+		if g.isEvaluated() { // C3
+			a.countPath(pathGuardOfExpiredAttempt)
+			a.clock.Observe(g.maxCommitTs)
+		}
+	}
+	a.endAttempt(attempt)
+}
+
+func (a *Agent) endAttempt(attempt *attemptState) {
+	a.removeGuards(attempt, func(*guard) bool { return true })
+	a.wakeTasks(&attempt.prepares)
+	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
+	delete(a.attempts, attempt.Attempt)
+}
+
+func (a *Agent) addGuard(g *guard) {
+	g.key.pinCount++
+	g.key.guards = append(g.key.guards, g)
+	g.attempt.guards = append(g.attempt.guards, g)
+}
+
+// removeGuards removes the guards of attempt that isRemoved selects.
+func (a *Agent) removeGuards(attempt *attemptState, isRemoved func(*guard) bool) {
+	attempt.guards = slices.DeleteFunc(attempt.guards, func(g *guard) bool {
+		if !isRemoved(g) {
+			return false
+		}
+		g.key.pinCount--
+		g.key.guards = removeElement(g.key.guards, g)
+		a.markChanged(g.key)
+		return true
+	})
+}
+
+// reviewAttempts aborts orphans (G1), which also learns the outcomes that no Resolve has brought (C7).
+// It returns its next deadline.
+func (a *Agent) reviewAttempts() time.Duration {
+	return a.reviewQueue.popDue(a.now, a.config.OrphanTimeout/reviewsPerTimeout, func(attempt *attemptState) {
+		if attempt.isEnded {
+			return
+		}
+		a.removeGuards(attempt, func(g *guard) bool { return g.maxCommitTs < a.clock.Read() })
+		if len(attempt.versions)+len(attempt.guards)+len(attempt.prepares) == 0 {
+			a.endAttempt(attempt)
+			return
+		}
+		a.reviewQueue.pushValue(attempt, a.now)
+		if !attempt.hasReplied {
+			return
+		}
+		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
+			a.countPath(pathOrphanAborted)
+			a.requestAbort(attempt)
+		}
+	})
+}
+
+// getOrphanTimeout is shorter for a first attempt on a hot key, because every CAS of the key rewrites
+// its version and every read examines it.
+func (a *Agent) getOrphanTimeout(attempt *attemptState) time.Duration {
+	timeout := attempt.scaleOrphanTimeout(a.config.OrphanTimeout)
+	if attempt.Number == 1 && slices.ContainsFunc(attempt.versions, func(v *version) bool { return v.key.writeRate.isHot(a.now) }) {
+		return min(timeout, max(timeout/(2*reviewsPerTimeout), youngerWaiterTimeouts*a.getBlockerTimeout()))
+	}
+	return timeout
+}
+
+// getBlockerTimeout returns a few typical commit latencies.
+func (a *Agent) getBlockerTimeout() time.Duration {
+	return max(a.config.MinBlockerTimeout, 4*a.commitLatency)
+}
+
+// scaleOrphanTimeout gives the first three attempts the same timeout, so that a crash in an ordinary
+// retry settles as fast.
+func (s *attemptState) scaleOrphanTimeout(timeout time.Duration) time.Duration {
+	return scaleTimeout(timeout, max(s.Number, 3)-2)
+}
+
+// scaleTimeout doubles timeout for each attempt after the first, so that a slow writer succeeds eventually.
+func scaleTimeout(timeout time.Duration, attemptNumber uint32) time.Duration {
+	return timeout << min(attemptNumber-1, maxTimeoutDoublings)
+}

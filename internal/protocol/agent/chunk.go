@@ -1,0 +1,178 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// maxChunkRuns bounds the runs of one item. Each load that is followed by a spill adds one.
+	maxChunkRuns = 8
+	// encodedEntryBytes estimates the encoding overhead of an entry.
+	encodedEntryBytes = 8
+)
+
+// chunkState keeps the entries of a large item out of its data record, so that the cost of a field
+// write does not grow with the item. The entries are a log of immutable chunks, overridden by an
+// overlay in the data record. A full overlay is spilled to the end of the log. When the log is
+// twice the size of the item, the item is spilled whole and replaces it.
+type chunkState struct {
+	runs     []*record.ChunkRun // Never modified in place. Empty until the first spill completes.
+	runBytes int
+	// canAppend reports that this chunkState wrote the last run, so its next indexes are unused.
+	canAppend bool
+	overlay   overlay
+	// nextRuns and nextOverlay replace runs and overlay when the spill in progress completes.
+	nextRuns    []*record.ChunkRun
+	nextOverlay overlay
+}
+
+// overlay holds changed entries, deletions included.
+type overlay struct {
+	entries   btree.Map[string, *record.Entry]
+	sizeBytes int
+}
+
+func (o *overlay) setEntry(entry *record.Entry) {
+	if previous, isReplaced := o.entries.Set(entry.Name, entry); isReplaced {
+		o.sizeBytes -= getEncodedBytes(previous)
+	}
+	o.sizeBytes += getEncodedBytes(entry)
+}
+
+func getEncodedBytes(entry *record.Entry) int { return item.GetEntryBytes(entry) + encodedEntryBytes }
+
+func getChunkKey(key string, run *record.ChunkRun, index uint32) string {
+	return record.GetChunkKey(record.ChunkID{Key: key, Epoch: run.Epoch, SerialNumber: run.SerialNumber, Index: index})
+}
+
+func (c *chunkState) isSpilling() bool { return c != nil && c.nextRuns != nil }
+
+// restoreEntries fills state from a data record and its chunks. It returns nil if there are no chunks.
+func restoreEntries(state *item.Item, data *record.Data, chunks []record.Chunk) *chunkState {
+	var restored *chunkState
+	if len(chunks) > 0 {
+		restored = &chunkState{runs: data.ChunkRuns}
+	}
+	for index := range chunks {
+		for _, entry := range chunks[index].Entries {
+			state.SetEntry(entry)
+			restored.runBytes += getEncodedBytes(entry)
+		}
+	}
+	for _, entry := range data.Entries {
+		if state.SetEntry(entry); restored != nil {
+			restored.overlay.setEntry(entry)
+		}
+	}
+	return restored
+}
+
+// splitEntries returns the chunk runs and the inline entries that together give the entries of state.
+func (c *chunkState) splitEntries(state *item.Item) ([]*record.ChunkRun, []*record.Entry) {
+	if c == nil || len(c.runs) == 0 {
+		return nil, state.ListEntries()
+	}
+	return c.runs, c.overlay.entries.Values()
+}
+
+// updateChunks records that the entries in footprint were folded, and spills if the data record
+// has too many entries. An item that is only ever replaced whole is never spilled.
+func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
+	state := k.base.GetItem()
+	itemBytes := state.SumEntryBytes() + encodedEntryBytes*state.CountEntries()
+	if footprint.IsWhole() || itemBytes <= a.config.MaxInlineBytes/2 {
+		k.chunks = nil
+		return
+	}
+	if k.chunks == nil {
+		if itemBytes > a.config.MaxInlineBytes {
+			k.chunks = &chunkState{}
+			a.startSpill(k, true)
+		}
+		return
+	}
+	c := k.chunks
+	for _, name := range footprint.ListNames() {
+		entry := state.GetEntryOrDeletion(name)
+		if c.overlay.setEntry(entry); c.isSpilling() {
+			c.nextOverlay.setEntry(entry)
+		}
+	}
+	if !c.isSpilling() && c.overlay.sizeBytes > a.config.MaxInlineBytes {
+		a.startSpill(k, c.runBytes+c.overlay.sizeBytes > 2*itemBytes || len(c.runs) >= maxChunkRuns)
+	}
+}
+
+// startSpill writes the overlay, or the whole item, to new chunks. No data record refers to a chunk
+// before that is durable. A chunk key is used for one value only, so a mismatch means success.
+func (a *Agent) startSpill(k *keyState, isWhole bool) {
+	c := k.chunks
+	entries, runs, runBytes := c.overlay.entries.Values(), slices.Clone(c.runs), c.runBytes
+	if isWhole {
+		a.countPath(pathItemSpilled)
+		entries, runs, runBytes = k.base.GetItem().ListEntries(), nil, 0
+	} else {
+		a.countPath(pathOverlaySpilled)
+	}
+	run := &record.ChunkRun{Epoch: a.getEpoch()}
+	if !isWhole && c.canAppend {
+		last := runs[len(runs)-1]
+		run.SerialNumber, run.ChunkCount, runs = last.SerialNumber, last.ChunkCount, runs[:len(runs)-1]
+	} else {
+		a.chunkRunCount++
+		run.SerialNumber = a.chunkRunCount
+	}
+	c.nextRuns = append(runs, run) //nolint:gocritic // runs is a private copy.
+	unwrittenCount := 0
+	for len(entries) > 0 {
+		count, sizeBytes := 0, 0
+		for ; count == 0 || count < len(entries) && sizeBytes < a.config.ChunkBytes; count++ {
+			sizeBytes += getEncodedBytes(entries[count])
+		}
+		a.writeRecord(getChunkKey(k.key, run, run.ChunkCount), 0, record.Encode(&record.Chunk{Entries: entries[:count]}), func(kv.Result) {
+			if unwrittenCount--; unwrittenCount == 0 {
+				a.completeSpill(k, c, runBytes)
+			}
+		})
+		entries, runBytes = entries[count:], runBytes+sizeBytes
+		run.ChunkCount++
+		unwrittenCount++
+	}
+}
+
+func (a *Agent) completeSpill(k *keyState, c *chunkState, runBytes int) {
+	if k.chunks != c { // The item was replaced or reloaded meanwhile.
+		a.countPath(pathSpillAbandoned)
+		a.collectRun(k.key, c.nextRuns[len(c.nextRuns)-1])
+		return
+	}
+	*c = chunkState{runs: c.nextRuns, runBytes: runBytes, canAppend: true, overlay: c.nextOverlay}
+	a.requestWrite(k)
+}
+
+// collectReplacedRuns deletes the chunks that the stored record no longer needs now that it has runs.
+func (a *Agent) collectReplacedRuns(k *keyState, runs []*record.ChunkRun) {
+	for _, run := range k.storedRuns {
+		if !containsChunk(runs, record.ChunkID{Epoch: run.Epoch, SerialNumber: run.SerialNumber}) {
+			a.collectRun(k.key, run)
+		}
+	}
+}
+
+func containsChunk(runs []*record.ChunkRun, id record.ChunkID) bool {
+	return slices.ContainsFunc(runs, func(run *record.ChunkRun) bool {
+		return run.Epoch == id.Epoch && run.SerialNumber == id.SerialNumber && id.Index < run.ChunkCount
+	})
+}
+
+// needsChunk reports whether the stored record of k, or one that this agent may still store, refers to id.
+func (k *keyState) needsChunk(id record.ChunkID) bool {
+	return containsChunk(k.storedRuns, id) || containsChunk(k.writingRuns, id) ||
+		k.chunks != nil && (containsChunk(k.chunks.runs, id) || containsChunk(k.chunks.nextRuns, id))
+}

@@ -1,0 +1,249 @@
+package agent
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// keyOverheadBytes and entryOverheadBytes estimate the memory of a key and an entry beyond their content.
+	keyOverheadBytes   = 768
+	entryOverheadBytes = 160
+)
+
+// keyState is the agent's state of one key. It runs ahead of the stored record: outcomes are
+// applied and versions are added at once, and the next CAS stores all of it (O4).
+type keyState struct {
+	key, storeKey string
+	isLoaded      bool
+	// generation counts reloads. Each discards base, undecided and committed, so requests restart.
+	generation uint32
+	// loadCheckCount is the number of ownership checks that had started when the key was loaded (O7).
+	loadCheckCount uint64
+
+	base      item.Base
+	undecided []*version // In arrival order. It includes expired versions (G3).
+	// undecidedMasks has the masks of their footprints, so that a search of a hot key does not visit each version.
+	undecidedMasks []item.Mask
+	committed      []*version // Not yet folded, in commit timestamp order.
+	// versionTotals and versionBytes sum up undecided and committed.
+	versionTotals item.Totals
+	versionBytes  int
+	chunks        *chunkState
+	// unsettled holds the versions that may be unresolved in the store, or in a CAS in flight (G5).
+	unsettled []*version
+
+	storeVersion kv.Version
+	storedEpoch  uint64
+	// storedRuns and writingRuns are the chunks of the stored record and of the CAS in flight.
+	storedRuns, writingRuns []*record.ChunkRun
+	// startedWrites and completedWrites count CASes. They differ while one is in flight.
+	startedWrites, completedWrites uint64
+	isDirty, isWriteRequested      bool
+	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
+	isCollected bool
+	// isPreserving reports that a pre-image is being stored, and preservedTs is that of the last one (S3).
+	isPreserving bool
+	preservedTs  hlc.Timestamp
+
+	// validUntilTs is at least that of every read reply. No Prepare of a write replies before the clock has reached it (R3).
+	validUntilTs hlc.Timestamp
+
+	guards  []*guard      // C3
+	waiters []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
+	// roomWaiterCount counts the waiters that await room in the record.
+	roomWaiterCount int
+	reservations    []*reservation
+	watchers        []*task // Woken at the next change.
+	// writeWatchers are woken when a CAS ends.
+	writeWatchers []*task
+	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
+	readRefresh, writeRefresh *refresh
+	watchedRefreshes          []*refresh
+	// refreshedTs is the largest timestamp of a completed readRefresh. Every version that is undecided
+	// now, or is added later, commits above it (R4).
+	refreshedTs hlc.Timestamp
+	// These back the slices above while a key has one request at a time.
+	inlineVersions [3]*version
+	inlineMask     [1]item.Mask
+	inlineWaiter   [1]*prepareKey
+	inlineWatchers [2]*task
+	pinCount       int
+	writeRate      rateMeter
+
+	// wasReused gives the key a second chance before eviction.
+	wasReused                                bool
+	isChanged, isRewriteQueued, isTrimQueued bool
+	node                                     listNode[keyState] // In idleList, or in activeKeys if that is nil.
+	idleList                                 *idleList
+	idleBytes                                int
+}
+
+// plainKeyCacheDivisor is the ratio of CacheBytes to the memory of the idle keys without entries.
+const plainKeyCacheDivisor = 32
+
+// idleList holds idle keys, starting with the next to evict.
+type idleList struct {
+	linkedList[keyState]
+	sizeBytes int
+}
+
+// keyCache holds the keys in memory. A key is active while it has work that must not be forgotten,
+// and otherwise idle. Only idle keys are evicted.
+type keyCache struct {
+	keys       map[string]*keyState
+	activeKeys linkedList[keyState]
+	// An idle key without entries is cheap to load again, and the store has its own cache. Keeping few
+	// of them keeps the heap that the garbage collector traverses small.
+	idlePlainKeys, idleMapKeys                idleList
+	changedKeys                               []*keyState
+	keysToWrite                               []*keyState
+	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[*keyState]
+	scratchData                               record.Data
+	spareLoad                                 *keyLoad
+	// evictedValidUntilTs is the largest validUntilTs of the evicted keys.
+	evictedValidUntilTs hlc.Timestamp
+}
+
+// pinKey returns the state of key, which stays in the cache until pinCount is decremented.
+func (a *Agent) pinKey(key string) *keyState {
+	k := a.keys[key]
+	if k == nil {
+		storeKey := record.GetDataKey(key)
+		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey, validUntilTs: a.evictedValidUntilTs}
+		k.resetSlices()
+		a.activeKeys.pushBack(&k.node, k)
+		a.keys[k.key] = k
+		a.loadKey(k)
+	} else {
+		k.wasReused = true
+	}
+	k.pinCount++
+	return k
+}
+
+// resetSlices points the empty slices of k to their inline arrays, and drops what those referred to.
+func (k *keyState) resetSlices() {
+	k.inlineVersions, k.inlineWaiter, k.inlineWatchers = [3]*version{}, [1]*prepareKey{}, [2]*task{}
+	k.undecided, k.committed, k.unsettled = k.inlineVersions[0:0:1], k.inlineVersions[1:1:2], k.inlineVersions[2:2:3]
+	k.undecidedMasks = k.inlineMask[:0]
+	k.waiters, k.watchers, k.writeWatchers = k.inlineWaiter[:0], k.inlineWatchers[0:0:1], k.inlineWatchers[1:1:2]
+}
+
+// watchKey wakes t at the next change of k.
+func (k *keyState) watchKey(t *task) { k.watchers = append(k.watchers, t) }
+
+// markChanged schedules folding, and the wake-up of the key's watchers.
+func (a *Agent) markChanged(k *keyState) {
+	if !k.isChanged {
+		k.isChanged = true
+		a.changedKeys = append(a.changedKeys, k)
+	}
+}
+
+func (a *Agent) processChangedKeys() {
+	for _, k := range a.changedKeys {
+		a.foldVersions(k)
+		a.advanceRefreshes(k)
+		a.wakeConditions(k)
+		a.offerRoom(k)
+		a.wakeTasks(&k.watchers)
+		a.updateResidency(k)
+		k.isChanged = false
+	}
+	a.changedKeys = resetSlice(a.changedKeys)
+}
+
+func (k *keyState) isWriting() bool { return k.startedWrites != k.completedWrites }
+
+// hasTombstone reports whether k is absent but has a stored record.
+func (k *keyState) hasTombstone() bool { return k.storeVersion != 0 && k.base.GetItem() == nil }
+
+// hasWork reports whether k differs from its stored record, or that record has versions.
+func (k *keyState) hasWork() bool {
+	return !k.isLoaded || k.isDirty || k.isWriting() || k.chunks.isSpilling() ||
+		len(k.undecided)+len(k.committed)+len(k.unsettled) > 0
+}
+
+// updateResidency moves k between activeKeys and the idle lists.
+func (a *Agent) updateResidency(k *keyState) {
+	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.isTombstonePinned(k)); {
+	case isIdle && k.idleList == nil:
+		a.activeKeys.removeNode(&k.node)
+		a.addIdleKey(k)
+	case !isIdle && k.idleList != nil:
+		k.leaveIdleList()
+		a.activeKeys.pushBack(&k.node, k)
+	}
+}
+
+func (a *Agent) addIdleKey(k *keyState) {
+	state := k.base.GetItem()
+	if k.idleList = &a.idlePlainKeys; state.CountEntries() > 0 {
+		k.idleList = &a.idleMapKeys
+	}
+	k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
+	k.idleList.sizeBytes += k.idleBytes
+	if k.isCollected {
+		k.idleList.insertAfter(nil, &k.node, k)
+	} else {
+		k.idleList.pushBack(&k.node, k)
+	}
+	if len(k.waiters)+len(k.watchers)+len(k.writeWatchers) == 0 {
+		k.resetSlices()
+	}
+}
+
+func (k *keyState) leaveIdleList() {
+	k.idleList.removeNode(&k.node)
+	k.idleList.sizeBytes -= k.idleBytes
+	k.idleList = nil
+}
+
+func (a *Agent) evictKeys() {
+	a.evictFromList(&a.idlePlainKeys, a.config.CacheBytes/plainKeyCacheDivisor)
+	a.evictFromList(&a.idleMapKeys, a.config.CacheBytes)
+}
+
+// evictFromList shrinks keys to maxBytes. It keeps a last key that is larger, unless maxBytes is 0,
+// so that a cache smaller than one list does not load that list for each read.
+func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
+	for remaining := keys.length; remaining > 0; remaining-- {
+		k := keys.first.value
+		if fits := keys.sizeBytes <= maxBytes || keys.length == 1 && maxBytes > 0; fits && !k.isCollected {
+			return
+		}
+		if k.pinCount > 0 || k.isChanged || k.wasReused && !k.isCollected {
+			k.wasReused = false
+			keys.removeNode(&k.node)
+			keys.pushBack(&k.node, k)
+			continue
+		}
+		a.countPath(pathKeyEvicted)
+		k.leaveIdleList()
+		delete(a.keys, k.key)
+		a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)
+		k.base = item.Base{} // trimQueue may still refer to k.
+	}
+}
+
+// queueTrim schedules the removal of the key's old states.
+func (a *Agent) queueTrim(k *keyState) {
+	if !k.isTrimQueued {
+		k.isTrimQueued = true
+		a.trimQueue.pushValue(k, a.now)
+	}
+}
+
+// trimHistories forgets the states older than HistoryRetention, and returns its next deadline.
+func (a *Agent) trimHistories() time.Duration {
+	return a.trimQueue.popDue(a.now, a.config.HistoryRetention, func(k *keyState) {
+		if k.isTrimQueued = false; k.base.TrimHistory(a.now - a.config.HistoryRetention) {
+			a.queueTrim(k)
+		}
+	})
+}

@@ -1,0 +1,148 @@
+package agent
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// keyLoad reads the data record of a key, and its chunks.
+type keyLoad struct {
+	task
+	agent             *Agent
+	key               *keyState
+	data              record.Data
+	storeVersion      kv.Version
+	chunks            []record.Chunk
+	unreadChunkCount  int
+	isAnyChunkMissing bool
+}
+
+func (a *Agent) loadKey(k *keyState) {
+	a.readRecord(k.storeKey, func(result kv.Result) {
+		load := a.spareLoad
+		if a.spareLoad = nil; load == nil {
+			load = &keyLoad{}
+		}
+		load.agent, load.key, load.storeVersion = a, k, result.Version
+		load.runner = load
+		if result.Version != 0 && (!a.decodeRecord(k.storeKey, result.Value, &load.data) || !a.verifyEpoch(load.data.Epoch)) {
+			return
+		}
+		load.readChunks()
+		if load.makeProgress(); k.isLoaded { // It has waited for nothing, so nothing refers to it.
+			*load, a.spareLoad = keyLoad{}, load
+		}
+	})
+}
+
+// reloadKey discards the state of k, which no longer matches the store (O4). Guards and waiters
+// stay, and unsettled stays until the new record is installed.
+func (a *Agent) reloadKey(k *keyState) {
+	a.countPath(pathKeyReloaded)
+	for _, v := range k.undecided {
+		v.detachAttempt()
+	}
+	k.generation++
+	k.refreshedTs = 0
+	k.isLoaded, k.isDirty, k.isWriteRequested = false, false, false
+	k.base, k.undecided, k.committed, k.chunks = item.Base{}, nil, nil, nil
+	k.undecidedMasks, k.versionTotals, k.versionBytes = nil, item.Totals{}, 0
+	a.wakeTasks(&k.writeWatchers)
+	a.markChanged(k)
+	a.loadKey(k)
+}
+
+func (l *keyLoad) readChunks() {
+	for _, run := range l.data.ChunkRuns {
+		for chunkIndex := range run.ChunkCount {
+			storeKey, index := getChunkKey(l.key.key, run, chunkIndex), l.unreadChunkCount
+			l.unreadChunkCount++
+			l.agent.readRecord(storeKey, func(result kv.Result) {
+				if result.Version == 0 {
+					l.isAnyChunkMissing = true
+				} else if !l.agent.decodeRecord(storeKey, result.Value, &l.chunks[index]) {
+					return
+				}
+				l.unreadChunkCount--
+				l.makeProgress()
+			})
+		}
+	}
+	l.chunks = make([]record.Chunk, l.unreadChunkCount)
+}
+
+func (l *keyLoad) makeProgress() {
+	a := l.agent
+	if l.unreadChunkCount > 0 {
+		return
+	}
+	// O5: a deposed agent must not resolve versions that a delayed CAS recreated. A missing chunk
+	// means that the record was replaced, which also suggests another owner.
+	if (len(l.data.Versions) > 0 || l.isAnyChunkMissing) && !a.passOwnershipCheck(&l.task) {
+		return
+	}
+	if l.isAnyChunkMissing {
+		a.countPath(pathChunkMissing)
+		a.scheduleAfter(a.config.RetryInterval, func() { a.loadKey(l.key) })
+		return
+	}
+	if !l.removeDelayedVersions() {
+		l.installRecord()
+	}
+}
+
+// removeDelayedVersions implements G6, and reports whether it started a CAS. The loaded record may
+// be older than the scan that let settledTs pass a version, which an earlier owner has resolved
+// meanwhile. Only the success of the CAS shows that the version came from a delayed CAS.
+func (l *keyLoad) removeDelayedVersions() bool {
+	a, k, loadedCount := l.agent, l.key, len(l.data.Versions)
+	l.data.Versions = slices.DeleteFunc(l.data.Versions, func(stored *record.Version) bool {
+		return stored.CommitTs == 0 && a.isFromDelayedCAS(k, stored)
+	})
+	if len(l.data.Versions) == loadedCount {
+		return false
+	}
+	l.data.Epoch = a.getEpoch()
+	a.writeRecord(k.storeKey, l.storeVersion, record.Encode(&l.data), func(result kv.Result) {
+		if result.Mismatch {
+			a.loadKey(k)
+			return
+		}
+		a.countPath(pathDelayedVersionDropped)
+		l.storeVersion = result.Version
+		l.makeProgress()
+	})
+	return true
+}
+
+// installRecord makes the loaded record the state of the key.
+func (l *keyLoad) installRecord() {
+	a, k, data := l.agent, l.key, &l.data
+	var state *item.Item
+	if data.Exists {
+		state = item.New(data.Value)
+		k.chunks = restoreEntries(state, data, l.chunks)
+	}
+	k.base = item.NewBase(state, data.BaseTs, a.GetSettled().GetSettledTs())
+	k.isLoaded, k.storeVersion, k.storedEpoch, k.storedRuns = true, l.storeVersion, data.Epoch, data.ChunkRuns
+	k.unsettled, k.loadCheckCount = resetSlice(k.unsettled), a.startedCheckCount
+	a.clock.Observe(data.BaseTs) // T1
+	for _, stored := range data.Versions {
+		a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))
+		a.restoreVersion(k, stored)
+	}
+	a.flushTs = a.clock.Tick() // R1
+	a.markChanged(k)
+}
+
+// isFromDelayedCAS implements G6 for an unresolved version. It uses the proposed settledTs, so that
+// no version in memory is at or below that without being listed (G5).
+func (a *Agent) isFromDelayedCAS(k *keyState, stored *record.Version) bool {
+	settled := a.proposedShard.Settled
+	return stored.PrepareTs <= settled.GetSettledTs() && !slices.ContainsFunc(settled.GetExceptions(), func(exception *record.Exception) bool {
+		return exception.Key == k.key && exception.PrepareTs == stored.PrepareTs && exception.Attempt.Decode() == stored.Attempt.Decode()
+	})
+}

@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"jubilee.example/jubilee/internal/protocol/hlc"
+)
+
+// keyRequest is the part common to Read and Prepare: pinned keys, and the refresh of their
+// undecided versions (C2, R1).
+type keyRequest struct {
+	request
+	pins      []keyPin
+	inlinePin [1]keyPin
+	// refreshTs is the reading of the clock after which each of the awaited versions must be found
+	// decided or undecided.
+	refreshTs hlc.Timestamp
+	refreshes []*refresh
+	// newestAwaitedTs is the largest newestCommitTs of the completed refreshes.
+	newestAwaitedTs hlc.Timestamp
+	// doubtfulStatusCount is that field of the agent before the request's ownership check began.
+	doubtfulStatusCount uint64
+}
+
+type keyPin struct {
+	key        *keyState
+	generation uint32
+}
+
+// waitForLoads reports whether all pinned keys are loaded, and notes their generations.
+func (r *keyRequest) waitForLoads() bool {
+	for index := range r.pins {
+		pin := &r.pins[index]
+		if !pin.key.isLoaded {
+			r.waitForKey(pin.key, nil)
+			return false
+		}
+		pin.generation = pin.key.generation
+	}
+	r.refreshes, r.newestAwaitedTs = nil, 0
+	return true
+}
+
+// wasReloaded reports whether a key has been reloaded since waitForLoads returned true.
+func (r *keyRequest) wasReloaded() bool {
+	for _, pin := range r.pins {
+		if pin.key.generation != pin.generation {
+			return true
+		}
+	}
+	return false
+}
+
+// hasDoubtfulStatus reports whether the agent has used a doubtful status since the check began (O6).
+func (r *keyRequest) hasDoubtfulStatus() bool {
+	return r.doubtfulStatusCount != r.agent.doubtfulStatusCount
+}
+
+// waitForKey suspends the request until k changes. blocker is the attempt that it waits for, or nil.
+func (r *keyRequest) waitForKey(k *keyState, blocker *attemptState) {
+	r.setBlocker(k, blocker)
+	k.watchKey(&r.task)
+}
+
+func (r *keyRequest) setBlocker(k *keyState, blocker *attemptState) {
+	r.blockingKey, r.blockingShard = k.key, r.agent.config.Shard
+	if blocker != nil {
+		r.blockingShard = blocker.statusShard
+	}
+}
+
+func (r *keyRequest) unpinKeys() {
+	for _, pin := range r.pins {
+		pin.key.pinCount--
+	}
+}

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// coldKeyRewriteDelays is the time without a write, in units of RewriteDelay, after which a key is cold.
+const coldKeyRewriteDelays = 2
+
+// requestWrite stores the state of k with the next CAS that may start, and returns the value that
+// completedWrites has once that CAS succeeds.
+func (a *Agent) requestWrite(k *keyState) uint64 {
+	if !k.isWriteRequested {
+		a.keysToWrite = append(a.keysToWrite, k)
+	}
+	k.isDirty, k.isWriteRequested = true, true
+	a.updateResidency(k)
+	return k.startedWrites + 1
+}
+
+// deferWrite stores the state of k with its next write, or after RewriteDelay (C7). A cold key joins
+// the next batch of writes instead.
+func (a *Agent) deferWrite(k *keyState) {
+	k.isDirty = true
+	if !k.isRewriteQueued {
+		k.isRewriteQueued = true
+		a.selectRewriteQueue(k).pushValue(k, a.now)
+	}
+}
+
+// selectRewriteQueue predicts from the age of the previous write whether the next one will come within
+// RewriteDelay. If not, waiting would only let the key leave the caches of the processor and the store.
+func (a *Agent) selectRewriteQueue(k *keyState) *delayQueue[*keyState] {
+	if k.base.GetTs()+hlc.ConvertDuration(coldKeyRewriteDelays*a.config.RewriteDelay) < a.clock.Read() {
+		return &a.coldRewriteQueue
+	}
+	return &a.rewriteQueue
+}
+
+// queueRewrites requests the deferred writes that are due, and returns its next deadline. Until
+// that deadline they wait for a batch that is going anyway.
+func (a *Agent) queueRewrites() time.Duration {
+	delay := a.config.RewriteDelay
+	deadline := min(a.rewriteQueue.getDeadline(delay), a.coldRewriteQueue.getDeadline(delay))
+	if deadline > a.now && len(a.keysToWrite)+len(a.queuedWrites) == 0 {
+		return deadline
+	}
+	rewrite := func(k *keyState) {
+		if k.isRewriteQueued = false; k.isDirty {
+			a.requestWrite(k)
+		}
+	}
+	a.coldRewriteQueue.popDue(a.now, 0, rewrite)
+	return a.rewriteQueue.popDue(a.now, delay, rewrite)
+}
+
+// writeKeys starts one CAS for each key that needs one and has none in flight (O4).
+func (a *Agent) writeKeys() {
+	for _, k := range a.keysToWrite {
+		if k.isWriteRequested && !k.isWriting() {
+			a.writeKey(k)
+		}
+	}
+	a.keysToWrite = resetSlice(a.keysToWrite)
+}
+
+func (a *Agent) writeKey(k *keyState) {
+	k.isDirty, k.isWriteRequested = false, false
+	data := a.buildDataRecord(k)
+	isDeletion := !data.Exists && len(data.Versions) == 0 && a.canDeleteTombstone(k)
+	if len(data.Versions) == 0 && k.storeVersion == 0 { // The key's versions ended before their first CAS.
+		a.completeWrite(k, k.markWrittenVersions())
+		return
+	}
+	k.startedWrites++
+	k.writingRuns = data.ChunkRuns
+	versionCount := k.markWrittenVersions()
+	done := func(result kv.Result) {
+		runs := k.writingRuns
+		k.completedWrites, k.writingRuns = k.startedWrites, nil
+		if result.Mismatch {
+			a.reloadKey(k)
+			return
+		}
+		a.collectReplacedRuns(k, runs)
+		k.storeVersion, k.storedEpoch, k.storedRuns = result.Version, a.getEpoch(), runs
+		if k.isCollected = isDeletion; k.isCollected {
+			a.countPath(pathTombstoneDeleted)
+			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetSettled().GetSettledTs())
+		}
+		a.completeWrite(k, versionCount)
+	}
+	if isDeletion {
+		a.writeRecord(k.storeKey, k.storeVersion, nil, done)
+	} else {
+		a.encodeAndWriteRecord(k.storeKey, k.storeVersion, data, done)
+	}
+}
+
+// buildDataRecord returns the record for the state of k. It is valid until the next call.
+func (a *Agent) buildDataRecord(k *keyState) *record.Data {
+	state := k.base.GetItem()
+	data := &a.scratchData
+	data.Epoch, data.BaseTs, data.Exists, data.Value = a.getEpoch(), k.base.GetTs(), state != nil, state.GetValue()
+	data.ChunkRuns, data.Entries = k.chunks.splitEntries(state)
+	data.Versions = resetSlice(data.Versions)
+	for _, v := range k.committed {
+		data.Versions = append(data.Versions, v.stored)
+	}
+	for _, v := range k.undecided {
+		if v.state != versionExpired { // G3
+			data.Versions = append(data.Versions, v.stored)
+		}
+	}
+	return data
+}
+
+// markWrittenVersions notes which unsettled versions the CAS that starts now resolves, and returns
+// the number of unsettled versions that it covers.
+func (k *keyState) markWrittenVersions() int {
+	for _, v := range k.unsettled {
+		v.isResolvedByWrite = v.state != versionUndecided
+	}
+	return len(k.unsettled)
+}
+
+// completeWrite applies a successful CAS that covered the first versionCount unsettled versions.
+func (a *Agent) completeWrite(k *keyState, versionCount int) {
+	for _, v := range k.unsettled[:versionCount] {
+		v.isStored = true
+		if v.isResolvedByWrite && v.state == versionExpired {
+			a.countPath(pathExpiredVersionRemoved)
+			k.removeUndecided(v, versionDropped)
+		}
+	}
+	k.unsettled = slices.DeleteFunc(k.unsettled, func(v *version) bool { return v.isResolvedByWrite })
+	if k.isWriteRequested {
+		a.countPath(pathWriteCombined)
+		a.keysToWrite = append(a.keysToWrite, k)
+	}
+	a.wakeTasks(&k.writeWatchers)
+	a.markChanged(k)
+}
+
+// canDeleteTombstone implements G6 for an absent key without versions.
+func (a *Agent) canDeleteTombstone(k *keyState) bool {
+	if a.isTombstonePinned(k) {
+		return false
+	}
+	settled := a.GetSettled()
+	isListed := slices.ContainsFunc(settled.GetExceptions(), func(exception *record.Exception) bool { return exception.Key == k.key })
+	return k.base.GetTs() <= settled.GetSettledTs() && !isListed
+}

@@ -1,0 +1,166 @@
+package agent
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// activeCeilingLeads is how long after its last request, in units of CeilingLead, an agent keeps
+// raising the ceiling ahead of need.
+const activeCeilingLeads = 10
+
+// ownership is the agent's view of the shard record (O1 to O3).
+type ownership struct {
+	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
+	// is the value to store next; none of its bounds is below that of any value written before.
+	storedShard, proposedShard   *record.Shard
+	shardVersion                 kv.Version
+	isShardDirty, isShardWriting bool
+	shardWatchers                []*task // Woken when storedShard changes.
+}
+
+// readShardForTakeover implements O1.
+func (a *Agent) readShardForTakeover() {
+	a.executeOperation(kv.Operation{Kind: kv.Get, Key: record.ShardKey}, func(result kv.Result) {
+		shard := &record.Shard{}
+		if result.Version != 0 && !a.decodeRecord(record.ShardKey, result.Value, shard) {
+			return
+		}
+		if shard.Owner == a.config.Owner { // An earlier CAS applied.
+			a.startServing(shard, result.Version)
+			return
+		}
+		a.clock.Observe(shard.CeilingTs + 1)
+		shard.Epoch, shard.Owner = shard.Epoch+1, a.config.Owner
+		shard.CeilingTs = a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLead)
+		takeover := kv.Operation{Kind: kv.CompareAndSwap, Key: record.ShardKey, ExpectedVersion: result.Version, Value: record.Encode(shard)}
+		a.executeOperation(takeover, func(result kv.Result) {
+			if result.Mismatch {
+				a.scheduleAfter(a.config.RetryInterval, a.readShardForTakeover)
+			} else {
+				a.startServing(shard, result.Version)
+			}
+		})
+	})
+}
+
+func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
+	a.countPath(pathTakeover)
+	a.storedShard, a.proposedShard, a.shardVersion = shard, copyShard(shard), version
+	a.lastRequestAt = a.now
+	a.startCollector()
+}
+
+// copyShard returns a copy that shares the immutable Settled and SnapshotPins.
+func copyShard(shard *record.Shard) *record.Shard {
+	return &record.Shard{
+		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, Settled: shard.Settled,
+		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring,
+	}
+}
+
+func (a *Agent) getEpoch() uint64 { return a.storedShard.GetEpoch() }
+
+// verifyOwnership evaluates an ownership check (O3). It stops the agent if the check fails.
+func (a *Agent) verifyOwnership(result kv.Result) bool {
+	if result.Version == a.shardVersion {
+		return true
+	}
+	shard := &record.Shard{}
+	return a.decodeRecord(record.ShardKey, result.Value, shard) && a.verifyEpoch(shard.Epoch)
+}
+
+// verifyEpoch stops the agent if a record was written in a higher epoch (O5).
+func (a *Agent) verifyEpoch(epoch uint64) bool {
+	if epoch > a.getEpoch() {
+		a.countPath(pathDeposed)
+		a.stopWithError(ErrDeposed)
+	}
+	return a.err == nil
+}
+
+// passCeiling reports whether the stored ceilingTs covers a promise about timestamp (O2). If not,
+// t is woken when it may.
+func (a *Agent) passCeiling(t *task, timestamp hlc.Timestamp) bool {
+	if timestamp <= a.storedShard.CeilingTs {
+		return true
+	}
+	a.countPath(pathCeilingWait)
+	a.proposeCeiling(timestamp)
+	a.shardWatchers = append(a.shardWatchers, t)
+	return false
+}
+
+// proposeCeiling raises the proposed ceilingTs if it is below timestamp.
+func (a *Agent) proposeCeiling(timestamp hlc.Timestamp) {
+	if timestamp > a.proposedShard.CeilingTs {
+		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.config.CeilingLead))
+		a.isShardDirty = true
+	}
+}
+
+// proposeHorizon moves the proposed idHorizon up to the start of the retention period.
+func (a *Agent) proposeHorizon() {
+	if horizonMs := a.getRetentionStartMs(); horizonMs > a.proposedShard.IdHorizonMs {
+		a.proposedShard.IdHorizonMs, a.isShardDirty = horizonMs, true
+	}
+}
+
+// getRetentionStartMs is negative while there is no cluster time.
+func (a *Agent) getRetentionStartMs() int64 {
+	return a.environment.GetClusterTimeMs() - a.config.IDRetention.Milliseconds()
+}
+
+// passHorizon reports whether the stored idHorizon is current for id, so that an ID expires at the
+// end of its retention period and not at the next collection. If not, t is woken when it may be.
+func (a *Agent) passHorizon(t *task, id record.ID) bool {
+	if id.GetTimeMs() < a.storedShard.IdHorizonMs || id.GetTimeMs() >= a.getRetentionStartMs() {
+		return true
+	}
+	if !a.mayHaveExpired(id) {
+		a.proposeHorizon()
+	}
+	a.shardWatchers = append(a.shardWatchers, t)
+	return false
+}
+
+// maintainCeiling keeps the ceiling of a busy shard above the guards that it will grant. It returns
+// the time at which it must run again.
+func (a *Agent) maintainCeiling() time.Duration {
+	if a.now-a.lastRequestAt > activeCeilingLeads*a.config.CeilingLead {
+		return never
+	}
+	margin := max(a.config.CeilingLead-a.config.GuardWindow, 0) / 2
+	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLead-margin))
+	return a.now + max(margin/2, a.config.RetryInterval)
+}
+
+// writeShard stores proposedShard. One CAS is in flight at a time.
+func (a *Agent) writeShard() {
+	if !a.isShardDirty || a.isShardWriting {
+		return
+	}
+	a.isShardDirty, a.isShardWriting = false, true
+	shard := copyShard(a.proposedShard)
+	finish := func(version kv.Version) {
+		previousPins := a.storedShard.SnapshotPins
+		a.storedShard, a.shardVersion, a.isShardWriting = shard, version, false
+		a.collectReleasedPins(previousPins)
+		a.wakeTasks(&a.shardWatchers)
+	}
+	a.writeRecord(record.ShardKey, a.shardVersion, record.Encode(shard), func(result kv.Result) {
+		if !result.Mismatch {
+			finish(result.Version)
+			return
+		}
+		// The ownership check passed, so a duplicate of this CAS applied. Only its version is unknown.
+		a.executeOperation(kv.Operation{Kind: kv.Get, Key: record.ShardKey}, func(result kv.Result) {
+			if a.verifyOwnership(result) {
+				finish(result.Version)
+			}
+		})
+	})
+}

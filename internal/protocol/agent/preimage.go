@@ -1,0 +1,128 @@
+package agent
+
+import (
+	"fmt"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// preImagePageIntervals is the pause between two pages of deletions, in units of ScanPageInterval.
+const preImagePageIntervals = 20
+
+// preImageWrite stores the state of one key at a pinned timestamp (S3).
+type preImageWrite struct {
+	task
+	agent      *Agent
+	key        *keyState
+	snapshotTs hlc.Timestamp
+	value      []byte
+}
+
+// preImageCollector keeps at most one scan of the pre-images in progress.
+type preImageCollector struct{ isCollectingPreImages, isPreImageScanDue bool }
+
+// waitForPreImage implements S2. It reports whether k must not fold yet, and if so marks k as
+// changed when it may. Committed versions are readable unfolded, so no request waits for this.
+func (a *Agent) waitForPreImage(k *keyState) bool {
+	for _, pin := range a.proposedShard.SnapshotPins {
+		snapshotTs := pin.SnapshotTs
+		if len(k.committed) == 0 || k.committed[len(k.committed)-1].CommitTs <= snapshotTs || k.base.GetTs() > snapshotTs || k.preservedTs >= snapshotTs {
+			continue
+		}
+		if k.isPreserving {
+			return true
+		}
+		blocker := a.refreshKeyAt(k, snapshotTs)
+		if blocker == nil {
+			write := &preImageWrite{agent: a, key: k, snapshotTs: snapshotTs, value: record.Encode(k.getItemAt(snapshotTs))}
+			write.runner, k.isPreserving = write, true
+			a.wakeTask(&write.task)
+			return true
+		}
+		if !a.shouldYieldPin(k, blocker) {
+			a.countPath(pathPreImageWait)
+			return true
+		}
+		a.countPath(pathPinYielded)
+		a.releasePin(snapshotTs)
+	}
+	return false
+}
+
+// shouldYieldPin reports whether waiting longer for the outcome of blocker would stop writes to k,
+// or keep G9 from freeing it (S6).
+func (a *Agent) shouldYieldPin(k *keyState, blocker *version) bool {
+	isFull := 4*(len(k.committed)+len(k.undecided)) > 3*a.config.MaxKeyVersions || 4*k.versionBytes > 3*maxVersionBytes
+	return isFull || a.isStatusUnreachable(blocker.attempt) && a.getSilence(blocker.attempt) >= 2*a.config.RequestTimeout
+}
+
+// refreshKeyAt asks about the versions of k that could commit at or below snapshotTs, which the
+// clock has reached. It returns one of them, or nil if the state at snapshotTs is final.
+func (a *Agent) refreshKeyAt(k *keyState, snapshotTs hlc.Timestamp) (blocker *version) {
+	for _, v := range k.undecided {
+		if v.state == versionUndecided && v.getLowerBound() <= snapshotTs {
+			a.requestRefresh(v.attempt, snapshotTs)
+		}
+		if v.getLowerBound() <= snapshotTs {
+			blocker = v
+		}
+	}
+	return blocker
+}
+
+// getItemAt returns the whole state of k at snapshotTs, which must not be below its base.
+func (k *keyState) getItemAt(snapshotTs hlc.Timestamp) *record.Item {
+	whole := item.NewWholeFootprint()
+	state := k.getStateAt(snapshotTs, &whole)
+	return &record.Item{Key: k.key, Version: state.Version, Value: state.Item.GetValue(), Entries: state.Item.ListEntries()}
+}
+
+// makeProgress confirms the state as a read would (O2, O3), and stores it. Every agent that gets this
+// far stores the same value, so a mismatch means success.
+func (w *preImageWrite) makeProgress() {
+	a, k := w.agent, w.key
+	isCovered := a.passCeiling(&w.task, w.snapshotTs)
+	if isChecked := a.passOwnershipCheck(&w.task); !isChecked || !isCovered {
+		return
+	}
+	w.isEnded = true
+	a.writeRecord(record.GetPreImageKey(w.snapshotTs, k.key), 0, w.value, func(kv.Result) {
+		a.countPath(pathPreImageStored)
+		if k.isPreserving, k.preservedTs = false, w.snapshotTs; a.keys[k.key] == k {
+			a.markChanged(k)
+		}
+		if !hasPin(a.storedShard, w.snapshotTs) {
+			a.collectPreImages()
+		}
+	})
+}
+
+// collectPreImages deletes the pre-images of released snapshots (S6).
+func (a *Agent) collectPreImages() {
+	if a.isPreImageScanDue = a.isCollectingPreImages; a.isPreImageScanDue {
+		return
+	}
+	a.isCollectingPreImages = true
+	a.startScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, preImagePageIntervals*a.config.ScanPageInterval, a.visitPreImage, func() {
+		if a.isCollectingPreImages = false; a.isPreImageScanDue {
+			a.collectPreImages()
+		}
+	})
+}
+
+func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
+	snapshotTs, _, err := record.ParsePreImageKey(entry.Key)
+	switch {
+	case err != nil:
+		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
+	case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || snapshotTs > a.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
+		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
+	default:
+		a.countPath(pathPreImageDeleted)
+		s.deleteEntry(entry, nil)
+	}
+	return true
+}

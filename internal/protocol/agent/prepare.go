@@ -1,0 +1,315 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+type preparePhase uint8
+
+const (
+	prepareLoading preparePhase = iota
+	prepareLoaded
+	prepareQueued
+	prepareWriting
+	prepareRefreshing
+	prepareConfirming
+)
+
+// prepareRequest implements C2 to C4. Its keys pass each phase together.
+type prepareRequest struct {
+	keyRequest
+	body      *message.PrepareRequest
+	phase     preparePhase
+	attempt   *attemptState
+	keys      []prepareKey
+	inlineKey [1]prepareKey
+	// sequence is the position of the request among the waiters. Those up to lastOvertakerSequence may
+	// execute before it; that is 0 until the first does (C3).
+	sequence, lastOvertakerSequence uint64
+	// otherTurn is the reservation that the request waits or waited for.
+	otherTurn *reservation
+	// isQueued reports that the keys are in their waiters lists.
+	isQueued    bool
+	maxCommitTs hlc.Timestamp
+	// isCheckedByWrite reports that the ownership check of a CAS covers the request.
+	isCheckedByWrite bool
+	// refusal is the reply if a condition or a limit stopped the request.
+	refusal *message.Message
+}
+
+// prepareKey is one key of a Prepare.
+type prepareKey struct {
+	request            *prepareRequest
+	key                *keyState
+	body               *message.KeyPrepare
+	write              item.Write
+	sizeBytes          int
+	conditionFootprint item.Footprint
+	guard              *guard
+	version            *version
+	requiredWrite      uint64
+	roomState          roomState
+}
+
+// newPrepareRequest tracks the attempt at once, so that a retraction before the next Flush ends it (C8).
+func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
+	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
+	r.handler = r
+	return &r.request
+}
+
+func (r *prepareRequest) makeProgress() {
+	if r.attempt.isEnded {
+		r.agent.countPath(pathPrepareOfDecidedAttempt)
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
+		return
+	}
+	if r.pins == nil && !r.pinKeys() {
+		return
+	}
+	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {
+		r.leaveQueues()
+		r.removeGuards()
+		r.phase = prepareLoading
+		for index := range r.keys {
+			r.keys[index].version = nil
+		}
+	}
+	if r.phase == prepareLoading && r.waitForLoads() {
+		if r.refreshTs, r.phase = r.agent.flushTs, prepareLoaded; r.meetsLateQuery() {
+			r.startRefresh() // The request will probably fail, and should not store its versions first.
+		}
+	}
+	if r.phase == prepareLoaded && r.waitForRefresh() && r.waitForOtherTurn() {
+		r.joinQueues()
+		r.phase = prepareQueued
+	}
+	if r.phase == prepareQueued && r.waitForBlockers() {
+		r.leaveQueues()
+		r.executeKeys()
+	}
+	if r.phase == prepareWriting && r.waitForWrites() {
+		r.startRefresh()
+		r.phase = prepareRefreshing
+	}
+	if r.phase == prepareRefreshing && r.waitForRefresh() {
+		r.phase, r.isCheckedByWrite = prepareConfirming, r.isCheckedByWrite && !r.hasDoubtfulStatus() // O6
+	}
+	if r.phase == prepareConfirming {
+		r.confirmReply()
+	}
+}
+
+func (r *prepareRequest) pinKeys() bool {
+	a := r.agent
+	if failure := a.checkFutureID(r.attempt.ID); failure != nil {
+		r.finishWithFailure(failure)
+		return false
+	}
+	r.attempt.prepares = append(r.attempt.prepares, &r.task)
+	r.pins, r.keys = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineKey, len(r.body.Keys))
+	for index, body := range r.body.Keys {
+		r.pins[index].key = a.pinKey(body.Key)
+		r.keys[index] = prepareKey{
+			request:            r,
+			key:                r.pins[index].key,
+			body:               body,
+			write:              item.NewWrite(body.Operations),
+			sizeBytes:          body.SizeVT(),
+			conditionFootprint: item.NewConditionsFootprint(body.Conditions),
+		}
+	}
+	return true
+}
+
+// meetsLateQuery reports whether a write overlaps a version whose status shard is not answering.
+func (r *prepareRequest) meetsLateQuery() bool {
+	for index := 0; index < len(r.keys) && r.agent.lateQueryCount > 0; index++ {
+		for v := range r.keys[index].key.iterateOverlapping(&r.keys[index].write.Footprint) {
+			if v.attempt.hasLateQuery() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// startRefresh implements C2. It runs after the CAS, when Resolves have decided most versions that
+// preceded the request. A status key on this shard needs no query: every commit timestamp issued for
+// this shard, in any epoch up to this one, is already at or below the clock.
+func (r *prepareRequest) startRefresh() {
+	for index := range r.keys {
+		k, write := r.keys[index].key, &r.keys[index].write
+		var shared **refresh
+		if own := r.keys[index].version; write.Footprint.IsWhole() && own != nil && own.getLowerBound() > r.refreshTs {
+			shared = &k.writeRefresh
+		}
+		r.awaitVersions(k, &write.Footprint, func(v *version) bool {
+			return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard || v.isOverwrittenBy(write, r.refreshTs)
+		}, shared)
+	}
+	if slices.ContainsFunc(r.refreshes, func(f *refresh) bool { return len(f.awaited) > 0 }) {
+		r.agent.countPath(pathPrepareRefresh)
+	}
+}
+
+// executeKeys evaluates the conditions and adds the versions, in one step with the last guard check.
+func (r *prepareRequest) executeKeys() {
+	a := r.agent
+	if r.refusal = r.findRefusal(); r.refusal != nil {
+		r.removeGuards()
+		r.phase, r.maxCommitTs, r.isCheckedByWrite = prepareConfirming, 0, false
+		return
+	}
+	r.phase, r.doubtfulStatusCount = prepareWriting, a.doubtfulStatusCount
+	for index := range r.keys {
+		key := &r.keys[index]
+		if key.guard != nil {
+			r.maxCommitTs = a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, r.attempt.Number))
+			key.guard.maxCommitTs = r.maxCommitTs
+		}
+		if len(key.write.Operations) == 0 {
+			continue
+		}
+		if key.version == nil {
+			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
+			key.key.writeRate.countEvent(a.now)
+			key.markTurnWritten()
+		} else {
+			a.countPath(pathPrepareRepeated)
+		}
+		// C4: a repeated Prepare also writes, which fences the CASes of earlier owners.
+		key.requiredWrite, r.isCheckedByWrite = a.requestWrite(key.key), true
+	}
+}
+
+// findRefusal returns the reply for the first false condition or exceeded limit, or nil.
+func (r *prepareRequest) findRefusal() *message.Message {
+	for index := range r.keys {
+		key := &r.keys[index]
+		key.version = key.key.findVersion(r.attempt)
+		if failed := key.findFailedCondition(); failed != nil {
+			r.agent.countPath(pathConditionFailed)
+			failed.KeyIndex = uint32(index)
+			return wrapPrepareReply(&message.PrepareReply{FailedCondition: failed})
+		}
+	}
+	for index := range r.keys {
+		key, k := &r.keys[index], r.keys[index].key
+		if len(key.write.Operations) == 0 || key.version != nil || item.IsFarFromLimits(k.base.GetItem(), k.versionTotals, &key.write) {
+			continue
+		}
+		if err := item.CheckLimits(k.base.GetItem(), appendWrites(appendWrites(nil, k.committed), k.undecided), &key.write); err != nil {
+			r.agent.countPath(pathLimitRefused)
+			return wrapFailure(&message.Failure{Reason: message.Failure_INVALID, Key: k.key, Detail: fmt.Sprintf("write key %q: %v", k.key, err)})
+		}
+	}
+	return nil
+}
+
+// findFailedCondition evaluates the conditions on the newest committed state (C3).
+func (p *prepareKey) findFailedCondition() *message.FailedCondition {
+	if len(p.body.Conditions) == 0 {
+		return nil
+	}
+	state := p.key.getStateAt(hlc.Infinity, &p.conditionFootprint)
+	for index, condition := range p.body.Conditions {
+		if !condition.IsSatisfied(state.Version, state.Item.GetEntry(condition.Name)) {
+			return &message.FailedCondition{ConditionIndex: uint32(index), StateTs: state.Ts}
+		}
+	}
+	return nil
+}
+
+func (r *prepareRequest) waitForWrites() bool {
+	for index := range r.keys {
+		if key := &r.keys[index]; key.key.completedWrites < key.requiredWrite {
+			r.setBlocker(key.key, nil)
+			key.key.writeWatchers = append(key.key.writeWatchers, &r.task)
+			return false
+		}
+	}
+	return true
+}
+
+// confirmReply replies once the ceiling covers the guards (O2) and an ownership check has passed (O3).
+func (r *prepareRequest) confirmReply() {
+	a := r.agent
+	isCovered := a.passCeiling(&r.task, r.maxCommitTs)
+	if isChecked := r.isCheckedByWrite || a.passOwnershipCheck(&r.task); !isChecked || !isCovered {
+		return
+	}
+	if r.refusal != nil {
+		r.finishWithReply(r.refusal)
+		return
+	}
+	if !r.waitForReadValidity() {
+		return
+	}
+	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4
+	for index := range r.keys {
+		key := &r.keys[index]
+		key.guard = nil // It outlives the request.
+		if key.version != nil {
+			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
+			if bound := key.version.stored.MaxCommitTs; bound != 0 && (reply.MaxCommitTs == 0 || bound < reply.MaxCommitTs) {
+				reply.MaxCommitTs = bound
+			}
+		}
+		reply.KeyLoadPercent = max(reply.KeyLoadPercent, a.getKeyLoadPercent(key.key))
+		if a.isBusyList(key.key, r.body.Keys[index].Operations) {
+			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))
+		} else if key.key.writeRate.isHot(a.now) {
+			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))
+		}
+	}
+	r.finishWithReply(wrapPrepareReply(reply))
+}
+
+// getKeyLoadPercent returns PrepareReply.key_load_percent. Latency does not show a full record, since the
+// Prepares that find room are fast.
+func (a *Agent) getKeyLoadPercent(k *keyState) uint32 {
+	if percent := 100 * (len(k.undecided) + len(k.committed) + len(k.waiters)) / a.config.MaxKeyVersions; percent >= 50 {
+		return uint32(percent)
+	}
+	return 0
+}
+
+// waitForReadValidity reports whether the clock has reached the validUntilTs of every written key (R3).
+// Moving the clock there instead would spread to other shards, and expire their guards.
+func (r *prepareRequest) waitForReadValidity() bool {
+	a := r.agent
+	for index := range r.keys {
+		if key := &r.keys[index]; key.version != nil && key.key.validUntilTs > a.clock.Read() {
+			a.countPath(pathWriteWaitedForValidity)
+			a.wakeTaskAt(&r.task, a.now+a.clock.GetTimeUntil(key.key.validUntilTs))
+			return false
+		}
+	}
+	return true
+}
+
+func (r *prepareRequest) releaseResources() {
+	if r.pins == nil {
+		return
+	}
+	r.leaveQueues()
+	r.removeGuards()
+	r.attempt.prepares = removeElement(r.attempt.prepares, &r.task)
+	r.attempt.markReplied(r.agent.now)
+	for _, pin := range r.pins {
+		if len(pin.key.waiters)+len(pin.key.reservations) > 0 {
+			r.agent.markChanged(pin.key) // Their blocker timeout starts now.
+		}
+	}
+	r.unpinKeys()
+}
+
+func wrapPrepareReply(reply *message.PrepareReply) *message.Message {
+	return &message.Message{Body: &message.Message_PrepareReply{PrepareReply: reply}}
+}

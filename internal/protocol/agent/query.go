@@ -1,0 +1,245 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	maxQueryAttempts = 1024
+	// maxFastShardQueries bounds the queries in flight to a shard that answers well within RetryInterval.
+	maxFastShardQueries = 4
+	// maxQueryRedirects bounds the immediate retransmissions of a query after NOT_OWNER.
+	maxQueryRedirects = 3
+	// maxRetryDoublings bounds the backoff of an unanswered query.
+	maxRetryDoublings = 2
+	// roundTripsPerTimeout is the timeout of a query, in measured round trips.
+	roundTripsPerTimeout = 3
+)
+
+// query is a StatusRequest in flight. All requests that wait for one of its attempts share it.
+type query struct {
+	queue                     *queryQueue
+	message                   *message.Message
+	attempts                  []*attemptState
+	sentAt                    time.Duration
+	retryCount, redirectCount int
+	// isAcknowledged reports that the status agent has answered IN_PROGRESS since the last retransmission.
+	isAcknowledged bool
+}
+
+// queryQueue holds the attempts to ask one status shard about. A slow shard has one query in flight, so
+// its queries do not grow with its backlog. journal/status-queries.md has the measurements.
+type queryQueue struct {
+	shard      int
+	attempts   []*attemptState // For the next query.
+	inFlight   []*query        // Oldest first.
+	isSendable bool
+	// lastRoundTrip is the time from the first transmission of the last answered query to its reply.
+	lastRoundTrip time.Duration
+}
+
+type queryTable struct {
+	queries map[uint64]*query
+	// queryQueues has, by shard, the queues that are in use or whose shard was slow.
+	queryQueues map[int]*queryQueue
+	// sendableQueues may have attempts, and room for a query.
+	sendableQueues []*queryQueue
+	lastQueryID    uint64
+	// lateQueryCount counts the queries that have been retransmitted.
+	lateQueryCount int
+	// queryRoundTrip is a moving average over all status shards.
+	queryRoundTrip time.Duration
+}
+
+// requestRefresh makes the agent learn the outcome of attempt, or that it is undecided at or after
+// timestamp, which must not exceed the clock (C2, R1).
+func (a *Agent) requestRefresh(attempt *attemptState, timestamp hlc.Timestamp) {
+	if attempt.statusShard == a.config.Shard && a.isLocallyUndecided(attempt.Attempt, timestamp) {
+		a.countPath(pathLocalStatus)
+		attempt.undecidedAtTs = max(attempt.undecidedAtTs, timestamp)
+		return
+	}
+	attempt.requiredTs = max(attempt.requiredTs, timestamp)
+	a.queueQuery(attempt)
+}
+
+// requestAbort implements G1.
+func (a *Agent) requestAbort(attempt *attemptState) {
+	attempt.isAbortRequested = true
+	a.queueQuery(attempt)
+}
+
+func (a *Agent) queueQuery(attempt *attemptState) {
+	if isNeeded := attempt.isAbortRequested || attempt.requiredTs > attempt.undecidedAtTs; !isNeeded || attempt.queryQueue != nil {
+		return
+	}
+	queue := a.queryQueues[attempt.statusShard]
+	if queue == nil {
+		queue = &queryQueue{shard: attempt.statusShard}
+		a.queryQueues[queue.shard] = queue
+	}
+	queue.attempts, attempt.queryQueue, attempt.queriedAt = append(queue.attempts, attempt), queue, a.now
+	if a.canSendQuery(queue) {
+		a.markSendable(queue)
+	} else {
+		a.countPath(pathQueryQueued)
+	}
+}
+
+// canSendQuery permits several queries to a fast shard, because one may wait for a commit CAS.
+func (a *Agent) canSendQuery(queue *queryQueue) bool {
+	return len(queue.inFlight) == 0 ||
+		len(queue.inFlight) < maxFastShardQueries && a.isFast(max(queue.lastRoundTrip, a.now-queue.inFlight[0].sentAt))
+}
+
+// isFast reports whether roundTrip leaves the timeout of a query at its minimum.
+func (a *Agent) isFast(roundTrip time.Duration) bool {
+	return roundTripsPerTimeout*roundTrip <= a.config.RetryInterval
+}
+
+func (a *Agent) markSendable(queue *queryQueue) {
+	if !queue.isSendable {
+		queue.isSendable, a.sendableQueues = true, append(a.sendableQueues, queue)
+	}
+}
+
+func (s *attemptState) hasEnded() bool { return s.isEnded }
+
+// sendQueries sends one StatusRequest for each sendable queue. It forgets the idle queues of fast shards.
+func (a *Agent) sendQueries() {
+	for _, queue := range a.sendableQueues {
+		queue.attempts, queue.isSendable = slices.DeleteFunc(queue.attempts, (*attemptState).hasEnded), false
+		if len(queue.attempts) > 0 && a.canSendQuery(queue) {
+			a.sendQuery(queue)
+		} else if len(queue.inFlight) == 0 && a.isFast(queue.lastRoundTrip) {
+			delete(a.queryQueues, queue.shard)
+		}
+	}
+	a.sendableQueues = resetSlice(a.sendableQueues)
+}
+
+func (a *Agent) sendQuery(queue *queryQueue) {
+	a.countPath(pathQuerySent)
+	a.lastQueryID++
+	count := min(len(queue.attempts), maxQueryAttempts)
+	request := &message.StatusRequest{ReadTs: a.clock.Read(), Queries: make([]*message.StatusQuery, count)}
+	q := &query{queue: queue, attempts: queue.attempts[:count], sentAt: a.now, message: &message.Message{
+		Shard:     uint32(queue.shard),
+		RequestId: a.lastQueryID,
+		Clock:     a.clock.Read(),
+		Body:      &message.Message_Status{Status: request},
+	}}
+	for index, attempt := range q.attempts {
+		request.Queries[index] = &message.StatusQuery{Attempt: attempt.encoded, ShouldAbort: attempt.isAbortRequested}
+	}
+	queue.inFlight, queue.attempts = append(queue.inFlight, q), append([]*attemptState(nil), queue.attempts[count:]...)
+	a.queries[a.lastQueryID] = q
+	a.environment.SendRequest(q.message, false)
+	a.scheduleRetransmission(a.lastQueryID, a.getQueryTimeout(q))
+}
+
+// getQueryTimeout follows the round trips to the shard of q, or to all shards if those are longer.
+func (a *Agent) getQueryTimeout(q *query) time.Duration {
+	timeout := max(a.config.RetryInterval, roundTripsPerTimeout*max(a.queryRoundTrip, q.queue.lastRoundTrip))
+	return min(timeout<<min(q.retryCount, maxRetryDoublings), max(a.config.RetryInterval<<maxRetryDoublings, a.config.RequestTimeout/2))
+}
+
+func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
+	a.scheduleAfter(timeout, func() {
+		q := a.queries[id]
+		if q == nil {
+			return
+		}
+		q.queue.attempts = slices.DeleteFunc(q.queue.attempts, (*attemptState).hasEnded)
+		waiting := slices.DeleteFunc(slices.Concat(q.attempts, q.queue.attempts), (*attemptState).hasEnded)
+		if len(waiting) == 0 {
+			a.endQuery(q)
+			return
+		}
+		a.countPath(pathQueryRetransmitted)
+		a.environment.SendRequest(q.message, !q.isAcknowledged)
+		if q.retryCount, q.isAcknowledged = q.retryCount+1, false; q.retryCount == 1 {
+			a.lateQueryCount++
+		}
+		a.scheduleRetransmission(id, a.getQueryTimeout(q))
+		for _, attempt := range waiting {
+			a.markAttemptKeysChanged(attempt) // Waiters may give up.
+		}
+	})
+}
+
+// endQuery lets the queue of q send its next query.
+func (a *Agent) endQuery(q *query) {
+	delete(a.queries, q.message.RequestId)
+	a.lateQueryCount -= min(q.retryCount, 1)
+	q.queue.inFlight = removeElement(q.queue.inFlight, q)
+	a.markSendable(q.queue)
+}
+
+func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
+	for _, v := range attempt.versions {
+		a.markChanged(v.key)
+	}
+}
+
+// isStatusUnreachable reports whether the status shard of attempt has been silent for so long that
+// waiting requests should fail, instead of filling the request table.
+func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
+	return attempt.hasLateQuery() && a.getSilence(attempt) >= a.config.RequestTimeout/4
+}
+
+// getSilence returns how long attempt, which has a late query, has waited without any reply from its status shard.
+func (a *Agent) getSilence(attempt *attemptState) time.Duration {
+	return a.now - max(attempt.queriedAt, attempt.queryQueue.inFlight[0].sentAt)
+}
+
+// hasLateQuery reports whether s is in or behind a query that has been retransmitted. s may be nil.
+func (s *attemptState) hasLateQuery() bool {
+	return s != nil && s.queryQueue != nil && len(s.queryQueue.inFlight) > 0 && s.queryQueue.inFlight[0].retryCount > 0
+}
+
+func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
+	q := a.queries[id]
+	if q == nil || a.err != nil || len(reply.GetOutcomes()) != len(q.attempts) {
+		return
+	}
+	q.queue.lastRoundTrip = a.now - q.sentAt
+	addLatencySample(&a.queryRoundTrip, q.queue.lastRoundTrip, a.config.RetryInterval/4)
+	a.endQuery(q)
+	for index, attempt := range q.attempts {
+		if attempt.queryQueue = nil; attempt.isEnded {
+			continue
+		}
+		switch outcome := reply.Outcomes[index]; outcome.GetState() {
+		case message.Outcome_COMMITTED:
+			a.learnOutcome(attempt.Attempt, outcome.CommitTs)
+		case message.Outcome_ABORTED:
+			a.learnOutcome(attempt.Attempt, 0)
+		case message.Outcome_EXPIRED:
+			a.learnExpiry(attempt)
+		case message.Outcome_UNDECIDED:
+			if outcome.MayBeRecreated {
+				a.doubtfulStatusCount++
+			}
+			attempt.undecidedAtTs = max(attempt.undecidedAtTs, q.message.GetStatus().ReadTs)
+			a.markAttemptKeysChanged(attempt)
+			a.queueQuery(attempt)
+		}
+	}
+}
+
+func (a *Agent) handleQueryFailure(id uint64, failure *message.Failure) {
+	q := a.queries[id]
+	switch {
+	case q == nil || a.err != nil:
+	case failure.GetReason() != message.Failure_NOT_OWNER:
+		q.isAcknowledged = true
+	case failure.OwnerNode != 0 && q.redirectCount < maxQueryRedirects:
+		q.redirectCount++
+		a.environment.SendRequest(q.message, false)
+	}
+}

@@ -1,0 +1,288 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// maxUnmeasuredKeys items cannot exceed MaxReplyBytes, even if encoding doubles their size.
+const maxUnmeasuredKeys = record.MaxReplyBytes / (2 * record.MaxItemBytes)
+
+type readPhase uint8
+
+const (
+	readLoading readPhase = iota
+	readRefreshing
+	// readRaising is the refresh at a raised read timestamp, if there is one.
+	readRaising
+	readConfirming
+)
+
+// readRequest implements Read (R1, R3) and ReadAt (R4).
+type readRequest struct {
+	keyRequest
+	body            *message.ReadRequest
+	phase           readPhase
+	footprints      []item.Footprint
+	inlineFootprint [1]item.Footprint
+	// minSnapshotTs covers the writes that may have been acknowledged before the read arrived.
+	minSnapshotTs hlc.Timestamp
+	// isReservationEnded reports that the reader's transaction ended while the read was queued.
+	isReservationEnded bool
+	// isCheckOutdated reports that the reply depends on something that the started ownership check does not cover.
+	isCheckOutdated bool
+	reply           *message.Message
+}
+
+func newReadRequest(body *message.ReadRequest) *request {
+	r := &readRequest{body: body}
+	r.handler = r
+	return &r.request
+}
+
+func (r *readRequest) releaseResources() { r.unpinKeys() }
+
+func (r *readRequest) makeProgress() {
+	if r.pins == nil {
+		r.pinKeys()
+	}
+	if (r.phase == readRefreshing || r.phase == readRaising) && r.wasReloaded() {
+		r.phase = readLoading
+	}
+	if r.phase == readLoading {
+		if !r.waitForLoads() || !r.waitForTurns() || !r.startRefresh() {
+			return
+		}
+		r.phase, r.isCheckOutdated = readRefreshing, r.isChecking
+		r.adoptPassedCheck()
+		r.passCheck()
+	}
+	if r.phase == readRefreshing {
+		if !r.waitForRefresh() {
+			return
+		}
+		r.raiseTimestamp()
+		r.phase = readRaising
+	}
+	if r.phase == readRaising {
+		if !r.waitForRefresh() || !r.checkHistory() {
+			return
+		}
+		r.reply, r.phase = r.buildReply(), readConfirming
+		r.isCheckOutdated = r.isCheckOutdated || r.hasDoubtfulStatus()
+	}
+	isCovered := r.agent.passCeiling(&r.task, r.refreshTs)
+	if r.passCheck() && isCovered {
+		r.extendValidity()
+		r.finishWithReply(r.reply)
+	}
+}
+
+// adoptPassedCheck lets a ReadAt use a check that has passed since its keys were loaded (O7). Only a Read
+// must show that the agent still owned the shard after the request arrived.
+func (r *readRequest) adoptPassedCheck() {
+	check := r.agent.passedCheck
+	isUnchecked := func(pin keyPin) bool { return pin.key.loadCheckCount >= check.number }
+	if r.body.SnapshotTs != 0 && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
+		r.agent.countPath(pathCheckAdopted)
+		r.isChecking, r.isPassed, r.doubtfulStatusCount = true, true, check.doubtfulStatusCount
+	}
+}
+
+// passCheck is passOwnershipCheck for a check that runs concurrently with the refresh (O6). It starts
+// another if the first does not cover the reply.
+func (r *readRequest) passCheck() bool {
+	if r.isCheckOutdated && r.isPassed {
+		r.isCheckOutdated, r.isChecking, r.isPassed = false, false, false
+	}
+	if !r.isChecking {
+		r.doubtfulStatusCount = r.agent.doubtfulStatusCount
+	}
+	return r.agent.passOwnershipCheck(&r.task)
+}
+
+// extendValidity raises validUntilTs as far as the states are known to hold (R3). The keys of a
+// read are served at different times, and this saves the second round at those that were early.
+func (r *readRequest) extendValidity() {
+	reply := r.reply.GetReadReply()
+	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() || r.hasDoubtfulStatus() {
+		return
+	}
+	a := r.agent
+	untilTs := min(a.clock.Read()+hlc.ConvertDuration(a.getValidityLead()), a.storedShard.CeilingTs)
+	for _, pin := range r.pins {
+		k := pin.key
+		if len(k.undecided) > 0 { // A Prepare may be waiting for the clock to pass validUntilTs.
+			untilTs = min(untilTs, a.clock.Read())
+		}
+		if k.base.GetTs() > r.refreshTs || k.base.GetFloorTs() > r.refreshTs || len(k.committed) > 0 {
+			return
+		}
+		for _, v := range k.undecided {
+			if untilTs = min(untilTs, max(v.getLowerBound(), 1)-1); untilTs <= r.refreshTs {
+				return
+			}
+		}
+	}
+	reply.ValidUntilTs = max(reply.ValidUntilTs, untilTs)
+	for _, pin := range r.pins {
+		pin.key.validUntilTs = max(pin.key.validUntilTs, untilTs)
+	}
+}
+
+// getValidityLead returns how far validUntilTs may exceed the clock (R3). A write that follows the
+// read spends about that long on its CAS anyway. journal/hot-cards.md has the measurements.
+func (a *Agent) getValidityLead() time.Duration {
+	return min(a.writeLatency*time.Duration(a.config.ValidityLeadPercent)/100, a.config.MaxValidityLead)
+}
+
+func (r *readRequest) pinKeys() {
+	r.pins, r.footprints = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineFootprint, len(r.body.Keys))
+	for index, read := range r.body.Keys {
+		r.pins[index].key = r.agent.pinKey(read.Key)
+		switch read.Selection {
+		case message.KeyRead_NAMES:
+			r.footprints[index] = item.NewNamesFootprint(slices.Clone(read.Names))
+		case message.KeyRead_METADATA:
+		default:
+			r.footprints[index] = item.NewWholeFootprint()
+		}
+	}
+}
+
+// startRefresh fixes the read timestamp, and asks about the versions that could affect the reply.
+func (r *readRequest) startRefresh() bool {
+	if r.refreshTs = r.body.SnapshotTs; r.refreshTs != 0 {
+		r.agent.countPath(pathReadAt)
+		r.agent.clock.Observe(r.refreshTs) // R4
+	} else {
+		r.refreshTs = r.agent.flushTs // R1
+	}
+	if !r.checkHistory() {
+		return false
+	}
+	for _, pin := range r.pins {
+		k := pin.key
+		r.minSnapshotTs = max(r.minSnapshotTs, k.base.GetTs(), k.base.GetFloorTs()) // R3
+		if len(k.committed) > 0 {
+			r.minSnapshotTs = max(r.minSnapshotTs, k.committed[len(k.committed)-1].CommitTs)
+		}
+	}
+	r.awaitOverlappingVersions(r.body.SnapshotTs != 0)
+	return true
+}
+
+// raiseTimestamp completes minSnapshotTs (R3). If that is above the read timestamp, it starts the ReadAt
+// that the reader would otherwise have to send.
+func (r *readRequest) raiseTimestamp() {
+	if r.minSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs); r.body.SnapshotTs == 0 && r.minSnapshotTs > r.refreshTs {
+		r.agent.countPath(pathReadTimestampRaised)
+		r.refreshTs = r.minSnapshotTs
+		r.awaitOverlappingVersions(true)
+	}
+}
+
+// awaitOverlappingVersions starts the refresh at the read timestamp.
+func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
+	whole := item.NewWholeFootprint()
+	for index, pin := range r.pins {
+		k, footprint := pin.key, &r.footprints[index]
+		if len(k.undecided) == 0 {
+			continue
+		}
+		if isReadAt && r.refreshTs <= k.refreshedTs { // R4
+			r.agent.countPath(pathReadAtRefreshed)
+			continue
+		}
+		if r.body.Keys[index].Selection != message.KeyRead_NAMES || !k.isCertainToExist(r.refreshTs) {
+			footprint = &whole
+		}
+		var shared **refresh
+		if footprint.IsWhole() && !isReadAt {
+			shared = &k.readRefresh
+		}
+		r.awaitVersions(k, footprint, nil, shared)
+	}
+}
+
+// isCertainToExist reports whether k exists at snapshotTs, whatever its undecided versions do. If
+// not, a write to any name can change the reply to a read of other names.
+func (k *keyState) isCertainToExist(snapshotTs hlc.Timestamp) bool {
+	return k.getStateAt(snapshotTs, &item.Footprint{}).Item != nil && !k.hasWholeUndecided()
+}
+
+// checkHistory reports whether every key still has its state at the read timestamp. If not, a Read
+// starts again and a ReadAt fails (R4, G6).
+func (r *readRequest) checkHistory() bool {
+	if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return r.refreshTs < pin.key.base.GetFloorTs() }) {
+		return true
+	}
+	r.agent.countPath(pathSnapshotTooOld)
+	if r.body.SnapshotTs != 0 {
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
+	} else {
+		for _, pin := range r.pins { // The next read timestamp is then in every history, so this cannot loop.
+			r.agent.clock.Observe(pin.key.base.GetFloorTs())
+		}
+		r.phase, r.agent.flushTs = readLoading, r.agent.clock.Tick()
+		r.agent.wakeTask(&r.task)
+	}
+	return false
+}
+
+func (r *readRequest) buildReply() *message.Message {
+	parts := &struct { // One allocation.
+		message message.Message
+		body    message.Message_ReadReply
+		reply   message.ReadReply
+		pointer [1]*message.KeyState
+		state   [1]message.KeyState
+	}{}
+	reply, states := &parts.reply, makeSlice(&parts.state, len(r.pins))
+	parts.message.Body, parts.body.ReadReply = &parts.body, reply
+	reply.ValidUntilTs, reply.States = r.refreshTs, makeSlice(&parts.pointer, len(r.pins))
+	if r.body.SnapshotTs == 0 {
+		reply.MinSnapshotTs = r.minSnapshotTs // R3
+	}
+	sizeBytes := 0
+	for index, pin := range r.pins {
+		footprint := &r.footprints[index]
+		state := pin.key.getStateAt(r.refreshTs, footprint)
+		selected := &states[index]
+		selectState(selected, state, r.body.Keys[index], footprint)
+		selected.IsContended = !r.body.Keys[index].IsReserved && pin.key.isContended(footprint)
+		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
+		if len(r.pins) <= maxUnmeasuredKeys {
+			continue
+		}
+		if sizeBytes += selected.SizeVT(); sizeBytes > record.MaxReplyBytes {
+			return wrapFailure(&message.Failure{
+				Reason: message.Failure_INVALID,
+				Detail: fmt.Sprintf("reply size of at least %d bytes exceeds MaxReplyBytes %d", sizeBytes, record.MaxReplyBytes),
+			})
+		}
+	}
+	return &parts.message
+}
+
+func selectState(selected *message.KeyState, state item.State, read *message.KeyRead, footprint *item.Footprint) {
+	selected.Exists, selected.Version = state.Item != nil, state.Version
+	switch read.Selection {
+	case message.KeyRead_ALL:
+		selected.Value, selected.Entries = state.Item.GetValue(), state.Item.ListEntries()
+	case message.KeyRead_NAMES:
+		for _, name := range footprint.ListNames() {
+			if entry := state.Item.GetEntry(name); entry != nil {
+				selected.Entries = append(selected.Entries, entry)
+			}
+		}
+	case message.KeyRead_RANGE:
+		selected.Entries, selected.HasMore = state.Item.ListRange(read.StartAfter, int(read.Limit))
+	}
+}

@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// refresh is the wait until some versions of one key are found decided, or undecided at timestamp
+// (C2, R1). A hot key has as many waiting requests as undecided versions, so the requests share
+// refreshes, and are not woken for each version.
+type refresh struct {
+	key       *keyState
+	timestamp hlc.Timestamp
+	awaited   []*version
+	// coversKey reports that no undecided version of the key was left out of awaited, unless it commits above timestamp.
+	coversKey bool
+	// newestCommitTs is the largest commit timestamp among the versions that were awaited, and that may
+	// have committed before the requests arrived.
+	newestCommitTs hlc.Timestamp
+	// The refresh is in key.watchedRefreshes while it has watchers.
+	watchers      []*task
+	inlineAwaited [1]*version
+	inlineWatcher [1]*task
+}
+
+// awaitVersions starts the refresh of each version of k that overlaps footprint, may commit at or
+// below refreshTs, and is not skipped. shared, unless it is nil, holds the latest refresh of the
+// requests that select the same versions.
+func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSkipped func(*version) bool, shared **refresh) {
+	if shared != nil && *shared != nil && (*shared).timestamp == r.refreshTs {
+		r.refreshes = append(r.refreshes, *shared)
+		return
+	}
+	var started *refresh
+	for v := range k.iterateOverlapping(footprint) {
+		if v.getLowerBound() > r.refreshTs {
+			continue
+		}
+		if v.state == versionUndecided {
+			if isSkipped != nil && isSkipped(v) {
+				continue
+			}
+			if r.agent.requestRefresh(v.attempt, r.refreshTs); v.attempt.undecidedAtTs >= r.refreshTs {
+				continue
+			}
+		}
+		if started == nil {
+			started = r.addRefresh(k)
+		}
+		started.awaited = append(started.awaited, v)
+	}
+	if shared != nil && len(k.undecided) > 1 {
+		if started == nil {
+			started = r.addRefresh(k)
+		}
+		*shared, started.coversKey = started, isSkipped == nil
+	}
+}
+
+func (r *keyRequest) addRefresh(k *keyState) *refresh {
+	added := &refresh{key: k, timestamp: r.refreshTs}
+	added.awaited, added.watchers = added.inlineAwaited[:0], added.inlineWatcher[:0]
+	r.refreshes = append(r.refreshes, added)
+	return added
+}
+
+// findAwaited returns the first version that is not yet refreshed, or nil.
+func (f *refresh) findAwaited() *version {
+	for ; len(f.awaited) > 0; f.awaited[0], f.awaited = nil, f.awaited[1:] {
+		v := f.awaited[0]
+		if v.state < versionCommitted && v.getLowerBound() <= f.timestamp {
+			return v
+		}
+		if v.undecidedAtTs < f.timestamp { // R3
+			f.newestCommitTs = max(f.newestCommitTs, v.CommitTs)
+		}
+	}
+	return nil
+}
+
+// waitForRefresh reports whether all awaited versions are refreshed. It fails the request if the
+// status shard of one is unreachable.
+func (r *keyRequest) waitForRefresh() bool {
+	for ; len(r.refreshes) > 0; r.refreshes = r.refreshes[1:] {
+		f := r.refreshes[0]
+		if v := f.findAwaited(); v != nil {
+			r.setBlocker(f.key, v.attempt)
+			r.hasWaited = r.hasWaited || r.blockingShard != r.agent.config.Shard
+			if r.agent.isStatusUnreachable(v.attempt) {
+				r.agent.countPath(pathStatusUnreachable)
+				r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
+			} else if f.watchers = append(f.watchers, &r.task); len(f.watchers) == 1 {
+				f.key.watchedRefreshes = append(f.key.watchedRefreshes, f)
+			}
+			return false
+		}
+		r.newestAwaitedTs = max(r.newestAwaitedTs, f.newestCommitTs)
+		if f.coversKey {
+			f.key.refreshedTs = max(f.key.refreshedTs, f.timestamp)
+		}
+	}
+	return true
+}
+
+// advanceRefreshes wakes the requests whose refresh of k is complete, and those that wait for a late
+// answer, so that they name its shard or fail.
+func (a *Agent) advanceRefreshes(k *keyState) {
+	k.watchedRefreshes = slices.DeleteFunc(k.watchedRefreshes, func(f *refresh) bool {
+		if v := f.findAwaited(); v != nil && !v.attempt.hasLateQuery() {
+			return false
+		}
+		a.wakeTasks(&f.watchers)
+		return true
+	})
+}

@@ -1,0 +1,170 @@
+package agent
+
+import (
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// requestKey identifies a request and its retransmissions.
+type requestKey struct {
+	from Address
+	id   uint64
+}
+
+// requestHandler is the part of a request that depends on its type.
+type requestHandler interface {
+	makeProgress()
+	// releaseResources frees what the request holds. It runs once, however the request ends.
+	releaseResources()
+}
+
+// request is the state common to all requests in progress.
+type request struct {
+	task
+	requestKey
+	agent     *Agent
+	handler   requestHandler
+	arrivedAt time.Duration
+	sizeBytes int
+	node      listNode[request]
+	// blockingKey and blockingShard say what the request last waited for.
+	blockingKey   string
+	blockingShard int
+	// hasWaited reports that the request waited for a conflicting transaction, or for another shard.
+	hasWaited    bool
+	isBackground bool
+}
+
+// foregroundWindow is how long after a foreground request the replies to background requests report it.
+const foregroundWindow = time.Second
+
+type requestTable struct {
+	requests      map[requestKey]*request
+	requestsByAge linkedList[request]
+	pendingBytes  Backlog
+	lastRequestAt time.Duration
+	// foregroundEndsAt is foregroundWindow after the last foreground Read or Prepare.
+	foregroundEndsAt time.Duration
+}
+
+// acceptRequest validates m and makes it runnable, or refuses it.
+func (a *Agent) acceptRequest(from Address, m *message.Message) {
+	key := requestKey{from, m.RequestId}
+	if !a.IsReady() {
+		a.sendFailure(key, &message.Failure{Reason: message.Failure_NOT_OWNER})
+		return
+	}
+	if pending := a.requests[key]; pending != nil {
+		a.sendFailure(key, pending.describeWait(message.Failure_IN_PROGRESS))
+		return
+	}
+	if err := a.validateRequest(m); err != nil {
+		a.sendFailure(key, &message.Failure{Reason: message.Failure_INVALID, Detail: err.Error()})
+		return
+	}
+	isDataAccess := m.GetRead() != nil || m.GetPrepare() != nil
+	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil) { // S8
+		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
+		return
+	}
+	sizeBytes := m.SizeVT()
+	if failure := a.checkCapacity(m, sizeBytes); failure != nil {
+		a.countPath(pathOverloaded)
+		a.sendFailure(key, failure)
+		return
+	}
+	r := a.createRequest(m)
+	r.requestKey, r.agent, r.runner = key, a, r.handler
+	r.arrivedAt, r.sizeBytes, r.blockingShard = a.now, sizeBytes, a.config.Shard
+	if r.isBackground = m.TrafficClass != message.TrafficClass_FOREGROUND; isDataAccess && !r.isBackground {
+		a.foregroundEndsAt = a.now + foregroundWindow
+	}
+	a.requestsByAge.pushBack(&r.node, r)
+	a.requests[key] = r
+	a.pendingBytes.AddItem(sizeBytes)
+	a.lastRequestAt = a.now
+	a.wakeTask(&r.task)
+}
+
+// checkCapacity refuses new work at the configured bounds. Commit and Status requests complete
+// work that was admitted, so they have twice the room.
+func (a *Agent) checkCapacity(m *message.Message, sizeBytes int) *message.Failure {
+	maxRequests, maxBytes := a.config.MaxPendingRequests, a.config.MaxPendingBytes
+	if m.GetCommit() != nil || m.GetStatus() != nil {
+		maxRequests, maxBytes = 2*maxRequests, 2*maxBytes
+	}
+	pendingBytes := a.pendingBytes.GetClassBytes(sizeBytes)
+	if len(a.requests) < maxRequests && pendingBytes < maxBytes {
+		return nil
+	}
+	return &message.Failure{
+		Reason: message.Failure_OVERLOADED,
+		Detail: fmt.Sprintf("shard %d has %d requests of %d bytes in progress", a.config.Shard, len(a.requests), pendingBytes),
+	}
+}
+
+func (a *Agent) createRequest(m *message.Message) *request {
+	switch body := m.Body.(type) {
+	case *message.Message_Read:
+		return newReadRequest(body.Read)
+	case *message.Message_Prepare:
+		return a.newPrepareRequest(body.Prepare)
+	case *message.Message_Begin:
+		return newBeginRequest(body.Begin)
+	case *message.Message_Commit:
+		return newCommitRequest(body.Commit)
+	case *message.Message_Snapshot:
+		return newSnapshotRequest(body.Snapshot)
+	default:
+		return newStatusRequest(m.GetStatus())
+	}
+}
+
+// expireRequests fails the requests that are older than RequestTimeout, and returns the time at
+// which the next one is.
+func (a *Agent) expireRequests() time.Duration {
+	for a.requestsByAge.length > 0 {
+		oldest := a.requestsByAge.first.value
+		if dueAt := oldest.arrivedAt + a.config.RequestTimeout; dueAt > a.now {
+			return dueAt
+		}
+		a.countPath(pathRequestTimeout)
+		oldest.finishWithFailure(oldest.describeWait(message.Failure_BLOCKED))
+	}
+	return never
+}
+
+func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
+	return &message.Failure{Reason: reason, Key: r.blockingKey, BlockingShard: uint32(r.blockingShard)}
+}
+
+// finishWithReply sends reply, which has only its body set, and ends the request.
+func (r *request) finishWithReply(reply *message.Message) {
+	a := r.agent
+	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
+	a.sendReply(r.requestKey, reply)
+	r.isEnded = true
+	delete(a.requests, r.requestKey)
+	a.requestsByAge.removeNode(&r.node)
+	a.pendingBytes.RemoveItem(r.sizeBytes)
+	r.handler.releaseResources()
+}
+
+func (r *request) finishWithFailure(failure *message.Failure) {
+	r.finishWithReply(wrapFailure(failure))
+}
+
+func wrapFailure(failure *message.Failure) *message.Message {
+	return &message.Message{Body: &message.Message_Failure{Failure: failure}}
+}
+
+func (a *Agent) sendFailure(key requestKey, failure *message.Failure) {
+	a.sendReply(key, wrapFailure(failure))
+}
+
+func (a *Agent) sendReply(key requestKey, reply *message.Message) {
+	reply.Shard, reply.RequestId, reply.Clock = uint32(a.config.Shard), key.id, a.clock.Read()
+	a.environment.SendReply(key.from, reply)
+}

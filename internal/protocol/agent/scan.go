@@ -1,0 +1,168 @@
+package agent
+
+import (
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// scanPausePerRecord limits the repeated scans of a shard to 1,000 records per second on average. With
+// ScanInterval alone, a shard of 10 GB would be read from disk half of the time.
+const scanPausePerRecord = time.Millisecond
+
+// scan visits a range of the store one page at a time (G8).
+type scan struct {
+	task
+	agent        *Agent
+	request      kv.ScanRequest
+	pageInterval time.Duration
+	// visit handles one entry. It returns false to be called again when the scan is next woken.
+	visit func(s *scan, entry kv.Entry) bool
+	done  func()
+
+	unvisited []kv.Entry
+	// hasPage reports that a page is in progress, and hasMore that another follows it.
+	hasPage, hasMore bool
+	// pins keeps the keys of the page in the cache, and deletionCount counts its CASes in flight.
+	pins          map[string]*keyState
+	deletionCount int
+}
+
+func (a *Agent) startScan(start, end string, pageInterval time.Duration, visit func(*scan, kv.Entry) bool, done func()) {
+	s := &scan{agent: a, pageInterval: pageInterval, visit: visit, done: done}
+	s.runner, s.request = s, kv.ScanRequest{Start: start, End: end, Limit: a.config.ScanPageSize}
+	s.readPage()
+}
+
+func (s *scan) readPage() {
+	s.agent.scanPage(s.request, func(page kv.ScanResult) {
+		s.unvisited, s.hasPage, s.hasMore = append([]kv.Entry(nil), page.Entries...), true, page.HasMore
+		if page.HasMore {
+			s.request.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
+		}
+		s.agent.wakeTask(&s.task)
+	})
+}
+
+func (s *scan) makeProgress() {
+	if !s.hasPage {
+		return
+	}
+	remaining := s.unvisited[:0]
+	for _, entry := range s.unvisited {
+		if !s.visit(s, entry) {
+			remaining = append(remaining, entry)
+		}
+	}
+	if s.unvisited = remaining; len(remaining) > 0 || s.deletionCount > 0 || s.agent.err != nil {
+		return
+	}
+	for _, k := range s.pins { // The order has no effect.
+		k.pinCount--
+	}
+	s.hasPage, s.pins = false, nil
+	if s.hasMore {
+		s.agent.scheduleAfter(s.pageInterval, s.readPage)
+	} else if s.done != nil {
+		s.done()
+	}
+}
+
+// waitForKey returns the state of key if it is loaded. Otherwise the scan is woken when it may be.
+func (s *scan) waitForKey(key string) *keyState {
+	k := s.pins[key]
+	if k == nil {
+		if s.pins == nil {
+			s.pins = map[string]*keyState{}
+		}
+		k = s.agent.pinKey(key)
+		s.pins[key] = k
+	}
+	if !k.isLoaded {
+		k.watchKey(&s.task)
+		return nil
+	}
+	return k
+}
+
+// deleteEntry deletes entry if it has not changed. The page ends only after the CAS.
+func (s *scan) deleteEntry(entry kv.Entry, onMismatch func()) {
+	s.deletionCount++
+	s.agent.writeRecord(entry.Key, entry.Version, nil, func(result kv.Result) {
+		if result.Mismatch && onMismatch != nil {
+			onMismatch()
+		}
+		s.deletionCount--
+		s.agent.wakeTask(&s.task)
+	})
+}
+
+// scanDataRecords loads every record that has versions or a tombstone, then collects chunks, and
+// repeats after ScanInterval, or later on a large shard.
+func (a *Agent) scanDataRecords() {
+	visitCount := 0
+	visit := func(s *scan, entry kv.Entry) bool {
+		visitCount++
+		return a.visitDataRecord(s, entry)
+	}
+	a.startScan(record.DataKeyPrefix, record.DataKeyEnd, a.config.ScanPageInterval, visit, func() {
+		a.countPath(pathScanCompleted)
+		a.isScanned = true
+		a.collectPreImages()
+		a.startScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, a.config.ScanPageInterval, a.visitChunk, func() {
+			a.scheduleAfter(max(a.config.ScanInterval, time.Duration(visitCount)*scanPausePerRecord), a.scanDataRecords)
+		})
+	})
+}
+
+func (a *Agent) visitDataRecord(s *scan, entry kv.Entry) bool {
+	key := entry.Key[len(record.DataKeyPrefix):]
+	if s.pins[key] == nil {
+		var data record.Data
+		if !a.decodeRecord(entry.Key, entry.Value, &data) || data.Exists && len(data.Versions) == 0 {
+			return true
+		}
+		// A key with work finds a delayed CAS when its own CAS fails. One without must be told.
+		if k := a.keys[key]; k != nil && !k.hasWork() && k.storeVersion != entry.Version {
+			a.countPath(pathScanFoundDelayedCAS)
+			a.reloadKey(k)
+		}
+	}
+	return s.waitForKey(key) != nil
+}
+
+// collectRun deletes the chunks of run that the item no longer needs.
+func (a *Agent) collectRun(key string, run *record.ChunkRun) {
+	a.startScan(getChunkKey(key, run, 0), getChunkKey(key, run, run.ChunkCount), 0, a.visitChunk, nil)
+}
+
+// visitChunk deletes a chunk that no present or future data record refers to.
+func (a *Agent) visitChunk(s *scan, entry kv.Entry) bool {
+	id, err := record.ParseChunkKey(entry.Key)
+	if err != nil {
+		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
+	}
+	if !a.verifyEpoch(id.Epoch) {
+		return true
+	}
+	k := s.waitForKey(id.Key)
+	switch {
+	case k == nil:
+		return false
+	case k.needsChunk(id):
+		return true
+	case k.storeVersion != 0 && k.storedEpoch < a.getEpoch():
+		// An earlier owner's CAS that refers to the chunk may still apply, until the record changes.
+		a.countPath(pathChunkOwnerFenced)
+		if !k.isWriting() {
+			a.requestWrite(k)
+		}
+		k.watchKey(&s.task)
+		return false
+	}
+	a.countPath(pathChunkDeleted)
+	s.deleteEntry(entry, nil)
+	return true
+}

@@ -1,0 +1,182 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// maxSnapshotPins bounds the pins of a shard. Each costs one pre-image per key that is written.
+const maxSnapshotPins = 4
+
+// pinRequest implements the actions PROBE (S7), PIN (S1), RENEW and RELEASE (S6), BEGIN_RESTORE and END_RESTORE (S8).
+type pinRequest struct {
+	request
+	body       *message.SnapshotRequest
+	isProposed bool
+}
+
+func newSnapshotRequest(body *message.SnapshotRequest) *request {
+	if body.Action == message.SnapshotRequest_SCAN {
+		r := &snapshotScan{body: body}
+		r.handler = r
+		return &r.request
+	}
+	r := &pinRequest{body: body}
+	r.handler = r
+	return &r.request
+}
+
+func validateSnapshot(body *message.SnapshotRequest) error {
+	switch action := body.GetAction(); {
+	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_END_RESTORE:
+		return fmt.Errorf("snapshot action %d is unknown", action)
+	case action == message.SnapshotRequest_SCAN && (body.Limit == 0 || body.Limit > record.MaxRequestKeys):
+		return fmt.Errorf("limit %d is outside 1 to MaxRequestKeys %d", body.Limit, record.MaxRequestKeys)
+	case len(body.StartAfter) > record.MaxNameBytes:
+		return fmt.Errorf("startAfter size %d bytes exceeds MaxNameBytes %d", len(body.StartAfter), record.MaxNameBytes)
+	}
+	return validateTimestamp(body.SnapshotTs)
+}
+
+func (r *pinRequest) releaseResources() {}
+
+func (r *pinRequest) makeProgress() {
+	a, snapshotTs := r.agent, r.body.SnapshotTs
+	if !r.isProposed {
+		if r.isProposed = true; !r.proposeChange() {
+			return
+		}
+	}
+	isStored := true
+	switch r.body.Action {
+	case message.SnapshotRequest_PROBE:
+		isStored = a.storedShard.IdHorizonMs >= r.body.IdHorizonMs
+	case message.SnapshotRequest_BEGIN_RESTORE:
+		isStored = a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs
+	case message.SnapshotRequest_END_RESTORE:
+		isStored = !a.storedShard.IsRestoring && a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs
+	case message.SnapshotRequest_PIN, message.SnapshotRequest_RENEW:
+		if !r.requirePin(a.proposedShard, snapshotTs) {
+			return
+		}
+		isStored = hasPin(a.storedShard, snapshotTs)
+	case message.SnapshotRequest_RELEASE:
+		isStored = !hasPin(a.storedShard, snapshotTs)
+	}
+	if !isStored {
+		a.shardWatchers = append(a.shardWatchers, &r.task)
+	} else if a.passOwnershipCheck(&r.task) {
+		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
+	}
+}
+
+// proposeChange updates the proposed shard record. It reports false if it has failed the request.
+func (r *pinRequest) proposeChange() bool {
+	a, body := r.agent, r.body
+	switch {
+	case body.Action == message.SnapshotRequest_RELEASE:
+		a.releasePin(body.SnapshotTs)
+	case body.Action == message.SnapshotRequest_END_RESTORE:
+		if a.proposedShard.IsRestoring && body.IdHorizonMs < a.proposedShard.RestoreTimeMs { // S8
+			detail := fmt.Sprintf("the restore of time %d ms cannot open it, because the restore of time %d ms has closed it", body.IdHorizonMs, a.proposedShard.RestoreTimeMs)
+			r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
+			return false
+		}
+		a.proposedShard.RestoreTimeMs = max(a.proposedShard.RestoreTimeMs, body.IdHorizonMs)
+		a.proposedShard.IsRestoring, a.isShardDirty = false, true
+	case body.Action == message.SnapshotRequest_BEGIN_RESTORE:
+		if body.IdHorizonMs > a.proposedShard.RestoreTimeMs { // A late duplicate must not close the shard again.
+			a.proposedShard.RestoreTimeMs, a.proposedShard.IsRestoring, a.isShardDirty = body.IdHorizonMs, true, true
+		}
+		fallthrough
+	case body.Action == message.SnapshotRequest_PROBE:
+		if body.IdHorizonMs > a.proposedShard.IdHorizonMs {
+			a.proposedShard.IdHorizonMs, a.isShardDirty = body.IdHorizonMs, true
+		}
+	case hasPin(a.proposedShard, body.SnapshotTs):
+		a.proposePin(body) // The next write of the shard record stores the lease.
+	case body.Action == message.SnapshotRequest_RENEW:
+	case a.clock.Read() >= body.SnapshotTs: // S1
+		a.countPath(pathPinRefused)
+	case len(a.proposedShard.SnapshotPins) >= maxSnapshotPins:
+		detail := fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied or its lease expires", maxSnapshotPins)
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
+		return false
+	default:
+		a.proposePin(body)
+		a.isShardDirty = true
+	}
+	return true
+}
+
+// requirePin reports whether shard pins snapshotTs, and fails the request if not.
+func (r *request) requirePin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
+	if !hasPin(shard, snapshotTs) {
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "its lease has expired, or it was released"})
+	}
+	return !r.isEnded
+}
+
+func (a *Agent) wrapSnapshotReply(reply *message.SnapshotReply) *message.Message {
+	reply.ClockTs, reply.ClusterTimeMs, reply.RestoreTimeMs = a.clock.Read(), a.environment.GetClusterTimeMs(), a.proposedShard.RestoreTimeMs
+	return &message.Message{Body: &message.Message_SnapshotReply{SnapshotReply: reply}}
+}
+
+func hasPin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
+	return slices.ContainsFunc(shard.SnapshotPins, func(pin *record.SnapshotPin) bool { return pin.SnapshotTs == snapshotTs })
+}
+
+// copyPinsWithout returns a copy of the proposed pins that lacks the one of snapshotTs.
+func (a *Agent) copyPinsWithout(snapshotTs hlc.Timestamp) []*record.SnapshotPin {
+	return slices.DeleteFunc(slices.Clone(a.proposedShard.SnapshotPins), func(pin *record.SnapshotPin) bool { return pin.SnapshotTs == snapshotTs })
+}
+
+func (a *Agent) proposePin(body *message.SnapshotRequest) {
+	expiryTs := a.clock.Read() + hlc.ConvertDuration(time.Duration(body.LeaseMs)*time.Millisecond)
+	pins := append(a.copyPinsWithout(body.SnapshotTs), &record.SnapshotPin{SnapshotTs: body.SnapshotTs, ExpiryTs: expiryTs})
+	slices.SortFunc(pins, func(x, y *record.SnapshotPin) int { return cmp.Compare(x.SnapshotTs, y.SnapshotTs) })
+	a.proposedShard.SnapshotPins = pins
+}
+
+// releasePin implements S6. A key that waits for a pre-image folds at its next change.
+func (a *Agent) releasePin(snapshotTs hlc.Timestamp) {
+	if hasPin(a.proposedShard, snapshotTs) {
+		a.proposedShard.SnapshotPins, a.isShardDirty = a.copyPinsWithout(snapshotTs), true
+	}
+}
+
+func (a *Agent) expirePins() {
+	for _, pin := range a.proposedShard.SnapshotPins {
+		a.isShardDirty = true // Stores renewals also while settledTs stands still.
+		if pin.ExpiryTs < a.clock.Read() {
+			a.countPath(pathPinExpired)
+			a.releasePin(pin.SnapshotTs)
+		}
+	}
+}
+
+// isTombstonePinned implements S4.
+func (a *Agent) isTombstonePinned(k *keyState) bool {
+	pins := a.storedShard.SnapshotPins
+	return len(pins) > 0 && k.base.GetTs() > pins[0].SnapshotTs
+}
+
+// collectReleasedPins starts the collection of what the pins that have left the stored record kept.
+// The next scan of the data records finds the tombstones that were evicted (G8).
+func (a *Agent) collectReleasedPins(previousPins []*record.SnapshotPin) {
+	if !slices.ContainsFunc(previousPins, func(pin *record.SnapshotPin) bool { return !hasPin(a.storedShard, pin.SnapshotTs) }) {
+		return
+	}
+	for k := range a.idlePlainKeys.iterateValues() {
+		if k.hasTombstone() {
+			a.markChanged(k)
+		}
+	}
+	a.collectPreImages()
+}

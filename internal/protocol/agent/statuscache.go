@@ -1,0 +1,171 @@
+package agent
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// statusState is the agent's copy of one status record.
+type statusState struct {
+	id           record.ID
+	record       *record.Status // nil if the record is absent or not loaded.
+	storeVersion kv.Version
+	isLoaded     bool
+	// isBusy reports that a Get or a CAS is in flight (O4). inFlightCommitTs is set for a commit CAS.
+	isBusy           bool
+	inFlightCommitTs hlc.Timestamp
+	// horizonMs is the stored idHorizon before the record was last read or written.
+	horizonMs int64
+	// isCommittable reports that this agent wrote storeVersion, and that the ID was not below
+	// idHorizon at the ownership check that followed (C6).
+	isCommittable bool
+	watchers      []*task
+}
+
+type statusCache struct {
+	statuses      map[record.ID]*statusState
+	evictionQueue delayQueue[*statusState]
+	// doubtfulStatusCount counts the answers and the loaded PENDING records that a delayed CAS may have
+	// caused after collection. Only a later ownership check excludes that (O6).
+	doubtfulStatusCount uint64
+}
+
+func (a *Agent) getStatus(id record.ID) *statusState {
+	status := a.statuses[id]
+	if status == nil {
+		status = &statusState{id: id}
+		a.statuses[id] = status
+		a.evictionQueue.pushValue(status, a.now)
+	}
+	return status
+}
+
+// evictStatuses drops the records cached for HistoryRetention, and returns its next deadline.
+func (a *Agent) evictStatuses() time.Duration {
+	return a.evictionQueue.popDue(a.now, a.config.HistoryRetention, func(status *statusState) {
+		if status.isBusy {
+			a.evictionQueue.pushValue(status, a.now)
+		} else {
+			delete(a.statuses, status.id)
+		}
+	})
+}
+
+// waitForStatus reports whether status is loaded and has no operation in flight. If not, t is woken
+// when that may have changed.
+func (a *Agent) waitForStatus(t *task, status *statusState) bool {
+	// A record that was read before idHorizon passed its ID cannot show that the ID has expired.
+	isOutdated := status.id.GetTimeMs() >= status.horizonMs && status.id.GetTimeMs() < a.storedShard.IdHorizonMs
+	if !status.isBusy && (!status.isLoaded || isOutdated) {
+		a.loadStatus(status)
+	}
+	if status.isBusy {
+		status.watchers = append(status.watchers, t)
+	}
+	return !status.isBusy
+}
+
+func (a *Agent) loadStatus(status *statusState) {
+	storeKey, horizonMs := record.GetStatusKey(status.id), a.storedShard.IdHorizonMs
+	status.isBusy, status.isLoaded, status.isCommittable, status.record = true, false, false, nil
+	a.readRecord(storeKey, func(result kv.Result) {
+		if result.Version != 0 {
+			status.record = &record.Status{}
+			if !a.decodeRecord(storeKey, result.Value, status.record) || !a.verifyEpoch(status.record.Epoch) {
+				return
+			}
+			if status.record.State == record.Status_PENDING {
+				a.doubtfulStatusCount++
+			}
+		}
+		a.completeStatusOperation(status, result.Version, horizonMs)
+	})
+}
+
+// writeStatus starts the CAS that replaces the record by next, in this epoch. t is woken when it ends.
+func (a *Agent) writeStatus(t *task, status *statusState, next *record.Status) {
+	next.Epoch = a.getEpoch()
+	horizonMs := a.storedShard.IdHorizonMs
+	status.isBusy, status.inFlightCommitTs, status.watchers = true, next.CommitTs, append(status.watchers, t)
+	a.encodeAndWriteRecord(record.GetStatusKey(status.id), status.storeVersion, next, func(result kv.Result) {
+		if status.inFlightCommitTs = 0; result.Mismatch {
+			a.countPath(pathStatusReloaded)
+			a.loadStatus(status)
+			return
+		}
+		status.record, status.isCommittable = next, !a.mayHaveExpired(status.id)
+		a.completeStatusOperation(status, result.Version, horizonMs)
+	})
+}
+
+func (a *Agent) completeStatusOperation(status *statusState, version kv.Version, horizonMs int64) {
+	status.storeVersion, status.horizonMs, status.isLoaded, status.isBusy = version, horizonMs, true, false
+	if status.record.GetState() == record.Status_COMMITTED {
+		a.learnOutcome(status.getAttempt(), status.record.CommitTs)
+	}
+	a.wakeTasks(&status.watchers)
+}
+
+// mayHaveExpired reports whether id is below any idHorizon that this agent may have stored.
+func (a *Agent) mayHaveExpired(id record.ID) bool {
+	return id.GetTimeMs() < a.proposedShard.IdHorizonMs
+}
+
+// getAttempt returns the attempt in the record. That of an absent record is below all others.
+func (s *statusState) getAttempt() record.Attempt {
+	return record.Attempt{ID: s.id, Number: s.record.GetAttemptNumber(), Nonce: s.record.GetAttemptNonce()}
+}
+
+func (s *statusState) isPending(attempt record.Attempt) bool {
+	return s.record.GetState() == record.Status_PENDING && s.getAttempt() == attempt
+}
+
+// copyRecord returns a copy of the record with the given state.
+func (s *statusState) copyRecord(state record.Status_State) *record.Status {
+	next := newStatusRecord(state, s.getAttempt())
+	next.WrittenShards, next.Digest = s.record.WrittenShards, s.record.Digest
+	return next
+}
+
+func newStatusRecord(state record.Status_State, attempt record.Attempt) *record.Status {
+	return &record.Status{State: state, AttemptNumber: attempt.Number, AttemptNonce: attempt.Nonce}
+}
+
+// getOutcome derives the outcome of attempt from a loaded record.
+func (s *statusState) getOutcome(attempt record.Attempt) *message.Outcome {
+	state, order := s.record.GetState(), s.getAttempt().Compare(attempt)
+	outcome := &message.Outcome{}
+	switch {
+	case state == record.Status_COMMITTED:
+		outcome.State, outcome.CommitTs, outcome.Digest = message.Outcome_COMMITTED, s.record.CommitTs, s.record.Digest
+		if order != 0 {
+			outcome.State, outcome.RecordAttemptNumber = message.Outcome_ABORTED, s.record.AttemptNumber
+		}
+	case order > 0 || order == 0 && state == record.Status_ABORTED:
+		outcome.State, outcome.RecordAttemptNumber = message.Outcome_ABORTED, s.record.AttemptNumber
+		outcome.IsSuperseded = state == record.Status_PENDING
+	case order < 0 && s.id.GetTimeMs() < s.horizonMs:
+		outcome.State = message.Outcome_EXPIRED
+	}
+	return outcome
+}
+
+// canPromiseUndecided reports whether the agent can say, without waiting, that an undecided
+// attempt of the ID will commit above timestamp (R2). The clock must have reached timestamp.
+func (a *Agent) canPromiseUndecided(status *statusState, timestamp hlc.Timestamp) bool {
+	isCommitInFlight := status.inFlightCommitTs != 0 && status.inFlightCommitTs <= timestamp
+	// An earlier owner's commit CAS may still apply to a PENDING record of its epoch.
+	isUnfenced := status.record.GetState() == record.Status_PENDING && status.record.Epoch < a.getEpoch()
+	return status.isLoaded && !isCommitInFlight && !isUnfenced
+}
+
+// isLocallyUndecided answers Status for a status key of this shard from memory. The request that
+// needs the answer passes its own ownership check afterwards.
+func (a *Agent) isLocallyUndecided(attempt record.Attempt, timestamp hlc.Timestamp) bool {
+	status := a.statuses[attempt.ID]
+	return status != nil && status.isPending(attempt) && a.canPromiseUndecided(status, timestamp) && timestamp <= a.storedShard.CeilingTs
+}

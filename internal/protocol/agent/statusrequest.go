@@ -1,0 +1,256 @@
+package agent
+
+import (
+	"fmt"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// attemptRequest is the part common to Begin and Commit: an attempt, and its outcome once known.
+type attemptRequest struct {
+	request
+	attempt record.Attempt
+	outcome *message.Outcome
+}
+
+func (r *attemptRequest) releaseResources() {}
+
+// confirmReply replies with the outcome, after an ownership check unless the ID is committed (O3).
+func (r *attemptRequest) confirmReply() {
+	if r.outcome.CommitTs != 0 || r.agent.passOwnershipCheck(&r.task) {
+		r.agent.applyHorizon(r.attempt.ID, r.outcome)
+		r.sendOutcome(r.outcome)
+	}
+}
+
+func (r *attemptRequest) sendOutcome(outcome *message.Outcome) {
+	r.finishWithReply(&message.Message{Body: &message.Message_Outcome{Outcome: outcome}})
+}
+
+// applyHorizon completes an outcome after its ownership check. Below idHorizon an ABORTED record
+// may be a delayed CAS that landed after the COMMITTED one was collected, so it proves nothing (O3).
+func (a *Agent) applyHorizon(id record.ID, outcome *message.Outcome) {
+	if outcome.State == message.Outcome_ABORTED && outcome.CommitTs == 0 && a.mayHaveExpired(id) {
+		a.countPath(pathAbortedReportedAsExpired)
+		outcome.State, outcome.RecordAttemptNumber, outcome.IsSuperseded = message.Outcome_EXPIRED, 0, false
+	}
+	outcome.MayBeRecreated = outcome.State == message.Outcome_UNDECIDED && a.mayHaveExpired(id) // O6
+	if outcome.State == message.Outcome_EXPIRED {
+		outcome.ClusterTimeMs = a.getIDTimeMs()
+	}
+}
+
+// getIDTimeMs returns the time that new IDs should carry, or 0 if there is no cluster time yet. It
+// is above idHorizon even if a wrong cluster time once pushed that too far.
+func (a *Agent) getIDTimeMs() int64 {
+	clusterTimeMs := a.environment.GetClusterTimeMs()
+	if clusterTimeMs == 0 {
+		return 0
+	}
+	return max(clusterTimeMs, a.proposedShard.IdHorizonMs+a.config.IDRetention.Milliseconds())
+}
+
+// checkFutureID refuses an ID whose status record would outlive the retention period by too much.
+func (a *Agent) checkFutureID(id record.ID) *message.Failure {
+	timeMs := a.getIDTimeMs()
+	if id.GetTimeMs() <= timeMs+a.config.IDFutureTolerance.Milliseconds() || timeMs == 0 {
+		return nil
+	}
+	a.countPath(pathFutureIDRefused)
+	return &message.Failure{
+		Reason:        message.Failure_ID_FROM_FUTURE,
+		ClusterTimeMs: timeMs,
+		Detail:        fmt.Sprintf("transaction ID %s is %d ms ahead of the cluster time", id, id.GetTimeMs()-timeMs),
+	}
+}
+
+// beginRequest implements C1.
+type beginRequest struct {
+	attemptRequest
+	body *message.BeginRequest
+}
+
+func newBeginRequest(body *message.BeginRequest) *request {
+	r := &beginRequest{body: body}
+	r.handler, r.attempt = r, body.Attempt.Decode()
+	return &r.request
+}
+
+func (r *beginRequest) makeProgress() {
+	if r.outcome == nil {
+		r.examineRecord()
+	}
+	if r.outcome != nil {
+		r.confirmReply()
+	}
+}
+
+func (r *beginRequest) examineRecord() {
+	a, id := r.agent, r.attempt.ID
+	if !a.passHorizon(&r.task, id) {
+		return
+	}
+	status := a.getStatus(id)
+	isExpired, futureFailure := id.GetTimeMs() < a.storedShard.IdHorizonMs, a.checkFutureID(id)
+	// The record of a first attempt is nearly always absent, and the CAS validates that guess.
+	isAssumedAbsent := !status.isLoaded && !status.isBusy && r.attempt.Number == 1 && !isExpired && futureFailure == nil
+	if !isAssumedAbsent && !a.waitForStatus(&r.task, status) {
+		return
+	}
+	outcome := status.getOutcome(r.attempt)
+	switch {
+	case outcome.CommitTs != 0:
+		a.countPath(pathBeginFoundCommitted)
+		r.outcome = outcome
+	case isExpired:
+		a.countPath(pathBeginExpired)
+		r.outcome = &message.Outcome{State: message.Outcome_EXPIRED}
+	case outcome.State != message.Outcome_UNDECIDED:
+		r.outcome = outcome
+	case futureFailure != nil:
+		r.finishWithFailure(futureFailure)
+	case status.isPending(r.attempt) && status.record.Epoch == a.getEpoch():
+		r.sendOutcome(outcome) // This promises nothing: the commit CAS validates it.
+	default:
+		next := newStatusRecord(record.Status_PENDING, r.attempt)
+		next.WrittenShards, next.Digest = r.body.WrittenShards, r.body.Digest
+		a.writeStatus(&r.task, status, next)
+	}
+}
+
+// commitRequest implements C5 and C6.
+type commitRequest struct {
+	attemptRequest
+	body *message.CommitRequest
+}
+
+func newCommitRequest(body *message.CommitRequest) *request {
+	r := &commitRequest{body: body}
+	r.handler, r.attempt = r, body.Attempt.Decode()
+	return &r.request
+}
+
+func (r *commitRequest) makeProgress() {
+	if r.outcome == nil {
+		r.examineRecord()
+	}
+	if r.outcome != nil {
+		r.confirmReply()
+	}
+}
+
+func (r *commitRequest) examineRecord() {
+	a := r.agent
+	status := a.getStatus(r.attempt.ID)
+	switch {
+	case !a.waitForStatus(&r.task, status):
+	case !status.isPending(r.attempt):
+		r.outcome = status.getOutcome(r.attempt)
+	case status.isCommittable:
+		r.writeDecision(status)
+	case a.mayHaveExpired(r.attempt.ID):
+		a.countPath(pathCommitExpired)
+		a.writeStatus(&r.task, status, newStatusRecord(record.Status_ABORTED, r.attempt))
+	default:
+		a.countPath(pathCommitRewrotePending)
+		a.writeStatus(&r.task, status, status.copyRecord(record.Status_PENDING))
+	}
+}
+
+// writeDecision picks the commit timestamp and starts the CAS that is the commit point.
+func (r *commitRequest) writeDecision(status *statusState) {
+	a := r.agent
+	a.clock.Observe(r.body.MinCommitTs)
+	commitTs := a.clock.TickForShard(a.config.Shard)
+	switch {
+	case r.body.MaxCommitTs != 0 && commitTs > r.body.MaxCommitTs:
+		a.countPath(pathCommitAboveMax)
+		a.writeStatus(&r.task, status, newStatusRecord(record.Status_ABORTED, r.attempt))
+	case a.passCeiling(&r.task, commitTs): // The next owner issues only higher commit timestamps.
+		a.countPath(pathCommit)
+		next := status.copyRecord(record.Status_COMMITTED)
+		next.CommitTs = commitTs
+		a.writeStatus(&r.task, status, next)
+	}
+}
+
+// statusRequest implements Status (R2) and Abort (G1).
+type statusRequest struct {
+	request
+	body     *message.StatusRequest
+	outcomes []*message.Outcome
+}
+
+func newStatusRequest(body *message.StatusRequest) *request {
+	r := &statusRequest{body: body, outcomes: make([]*message.Outcome, len(body.GetQueries()))}
+	r.handler = r
+	return &r.request
+}
+
+func (r *statusRequest) releaseResources() {}
+
+func (r *statusRequest) makeProgress() {
+	a := r.agent
+	a.clock.Observe(r.body.GetReadTs()) // R2: a later commit timestamp is above the clock.
+	isComplete, needsCheck, promiseTs := true, false, hlc.Timestamp(0)
+	for index, query := range r.body.GetQueries() {
+		if r.outcomes[index] == nil {
+			if r.outcomes[index] = r.examineRecord(query); r.isEnded {
+				return
+			}
+		}
+		outcome := r.outcomes[index]
+		isComplete, needsCheck = isComplete && outcome != nil, needsCheck || outcome.GetCommitTs() == 0
+		if outcome.GetState() == message.Outcome_UNDECIDED {
+			promiseTs = r.body.ReadTs
+		}
+	}
+	if !isComplete {
+		return
+	}
+	isCovered := a.passCeiling(&r.task, promiseTs)
+	if isChecked := !needsCheck || a.passOwnershipCheck(&r.task); !isChecked || !isCovered {
+		return
+	}
+	for index, query := range r.body.GetQueries() {
+		a.applyHorizon(query.Attempt.Decode().ID, r.outcomes[index])
+	}
+	r.finishWithReply(&message.Message{Body: &message.Message_StatusReply{StatusReply: &message.StatusReply{Outcomes: r.outcomes}}})
+}
+
+// examineRecord returns the outcome for query, or nil if the request must wait.
+func (r *statusRequest) examineRecord(query *message.StatusQuery) *message.Outcome {
+	a, attempt := r.agent, query.Attempt.Decode()
+	if !a.passHorizon(&r.task, attempt.ID) {
+		return nil
+	}
+	status := a.getStatus(attempt.ID)
+	canPromise := !query.ShouldAbort && a.canPromiseUndecided(status, r.body.ReadTs)
+	if isAnswerable := canPromise && status.isPending(attempt); !isAnswerable && !a.waitForStatus(&r.task, status) {
+		a.countPath(pathStatusWait)
+		return nil
+	}
+	outcome := status.getOutcome(attempt)
+	switch {
+	case outcome.State != message.Outcome_UNDECIDED:
+		return outcome
+	case canPromise:
+		a.countPath(pathStatusUndecided)
+		return outcome
+	case !query.ShouldAbort:
+		a.countPath(pathStatusRewrotePending)
+		a.writeStatus(&r.task, status, status.copyRecord(record.Status_PENDING))
+		return nil
+	}
+	if attempt.Number == record.FinalAttemptNumber && status.record == nil {
+		if failure := a.checkFutureID(attempt.ID); failure != nil {
+			r.finishWithFailure(failure)
+			return nil
+		}
+	}
+	a.countPath(pathAbort)
+	a.writeStatus(&r.task, status, newStatusRecord(record.Status_ABORTED, attempt))
+	return nil
+}

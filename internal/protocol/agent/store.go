@@ -1,0 +1,193 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// targetBatchBytes and maxBatchOperations end a batch. One operation may exceed the first.
+	targetBatchBytes   = 1 << 20
+	maxBatchOperations = 1024
+	// maxSharedRecordBytes bounds the data records that the agent shares with the store instead of copying
+	// them. One field of such a record keeps all of it in memory.
+	maxSharedRecordBytes = 4 << 10
+)
+
+// storeOperation is an operation that is repeated unchanged until the store gives a result.
+// So a CAS that timed out stays in flight until it succeeds or the key's version changes (O4).
+type storeOperation struct {
+	kv.Operation
+	done func(kv.Result)
+}
+
+// storeQueue collects the store operations of one Flush. Reads, writes and ownership checks go in
+// separate batches, so that a read never waits for a replicated write.
+type storeQueue struct {
+	queuedReads, queuedWrites []storeOperation
+	queuedChecks              []*task
+	// writeLatency is a moving average of the duration of a batch of writes.
+	writeLatency      time.Duration
+	startedCheckCount uint64
+	// passedCheck is the newest ownership check that has passed (O7).
+	passedCheck checkStart
+}
+
+// checkStart is the state of the agent when it submitted an ownership check.
+type checkStart struct {
+	// number is startedCheckCount, including that check.
+	number, doubtfulStatusCount uint64
+}
+
+// readRecord queues a relaxed Get. That suffices: it reflects the takeover and every completed
+// write of this agent, a CAS validates it, and every reply passes an ownership check.
+func (a *Agent) readRecord(storeKey string, done func(kv.Result)) {
+	a.queuedReads = append(a.queuedReads, storeOperation{kv.Operation{Kind: kv.GetRelaxed, Key: storeKey}, done})
+}
+
+// writeRecord queues a CAS, which deletes the key if value is nil. done runs only after an
+// ownership check that took effect after the CAS (O3, O5, C6).
+func (a *Agent) writeRecord(storeKey string, expected kv.Version, value []byte, done func(kv.Result)) {
+	operation := kv.Operation{Kind: kv.CompareAndSwap, Key: storeKey, ExpectedVersion: expected, Value: value}
+	if value == nil {
+		operation.Kind = kv.CompareAndDelete
+	}
+	a.queuedWrites = append(a.queuedWrites, storeOperation{operation, done})
+}
+
+// encodeAndWriteRecord is writeRecord for a value that the store may keep without a copy.
+func (a *Agent) encodeAndWriteRecord(storeKey string, expected kv.Version, next record.Record, done func(kv.Result)) {
+	operation := kv.Operation{Kind: kv.CompareAndSwap, Key: storeKey, ExpectedVersion: expected}
+	operation.Headroom, operation.Value = record.EncodeWithHeadroom(next, len(storeKey)+kv.HeaderBytes)
+	a.queuedWrites = append(a.queuedWrites, storeOperation{operation, done})
+}
+
+// passOwnershipCheck reports whether a check that began after the first call for t has passed (O3).
+// If not, t is woken when it has.
+func (a *Agent) passOwnershipCheck(t *task) bool {
+	if !t.isChecking {
+		t.isChecking = true
+		a.queuedChecks = append(a.queuedChecks, t)
+	}
+	return t.isPassed
+}
+
+func (a *Agent) submitBatches() {
+	a.submitOperations(&a.queuedReads, false)
+	a.submitOperations(&a.queuedWrites, true)
+	if len(a.queuedChecks) > 0 {
+		a.submitCheck(slices.Clone(a.queuedChecks))
+		a.queuedChecks = resetSlice(a.queuedChecks)
+	}
+}
+
+func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
+	operations := slices.Clone(*queue)
+	*queue = resetSlice(*queue)
+	for len(operations) > 0 {
+		count, sizeBytes := 0, 0
+		for count < min(len(operations), maxBatchOperations) && sizeBytes < targetBatchBytes {
+			sizeBytes += len(operations[count].Key) + len(operations[count].Value)
+			count++
+		}
+		submitted, submittedAt := operations[:count], a.now
+		operations = operations[count:]
+		a.submitBatch(submitted, isChecked, func(results []kv.Result) {
+			if isChecked {
+				addLatencySample(&a.writeLatency, a.now-submittedAt, time.Millisecond)
+			}
+			for index, operation := range submitted {
+				if a.err == nil {
+					operation.done(results[index])
+				}
+			}
+		}, func() { *queue = append(*queue, submitted...) })
+	}
+}
+
+func (a *Agent) submitCheck(tasks []*task) {
+	a.submitBatch(nil, true, func([]kv.Result) {
+		for _, t := range tasks {
+			t.isPassed = true
+			a.wakeTask(t)
+		}
+	}, func() {
+		for _, t := range tasks {
+			if !t.isEnded {
+				a.queuedChecks = append(a.queuedChecks, t)
+			}
+		}
+	})
+}
+
+// submitBatch submits operations, followed by an ownership check if isChecked is set. It calls
+// done with the results, or retry some time after an error.
+func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done func([]kv.Result), retry func()) {
+	batch := kv.Batch{Operations: make([]kv.Operation, len(operations), len(operations)+1), HasFinalGet: isChecked}
+	for index := range operations {
+		batch.Operations[index] = operations[index].Operation
+		operations[index].Headroom = nil // The store may be using it when the operation is repeated.
+	}
+	var check checkStart
+	if isChecked {
+		batch.Operations = append(batch.Operations, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
+		a.startedCheckCount++
+		check = checkStart{a.startedCheckCount, a.doubtfulStatusCount}
+	}
+	a.environment.Submit(batch, func(results []kv.Result, err error) {
+		if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(operations)])) {
+			if check.number > a.passedCheck.number {
+				a.passedCheck = check
+			}
+			done(results)
+		}
+	})
+}
+
+// executeOperation submits one operation by itself, with no ownership check.
+func (a *Agent) executeOperation(operation kv.Operation, done func(kv.Result)) {
+	a.submitBatch([]storeOperation{{Operation: operation}}, false,
+		func(results []kv.Result) { done(results[0]) },
+		func() { a.executeOperation(operation, done) })
+}
+
+// scanPage reads one page, repeating the request until it succeeds.
+func (a *Agent) scanPage(request kv.ScanRequest, done func(kv.ScanResult)) {
+	a.environment.Scan(request, func(page kv.ScanResult, err error) {
+		if a.acceptCompletion(err, func() { a.scanPage(request, done) }) {
+			done(page)
+		}
+	})
+}
+
+// acceptCompletion reports whether a store result should be used. After an error it schedules retry.
+func (a *Agent) acceptCompletion(err error, retry func()) bool {
+	if a.err != nil {
+		return false
+	}
+	a.updateTime()
+	if err != nil {
+		a.countPath(pathStoreRetry)
+		a.scheduleAfter(a.config.RetryInterval, retry)
+	}
+	return err == nil
+}
+
+// decodeRecord parses a stored value. On failure it stops the agent, which must not guess.
+func (a *Agent) decodeRecord(storeKey string, value []byte, target record.Record) bool {
+	var err error
+	if data, isData := target.(*record.Data); isData && len(value) <= maxSharedRecordBytes {
+		err = record.DecodeShared(value, data)
+	} else {
+		err = record.Decode(value, target)
+	}
+	if err != nil {
+		a.stopWithError(fmt.Errorf("read store key %q of shard %d: %w", storeKey, a.config.Shard, err))
+		return false
+	}
+	return true
+}

@@ -1,0 +1,138 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// validateRequest refuses what no correct writer sends, before it can reach a stored record.
+func (a *Agent) validateRequest(m *message.Message) error {
+	switch body := m.Body.(type) {
+	case *message.Message_Read:
+		return a.validateRead(body.Read)
+	case *message.Message_Prepare:
+		return a.validatePrepare(body.Prepare)
+	case *message.Message_Begin:
+		return a.validateBegin(body.Begin)
+	case *message.Message_Snapshot:
+		return validateSnapshot(body.Snapshot)
+	case *message.Message_Commit:
+		return errors.Join(a.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
+	default:
+		for _, query := range m.GetStatus().GetQueries() {
+			if err := a.validateStatusKey(query.GetAttempt()); err != nil {
+				return err
+			}
+		}
+		return validateTimestamp(m.GetStatus().GetReadTs())
+	}
+}
+
+func (a *Agent) validateRead(read *message.ReadRequest) error {
+	if len(read.GetKeys()) == 0 {
+		return errors.New("read has no keys")
+	}
+	for _, key := range read.Keys {
+		if err := a.validateKey(key.GetKey()); err != nil {
+			return err
+		}
+	}
+	return validateTimestamp(read.SnapshotTs)
+}
+
+func (a *Agent) validatePrepare(prepare *message.PrepareRequest) error {
+	if count := len(prepare.GetKeys()); count == 0 || count > record.MaxRequestKeys {
+		return fmt.Errorf("key count %d is outside 1 to MaxRequestKeys %d", count, record.MaxRequestKeys)
+	}
+	isSeen := make(map[string]bool, len(prepare.Keys))
+	for _, key := range prepare.Keys {
+		if err := a.validateKey(key.GetKey()); err != nil {
+			return err
+		}
+		if isSeen[key.Key] {
+			return fmt.Errorf("key %q occurs twice in one Prepare", key.Key)
+		}
+		isSeen[key.Key] = true
+		if err := validateKeyPrepare(key); err != nil {
+			return fmt.Errorf("prepare key %q: %w", key.Key, err)
+		}
+	}
+	return validateAttempt(prepare.Attempt)
+}
+
+func validateKeyPrepare(key *message.KeyPrepare) error {
+	for _, condition := range key.Conditions {
+		if kind := condition.GetKind(); kind < record.Condition_VERSION_EQUALS || kind > record.Condition_COUNTER_ABSENT {
+			return fmt.Errorf("condition kind %d is unknown", kind)
+		}
+	}
+	for _, operation := range key.Operations {
+		switch kind := operation.GetKind(); {
+		case kind < record.Operation_PUT || kind > record.Operation_ADD_COUNTER:
+			return fmt.Errorf("operation kind %d is unknown", kind)
+		case len(operation.Name) > record.MaxNameBytes:
+			return fmt.Errorf("name size %d bytes exceeds MaxNameBytes %d", len(operation.Name), record.MaxNameBytes)
+		case len(operation.Value) > record.MaxValueBytes:
+			return fmt.Errorf("value size %d bytes exceeds MaxValueBytes %d", len(operation.Value), record.MaxValueBytes)
+		}
+	}
+	if sizeBytes := key.SizeVT(); sizeBytes > maxVersionBytes {
+		return fmt.Errorf("encoded size %d bytes exceeds the limit %d", sizeBytes, maxVersionBytes)
+	}
+	return nil
+}
+
+func (a *Agent) validateBegin(begin *message.BeginRequest) error {
+	if len(begin.GetDigest()) > record.MaxDigestBytes {
+		return fmt.Errorf("digest size %d bytes exceeds MaxDigestBytes %d", len(begin.Digest), record.MaxDigestBytes)
+	}
+	if len(begin.GetWrittenShards()) > record.MaxRequestKeys {
+		return fmt.Errorf("written shard count %d exceeds MaxRequestKeys %d", len(begin.WrittenShards), record.MaxRequestKeys)
+	}
+	for _, shard := range begin.GetWrittenShards() {
+		if int(shard) >= a.config.ShardCount {
+			return fmt.Errorf("written shard %d is not below the shard count %d", shard, a.config.ShardCount)
+		}
+	}
+	if begin.GetAttempt().GetNumber() == record.FinalAttemptNumber {
+		return errors.New("the final attempt cannot begin")
+	}
+	return a.validateStatusKey(begin.GetAttempt())
+}
+
+func (a *Agent) validateKey(key string) error {
+	if key == "" || len(key) > record.MaxNameBytes {
+		return fmt.Errorf("key size %d bytes is outside 1 to MaxNameBytes %d", len(key), record.MaxNameBytes)
+	}
+	if shard := record.GetKeyShard(key, a.config.ShardCount); shard != a.config.Shard {
+		return fmt.Errorf("key %q is on shard %d of %d, not on shard %d", key, shard, a.config.ShardCount, a.config.Shard)
+	}
+	return nil
+}
+
+func (a *Agent) validateStatusKey(attempt *record.AttemptRef) error {
+	id := attempt.Decode().ID
+	if shard := id.GetShard(a.config.ShardCount); shard != a.config.Shard {
+		return fmt.Errorf("transaction ID %s is on shard %d of %d, not on shard %d", id, shard, a.config.ShardCount, a.config.Shard)
+	}
+	return validateAttempt(attempt)
+}
+
+func validateAttempt(encoded *record.AttemptRef) error {
+	attempt := encoded.Decode()
+	if !attempt.ID.IsValid() || attempt.Number == 0 {
+		return fmt.Errorf("attempt %s needs a UUIDv7 and a positive number", attempt)
+	}
+	return nil
+}
+
+func validateTimestamp(timestamp hlc.Timestamp) error {
+	if timestamp > hlc.MaxValid {
+		return fmt.Errorf("timestamp %d exceeds the limit %d", timestamp, hlc.MaxValid)
+	}
+	return nil
+}

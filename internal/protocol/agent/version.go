@@ -1,0 +1,263 @@
+package agent
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// maxVersionBytes bounds the encoded versions of one key. With the largest base, the data record
+// stays below kv.MaxValueBytes.
+const maxVersionBytes = 20 << 20
+
+// maxQuietBacklog is the number of unfolded committed versions from which a key asks about their blockers.
+const maxQuietBacklog = 8
+
+type versionState uint8
+
+const (
+	versionUndecided versionState = iota
+	// versionExpired still blocks readers, until a CAS has removed the version (G3).
+	versionExpired
+	versionCommitted
+	versionDropped
+)
+
+// version is the write of one attempt on one key.
+type version struct {
+	item.Write
+	stored    *record.Version
+	sizeBytes int
+	key       *keyState
+	attempt   *attemptState // Set while the version is undecided.
+	state     versionState
+	// acknowledgedTs is the minCommitTs of this agent's first reply for the version, or Infinity
+	// before that reply (C4). It is 0 for a loaded version, which another agent may have acknowledged.
+	acknowledgedTs hlc.Timestamp
+	// undecidedAtTs keeps that field of the attempt once the version is resolved.
+	undecidedAtTs hlc.Timestamp
+	// isStored reports that the version was loaded, or that a CAS with it has succeeded.
+	isStored          bool
+	isResolvedByWrite bool
+}
+
+// getLowerBound returns a timestamp below which the version cannot commit.
+func (v *version) getLowerBound() hlc.Timestamp {
+	switch v.state {
+	case versionCommitted:
+		return v.CommitTs
+	case versionUndecided:
+		return max(v.stored.PrepareTs, v.acknowledgedTs, v.attempt.undecidedAtTs+1)
+	default: // The attempt may have committed and been collected (G3).
+		return 0
+	}
+}
+
+// addVersion adds the tentative version of a Prepare (C4).
+func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write, sizeBytes int) *version {
+	stored := &record.Version{Attempt: attempt.encoded, PrepareTs: a.clock.Tick(), Operations: write.Operations}
+	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow))
+	v := &version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
+	v.attachAttempt(attempt)
+	return v
+}
+
+// restoreVersion adds a version of a loaded record.
+func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
+	v := &version{Write: item.NewWrite(stored.Operations), stored: stored, sizeBytes: stored.SizeVT(), key: k, isStored: true}
+	if stored.CommitTs != 0 {
+		k.insertCommitted(v, stored.CommitTs)
+		return
+	}
+	attempt := a.trackAttempt(stored.Attempt)
+	attempt.markReplied(a.now)
+	v.attachAttempt(attempt)
+}
+
+func (v *version) attachAttempt(attempt *attemptState) {
+	v.attempt = attempt
+	attempt.versions = append(attempt.versions, v)
+	v.key.undecided, v.key.undecidedMasks = append(v.key.undecided, v), append(v.key.undecidedMasks, v.Footprint.GetMask())
+	v.key.countVersion(v, 1)
+	v.key.unsettled = append(v.key.unsettled, v)
+}
+
+// detachAttempt separates a version that a reload discards from its attempt.
+func (v *version) detachAttempt() {
+	if v.state == versionUndecided {
+		v.attempt.versions = removeElement(v.attempt.versions, v)
+	}
+	v.state, v.attempt = versionDropped, nil
+}
+
+// countVersion adds v to the key's totals if sign is 1, and removes it if sign is -1.
+func (k *keyState) countVersion(v *version, sign int) {
+	k.versionTotals.Add(&v.Write, sign)
+	k.versionBytes += sign * v.sizeBytes
+}
+
+func (k *keyState) removeUndecided(v *version, state versionState) {
+	k.countVersion(v, -1)
+	if index := slices.Index(k.undecided, v); index >= 0 {
+		k.undecided, k.undecidedMasks = slices.Delete(k.undecided, index, index+1), slices.Delete(k.undecidedMasks, index, index+1)
+	}
+	v.state, v.attempt = state, nil
+}
+
+func (k *keyState) insertCommitted(v *version, commitTs hlc.Timestamp) {
+	v.state, v.CommitTs, v.stored.CommitTs = versionCommitted, commitTs, commitTs
+	index, _ := slices.BinarySearchFunc(k.committed, commitTs, func(other *version, ts hlc.Timestamp) int {
+		return cmp.Compare(other.CommitTs, ts)
+	})
+	k.committed = slices.Insert(k.committed, index, v)
+	k.countVersion(v, 1)
+}
+
+// resolveVersion applies an outcome to an undecided version. commitTs is 0 if the attempt aborted.
+func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
+	k := v.key
+	v.undecidedAtTs = v.attempt.undecidedAtTs
+	k.removeUndecided(v, versionDropped)
+	a.markChanged(k)
+	switch {
+	case commitTs == 0:
+		a.countPath(pathVersionAborted)
+		a.requestWrite(k)
+	case v.stored.PrepareTs > commitTs || !v.isStored:
+		// G2: the attempt committed without this copy of its version.
+		a.countPath(pathLateDuplicateDropped)
+		a.requestWrite(k)
+	default:
+		k.insertCommitted(v, commitTs)
+		a.deferWrite(k)
+	}
+}
+
+// foldVersions implements G4 and G9.
+func (a *Agent) foldVersions(k *keyState) {
+	if a.waitForPreImage(k) {
+		return
+	}
+	for a.foldUnblockedVersions(k); len(k.committed) > 0 && a.dropOverwrittenVersions(k); {
+		a.foldUnblockedVersions(k)
+		k.base.TrimHistory(a.now) // The older states may lack a committed write.
+	}
+	if len(k.committed) >= maxQuietBacklog {
+		a.refreshFoldBlockers(k)
+		a.foldUnblockedVersions(k) // A status key on this shard answers at once.
+	}
+}
+
+func (a *Agent) foldUnblockedVersions(k *keyState) {
+	unfolded := k.committed[:0]
+	var leastBoundTs hlc.Timestamp
+	if len(k.committed) > 1 && k.committed[0].Footprint.IsWhole() { // One pass then serves all puts.
+		leastBoundTs = k.findLeastLowerBound()
+	}
+	for _, v := range k.committed {
+		isBlocker := func(other *version) bool { return other.blocksFolding(v) }
+		if slices.ContainsFunc(unfolded, isBlocker) || v.CommitTs >= leastBoundTs && k.hasFoldBlocker(v) {
+			a.countPath(pathFoldBlocked)
+			unfolded = append(unfolded, v)
+			continue
+		}
+		k.base.Fold(&v.Write, a.now)
+		k.countVersion(v, -1)
+		a.updateChunks(k, &v.Footprint)
+		a.deferWrite(k)
+		a.queueTrim(k)
+	}
+	clear(k.committed[len(unfolded):])
+	k.committed = unfolded
+}
+
+// iterateOverlapping yields the undecided versions that overlap footprint, in arrival order.
+func (k *keyState) iterateOverlapping(footprint *item.Footprint) iter.Seq[*version] {
+	return func(yield func(*version) bool) {
+		selected := footprint.GetMask()
+		for index, mask := range k.undecidedMasks {
+			if mask.MayOverlap(selected) && k.undecided[index].Footprint.Overlaps(footprint) && !yield(k.undecided[index]) {
+				return
+			}
+		}
+	}
+}
+
+// findLeastLowerBound returns a timestamp below which no undecided version can commit.
+func (k *keyState) findLeastLowerBound() hlc.Timestamp {
+	leastTs := hlc.Infinity
+	for _, v := range k.undecided {
+		leastTs = min(leastTs, v.getLowerBound())
+	}
+	return leastTs
+}
+
+func (k *keyState) hasFoldBlocker(committed *version) bool {
+	for v := range k.iterateOverlapping(&committed.Footprint) {
+		if v.blocksFolding(committed) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasWholeUndecided reports whether an undecided version puts or deletes the item.
+func (k *keyState) hasWholeUndecided() bool {
+	first := slices.Index(k.undecidedMasks, item.WholeMask)
+	return first >= 0 && slices.ContainsFunc(k.undecided[first:], func(v *version) bool { return v.Footprint.IsWhole() })
+}
+
+// refreshFoldBlockers asks about the versions that hold back the committed ones. Without this,
+// one orphan on a key that nobody reads would fill its record until the orphan's next review.
+func (a *Agent) refreshFoldBlockers(k *keyState) {
+	oldest, newest := k.committed[0], k.committed[len(k.committed)-1]
+	for _, v := range k.undecided {
+		if v.state == versionUndecided && (v.blocksFolding(oldest) || v.blocksFolding(newest)) {
+			a.requestRefresh(v.attempt, a.clock.Read())
+		}
+	}
+}
+
+// getStateAt returns the state of k at snapshotTs, as far as outcomes are known.
+func (k *keyState) getStateAt(snapshotTs hlc.Timestamp, footprint *item.Footprint) item.State {
+	visible := k.committed[:sort.Search(len(k.committed), func(index int) bool { return k.committed[index].CommitTs > snapshotTs })]
+	for index, v := range slices.Backward(visible) {
+		if v.Footprint.IsWhole() { // It replaces the earlier ones.
+			visible = visible[index:]
+			break
+		}
+	}
+	var buffer [4]*item.Write
+	return k.base.GetStateAt(snapshotTs, appendWrites(buffer[:0], visible), footprint)
+}
+
+func appendWrites(writes []*item.Write, versions []*version) []*item.Write {
+	for _, v := range versions {
+		writes = append(writes, &v.Write)
+	}
+	return writes
+}
+
+// findVersion returns the undecided version of attempt on k, or nil. If the attempt has a committed
+// one, a further version is a late duplicate, as it is after folding (G2).
+func (k *keyState) findVersion(attempt *attemptState) *version {
+	for _, v := range attempt.versions {
+		if v.key == k {
+			return v
+		}
+	}
+	return nil
+}
+
+// removeElement removes the first occurrence of value, and keeps the order of the others.
+func removeElement[T comparable](values []T, value T) []T {
+	if index := slices.Index(values, value); index >= 0 {
+		return slices.Delete(values, index, index+1)
+	}
+	return values
+}

@@ -1,0 +1,162 @@
+package item
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// Base is the folded state of a key (G4), with an undo log that gives its recent states.
+// Folding a field operation and reading a field take time independent of the size of the item.
+type Base struct {
+	item *Item
+	ts   hlc.Timestamp // The largest commit timestamp folded.
+	// floorTs is the oldest snapshot that the undo log reaches, and floorVersion is ts in it.
+	floorTs, floorVersion hlc.Timestamp
+	undoLog               []undoRecord // In commit timestamp order.
+}
+
+// undoRecord reverts one folded version.
+type undoRecord struct {
+	commitTs hlc.Timestamp
+	foldedAt time.Duration
+	isWhole  bool
+	item     *Item           // With isWhole: the previous item.
+	entries  []*record.Entry // Otherwise: the previous entries.
+}
+
+// NewBase returns a base without history. A blank base, whose ts is 0, has no state below
+// settledTs, because its tombstone may have been deleted (G6).
+func NewBase(item *Item, ts, settledTs hlc.Timestamp) Base {
+	if ts == 0 {
+		return Base{floorTs: settledTs}
+	}
+	return Base{item: item, ts: ts, floorTs: ts, floorVersion: ts}
+}
+
+// GetItem returns the folded state. The caller must not modify it.
+func (b *Base) GetItem() *Item { return b.item }
+
+// GetTs returns the largest commit timestamp folded, or 0 for a blank key.
+func (b *Base) GetTs() hlc.Timestamp { return b.ts }
+
+// GetFloorTs returns the oldest snapshot that GetStateAt accepts.
+func (b *Base) GetFloorTs() hlc.Timestamp { return b.floorTs }
+
+// Fold applies a committed write. Writes that overlap must be folded in commit timestamp order.
+func (b *Base) Fold(write *Write, now time.Duration) {
+	undo := undoRecord{commitTs: write.CommitTs, foldedAt: now, isWhole: write.Footprint.IsWhole()}
+	if undo.isWhole {
+		undo.item, b.item = b.item, nil
+	}
+	for _, name := range write.Footprint.ListNames() {
+		undo.entries = append(undo.entries, b.item.GetEntryOrDeletion(name))
+	}
+	for _, operation := range write.Operations {
+		b.item = applyOperation(b.item, operation, write.CommitTs)
+	}
+	b.ts = max(b.ts, write.CommitTs)
+	index := len(b.undoLog)
+	for index > 0 && b.undoLog[index-1].commitTs > write.CommitTs {
+		index--
+	}
+	b.undoLog = slices.Insert(b.undoLog, index, undo)
+}
+
+// TrimHistory forgets the states that were replaced at or before cutoff. It reports whether any
+// history remains.
+func (b *Base) TrimHistory(cutoff time.Duration) bool {
+	for len(b.undoLog) > 0 && b.undoLog[0].foldedAt <= cutoff {
+		b.floorVersion = max(b.floorVersion, b.undoLog[0].commitTs)
+		b.floorTs = max(b.floorTs, b.floorVersion)
+		b.undoLog[0] = undoRecord{}
+		b.undoLog = b.undoLog[1:]
+	}
+	if len(b.undoLog) == 0 {
+		b.undoLog = nil
+	}
+	return b.undoLog != nil
+}
+
+// State is the state of a key in one snapshot.
+type State struct {
+	// Item is nil if the key is absent. It is valid until the next Fold.
+	Item *Item
+	// Version is the commit timestamp of the newest write in the state, or 0 if the key is absent.
+	Version hlc.Timestamp
+	// Ts is a timestamp from which the state is known to hold.
+	Ts hlc.Timestamp
+}
+
+// GetStateAt returns the state at snapshotTs, which must be at least GetFloorTs. unfolded holds the
+// committed writes that are not folded, in commit timestamp order. Only the entries in footprint
+// are exact.
+func (b *Base) GetStateAt(snapshotTs hlc.Timestamp, unfolded []*Write, footprint *Footprint) State {
+	view := itemView{item: b.item, footprint: footprint}
+	version := b.floorVersion
+	for index := len(b.undoLog) - 1; index >= 0; index-- {
+		undo := &b.undoLog[index]
+		if undo.commitTs <= snapshotTs {
+			version = max(version, undo.commitTs)
+			break
+		}
+		view.revertWrite(undo)
+	}
+	if view.item != nil && view.item.createdTs > snapshotTs {
+		view.item = nil
+	}
+	for _, write := range unfolded {
+		if write.CommitTs > snapshotTs {
+			break
+		}
+		version = max(version, write.CommitTs)
+		view.applyWrite(write)
+	}
+	state := State{Item: view.item, Ts: max(version, b.floorTs)}
+	if view.item != nil {
+		state.Version = version
+	}
+	return state
+}
+
+// itemView derives a state from a shared item. It copies the item only if an entry in footprint changes.
+type itemView struct {
+	item      *Item
+	footprint *Footprint
+	isPrivate bool
+}
+
+func (v *itemView) makePrivate() {
+	if !v.isPrivate && v.item != nil {
+		v.item = v.item.cloneItem()
+	}
+	v.isPrivate = true
+}
+
+func (v *itemView) revertWrite(undo *undoRecord) {
+	if undo.isWhole {
+		v.item, v.isPrivate = undo.item, false
+	}
+	for _, entry := range undo.entries {
+		if v.item != nil && v.footprint.Contains(entry.Name) {
+			v.makePrivate()
+			v.item.SetEntry(entry)
+		}
+	}
+}
+
+func (v *itemView) applyWrite(write *Write) {
+	for _, operation := range write.Operations {
+		switch {
+		case isWholeOperation(operation):
+			v.item, v.isPrivate = applyOperation(nil, operation, write.CommitTs), true
+		case v.footprint.Contains(operation.Name):
+			v.makePrivate()
+			v.item = applyOperation(v.item, operation, write.CommitTs)
+		case v.item == nil:
+			v.item, v.isPrivate = createIfWritten(nil, operation, write.CommitTs), true
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package item
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// Write is the operations of one attempt on one key.
+type Write struct {
+	// Operations has a put or delete only as its first element.
+	Operations []*record.Operation
+	Footprint  Footprint
+	// CommitTs is 0 until the attempt is known to be committed.
+	CommitTs hlc.Timestamp
+	// growthBytes bounds the size that Operations add to any item.
+	growthBytes int
+	// largeDeltaCount counts the counter additions beyond maxSmallDelta.
+	largeDeltaCount int
+}
+
+// maxSmallDelta is so small that record.MaxItemEntries such additions change a counter by less than 2^62.
+const maxSmallDelta = 1 << 44
+
+// NewWrite returns the write of operations, without those that a later put or delete overwrites.
+func NewWrite(operations []*record.Operation) Write {
+	if whole, rest := splitOperations(operations); whole != nil {
+		operations = operations[len(operations)-len(rest)-1:]
+	}
+	write := Write{Operations: operations, Footprint: NewOperationsFootprint(operations)}
+	for _, operation := range operations {
+		write.growthBytes += len(operation.Name) + len(operation.Value) + record.CounterBytes
+		if operation.Delta > maxSmallDelta || operation.Delta < -maxSmallDelta {
+			write.largeDeltaCount++
+		}
+	}
+	return write
+}
+
+// Totals sums up a set of writes, so that most limit checks need not visit them.
+type Totals struct{ growthBytes, operationCount, largeDeltaCount int }
+
+// Add adds write to the set if sign is 1, and removes it if sign is -1.
+func (t *Totals) Add(write *Write, sign int) {
+	t.growthBytes += sign * write.growthBytes
+	t.operationCount += sign * len(write.Operations)
+	t.largeDeltaCount += sign * write.largeDeltaCount
+}
+
+// IsFarFromLimits reports whether CheckLimits is certain to accept write, given the totals of pending.
+func IsFarFromLimits(base *Item, pending Totals, write *Write) bool {
+	pending.Add(write, 1)
+	isLargeCounter := func(operation *record.Operation) bool {
+		if operation.Kind != record.Operation_ADD_COUNTER {
+			return false
+		}
+		value := base.GetEntry(operation.Name).GetCounter()
+		return value > math.MaxInt64/2 || value < math.MinInt64/2
+	}
+	return len(base.GetValue())+base.SumEntryBytes()+pending.growthBytes <= record.MaxItemBytes &&
+		base.CountEntries()+pending.operationCount <= record.MaxItemEntries &&
+		pending.largeDeltaCount == 0 && !slices.ContainsFunc(write.Operations, isLargeCounter)
+}
+
+// Overwrites reports whether w replaces everything that other writes to an existing item.
+func (w *Write) Overwrites(other *Write) bool {
+	if w.Footprint.IsWhole() || other.Footprint.IsWhole() {
+		return w.Footprint.IsWhole()
+	}
+	return !slices.ContainsFunc(w.Operations, isAddition) && !slices.ContainsFunc(other.Operations, func(operation *record.Operation) bool {
+		return isAddition(operation) || !w.Footprint.Contains(operation.Name)
+	})
+}
+
+func isAddition(operation *record.Operation) bool {
+	return operation.Kind == record.Operation_ADD_COUNTER
+}
+
+// CheckLimits returns an error if write could overflow an item or a counter. base is the folded
+// state; any subset of the pending writes may commit, in any order.
+func CheckLimits(base *Item, pending []*Write, write *Write) error {
+	var increments, replacements []*Write
+	for _, other := range pending {
+		if other.Footprint.IsWhole() {
+			replacements = append(replacements, other)
+		} else {
+			increments = append(increments, other)
+		}
+	}
+	increments = append(increments, write)
+	if write.Footprint.IsWhole() {
+		return checkIncrements(nil, increments, write)
+	}
+	for _, replacement := range replacements {
+		if err := checkIncrements(nil, append(increments, replacement), write); err != nil {
+			return err
+		}
+	}
+	return checkIncrements(base, increments, write)
+}
+
+// checkIncrements checks the states that start reaches through writes, which include added.
+func checkIncrements(start *Item, writes []*Write, added *Write) error {
+	if err := checkCounters(start, writes, added); err != nil {
+		return err
+	}
+	startBytes := len(start.GetValue()) + start.SumEntryBytes()
+	sizeBytes, entryCount := startBytes, start.CountEntries()
+	for _, write := range writes {
+		sizeBytes += write.growthBytes
+		entryCount += len(write.Operations)
+	}
+	if sizeBytes <= record.MaxItemBytes && entryCount <= record.MaxItemEntries {
+		return nil
+	}
+	growthBytes, newEntryCount := measureGrowth(start, writes)
+	if sizeBytes = startBytes + growthBytes; sizeBytes > record.MaxItemBytes {
+		return fmt.Errorf("item size could reach %d bytes, which exceeds MaxItemBytes %d", sizeBytes, record.MaxItemBytes)
+	}
+	if entryCount = start.CountEntries() + newEntryCount; entryCount > record.MaxItemEntries {
+		return fmt.Errorf("field count could reach %d, which exceeds MaxItemFields %d", entryCount, record.MaxItemEntries)
+	}
+	return nil
+}
+
+// measureGrowth returns the most that writes can add to start, given the entries that it has.
+func measureGrowth(start *Item, writes []*Write) (growthBytes, newEntryCount int) {
+	largest := map[string]*record.Entry{}
+	for _, write := range writes {
+		for _, operation := range write.Operations {
+			if operation.Kind == record.Operation_PUT {
+				growthBytes += len(operation.Value)
+			}
+			if operation.Kind != record.Operation_SET_FIELD && operation.Kind != record.Operation_ADD_COUNTER {
+				continue
+			}
+			previous := largest[operation.Name]
+			if previous == nil {
+				if previous = start.GetEntry(operation.Name); previous == nil {
+					newEntryCount++
+				}
+			}
+			entry := &record.Entry{
+				Name:       operation.Name,
+				Field:      previous.GetField(),
+				HasCounter: previous.GetHasCounter() || operation.Kind == record.Operation_ADD_COUNTER,
+			}
+			if len(operation.Value) > len(entry.Field) {
+				entry.Field = operation.Value
+			}
+			largest[operation.Name] = entry
+			growthBytes += GetEntryBytes(entry) - GetEntryBytes(previous)
+		}
+	}
+	return growthBytes, newEntryCount
+}
+
+// checkCounters checks the counters that added changes. Each range includes 0, the value after a
+// put or delete that arrives later.
+func checkCounters(start *Item, writes []*Write, added *Write) error {
+	if !slices.ContainsFunc(added.Operations, isAddition) {
+		return nil
+	}
+	type valueRange struct{ lowest, highest int64 }
+	ranges := map[string]valueRange{}
+	for _, operation := range added.Operations {
+		if isAddition(operation) {
+			value := start.GetEntry(operation.Name).GetCounter()
+			ranges[operation.Name] = valueRange{min(value, 0), max(value, 0)}
+		}
+	}
+	for _, write := range writes {
+		for _, operation := range write.Operations {
+			bounds, isChanged := ranges[operation.Name]
+			if !isChanged || !isAddition(operation) {
+				continue
+			}
+			increase, decrease := max(operation.Delta, 0), min(operation.Delta, 0)
+			if bounds.highest > math.MaxInt64-increase || bounds.lowest < math.MinInt64-decrease {
+				return fmt.Errorf("counter %q could overflow the int64 range", operation.Name)
+			}
+			ranges[operation.Name] = valueRange{bounds.lowest + decrease, bounds.highest + increase}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package token
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+)
+
+var codec = NewCodec([]byte("secret"), "cluster")
+
+func TestTokensHaveOneSizeAndMerge(t *testing.T) {
+	for _, expected := range []uint64{0, 1, 1 << 40, hlc.MaxValid} {
+		text := codec.Format(expected)
+		require.Len(t, text, TextBytes)
+		actual, err := codec.Parse(codec.Format(expected/2) + ", " + text + ",," + codec.Format(0))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestEveryAlterationIsRefused(t *testing.T) {
+	valid := codec.Format(1 << 40)
+	invalid := []string{
+		valid[1:], valid + "A", valid + ",x", strings.Repeat(valid+",", MaxJoinedBytes/TextBytes), codec.Format(hlc.MaxValid + 1),
+		NewCodec([]byte("other"), "cluster").Format(1), NewCodec([]byte("secret"), "other").Format(1),
+	}
+	for index := range valid {
+		for replacement := range 256 {
+			if altered := []byte(valid); altered[index] != byte(replacement) {
+				altered[index] = byte(replacement)
+				invalid = append(invalid, string(altered))
+			}
+		}
+	}
+	for _, text := range invalid {
+		_, err := codec.Parse(text)
+		require.ErrorIs(t, err, ErrInvalid)
+		require.NotContains(t, err.Error(), valid[12:])
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, seed := range []string{"", ",", codec.Format(7), codec.Format(7) + " ," + codec.Format(9), strings.Repeat("\n", TextBytes)} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		timestamp, err := codec.Parse(text)
+		if err != nil {
+			require.ErrorIs(t, err, ErrInvalid)
+		} else if timestamp != 0 {
+			require.Contains(t, text, codec.Format(timestamp))
+		}
+	})
+}

@@ -1,0 +1,282 @@
+package writer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// The request.index of a Commit's requests that are not Prepares, outside phaseSettling.
+const (
+	statusIndex = -1
+	probeIndex  = -2
+)
+
+// prepareCall allocates a Prepare with its request.
+type prepareCall struct {
+	request request
+	body    message.Message_Prepare
+	prepare message.PrepareRequest
+}
+
+// assignID gives a generated ID its home shard, which is fixed from the first attempt on (T3). A
+// reservation fixes it too: under another ID, the write would wait for the transaction's own turn.
+func (c *Commit) assignID() {
+	hasReservation := c.transaction.hasReservations() && c.id != record.ID{}
+	if w := c.writer; c.isGenerated && c.attemptNumber == 0 && !hasReservation {
+		if c.id == (record.ID{}) {
+			c.id = w.generateID()
+		}
+		c.id = w.moveID(c.id, w.chooseHomeKey(c.plan.homeKeys))
+	}
+}
+
+func (c *Commit) getStatusShard() int { return c.id.GetShard(c.writer.config.ShardCount) }
+
+func (c *Commit) hasDownShard() bool {
+	isDown := func(shard int) bool { return c.writer.shards[shard].isDown }
+	return isDown(c.getStatusShard()) || slices.ContainsFunc(c.plan.shards, isDown)
+}
+
+// startAttempt sends round 1 of a new attempt, once no shard of the transaction is down.
+func (c *Commit) startAttempt() {
+	w := c.writer
+	c.failure, c.shouldAbortID = nil, false
+	if c.assignID(); c.hasDownShard() {
+		c.probeShards()
+		return
+	}
+	if c.attemptNumber >= record.FinalAttemptNumber-1 {
+		c.cancelOperation(errAttemptsExhausted)
+		return
+	}
+	c.enterPhase(phasePreparing)
+	c.attemptNumber++
+	c.attempt = record.Attempt{ID: c.id, Number: c.attemptNumber, Nonce: w.environment.GetRandom()}.Encode()
+	c.attemptStartedAt, c.minCommitTs, c.maxCommitTs, c.isPrepared = w.now, 0, 0, true
+	c.requests = slices.Grow(c.requests, len(c.plan.parts)+1)
+
+	begin := &request{index: statusIndex}
+	begin.message.Body = &message.Message_Begin{Begin: &message.BeginRequest{
+		Attempt: c.attempt, WrittenShards: c.plan.writtenShards, Digest: c.plan.digest,
+	}}
+	c.sendRequest(begin, c.getStatusShard())
+	calls := make([]prepareCall, len(c.plan.parts))
+	for index, part := range c.plan.parts {
+		call := &calls[index]
+		call.prepare.Attempt, call.prepare.Keys, call.body.Prepare = c.attempt, part.keys, &call.prepare
+		call.request.message.Body, call.request.index, call.request.byteCount = &call.body, index, part.byteCount
+		c.sendRequest(&call.request, c.plan.shards[index])
+	}
+}
+
+// probeShards sends a query to each down shard, where it stays parked. It also asks for the outcome
+// of a caller-supplied ID, since a retry of a committed ID needs only the status shard.
+func (c *Commit) probeShards() {
+	w := c.writer
+	w.countPath("attempt waited for a down shard")
+	c.enterPhase(phaseProbing)
+	if !c.isGenerated || w.shards[c.getStatusShard()].isDown {
+		c.sendStatusQuery(record.GetFinalAttempt(c.id), false, statusIndex)
+	}
+	for _, shard := range c.plan.shards {
+		if w.shards[shard].isDown && shard != c.getStatusShard() {
+			c.sendStatusQuery(w.getProbeAttempt(shard), false, probeIndex)
+		}
+	}
+}
+
+func (c *Commit) handlePrepareReply(partIndex int, reply *message.PrepareReply) {
+	w := c.writer
+	for _, keyIndex := range reply.HotKeyIndexes {
+		w.hotKeys.addReport(c.plan.parts[partIndex].keys[keyIndex].Key, hotReportWeight, w.now)
+	}
+	for _, keyIndex := range reply.BusyKeyIndexes {
+		w.hotKeys.addReport(c.plan.parts[partIndex].keys[keyIndex].Key, -hotReportWeight, w.now)
+	}
+	if failed := reply.FailedCondition; failed != nil {
+		c.raiseToken(failed.StateTs)
+		conditionError := c.plan.newConditionError(partIndex, failed)
+		if c.transaction != nil {
+			w.countPath("R6 conflict")
+			c.transaction.markContended(conditionError.Key)
+			c.failFirstRound(ErrRestart)
+		} else {
+			c.shouldAbortID = true
+			c.failFirstRound(conditionError)
+		}
+		return
+	}
+	c.minCommitTs = max(c.minCommitTs, reply.MinCommitTs)
+	if reply.MaxCommitTs != 0 && (c.maxCommitTs == 0 || reply.MaxCommitTs < c.maxCommitTs) {
+		c.maxCommitTs = reply.MaxCommitTs
+	}
+	c.continueFirstRound()
+}
+
+func (c *Commit) handleFirstRoundFailure(r *request, failure *message.Failure) {
+	refusal := r.convertRefusal(failure)
+	switch {
+	case refusal != nil && r.index == statusIndex:
+		c.resolveAttempt(0)
+		c.finishRefused(refusal)
+	case refusal != nil:
+		c.failFirstRound(refusal)
+	case failure.Reason == message.Failure_ATTEMPT_DECIDED && !c.isGenerated:
+		c.pollAttempt()
+	case failure.Reason == message.Failure_ATTEMPT_DECIDED:
+		c.retryAttempt()
+	case failure.Reason == message.Failure_BLOCKED:
+		c.retryBlockedAttempt()
+	}
+}
+
+// failFirstRound retracts the attempt. With a caller-supplied ID it then awaits Begin, whose reply
+// takes priority: the failure may be the effect of this very transaction, committed earlier.
+func (c *Commit) failFirstRound(failure error) {
+	c.failure = failure
+	c.resolveAttempt(0)
+	for _, r := range c.requests {
+		if r.index != statusIndex || c.isGenerated {
+			r.retireRequest()
+		}
+	}
+	c.continueFirstRound()
+}
+
+// continueFirstRound sends Commit (C5) or reports the failure, once every reply is in.
+func (c *Commit) continueFirstRound() {
+	switch {
+	case c.liveCount > 0:
+	case c.failure == nil:
+		c.sendCommit()
+	case errors.Is(c.failure, ErrRestart):
+		c.finishOperation(ErrRestart)
+	case errors.Is(c.failure, ErrOverloaded):
+		c.finishRefused(c.failure)
+	default:
+		c.confirmFailure()
+	}
+}
+
+func (c *Commit) sendCommit() {
+	minCommitTs := max(c.minCommitTs, c.session.GetToken()+1)
+	switch {
+	case c.maxCommitTs != 0 && minCommitTs > c.maxCommitTs:
+		c.writer.countPath("C5 min above max")
+		c.retryAttempt()
+	case c.writer.shards[c.getStatusShard()].isDown:
+		c.retryStalledAttempt()
+	default:
+		c.enterPhase(phaseCommitting)
+		r := &request{index: statusIndex}
+		r.message.Body = &message.Message_Commit{Commit: &message.CommitRequest{
+			Attempt: c.attempt, MinCommitTs: minCommitTs, MaxCommitTs: c.maxCommitTs,
+		}}
+		c.sendRequest(r, c.getStatusShard())
+	}
+}
+
+// resolveAttempt tells the keys' agents, once, that the attempt committed at commitTs (C7), or
+// never commits if that is 0 (C8).
+func (c *Commit) resolveAttempt(commitTs uint64) {
+	if !c.isPrepared {
+		return
+	}
+	if c.phase == phasePreparing {
+		c.writer.countPath("C8 attempt retracted")
+	}
+	c.isPrepared = false
+	c.sendResolve(c.plan.shards, c.attempt, commitTs)
+}
+
+// handleAbortedAttempt retries with a number above the record's. While another writer's attempt is
+// pending it polls instead, for a period that doubles each time, so that two writers do not keep
+// aborting each other.
+func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
+	const latenciesPerWait = 8
+	w := c.writer
+	c.attemptNumber = max(c.attemptNumber, outcome.RecordAttemptNumber)
+	if outcome.IsSuperseded && c.pollUntil == 0 {
+		w.countPath("T4 attempt superseded")
+		wait := max(latenciesPerWait*w.latency.mean.getValue(), w.config.MinTimeout)
+		c.pollUntil, c.pollCount = w.now+doubleDuration(wait, c.supersededCount, w.config.MaxTimeout), 0
+		c.supersededCount++
+	}
+	if !outcome.IsSuperseded || w.now >= c.pollUntil {
+		c.retryAttempt()
+		return
+	}
+	c.resolveAttempt(0)
+	c.enterPhase(phasePolling)
+	c.sleepUntil(w.now + doubleDuration(w.latency.mean.getValue(), c.pollCount, w.config.MinTimeout))
+	c.pollCount++
+}
+
+func (c *Commit) pollAttempt() {
+	c.resolveAttempt(0)
+	c.enterPhase(phasePolling)
+	c.sendStatusQuery(c.attempt.Decode(), false, statusIndex)
+}
+
+// retryAttempt gives up an attempt that is aborted or has sent no Commit, and schedules the next.
+func (c *Commit) retryAttempt() {
+	w := c.writer
+	w.countPath("attempt retried")
+	c.resolveAttempt(0)
+	c.enterPhase(phaseBackingOff)
+	c.retryCount++
+	c.failure, c.pollUntil = nil, 0
+	if backoff := w.drawBackoff(c.retryCount); backoff > 0 {
+		c.sleepUntil(w.now + backoff)
+	} else {
+		c.startAttempt()
+	}
+}
+
+// retryBlockedAttempt gives up an attempt that waits for a slow or unreachable shard. An agent reports
+// that at once, and each attempt writes the other keys again, so fast retries would overload a slow
+// cluster permanently.
+func (c *Commit) retryBlockedAttempt() {
+	const firstDoublingCount = 2
+	w := c.writer
+	w.countPath("blocked attempt retried")
+	c.resolveAttempt(0)
+	c.enterPhase(phaseBackingOff)
+	backoff := doubleDuration(w.config.MinTimeout, firstDoublingCount+c.blockedCount, w.config.MaxTimeout)
+	c.blockedCount++
+	c.failure, c.pollUntil = nil, 0
+	c.sleepUntil(w.now + backoff/2 + w.drawDuration(backoff/2))
+}
+
+func (c *Commit) retryStalledAttempt() {
+	c.stallCount++
+	c.retryAttempt()
+}
+
+// handleShardDown schedules the retraction of an attempt that cannot proceed: if its status shard
+// is cut off, its versions block keys on healthy shards. Each further attempt gets twice the time,
+// so that a shard that is only slow cannot prevent the commit.
+func (c *Commit) handleShardDown(int) {
+	if w := c.writer; c.phase == phasePreparing && c.isPrepared && c.hasDownShard() {
+		timeout := w.config.MinTimeout / 2
+		for _, part := range c.plan.parts { // Large values can themselves be the reason for the silence.
+			timeout += 2 * time.Duration(part.byteCount) * transferTimePerByte
+		}
+		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(timeout, c.stallCount, Never)))
+	}
+}
+
+func (c *Commit) wakeUp() {
+	switch {
+	case c.phase == phaseBackingOff:
+		c.startAttempt()
+	case c.phase == phasePolling:
+		c.pollAttempt()
+	case c.isPrepared && c.hasDownShard():
+		c.retryStalledAttempt()
+	}
+}

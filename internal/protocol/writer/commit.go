@@ -1,0 +1,315 @@
+package writer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// CommitRequest is a one-shot transaction. With a zero ID, the Writer generates one.
+type CommitRequest struct {
+	ID         record.ID
+	AfterIDs   []record.ID
+	Conditions []Condition
+	Writes     []Write
+}
+
+// CommitResult identifies a transaction and its commit timestamp.
+type CommitResult struct {
+	ID       record.ID
+	CommitTs uint64
+}
+
+type commitPhase int
+
+const (
+	// phaseSettling settles the after IDs and the session's unknown commits (T2).
+	phaseSettling commitPhase = iota
+	// phaseProbing waits until no shard of the transaction is down.
+	phaseProbing
+	// phasePreparing is round 1: Begin and Prepare.
+	phasePreparing
+	// phaseCommitting is round 2.
+	phaseCommitting
+	// phaseBackingOff sleeps before the next attempt.
+	phaseBackingOff
+	// phasePolling asks for the outcome of an attempt that another writer may have superseded.
+	phasePolling
+	// phaseConfirming asks whether the ID is committed, before it reports failure.
+	phaseConfirming
+)
+
+// identity is a transaction ID and the number of its latest attempt.
+type identity struct {
+	id            record.ID
+	attemptNumber uint32
+	// isGenerated means that nobody else knows the ID, and so nobody else can commit it.
+	isGenerated bool
+}
+
+// Commit is a commit (C1 to C9). Err matches ErrNotCommitted or ErrOutcomeUnknown, or neither if a
+// call with a caller-supplied ID was refused. Result.ID is set on failure too, if there is an ID.
+//
+// Invariants:
+//   - Only phaseCommitting has a Commit message without a decided outcome, and only such an outcome
+//     or the end of the call leaves that phase. So no later error can hide an unknown outcome.
+//   - An attempt that is given up in phasePreparing is retracted at once (C8); in phaseCommitting, never.
+//   - ErrNotCommitted needs a generated ID, or a status record that is final (C9).
+type Commit struct {
+	task
+	Result CommitResult
+	Err    error
+
+	identity
+	plan     plan
+	afterIDs []record.ID
+	// transaction is nil for a one-shot commit.
+	transaction *Transaction
+	phase       commitPhase
+	// unknownIDs are the session's unknown commits that phaseSettling settles.
+	unknownIDs []record.ID
+	// failure is the error to report, unless the ID turns out to be committed.
+	failure error
+	// shouldAbortID means that failure aborts a caller-supplied ID permanently. Otherwise it is a refusal.
+	shouldAbortID bool
+
+	attempt                  *record.AttemptRef
+	attemptStartedAt         time.Duration
+	minCommitTs, maxCommitTs uint64
+	// isPrepared means that attempt may have versions or guards, and no Resolve was sent for it.
+	isPrepared bool
+	pollUntil  time.Duration
+
+	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount int
+}
+
+// NewCommit validates and copies request.
+func NewCommit(shardCount int, session *Session, request CommitRequest) (*Commit, error) {
+	c := &Commit{
+		task:     task{session: session},
+		identity: identity{id: request.ID, isGenerated: request.ID == record.ID{}},
+		afterIDs: slices.Clone(request.AfterIDs),
+	}
+	err := validateIDs(request.ID, request.AfterIDs)
+	if err == nil && len(request.Writes)+len(request.Conditions)+len(request.AfterIDs) == 0 {
+		err = newInvalidError("commit has no writes and no conditions")
+	}
+	if err == nil {
+		c.plan, err = newPlan(shardCount, &request, true)
+	}
+	if err != nil {
+		return nil, NewRefusalError(session, request.ID, err)
+	}
+	return c, nil
+}
+
+// NewRefusalError returns the error of a commit call that had no effect, because of cause. id is
+// the caller-supplied ID, or zero. An outcome that is unknown to the session stays unknown.
+func NewRefusalError(session *Session, id record.ID, cause error) error {
+	switch {
+	case id == record.ID{}:
+		return markNotCommitted(cause)
+	case slices.Contains(session.GetUnknownIDs(), id):
+		return &OutcomeUnknownError{ID: id.UUID(), Cause: errors.New("retry refused: " + cause.Error())}
+	}
+	return cause
+}
+
+func (c *Commit) startOperation() {
+	if c.transaction != nil && c.startClosureCommit() {
+		return
+	}
+	c.unknownIDs = slices.DeleteFunc(c.session.GetUnknownIDs(), func(id record.ID) bool { return id == c.id })
+	for index, id := range slices.Concat(c.unknownIDs, c.afterIDs) {
+		c.sendStatusQuery(record.GetFinalAttempt(id), true, index)
+	}
+	if c.liveCount == 0 {
+		c.startAttempt()
+	}
+}
+
+func (c *Commit) handleReply(r *request, reply *message.Message) {
+	switch {
+	case c.phase == phaseSettling:
+		c.handlePredecessor(r.index, getOutcome(reply))
+	case reply.GetPrepareReply() != nil:
+		c.handlePrepareReply(r.index, reply.GetPrepareReply())
+	case r.index == probeIndex || !c.handleFinalOutcome(getOutcome(reply)):
+		c.handleOpenOutcome(getOutcome(reply))
+	}
+}
+
+// handlePredecessor handles the settled outcome of an element of unknownIDs followed by afterIDs.
+func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
+	if afterIndex := index - len(c.unknownIDs); afterIndex >= 0 {
+		id := c.afterIDs[afterIndex]
+		if c.learnOutcome(id, outcome).State != message.Outcome_COMMITTED {
+			c.failure, c.shouldAbortID = &ConditionError{Index: afterIndex, AfterID: id.UUID()}, true
+			c.confirmFailure()
+			return
+		}
+	} else {
+		c.writer.countPath("T2 unknown commit settled")
+		if id := c.unknownIDs[index]; c.learnOutcome(id, outcome).State == message.Outcome_EXPIRED {
+			c.finishRefused(&UnsettledCommitError{ID: id.UUID(), Cause: errPredecessorOutOfRange})
+			return
+		}
+	}
+	if c.liveCount == 0 {
+		c.startAttempt()
+	}
+}
+
+// handleFinalOutcome handles an outcome that concerns the whole ID, and reports whether it was one.
+func (c *Commit) handleFinalOutcome(outcome *message.Outcome) bool {
+	result := c.learnOutcome(c.id, outcome)
+	switch result.State {
+	case message.Outcome_UNDECIDED:
+		return false
+	case message.Outcome_EXPIRED:
+		c.handleIDOutOfRange(outcome.ClusterTimeMs, false)
+		return true
+	}
+	isOwnCommit := c.phase == phaseCommitting && outcome.State == message.Outcome_COMMITTED
+	if isOwnCommit {
+		c.resolveAttempt(result.CommitTs)
+	} else {
+		c.resolveAttempt(0)
+	}
+	switch {
+	case result.State == message.Outcome_ABORTED && c.phase == phaseConfirming && c.shouldAbortID:
+		c.finishOperation(markNotCommitted(c.failure))
+	case result.State == message.Outcome_ABORTED:
+		c.finishOperation(markNotCommitted(ErrAborted))
+	case isOwnCommit || c.transaction != nil || bytes.Equal(outcome.Digest, c.plan.digest):
+		if !isOwnCommit {
+			c.writer.countPath("C1 retry found COMMITTED")
+		}
+		c.Result.CommitTs = result.CommitTs
+		c.finishOperation(nil)
+	default:
+		c.finishOperation(markNotCommitted(ErrIDReused))
+	}
+	return true
+}
+
+// handleOpenOutcome handles an outcome after which the ID can still commit.
+func (c *Commit) handleOpenOutcome(outcome *message.Outcome) {
+	switch {
+	case c.phase == phaseProbing:
+		if c.liveCount == 0 {
+			c.startAttempt()
+		}
+	case c.phase == phaseConfirming:
+		c.finishRefused(c.failure)
+	case outcome.State == message.Outcome_ABORTED:
+		c.handleAbortedAttempt(outcome)
+	case c.phase == phasePolling:
+		c.retryAttempt()
+	default:
+		c.continueFirstRound()
+	}
+}
+
+func (c *Commit) handleFailure(r *request, failure *message.Failure) {
+	isFromFuture := failure.Reason == message.Failure_ID_FROM_FUTURE
+	switch {
+	case isFromFuture && c.phase == phaseSettling:
+		c.handlePredecessor(r.index, &message.Outcome{State: message.Outcome_EXPIRED})
+	case isFromFuture && r.index != probeIndex:
+		c.writer.observeClusterTime(failure.ClusterTimeMs)
+		c.handleIDOutOfRange(failure.ClusterTimeMs, true)
+	case c.phase == phasePreparing:
+		c.handleFirstRoundFailure(r, failure)
+	}
+}
+
+// handleIDOutOfRange replaces a generated ID, whose time came from a wrong clock or has expired.
+func (c *Commit) handleIDOutOfRange(clusterTimeMs int64, isFromFuture bool) {
+	const maxRegenerationCount = 3
+	cause := newIDRangeError(c.id, clusterTimeMs, isFromFuture)
+	if c.phase == phaseCommitting {
+		c.finishUnknown(cause)
+		return
+	}
+	c.resolveAttempt(0)
+	switch {
+	case !c.isGenerated:
+		// The session could never settle this ID, and this call sent no Commit that is undecided.
+		c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
+	case c.regenerationCount == maxRegenerationCount:
+		c.finishOperation(markNotCommitted(errors.New("generate an ID: " + cause.Error())))
+	default:
+		c.writer.countPath("T3 generated ID replaced")
+		c.regenerationCount++
+		c.identity = identity{isGenerated: true}
+		c.startAttempt()
+	}
+}
+
+// confirmFailure reports failure, unless a caller-supplied ID is committed by another call.
+func (c *Commit) confirmFailure() {
+	if c.isGenerated {
+		c.finishOperation(markNotCommitted(c.failure))
+		return
+	}
+	c.enterPhase(phaseConfirming)
+	c.sendStatusQuery(record.GetFinalAttempt(c.id), c.shouldAbortID, statusIndex)
+}
+
+func (c *Commit) cancelOperation(cause error) {
+	if errors.Is(c.failure, cause) {
+		cause = c.failure // A closure's read has failed for the same reason, and names the shard.
+	}
+	if c.phase == phaseCommitting {
+		c.finishUnknown(cause)
+		return
+	}
+	c.resolveAttempt(0)
+	unsettledIndex := slices.IndexFunc(c.requests, func(r *request) bool { return r.isLive && r.index < len(c.unknownIDs) })
+	switch {
+	case c.phase == phaseSettling && unsettledIndex >= 0:
+		c.finishRefused(&UnsettledCommitError{ID: c.unknownIDs[c.requests[unsettledIndex].index].UUID(), Cause: cause})
+	case !c.isGenerated:
+		c.finishUnknown(cause)
+	case c.failure != nil && !errors.Is(c.failure, ErrRestart):
+		c.finishOperation(markNotCommitted(c.failure))
+	case c.retryCount > c.stallCount || c.transaction != nil && c.transaction.restartCount > 0:
+		c.finishOperation(markNotCommitted(fmt.Errorf("%w: %w", ErrConflict, cause)))
+	default:
+		c.finishOperation(markNotCommitted(cause))
+	}
+}
+
+func (c *Commit) enterPhase(phase commitPhase) {
+	c.retireRequests()
+	c.phase = phase
+}
+
+func (c *Commit) finishUnknown(cause error) {
+	c.writer.countPath("C9 outcome unknown")
+	c.session.AddUnknownID(c.id)
+	c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
+}
+
+func (c *Commit) finishRefused(cause error) {
+	if c.isGenerated {
+		c.finishOperation(markNotCommitted(cause))
+	} else {
+		c.finishOperation(NewRefusalError(c.session, c.id, cause))
+	}
+}
+
+func (c *Commit) finishOperation(err error) {
+	c.Result.ID, c.Err = c.id, err
+	if c.transaction != nil {
+		c.transaction.identity = c.identity
+		c.releaseReservations()
+	}
+	c.finishTask()
+}

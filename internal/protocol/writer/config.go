@@ -1,0 +1,73 @@
+package writer
+
+import (
+	"math"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// Never is the time of a timer or deadline that is not set.
+const Never = time.Duration(math.MaxInt64)
+
+// Environment is everything outside a Writer. No method may block or call back into the Writer.
+type Environment interface {
+	// GetElapsed returns monotonic time since an arbitrary origin. It never decreases.
+	GetElapsed() time.Duration
+	// GetRandom returns 64 random bits.
+	GetRandom() uint64
+	// SendRequest sends request to the agent of request.Shard. isRetry reports that an earlier copy
+	// timed out. The reply goes to Writer.Receive.
+	SendRequest(request *message.Message, isRetry bool)
+}
+
+// Config holds the parameters of a Writer. Safety depends on none of the durations and limits.
+type Config struct {
+	ShardCount int
+	// Request IDs are FirstRequestID, which is random, plus multiples of RequestIDStride.
+	FirstRequestID, RequestIDStride uint64
+	// IDClock supplies the time in new IDs. Writers with one origin of elapsed time may share it.
+	IDClock *IDClock
+	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
+	FindPeer PeerFinder
+	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
+	// traffic of each Peer. MinTimeout also bounds the backoff between attempts.
+	MinTimeout, MaxTimeout time.Duration
+	// DownTimeout is the least time that a probe stays unanswered before its shard counts as down.
+	DownTimeout time.Duration
+	// MaxParkedRequests bounds the requests that wait for down shards. At the bound, a further
+	// operation that needs a down shard fails at once.
+	MaxParkedRequests int
+	// ReplyBudget refuses a read whose reply arrives at the bound.
+	ReplyBudget *ReplyBudget
+}
+
+// NewConfig returns the default configuration.
+func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
+	return Config{
+		ShardCount:        shardCount,
+		FirstRequestID:    firstRequestID,
+		RequestIDStride:   1,
+		IDClock:           idClock,
+		MinTimeout:        50 * time.Millisecond,
+		FindPeer:          newPeerPerShard(shardCount),
+		MaxTimeout:        time.Second,
+		DownTimeout:       150 * time.Millisecond,
+		MaxParkedRequests: 1024,
+		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},
+	}
+}
+
+// Call holds the parameters of one run of an Operation.
+type Call struct {
+	// Deadline is the elapsed time at which the operation fails with context.DeadlineExceeded, or Never.
+	Deadline time.Duration
+	// Done is called once, possibly from Start. It must not call back into the Writer.
+	Done func()
+	// CancelCause, if set, cancels the operation before it sends a request.
+	CancelCause error
+	// Refusal, if set, ends a Read or Commit with that error, as a call that had no effect.
+	Refusal error
+	// SendRequest, if set, replaces that of the Environment for the messages of this operation.
+	SendRequest func(request *message.Message, isRetry bool)
+}

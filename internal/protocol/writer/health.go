@@ -1,0 +1,125 @@
+package writer
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// shardHealth is the failure detector of one shard. A request that times out while the shard is
+// silent starts a probe. An unanswered probe, or maxRedirectCount redirects, marks the shard down.
+// Any result marks it up. A request that only waits in a healthy agent therefore never marks it down.
+type shardHealth struct {
+	lastResultAt time.Duration
+	probe        *probe
+	parkedCount  int
+	isDown       bool
+}
+
+// probe is a status query that waits for nothing but the shard's store.
+type probe struct {
+	task
+	shard int
+}
+
+// getProbeAttempt returns an attempt on shard whose ID is always expired, so that its outcome
+// carries the cluster time.
+func (w *Writer) getProbeAttempt(shard int) record.Attempt {
+	return record.GetFinalAttempt(record.NewID(1, 0, 0).MoveToShard(shard, w.config.ShardCount))
+}
+
+func (r *request) isProbe() bool {
+	_, isProbe := r.task.operation.(*probe)
+	return isProbe
+}
+
+func (w *Writer) startProbe(shard int) {
+	if health := &w.shards[shard]; health.probe == nil {
+		health.probe = &probe{shard: shard}
+		w.startTask(health.probe, Call{Deadline: Never})
+	}
+}
+
+func (p *probe) startOperation() {
+	w := p.writer
+	w.countPath("shard probed")
+	p.sendStatusQuery(w.getProbeAttempt(p.shard), false, 0)
+	p.sleepUntil(w.now + max(w.config.DownTimeout, 2*w.getTimeout(p.shard)))
+}
+
+func (p *probe) wakeUp() {
+	w := p.writer
+	if w.markShardDown(p.shard); w.shards[p.shard].parkedCount == 0 {
+		p.cancelOperation(nil) // The shard stays down; the next request for it starts another probe.
+	} else {
+		p.sleepUntil(w.now + w.config.MaxTimeout)
+	}
+}
+
+func (p *probe) handleReply(_ *request, reply *message.Message) {
+	p.writer.observeClusterTime(getOutcome(reply).ClusterTimeMs)
+	p.cancelOperation(nil)
+}
+
+func (p *probe) handleFailure(*request, *message.Failure) {}
+
+func (p *probe) cancelOperation(error) {
+	p.writer.shards[p.shard].probe = nil
+	p.finishTask()
+}
+
+func (w *Writer) markShardDown(shard int) {
+	if w.shards[shard].isDown {
+		return
+	}
+	w.countPath("shard marked down")
+	w.shards[shard].isDown = true
+	for _, t := range slices.Clone(w.tasks) {
+		for _, r := range t.requests {
+			if r.isLive && r.getShard() == shard && !r.isProbe() {
+				r.parkRequest()
+			}
+		}
+		t.operation.handleShardDown(shard)
+	}
+}
+
+// markShardUp records that shard gave a result to receiver.
+func (w *Writer) markShardUp(shard int, receiver *task) {
+	health := &w.shards[shard]
+	outage := w.now - health.lastResultAt
+	health.lastResultAt, health.isDown = w.now, false
+	if health.probe != nil && &health.probe.task != receiver {
+		health.probe.cancelOperation(nil)
+	}
+	if health.parkedCount == 0 {
+		return
+	}
+	// Resuming a large backlog at once would delay all other calls. It is replayed more slowly than it arrived,
+	// unless it is small. A process has many Writers, so this one's share stands for a much larger backlog.
+	const replaySlowdown = 3
+	spread := min(replaySlowdown*outage, time.Duration(w.parkedCount-1)*w.config.MinTimeout)
+	for _, t := range slices.Clone(w.tasks) {
+		for _, r := range t.requests {
+			if r.isParked && r.getShard() == shard {
+				r.resumeRequest(spread)
+			}
+		}
+	}
+}
+
+// HandleConnectionLoss retransmits the requests to shards at once, since their copies in flight are
+// probably lost.
+func (w *Writer) HandleConnectionLoss(shards []int) {
+	w.now = w.environment.GetElapsed()
+	for _, t := range slices.Clone(w.tasks) {
+		for _, r := range t.requests {
+			if r.isLive && !r.isParked && slices.Contains(shards, r.getShard()) {
+				r.hasFailed, r.hasWaited = true, true
+				r.scheduleRetransmission(0)
+			}
+		}
+	}
+}

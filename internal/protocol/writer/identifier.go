@@ -1,0 +1,140 @@
+package writer
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// maxIDTimeMs is the largest time that a UUIDv7 holds.
+const maxIDTimeMs = 1<<48 - 1
+
+// IDClock estimates the cluster time. The agents' replies correct it. It is safe for concurrent use.
+type IDClock struct{ originMs atomic.Int64 }
+
+// NewIDClock returns a clock that reads wallTimeMs, in Unix milliseconds, at the time elapsed.
+func NewIDClock(wallTimeMs int64, elapsed time.Duration) *IDClock {
+	clock := &IDClock{}
+	clock.originMs.Store(wallTimeMs - elapsed.Milliseconds())
+	return clock
+}
+
+// observeClusterTime corrects the IDClock by a reply's cluster_time_ms, which is 0 if it has none.
+func (w *Writer) observeClusterTime(clusterTimeMs int64) {
+	if clusterTimeMs > 0 && clusterTimeMs <= maxIDTimeMs {
+		w.config.IDClock.originMs.Store(clusterTimeMs - w.now.Milliseconds())
+	}
+}
+
+func newIDRangeError(id record.ID, clusterTimeMs int64, isFromFuture bool) error {
+	return &IDRangeError{IsFromFuture: isFromFuture, IDTime: time.UnixMilli(id.GetTimeMs()), ClusterTime: time.UnixMilli(clusterTimeMs)}
+}
+
+// NewID returns an ID whose status key is on the shard of the hottest of homeKeys, or else of the first
+// whose node is not congested. A busy list is the last choice (T3). Without a non-empty key, the shard is random.
+func (w *Writer) NewID(homeKeys ...string) record.ID {
+	w.now = w.environment.GetElapsed()
+	return w.moveID(w.generateID(), w.chooseHomeKey(homeKeys))
+}
+
+func (w *Writer) generateID() record.ID {
+	timeMs := min(max(w.config.IDClock.originMs.Load()+w.now.Milliseconds(), 0), maxIDTimeMs)
+	return record.NewID(timeMs, w.environment.GetRandom(), w.environment.GetRandom())
+}
+
+// moveID returns an ID of the same age as id on the shard of homeKey, or id if homeKey is empty.
+func (w *Writer) moveID(id record.ID, homeKey string) record.ID {
+	shardCount := w.config.ShardCount
+	if shard := record.GetKeyShard(homeKey, shardCount); homeKey != "" && shard != id.GetShard(shardCount) {
+		return id.MoveToShard(shard, shardCount)
+	}
+	return id
+}
+
+func (w *Writer) chooseHomeKey(keys []string) (homeKey string) {
+	bestScore := math.MinInt
+	for _, key := range keys {
+		score := 2 * w.hotKeys.getScore(key, w.now)
+		if peer, _ := w.config.FindPeer(record.GetKeyShard(key, w.config.ShardCount)); peer.Observer != nil && peer.Observer.IsCongested(w.now) {
+			score-- // Readers of the other keys would wait for that node.
+		}
+		if score > bestScore {
+			homeKey, bestScore = key, score
+		}
+	}
+	return homeKey
+}
+
+const (
+	hotKeyCapacity = 256
+	hotKeyHalfLife = time.Second
+	// hotReportWeight keeps the score of one report from reaching 0 for two half-lives.
+	hotReportWeight = 4
+	// maxHalfLifeCount keeps the divisor of a score within an int.
+	maxHalfLifeCount = 30
+)
+
+// hotKeyCache counts the agents' recent reports of each hot key, less those of it as a busy list. At
+// hotKeyCapacity it evicts the key that was reported least recently.
+type hotKeyCache struct {
+	scores *simplelru.LRU[string, hotKeyScore]
+}
+
+// hotKeyScore is a count as of one multiple of hotKeyHalfLife.
+type hotKeyScore struct {
+	count  int
+	period time.Duration
+}
+
+func newHotKeyCache() hotKeyCache {
+	scores, _ := simplelru.NewLRU[string, hotKeyScore](hotKeyCapacity, nil) // Fails only for a capacity below 1.
+	return hotKeyCache{scores}
+}
+
+func (c hotKeyCache) getScore(key string, now time.Duration) int {
+	score, isCached := c.scores.Peek(key)
+	if !isCached {
+		return 0
+	}
+	return score.count / (1 << min(now/hotKeyHalfLife-score.period, maxHalfLifeCount))
+}
+
+func (c hotKeyCache) addReport(key string, weight int, now time.Duration) {
+	c.scores.Add(key, hotKeyScore{c.getScore(key, now) + weight, now / hotKeyHalfLife})
+}
+
+// TimeQuery corrects the IDClock by the first reply of up to three shards.
+type TimeQuery struct {
+	task
+	Err error
+}
+
+func (q *TimeQuery) startOperation() {
+	w := q.writer
+	shardCount := w.config.ShardCount
+	firstShard := int(w.environment.GetRandom() % uint64(shardCount))
+	for offset := range min(3, shardCount) {
+		q.sendStatusQuery(w.getProbeAttempt((firstShard+offset)%shardCount), false, 0)
+	}
+}
+
+func (q *TimeQuery) handleReply(_ *request, reply *message.Message) {
+	clusterTimeMs := getOutcome(reply).ClusterTimeMs
+	if q.writer.observeClusterTime(clusterTimeMs); clusterTimeMs != 0 {
+		q.finishTask()
+	} else if q.liveCount == 0 {
+		q.cancelOperation(errNoClusterTime)
+	}
+}
+
+func (q *TimeQuery) handleFailure(*request, *message.Failure) {}
+
+func (q *TimeQuery) cancelOperation(cause error) {
+	q.Err = cause
+	q.finishTask()
+}

@@ -1,0 +1,107 @@
+package writer
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// LatencySample is the congestion signal of a request or an operation.
+type LatencySample struct {
+	// Latency excludes the transfer time of values. It is 0 if the request waited for a down shard or a
+	// conflicting transaction.
+	Latency time.Duration
+	// KeyLoadPercent is that of a PrepareReply.
+	KeyLoadPercent uint32
+	// IsWrite means that the operation is a Commit. IsRefused means that the shard answered OVERLOADED.
+	IsWrite, IsRefused bool
+}
+
+// GetLatencySample returns the sample of the fastest request of a finished operation. One slow node does
+// not raise it, unless the operation used no other.
+func GetLatencySample(operation Operation) LatencySample {
+	t := operation.getTask()
+	return LatencySample{Latency: t.leastLatency, IsWrite: t.isCommit()}
+}
+
+func (t *task) isCommit() bool {
+	_, isCommit := t.operation.(*Commit)
+	return isCommit
+}
+
+// transmission is the part of a request from which its latency is measured.
+type transmission struct {
+	// peer served the shard when the latest copy was sent. It is nil before the first copy.
+	peer *Peer
+	// measuredFrom is the time of the first copy to peer since the request was last parked.
+	measuredFrom time.Duration
+	byteCount    int
+	isWrite      bool
+	// hasWaited means that the time to the reply is not a sample of the latency.
+	hasWaited bool
+}
+
+func (t *transmission) getTransferTime() time.Duration {
+	return time.Duration(t.byteCount) * transferTimePerByte
+}
+
+func (w *Writer) observeRequest(r *request) {
+	if peer, _ := w.config.FindPeer(r.getShard()); peer.Observer != nil {
+		peer.Observer.ObserveRequest(r.byteCount, w.now)
+	}
+}
+
+// observeReply updates the Peer that sent reply. r is nil if the reply is no longer awaited.
+func (w *Writer) observeReply(r *transmission, reply *message.Message) (sample LatencySample) {
+	failure := reply.GetFailure()
+	if failure.GetReason() == message.Failure_NOT_OWNER {
+		return sample
+	}
+	peer, timeout := w.findPeer(int(reply.Shard))
+	peer.repliedAt.setValue(w.now)
+	sample.IsRefused = failure.GetReason() == message.Failure_OVERLOADED
+	if r == nil && failure.GetReason() != message.Failure_IN_PROGRESS {
+		r = w.takeAbandonedRequest(reply.RequestId)
+	}
+	if r != nil && r.peer == peer && (failure == nil || isOwnTimeout(reply)) {
+		sample = w.recordLatency(r, timeout, reply)
+	}
+	sample.KeyLoadPercent = reply.GetPrepareReply().GetKeyLoadPercent()
+	if peer.Observer != nil && failure.GetReason() != message.Failure_IN_PROGRESS {
+		peer.Observer.ObserveReply(sample, w.now)
+	}
+	return sample
+}
+
+// isOwnTimeout reports whether the request of reply timed out in an agent that waited only for its store.
+func isOwnTimeout(reply *message.Message) bool {
+	failure := reply.GetFailure()
+	return failure.GetReason() == message.Failure_BLOCKED && failure.BlockingShard == reply.Shard
+}
+
+// recordLatency samples the time to the result of r, unless a failure delayed it.
+func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *message.Message) LatencySample {
+	if r.measuredFrom > r.peer.answeredSentAt.getValue() {
+		r.peer.answeredSentAt.setValue(r.measuredFrom)
+	}
+	if r.hasWaited {
+		return LatencySample{}
+	}
+	latency := w.now - r.measuredFrom
+	w.latency.addSample(min(latency, 2*timeout))
+	if reply.HasWaited {
+		return LatencySample{}
+	}
+	r.peer.latency.addSample(min(latency, 2*timeout))
+	return LatencySample{Latency: max(0, latency-r.getTransferTime()), IsWrite: r.isWrite}
+}
+
+// takeAbandonedRequest returns nil if the Writer does not remember requestID.
+func (w *Writer) takeAbandonedRequest(requestID uint64) *transmission {
+	abandoned, isFound := w.abandonedRequests.Peek(requestID)
+	if !isFound {
+		return nil
+	}
+	w.abandonedRequests.Remove(requestID)
+	return &abandoned
+}

@@ -1,0 +1,71 @@
+package writer
+
+import (
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// OutcomeQuery is Settle or GetOutcome.
+type OutcomeQuery struct {
+	task
+	Result OutcomeResult
+	Err    error
+
+	id          record.ID
+	shouldAbort bool
+}
+
+// OutcomeResult is the outcome of a whole ID: ABORTED means that no attempt ever commits.
+type OutcomeResult struct {
+	State    message.Outcome_State
+	CommitTs uint64
+}
+
+// NewOutcomeQuery returns Settle of id if shouldAbort is set, and otherwise GetOutcome.
+func NewOutcomeQuery(session *Session, id record.ID, shouldAbort bool) (*OutcomeQuery, error) {
+	if err := validateID("transaction ID", id); err != nil {
+		return nil, err
+	}
+	return &OutcomeQuery{task: task{session: session}, id: id, shouldAbort: shouldAbort}, nil
+}
+
+func (q *OutcomeQuery) startOperation() {
+	q.sendStatusQuery(record.GetFinalAttempt(q.id), q.shouldAbort, 0)
+}
+
+func (q *OutcomeQuery) handleReply(_ *request, reply *message.Message) {
+	q.Result = q.learnOutcome(q.id, getOutcome(reply))
+	q.finishTask()
+}
+
+func (q *OutcomeQuery) handleFailure(r *request, failure *message.Failure) {
+	switch failure.Reason {
+	case message.Failure_ID_FROM_FUTURE:
+		q.cancelOperation(newIDRangeError(q.id, failure.ClusterTimeMs, true))
+	case message.Failure_INVALID:
+		q.cancelOperation(r.convertRefusal(failure))
+	}
+}
+
+func (q *OutcomeQuery) cancelOperation(cause error) {
+	q.Err = cause
+	q.finishTask()
+}
+
+// learnOutcome returns what the outcome of any attempt of id says about the whole ID, and records
+// it in the session (T2). The token rises before the ID leaves the unknown commits.
+func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResult {
+	switch {
+	case outcome.CommitTs != 0:
+		t.raiseToken(outcome.CommitTs)
+		t.session.RemoveUnknownID(id)
+		return OutcomeResult{State: message.Outcome_COMMITTED, CommitTs: outcome.CommitTs}
+	case isAbortFinal(outcome):
+		t.session.RemoveUnknownID(id)
+		return OutcomeResult{State: message.Outcome_ABORTED}
+	case outcome.State == message.Outcome_EXPIRED:
+		t.writer.observeClusterTime(outcome.ClusterTimeMs)
+		return OutcomeResult{State: message.Outcome_EXPIRED}
+	}
+	return OutcomeResult{State: message.Outcome_UNDECIDED}
+}

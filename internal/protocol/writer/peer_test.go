@@ -1,0 +1,117 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// recordingObserver is a PeerObserver.
+type recordingObserver struct {
+	isCongested  bool
+	requestCount int
+	latencies    []time.Duration
+}
+
+func (o *recordingObserver) IsCongested(time.Duration) bool    { return o.isCongested }
+func (o *recordingObserver) ObserveRequest(int, time.Duration) { o.requestCount++ }
+
+func (o *recordingObserver) ObserveReply(sample LatencySample, _ time.Duration) {
+	o.latencies = append(o.latencies, sample.Latency)
+}
+
+func (h *harness) observeShard(shard int) *recordingObserver {
+	observer := &recordingObserver{}
+	peer, _ := h.writer.findPeer(shard)
+	peer.Observer = observer
+	return observer
+}
+
+func TestNodeWithABacklogGetsNoCopies(t *testing.T) {
+	const readCount = 100
+	h := newHarness(t)
+	for range readCount {
+		h.startRead(0)
+	}
+	for _, request := range h.takeMessages("Read 0") {
+		h.advanceTime(h.writer.config.MinTimeout / 2)
+		h.replyRead(request, 5, 10)
+	}
+	h.expectMessages()
+	h.requireIdle()
+}
+
+func TestOvertakenRequestIsRetransmitted(t *testing.T) {
+	h := newHarness(t)
+	h.startRead(0)
+	lost := h.expectMessages("Read 0")[0]
+	h.advanceTime(h.writer.config.MinTimeout / 2)
+	h.startRead(0)
+	h.replyRead(h.expectMessages("Read 0")[0], 5, 10)
+	h.advanceTime(h.writer.config.MinTimeout / 2)
+	require.Same(t, lost, h.expectMessages("Read 0")[0])
+}
+
+func TestTimeoutFollowsTheTrafficOfThePeer(t *testing.T) {
+	const normalSilence = 300 * time.Millisecond
+	h, peer := newHarness(t), &Peer{}
+	h.writer.config.FindPeer = func(int) (*Peer, time.Duration) { return peer, normalSilence }
+	h.startRead(0)
+	h.advanceTime(normalSilence + h.writer.config.MinTimeout - 1)
+	h.expectMessages("Read 0")
+	h.advanceTime(1)
+	h.expectMessages("Read 0", "Probe 0")
+}
+
+func TestStallOfTheWriterPostponesATimeoutOnce(t *testing.T) {
+	h := newHarness(t)
+	h.startRead(0)
+	h.expectMessages("Read 0")
+	for _, expected := range [][]string{nil, {"Read 0", "Probe 0"}} {
+		h.now += time.Second
+		h.writer.RunTimers()
+		h.expectMessages(expected...)
+	}
+}
+
+func TestLateReplyIsOneSample(t *testing.T) {
+	h := newHarness(t)
+	observer := h.observeShard(0)
+	h.writer.Cancel(h.startRead(0), context.Canceled)
+	request := h.expectMessages("Read 0")[0]
+	h.advanceTime(time.Second)
+	h.replyFailure(request, &message.Failure{Reason: message.Failure_IN_PROGRESS})
+	h.replyRead(request, 5, 10)
+	h.replyRead(request, 5, 10)
+	require.Equal(t, &recordingObserver{requestCount: 1, latencies: []time.Duration{time.Second, 0}}, observer)
+}
+
+func TestStatusKeyAvoidsACongestedNode(t *testing.T) {
+	h := newHarness(t)
+	h.observeShard(0).isCongested = true
+	require.Equal(t, 1, h.writer.NewID(findKey(0), findKey(1)).GetShard(testShardCount))
+	h.writer.hotKeys.addReport(findKey(0), hotReportWeight, h.now)
+	require.Equal(t, 0, h.writer.NewID(findKey(1), findKey(0)).GetShard(testShardCount), "a hot key stays the home key")
+}
+
+func TestRefusedCommitSendsNothingAndKeepsItsID(t *testing.T) {
+	for _, id := range []record.ID{{}, newTestID(2)} {
+		h := newHarness(t)
+		commit, err := NewCommit(testShardCount, h.session, CommitRequest{ID: id, Writes: newPuts(0, 1)})
+		require.NoError(t, err)
+		isGenerated, shards := id == record.ID{}, AppendShards(nil, commit, testShardCount)
+		require.Subset(t, shards, []int{0, 1})
+		require.Equal(t, isGenerated, len(shards) == 2, "the status shard of a caller's ID counts")
+		h.writer.Start(commit, Call{Deadline: Never, Refusal: ErrOverloaded})
+		h.expectMessages()
+		require.ErrorIs(t, commit.Err, ErrOverloaded)
+		require.NotErrorIs(t, commit.Err, ErrOutcomeUnknown)
+		require.Equal(t, isGenerated, errors.Is(commit.Err, ErrNotCommitted))
+	}
+}

@@ -1,0 +1,199 @@
+package writer
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+const (
+	// digestFormatVersion begins the hashed encoding. Status records store the digest, so a change
+	// of the encoding makes retries across an upgrade fail with ErrIDReused.
+	digestFormatVersion = 1
+	digestBytes         = 16
+)
+
+// plan is a validated copy of a commit's conditions and writes, grouped by shard. Every attempt
+// sends the same KeyPrepare messages.
+type plan struct {
+	// shards and parts have one element for each shard that gets a Prepare.
+	shards        []int
+	parts         []planPart
+	writtenShards []uint32
+	// homeKeys are the written keys in request order, or the first condition's key if there is none.
+	homeKeys []string
+	// elements has the conditions and writes in the order of the parts.
+	elements []planElement
+	digest   []byte
+}
+
+type planPart struct {
+	keys      []*message.KeyPrepare
+	byteCount int
+}
+
+// planElement refers to a condition or a write by its index in the request.
+type planElement struct {
+	key     string
+	shard   int
+	index   int
+	isWrite bool
+}
+
+// planBuilder allocates all messages of one type at once.
+type planBuilder struct {
+	// encoding is the canonical form of the request. The copied values are slices of it.
+	encoding          []byte
+	operations        []record.Operation
+	operationPointers []*record.Operation
+	conditions        []record.Condition
+	conditionPointers []*record.Condition
+}
+
+func newPlan(shardCount int, request *CommitRequest, needsDigest bool) (plan, error) {
+	byteCount, err := validateConditions(request.Conditions)
+	if err != nil {
+		return plan{}, err
+	}
+	operationCount := 0
+	for index := range request.Writes {
+		write := &request.Writes[index]
+		writeBytes, err := ValidateWrite(write)
+		if err != nil {
+			return plan{}, fmt.Errorf("writes[%d]: %w", index, err)
+		}
+		byteCount += writeBytes
+		operationCount += 1 + len(write.Fields) + len(write.Counters)
+	}
+	var p plan
+	keyCount := p.sortElements(shardCount, request)
+	if err := checkRequestLimits(keyCount, byteCount); err != nil {
+		return plan{}, err
+	}
+	builder := planBuilder{
+		encoding:          append(make([]byte, 0, byteCount+elementBytes*(1+len(request.AfterIDs))), digestFormatVersion),
+		operations:        make([]record.Operation, operationCount),
+		operationPointers: make([]*record.Operation, operationCount),
+		conditions:        make([]record.Condition, len(request.Conditions)),
+		conditionPointers: make([]*record.Condition, len(request.Conditions)),
+	}
+	builder.encoding = binary.AppendUvarint(builder.encoding, uint64(len(request.AfterIDs)))
+	for _, id := range request.AfterIDs {
+		builder.encoding = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(builder.encoding, id.High), id.Low)
+	}
+	p.buildParts(&builder, request, keyCount)
+	if needsDigest {
+		digest := sha256.Sum256(builder.encoding)
+		p.digest = digest[:digestBytes]
+	}
+	return p, nil
+}
+
+// sortElements sets elements and homeKeys, and returns the number of distinct keys. The sort is
+// stable, so a key's conditions precede its writes, and both keep the request order.
+func (p *plan) sortElements(shardCount int, request *CommitRequest) (keyCount int) {
+	p.elements = make([]planElement, 0, len(request.Conditions)+len(request.Writes))
+	p.homeKeys = make([]string, 0, len(request.Writes))
+	for index := range request.Conditions {
+		key := request.Conditions[index].Key
+		p.elements = append(p.elements, planElement{key, record.GetKeyShard(key, shardCount), index, false})
+	}
+	for index := range request.Writes {
+		key := request.Writes[index].Key
+		p.elements = append(p.elements, planElement{key, record.GetKeyShard(key, shardCount), index, true})
+		p.homeKeys = append(p.homeKeys, key)
+	}
+	if len(request.Writes) == 0 && len(request.Conditions) > 0 {
+		p.homeKeys = append(p.homeKeys, request.Conditions[0].Key)
+	}
+	slices.SortStableFunc(p.elements, func(a, b planElement) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), strings.Compare(a.key, b.key))
+	})
+	for index, element := range p.elements {
+		if index == 0 || element.key != p.elements[index-1].key {
+			keyCount++
+		}
+	}
+	return keyCount
+}
+
+func (p *plan) buildParts(builder *planBuilder, request *CommitRequest, keyCount int) {
+	keys, keyPointers := make([]message.KeyPrepare, keyCount), make([]*message.KeyPrepare, keyCount)
+	p.shards, p.parts, p.writtenShards = make([]int, 0, keyCount), make([]planPart, 0, keyCount), make([]uint32, 0, keyCount)
+	var part *planPart
+	var key *message.KeyPrepare
+	for index, element := range p.elements {
+		if index == 0 || element.shard != p.elements[index-1].shard {
+			p.shards, p.parts = append(p.shards, element.shard), append(p.parts, planPart{keys: keyPointers[:0]})
+			part = &p.parts[len(p.parts)-1]
+		}
+		if index == 0 || element.key != key.Key {
+			key, keys, keyPointers = &keys[0], keys[1:], keyPointers[1:]
+			key.Key, key.Conditions, key.Operations = element.key, builder.conditionPointers[:0], builder.operationPointers[:0]
+			part.keys = append(part.keys, key)
+		}
+		startOffset := len(builder.encoding)
+		if element.isWrite {
+			builder.addWrite(key, &request.Writes[element.index])
+			if shard := uint32(element.shard); len(p.writtenShards) == 0 || p.writtenShards[len(p.writtenShards)-1] != shard {
+				p.writtenShards = append(p.writtenShards, shard)
+			}
+		} else {
+			builder.addCondition(key, &request.Conditions[element.index])
+		}
+		part.byteCount += len(builder.encoding) - startOffset
+	}
+	// Spare capacity is the next key's memory; an in-process receiver must not append into it.
+	for index := range p.parts {
+		p.parts[index].keys = slices.Clip(p.parts[index].keys)
+		for _, key := range p.parts[index].keys {
+			key.Conditions, key.Operations = slices.Clip(key.Conditions), slices.Clip(key.Operations)
+		}
+	}
+}
+
+func (b *planBuilder) addWrite(key *message.KeyPrepare, write *Write) {
+	write.visitOperations(func(kind record.Operation_Kind, name string, value []byte, delta int64) {
+		operation := &b.operations[0]
+		b.operations, b.operationPointers = b.operations[1:], b.operationPointers[1:]
+		operation.Kind, operation.Name, operation.Delta = kind, name, delta
+		operation.Value = b.encodeElement(byte(kind), key.Key, name, value, uint64(delta))
+		key.Operations = append(key.Operations, operation)
+	})
+}
+
+func (b *planBuilder) addCondition(key *message.KeyPrepare, source *Condition) {
+	const conditionTag = 0x80
+	condition := &b.conditions[0]
+	b.conditions, b.conditionPointers = b.conditions[1:], b.conditionPointers[1:]
+	source.encodeTo(condition)
+	// No kind of condition has both a counter and a version.
+	condition.Value = b.encodeElement(conditionTag|byte(source.Kind), key.Key, source.Name, source.Value, uint64(source.Counter)|source.Version)
+	key.Conditions = append(key.Conditions, condition)
+}
+
+// encodeElement appends an unambiguous encoding of its arguments, and returns the copy of value.
+func (b *planBuilder) encodeElement(tag byte, key, name string, value []byte, number uint64) []byte {
+	encoding := binary.BigEndian.AppendUint64(append(b.encoding, tag), number)
+	encoding = append(binary.AppendUvarint(encoding, uint64(len(key))), key...)
+	encoding = append(binary.AppendUvarint(encoding, uint64(len(name))), name...)
+	b.encoding = append(binary.AppendUvarint(encoding, uint64(len(value))), value...)
+	return slices.Clip(b.encoding[len(b.encoding)-len(value):])
+}
+
+// newConditionError describes the condition that a valid reply to the Prepare of a part names.
+func (p *plan) newConditionError(partIndex int, failed *message.FailedCondition) *ConditionError {
+	key := p.parts[partIndex].keys[failed.KeyIndex]
+	firstIndex := slices.IndexFunc(p.elements, func(element planElement) bool { return element.key == key.Key })
+	return &ConditionError{
+		Index: p.elements[firstIndex+int(failed.ConditionIndex)].index,
+		Key:   key.Key,
+		Name:  key.Conditions[failed.ConditionIndex].Name,
+	}
+}

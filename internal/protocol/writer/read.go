@@ -1,0 +1,303 @@
+package writer
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// Read is a snapshot read (R4), or the extension of a Transaction's snapshot (R5).
+type Read struct {
+	task
+	Result ReadResult
+	Err    error
+
+	snapshot *snapshot
+	// transaction is nil for a one-shot read, which uses ownSnapshot.
+	transaction *Transaction
+	ownSnapshot snapshot
+	// reserver is set if a one-shot read reserves its keys.
+	reserver *record.AttemptRef
+	// keySlots and conditionSlots hold the index of the slot of each key and condition.
+	keySlots, conditionSlots []int
+	conditions               []Condition
+	// roundSlots holds the indexes of the slots that the current round reads, ordered by shard. A
+	// request's index is the offset of its first slot.
+	roundSlots               []int
+	replyBytes, restartCount int
+}
+
+// ReadResult has one state per key, in request order. The caller owns the states.
+type ReadResult struct {
+	States     []*message.KeyState
+	SnapshotTs uint64
+	RoundCount int
+}
+
+// readCall allocates a Read or ReadAt with its request.
+type readCall struct {
+	request request
+	body    message.Message_Read
+	read    message.ReadRequest
+}
+
+// NewRead validates a one-shot read. It takes ownership of keys, and uses conditions until it ends.
+func NewRead(shardCount int, session *Session, keys []*message.KeyRead, conditions []Condition) (*Read, error) {
+	keyBytes, err := validateSelections(keys)
+	if err != nil {
+		return nil, err
+	}
+	conditionBytes, err := validateConditions(conditions)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRequestLimits(countReadKeys(keys, conditions), keyBytes+conditionBytes); err != nil {
+		return nil, err
+	}
+	r := &Read{task: task{session: session}, conditions: conditions, keySlots: make([]int, len(keys))}
+	r.snapshot = &r.ownSnapshot
+	r.snapshot.slots = make([]slot, 0, len(keys)+min(len(conditions), record.MaxRequestKeys))
+	for index, key := range keys {
+		r.keySlots[index] = r.snapshot.addSlot(key, shardCount)
+	}
+	r.addConditionSlots(shardCount)
+	return r, nil
+}
+
+// ReserveKeys makes a one-shot read take a turn on its keys for a later commit under id.
+func (r *Read) ReserveKeys(id record.ID) error {
+	r.reserver = record.Attempt{ID: id, Number: 1}.Encode()
+	return validateID("reserving transaction ID", id)
+}
+
+// countReadKeys returns the number of distinct keys, or an upper bound that is within the limit.
+func countReadKeys(keys []*message.KeyRead, conditions []Condition) int {
+	if count := len(keys) + len(conditions); count <= record.MaxRequestKeys {
+		return count
+	}
+	distinctKeys := make(map[string]struct{})
+	for _, key := range keys {
+		distinctKeys[key.Key] = struct{}{}
+	}
+	for index := range conditions {
+		distinctKeys[conditions[index].Key] = struct{}{}
+	}
+	return len(distinctKeys)
+}
+
+// addConditionSlots adds, for each key, at most one slot for its conditions on entries and one for
+// those on the whole item.
+func (r *Read) addConditionSlots(shardCount int) {
+	type target struct {
+		key       string
+		isOnEntry bool
+	}
+	slotIndexes := make(map[target]int)
+	r.conditionSlots = make([]int, len(r.conditions))
+	for index := range r.conditions {
+		condition := &r.conditions[index]
+		conditionTarget := target{condition.Key, condition.isOnEntry()}
+		slotIndex, hasSlot := slotIndexes[conditionTarget]
+		if !hasSlot {
+			slotIndex = r.snapshot.addSlot(&message.KeyRead{Key: condition.Key, Selection: message.KeyRead_METADATA}, shardCount)
+			slotIndexes[conditionTarget] = slotIndex
+		}
+		if selection := r.snapshot.slots[slotIndex].selection; conditionTarget.isOnEntry {
+			selection.Selection, selection.Names = message.KeyRead_NAMES, append(selection.Names, condition.Name)
+		}
+		r.conditionSlots[index] = slotIndex
+	}
+	for _, conditionSlot := range r.snapshot.slots[len(r.keySlots):] {
+		sortNames(conditionSlot.selection)
+	}
+}
+
+func (r *Read) startOperation() {
+	if r.transaction == nil || !r.transaction.hasRead {
+		r.snapshot.timestamp = r.session.GetToken()
+	}
+	if r.transaction != nil {
+		if backoff := r.transaction.startRead(r.writer); backoff > 0 {
+			r.sleepUntil(r.writer.now + backoff)
+			return
+		}
+	}
+	r.startRound()
+}
+
+func (r *Read) wakeUp() { r.startRound() }
+
+// startRound sends Read for the slots that have no state, or else ReadAt for those whose state is
+// not valid at the snapshot's timestamp. If there are neither, the snapshot is consistent.
+func (r *Read) startRound() {
+	s := r.snapshot
+	r.retireRequests()
+	switch {
+	case r.selectSlots(func(candidate *slot) bool { return candidate.state == nil }):
+		r.sendRound(0)
+	case r.selectSlots(func(candidate *slot) bool { return candidate.validUntilTs < s.timestamp }):
+		r.writer.countPath("R4 ReadAt")
+		r.sendRound(s.timestamp)
+	default:
+		r.finishOperation(r.collectResult())
+	}
+}
+
+// selectSlots sets roundSlots, and reports whether it has an element.
+func (r *Read) selectSlots(isSelected func(*slot) bool) bool {
+	slots := r.snapshot.slots
+	r.roundSlots = slices.Grow(r.roundSlots[:0], len(slots))
+	for index := range slots {
+		if isSelected(&slots[index]) {
+			r.roundSlots = append(r.roundSlots, index)
+		}
+	}
+	slices.SortFunc(r.roundSlots, func(a, b int) int { return cmp.Or(slots[a].shard-slots[b].shard, a-b) })
+	return len(r.roundSlots) > 0
+}
+
+func (r *Read) sendRound(snapshotTs uint64) {
+	r.Result.RoundCount++
+	slots := r.snapshot.slots
+	keys, requestCount := make([]*message.KeyRead, len(r.roundSlots)), len(r.roundSlots)/record.MaxRequestKeys
+	for offset, index := range r.roundSlots {
+		if keys[offset] = slots[index].selection; offset == 0 || slots[index].shard != slots[r.roundSlots[offset-1]].shard {
+			requestCount++
+		}
+	}
+	calls := make([]readCall, requestCount)
+	r.requests = slices.Grow(r.requests, requestCount)
+	for start, end := 0, 0; start < len(keys); start, calls = end, calls[1:] {
+		shard := slots[r.roundSlots[start]].shard
+		for end < len(keys) && end-start < record.MaxRequestKeys && slots[r.roundSlots[end]].shard == shard {
+			end++
+		}
+		call := &calls[0]
+		call.read.Keys, call.read.SnapshotTs, call.body.Read = keys[start:end:end], snapshotTs, &call.read
+		call.request.message.Body, call.request.index = &call.body, start
+		if r.transaction != nil && snapshotTs == 0 {
+			r.transaction.reserveKeys(&call.read, shard)
+		} else if r.reserver != nil && snapshotTs == 0 {
+			for offset, index := range r.roundSlots[start:end] {
+				if index < len(r.keySlots) { // The other slots belong to conditions.
+					reserveKey(&call.read, offset, r.reserver)
+				}
+			}
+		}
+		if call.read.Reserver != nil {
+			call.request.hasWaited = true
+			call.read.TimeoutMs = uint32(min(max((r.call.Deadline-r.writer.now).Milliseconds(), 1), math.MaxUint32))
+		}
+		r.sendRequest(&call.request, shard)
+	}
+}
+
+// reserveKey replaces the key at index of read by a reserved copy.
+func reserveKey(read *message.ReadRequest, index int, reserver *record.AttemptRef) {
+	key := read.Keys[index]
+	read.Reserver = reserver
+	read.Keys[index] = &message.KeyRead{
+		Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, IsReserved: true,
+	}
+}
+
+func (r *Read) handleReply(request *request, reply *message.Message) {
+	s, result, snapshotTs := r.snapshot, reply.GetReadReply(), request.message.GetRead().SnapshotTs
+	replyBytes := r.replyBytes
+	for offset, state := range result.States {
+		target := &s.slots[r.roundSlots[request.index+offset]]
+		switch {
+		case snapshotTs == 0 && state.IsContended && r.transaction.shouldReserve(target.selection.Key):
+			r.writer.countPath("contended key read again with a reservation")
+			r.transaction.markContended(target.selection.Key)
+		case snapshotTs == 0:
+			s.timestamp = max(s.timestamp, result.MinSnapshotTs, state.Version)
+			replyBytes += state.SizeVT()
+			target.state, target.validUntilTs = state, result.ValidUntilTs
+		case !target.isExposed:
+			target.state, target.validUntilTs = state, snapshotTs
+		case target.isUnchanged(state):
+			target.validUntilTs = snapshotTs
+		default:
+			r.writer.countPath("R5 restart: key changed")
+			r.transaction.markContended(target.selection.Key)
+			r.finishOperation(ErrRestart)
+			return
+		}
+	}
+	if err := cmp.Or(checkLimit("reply size in bytes", replyBytes, record.MaxReplyBytes), r.setReplyBytes(replyBytes)); err != nil {
+		r.finishOperation(err)
+	} else if r.liveCount == 0 {
+		r.writer.clock = max(r.writer.clock, s.timestamp)
+		r.startRound()
+	}
+}
+
+func (r *Read) handleFailure(request *request, failure *message.Failure) {
+	if refusal := request.convertRefusal(failure); refusal != nil {
+		r.finishOperation(refusal)
+		return
+	}
+	if failure.Reason != message.Failure_SNAPSHOT_TOO_OLD {
+		return
+	}
+	r.writer.countPath("R4 restart: snapshot too old")
+	if slices.ContainsFunc(r.snapshot.slots, func(candidate slot) bool { return candidate.isExposed }) {
+		r.finishOperation(ErrRestart)
+		return
+	}
+	r.retireRequests()
+	for index := range r.snapshot.slots {
+		r.snapshot.slots[index].state = nil
+	}
+	_ = r.setReplyBytes(0) // A decrease cannot fail.
+	r.restartCount++
+	r.sleepUntil(r.writer.now + r.writer.drawBackoff(r.restartCount))
+}
+
+// collectResult evaluates the conditions in the consistent snapshot, and sets Result if they hold.
+func (r *Read) collectResult() error {
+	s := r.snapshot
+	r.Result.SnapshotTs = s.timestamp
+	r.raiseToken(s.timestamp)
+	for index := range r.conditions {
+		condition, state := &r.conditions[index], s.slots[r.conditionSlots[index]].state
+		var encoded record.Condition
+		if condition.encodeTo(&encoded); !encoded.IsSatisfied(state.Version, getEntry(state, condition.Name)) {
+			return &ConditionError{Index: index, Key: condition.Key, Name: condition.Name}
+		}
+	}
+	states := make([]*message.KeyState, len(r.keySlots))
+	for index, slotIndex := range r.keySlots {
+		exposed := &s.slots[slotIndex]
+		if states[index] = exposed.state; r.transaction != nil {
+			exposed.isExposed = true
+			state, err := r.transaction.applyWrites(exposed.selection, exposed.state)
+			if err != nil {
+				return err
+			}
+			states[index] = state
+		}
+	}
+	r.Result.States = states
+	return nil
+}
+
+func (r *Read) cancelOperation(cause error) {
+	if t := r.transaction; t != nil && t.restartCount > 0 && t.isGenerated {
+		cause = fmt.Errorf("%w: %w", ErrConflict, cause)
+	}
+	r.finishOperation(cause)
+}
+
+func (r *Read) finishOperation(err error) {
+	_ = r.setReplyBytes(0) // A decrease cannot fail.
+	if r.Err = err; r.transaction != nil {
+		r.transaction.err = err
+	}
+	r.finishTask()
+}

@@ -1,0 +1,244 @@
+package writer
+
+import (
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// transferTimePerByte extends the timeout of a large request, at 25 MB/s.
+const transferTimePerByte = 40 * time.Nanosecond
+
+// maxRedirectCount is the number of NOT_OWNER replies to one request that marks its shard down. Fewer
+// are caused by an outdated route; this many, by an election.
+const maxRedirectCount = 3
+
+// maxRedirectTimeouts, times MinTimeout, bounds the timeout from which the delay after NOT_OWNER is derived.
+const maxRedirectTimeouts = 5
+
+// request is a message that is retransmitted until it is retired. While its shard is down it is
+// parked instead, and the shard's probe is retransmitted on behalf of all such requests.
+type request struct {
+	message message.Message
+	task    *task
+	transmission
+	// index has a meaning for the operation only.
+	index int
+
+	firstSentAt, lastSentAt, retransmitAt time.Duration
+	timeoutCount, failureCount            int
+	isLive, isParked, wasParked           bool
+	// isPostponed means that the timeout of the latest copy was extended, because its timer ran late.
+	isPostponed bool
+	// hasFailed means that the latest copy was answered, by a failure.
+	hasFailed bool
+	// isResumed means that no copy was sent since the request was parked.
+	isResumed bool
+}
+
+func (r *request) getShard() int { return int(r.message.Shard) }
+
+// sendRequest sends r, whose message has a body, to shard.
+func (t *task) sendRequest(r *request, shard int) {
+	w := t.writer
+	r.message.Shard, r.message.RequestId, r.message.Clock = uint32(shard), w.nextRequestID, w.clock
+	w.nextRequestID += w.config.RequestIDStride
+	r.task, r.isLive, r.firstSentAt, r.isWrite = t, true, w.now, t.isCommit()
+	w.requests[r.message.RequestId] = r
+	t.requests = append(t.requests, r)
+	t.liveCount++
+	w.observeRequest(r)
+	if !w.shards[shard].isDown || r.isProbe() {
+		r.sendCopy(false)
+		return
+	}
+	if w.parkedCount >= w.config.MaxParkedRequests {
+		t.isOverParkedLimit = true
+		t.scheduleTimer(w.now)
+	}
+	r.parkRequest()
+	w.startProbe(shard)
+}
+
+// sendStatusQuery sends Status, or Abort if shouldAbort is set, for one attempt.
+func (t *task) sendStatusQuery(attempt record.Attempt, shouldAbort bool, index int) {
+	r := &request{index: index}
+	r.message.Body = &message.Message_Status{Status: &message.StatusRequest{
+		Queries: []*message.StatusQuery{{Attempt: attempt.Encode(), ShouldAbort: shouldAbort}},
+	}}
+	t.sendRequest(r, attempt.ID.GetShard(t.writer.config.ShardCount))
+}
+
+// sendResolve notifies shards of the outcome of attempt (C7, C8). commitTs is 0 unless it committed.
+// The status shard has learned a commit from its own CAS.
+func (t *task) sendResolve(shards []int, attempt *record.AttemptRef, commitTs uint64) {
+	body := &message.Message_Resolve{Resolve: &message.Resolve{Attempt: attempt, CommitTs: commitTs}}
+	messages, statusShard := make([]message.Message, len(shards)), attempt.Decode().ID.GetShard(t.writer.config.ShardCount)
+	for index, shard := range shards {
+		if commitTs != 0 && shard == statusShard {
+			continue
+		}
+		m := &messages[index]
+		m.Shard, m.Clock, m.Body = uint32(shard), t.writer.clock, body
+		t.sendMessage(m, false)
+	}
+}
+
+func (r *request) sendCopy(isRetry bool) {
+	w := r.task.writer
+	peer, timeout := w.findPeer(r.getShard())
+	if peer != r.peer || r.isResumed {
+		r.measuredFrom = w.now
+	}
+	r.peer, r.lastSentAt, r.hasFailed, r.isPostponed, r.isResumed = peer, w.now, false, false, false
+	if !r.isProbe() {
+		timeout = doubleDuration(timeout, r.timeoutCount, max(timeout, w.config.MaxTimeout))
+	}
+	if r.timeoutCount > 0 {
+		timeout += w.drawDuration(timeout / 4)
+	}
+	r.scheduleRetransmission(timeout + r.getTransferTime())
+	r.task.sendMessage(&r.message, isRetry)
+}
+
+func (r *request) scheduleRetransmission(delay time.Duration) {
+	r.retransmitAt = r.task.writer.now + delay
+	r.task.scheduleTimer(r.retransmitAt)
+}
+
+// getExtension returns how much longer r, whose timer is due, should wait for its reply. A node gets a copy
+// only if it is silent or has answered a later request, so a node with a backlog gets none.
+func (r *request) getExtension() time.Duration {
+	w := r.task.writer
+	peer, timeout := w.findPeer(r.getShard())
+	if r.hasFailed || peer != r.peer {
+		return 0
+	}
+	if lateness := w.now - r.retransmitAt; lateness > timeout/8 && !r.isPostponed {
+		r.isPostponed = true // This process has stalled, and the reply may be in its socket.
+		return min(lateness, timeout)
+	}
+	if isOvertaken := peer.answeredSentAt.getValue() > r.lastSentAt+timeout/4; isOvertaken {
+		return 0
+	}
+	return min(peer.repliedAt.getValue()+timeout-w.now, timeout/2)
+}
+
+func (r *request) handleTimeout() {
+	w := r.task.writer
+	if delay := r.getExtension(); delay > 0 {
+		w.countPath("request timeout extended")
+		r.scheduleRetransmission(delay)
+		return
+	}
+	isSilent := w.shards[r.getShard()].lastResultAt <= r.lastSentAt
+	if !r.hasFailed {
+		w.countPath("request timed out")
+		r.timeoutCount++
+	}
+	// A shard that answers other requests is at the right address.
+	r.sendCopy(isSilent && !r.hasFailed)
+	if isSilent {
+		w.startProbe(r.getShard())
+	}
+}
+
+func (r *request) handleFailure(failure *message.Failure) {
+	isInProgress := failure.Reason == message.Failure_IN_PROGRESS
+	if failure.Reason == message.Failure_BLOCKED || isInProgress && failure.Key != "" {
+		r.task.startBlockage(r, failure)
+	}
+	if isInProgress {
+		return
+	}
+	w := r.task.writer
+	if !r.isParked && !r.hasFailed {
+		delay := doubleDuration(w.config.MinTimeout/8, r.failureCount, w.config.MaxTimeout)
+		if failure.Reason == message.Failure_NOT_OWNER {
+			// The router has another replica to try. This polling finds a new leader, and it ends when
+			// the shard is marked down, except for the probe.
+			delay = min(time.Duration(r.failureCount), 3) * (min(w.getTimeout(r.getShard()), maxRedirectTimeouts*w.config.MinTimeout)/8 + 1)
+		}
+		r.failureCount++
+		// After a follower's NOT_OWNER, a result from the same leader shows how slow that is.
+		r.hasFailed, r.hasWaited = true, r.hasWaited || failure.Reason != message.Failure_NOT_OWNER
+		r.scheduleRetransmission(delay/2 + w.drawDuration(delay/2))
+	}
+	if failure.Reason != message.Failure_NOT_OWNER {
+		if r.task.operation.handleFailure(r, failure); r.isLive {
+			w.observeRequest(r) // The retransmission starts the work again.
+		}
+	} else if r.failureCount >= maxRedirectCount && w.shards[r.getShard()].lastResultAt <= r.firstSentAt {
+		w.markShardDown(r.getShard())
+		w.startProbe(r.getShard())
+	}
+}
+
+func (r *request) parkRequest() {
+	r.setParked(true)
+	r.retransmitAt, r.wasParked = Never, true
+}
+
+// resumeRequest resumes r after a random delay of up to spread, unless its attempt holds versions that block
+// other calls. If a copy was sent before, the shard may only have been slow, so its reply is awaited briefly.
+func (r *request) resumeRequest(spread time.Duration) {
+	w := r.task.writer
+	r.setParked(false)
+	r.isResumed = true
+	if r.message.GetRead() == nil && r.message.GetStatus() == nil {
+		spread = 0
+	}
+	if spread = min(spread, max(0, r.task.call.Deadline-w.now)/2); r.peer != nil {
+		spread = max(spread, w.getTimeout(r.getShard()))
+	}
+	if spread == 0 {
+		r.sendCopy(false)
+		return
+	}
+	r.hasFailed = true
+	r.scheduleRetransmission(w.drawDuration(spread))
+}
+
+func (r *request) setParked(isParked bool) {
+	if r.isParked == isParked {
+		return
+	}
+	w, delta := r.task.writer, -1
+	if r.isParked = isParked; isParked {
+		delta = 1
+	}
+	w.parkedCount += delta
+	w.shards[r.getShard()].parkedCount += delta
+}
+
+func (r *request) retireRequest() {
+	if r.isLive {
+		if r.wasParked {
+			r.task.longestWait.addRequest(r)
+		}
+		if r.peer != nil {
+			r.task.writer.abandonedRequests.Add(r.message.RequestId, r.transmission)
+		}
+		r.setParked(false)
+		r.isLive, r.retransmitAt = false, Never
+		r.task.liveCount--
+		delete(r.task.writer.requests, r.message.RequestId)
+	}
+}
+
+// convertRefusal returns the error for a failure that retransmission does not cure soon, or nil.
+func (r *request) convertRefusal(failure *message.Failure) error {
+	switch failure.Reason {
+	case message.Failure_OVERLOADED:
+		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
+	case message.Failure_TURN_TOO_LATE:
+		return fmt.Errorf("%w: too many transactions are queued on key %q to get a turn before the deadline", ErrOverloaded, failure.Key)
+	case message.Failure_RESTORING:
+		return fmt.Errorf("%w: it is closed until `jubilee restore` completes", &ShardError{Shard: r.getShard()})
+	case message.Failure_INVALID:
+		return newInvalidError("shard %d refused the request: %s", r.getShard(), failure.Detail)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package writer
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// snapshot is a set of reads. It is consistent when every slot has a state that is valid at
+// timestamp (R4).
+type snapshot struct {
+	slots     []slot
+	timestamp uint64
+}
+
+// slot is one selection of one key.
+type slot struct {
+	selection *message.KeyRead
+	// state is nil until it is read. It holds from at most the snapshot's timestamp to validUntilTs.
+	state        *message.KeyState
+	validUntilTs uint64
+	shard        int
+	// needsExistence means that a closure sees whether the item of a NAMES selection exists.
+	needsExistence bool
+	// isRequested distinguishes the slots of this run of a closure from those that are prefetched.
+	isRequested bool
+	// isExposed means that a closure has seen state, which therefore must not change (R5).
+	isExposed bool
+}
+
+func sortNames(selection *message.KeyRead) {
+	slices.Sort(selection.Names)
+	selection.Names = slices.Compact(selection.Names)
+}
+
+// addSlot returns the index of a new slot. It sorts the names of selection.
+func (s *snapshot) addSlot(selection *message.KeyRead, shardCount int) int {
+	sortNames(selection)
+	s.slots = append(s.slots, slot{selection: selection, shard: record.GetKeyShard(selection.Key, shardCount), isRequested: true})
+	return len(s.slots) - 1
+}
+
+// findOrAddSlot is addSlot, unless a slot has an equal selection.
+func (s *snapshot) findOrAddSlot(selection *message.KeyRead, shardCount int) int {
+	newIndex := s.addSlot(selection, shardCount)
+	for index := range s.slots[:newIndex] {
+		if other := s.slots[index].selection; other.Key == selection.Key && other.Selection == selection.Selection &&
+			other.StartAfter == selection.StartAfter && other.Limit == selection.Limit && slices.Equal(other.Names, selection.Names) {
+			s.slots = s.slots[:newIndex]
+			s.slots[index].isRequested = true
+			return index
+		}
+	}
+	return newIndex
+}
+
+// isUnchanged reports whether a closure that saw the slot's state could equally have seen state.
+func (s *slot) isUnchanged(state *message.KeyState) bool {
+	if s.selection.Selection != message.KeyRead_NAMES {
+		return state.Version == s.state.Version
+	}
+	return state.Exists == s.state.Exists && slices.EqualFunc(state.Entries, s.state.Entries, func(a, b *record.Entry) bool {
+		return a.Name == b.Name && a.HasField == b.HasField && bytes.Equal(a.Field, b.Field) &&
+			a.HasCounter == b.HasCounter && a.Counter == b.Counter
+	})
+}
+
+// appendConditions appends the conditions that hold exactly while the slot is unchanged (R6).
+func (s *slot) appendConditions(conditions []Condition) []Condition {
+	key := s.selection.Key
+	if s.selection.Selection != message.KeyRead_NAMES {
+		return append(conditions, Condition{Key: key, Kind: record.Condition_VERSION_EQUALS, Version: s.state.Version})
+	}
+	if s.needsExistence && !s.state.Exists {
+		return append(conditions, Condition{Key: key, Kind: record.Condition_KEY_ABSENT})
+	}
+	if s.needsExistence && len(s.state.Entries) == 0 { // An entry implies the item.
+		conditions = append(conditions, Condition{Key: key, Kind: record.Condition_KEY_EXISTS})
+	}
+	for _, name := range s.selection.Names {
+		field := Condition{Key: key, Kind: record.Condition_FIELD_ABSENT, Name: name}
+		counter := Condition{Key: key, Kind: record.Condition_COUNTER_ABSENT, Name: name}
+		entry := getEntry(s.state, name)
+		if entry.GetHasField() {
+			field.Kind, field.Value = record.Condition_FIELD_EQUALS, entry.Field
+		}
+		if entry.GetHasCounter() {
+			counter.Kind, counter.Counter = record.Condition_COUNTER_EQUALS, entry.Counter
+		}
+		conditions = append(conditions, field, counter)
+	}
+	return conditions
+}
+
+func findEntry(state *message.KeyState, name string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(state.Entries, name, func(entry *record.Entry, name string) int {
+		return strings.Compare(entry.Name, name)
+	})
+}
+
+func getEntry(state *message.KeyState, name string) *record.Entry {
+	if index, isFound := findEntry(state, name); isFound {
+		return state.Entries[index]
+	}
+	return nil
+}

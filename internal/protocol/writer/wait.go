@@ -1,0 +1,89 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// shardWait is a period in which a call waited for one shard. cause is nil if there was none.
+type shardWait struct {
+	cause    *ShardError
+	duration time.Duration
+}
+
+func (w *shardWait) keepLongest(cause *ShardError, duration time.Duration) {
+	if w.cause == nil || duration > w.duration {
+		w.cause, w.duration = cause, duration
+	}
+}
+
+func (w *shardWait) addRequest(r *request) {
+	duration := r.task.writer.now - r.firstSentAt
+	if !r.wasParked {
+		duration-- // A shard with no known fault loses a tie.
+	}
+	w.keepLongest(&ShardError{Shard: r.getShard()}, duration)
+}
+
+// waitTracker attributes a cancellation to the shard that delayed the call most.
+type waitTracker struct {
+	// blockage is what a Read or Prepare on blockedShard has waited for since blockedAt, or nil.
+	blockage     *ShardError
+	blockedShard int
+	blockedAt    time.Duration
+	// longestWait covers the outages and blockages that have ended. It points to ownLongestWait, or to that
+	// of the Transaction, which also covers the closure's earlier operations.
+	longestWait    *shardWait
+	ownLongestWait shardWait
+}
+
+// startBlockage records that the agent of r is waiting for the shard that failure names.
+func (t *task) startBlockage(r *request, failure *message.Failure) {
+	if shard := int(failure.BlockingShard); t.blockage == nil || t.blockage.Shard != shard {
+		t.endBlockage()
+		t.blockage, t.blockedAt = &ShardError{Shard: shard}, r.measuredFrom
+	}
+	t.blockage.BlockedKey, t.blockedShard = failure.Key, r.getShard()
+}
+
+func (t *task) endBlockage() {
+	if t.blockage != nil {
+		t.longestWait.keepLongest(t.blockage, t.writer.now-t.blockedAt)
+		t.blockage = nil
+	}
+}
+
+// explainCancellation adds to cause the shard that is down, or else the one that delayed the call most.
+func (t *task) explainCancellation(cause error) error {
+	shardError := t.blockage
+	if errors.Is(cause, context.DeadlineExceeded) {
+		shardError = t.findLongestWait().cause // It used up the time, even if it has ended.
+	}
+	for _, r := range t.requests {
+		if r.isParked {
+			shardError = &ShardError{Shard: r.getShard()}
+			break
+		}
+	}
+	if shardError == nil {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", shardError, cause)
+}
+
+func (t *task) findLongestWait() shardWait {
+	longest := *t.longestWait
+	if t.blockage != nil {
+		longest.keepLongest(t.blockage, t.writer.now-t.blockedAt)
+	}
+	for _, r := range t.requests {
+		if r.isLive && (r.wasParked || t.blockage == nil) {
+			longest.addRequest(r)
+		}
+	}
+	return longest
+}

@@ -1,0 +1,78 @@
+package agenthost
+
+import (
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// InProcess is a Host that runs the agents of all shards, for clients in the same process.
+type InProcess struct {
+	*Host
+
+	mutex       sync.RWMutex // Held for reading while a Receiver runs.
+	receivers   map[agent.Address]router.Receiver
+	lastAddress agent.Address
+}
+
+// NewInProcess starts an agent for every shard. It sets config.NewOutbox itself. Agents answer
+// NOT_OWNER until they have taken their shard.
+func NewInProcess(config Config) *InProcess {
+	cluster := &InProcess{receivers: map[agent.Address]router.Receiver{}}
+	config.NewOutbox = func() Outbox { return inProcessOutbox{cluster} }
+	cluster.Host = New(config)
+	for shard := range config.ShardCount {
+		cluster.StartAgent(shard)
+	}
+	return cluster
+}
+
+// Connect returns a Router for one client. receiver is never called on the goroutine that sends.
+func (p *InProcess) Connect(receiver router.Receiver) router.Router {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastAddress++
+	p.receivers[p.lastAddress] = receiver
+	return inProcessRouter{cluster: p, address: p.lastAddress}
+}
+
+type inProcessOutbox struct{ cluster *InProcess }
+
+// SendRequest drops request: only a shard that was stopped has no agent in the Host.
+func (inProcessOutbox) SendRequest(*message.Message, bool) {}
+
+func (o inProcessOutbox) SendReply(to agent.Address, reply *message.Message) {
+	o.cluster.mutex.RLock()
+	defer o.cluster.mutex.RUnlock()
+	if receiver := o.cluster.receivers[to]; receiver != nil {
+		receiver.ReceiveReplies([]*message.Message{reply})
+	}
+}
+
+func (inProcessOutbox) Defer() {}
+
+func (inProcessOutbox) Flush() {}
+
+type inProcessRouter struct {
+	cluster *InProcess
+	address agent.Address
+}
+
+func (r inProcessRouter) Send(request *message.Message, _ bool) bool {
+	return len(r.cluster.Deliver(r.address, []*message.Message{request})) == 0
+}
+
+func (inProcessRouter) Flush(int, int) {}
+
+func (inProcessRouter) GetLeader(int) (topology.NodeID, time.Duration) { return 0, 0 }
+
+func (r inProcessRouter) Close() error {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	delete(r.cluster.receivers, r.address)
+	return nil
+}

@@ -1,0 +1,151 @@
+// Package gossip spreads each shard's settledTs (G7), and each node's estimate of wall time, among
+// the storage nodes. A node's cost depends on neither the number of nodes nor that of shards.
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/cluster/clustertime"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/server/agenthost"
+)
+
+const (
+	roundInterval = time.Second
+	// startupInterval replaces roundInterval for at most maxStartupRounds, until the time is known.
+	startupInterval   = 100 * time.Millisecond
+	maxStartupRounds  = 50
+	exchangesPerRound = 2
+	// meanCopiesPerExchange bounds the mean size of an exchange. With more shards, some carry only the time.
+	meanCopiesPerExchange = 400
+	// maxExchangeBytes bounds a message. At the bound it carries a random range of the shards.
+	maxExchangeBytes = 4 << 20
+)
+
+// Network is the part of transport.Transport that a Gossiper uses.
+type Network interface {
+	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
+}
+
+// Gossiper is one node's side of the gossip. Receive may be called concurrently.
+type Gossiper struct {
+	network   Network
+	self      topology.NodeID
+	neighbors atomic.Pointer[[]topology.NodeID]
+	settled   *agenthost.SettledTable
+	time      *clustertime.Estimator
+	// copyCredit counts the copies that this node may still send. It belongs to Run.
+	copyCredit int
+}
+
+// New returns the Gossiper of the node self. Every node must pass the same set of nodes.
+func New(self topology.NodeID, nodes []topology.NodeID, network Network, settled *agenthost.SettledTable, estimator *clustertime.Estimator) *Gossiper {
+	gossiper := &Gossiper{network: network, self: self, settled: settled, time: estimator}
+	gossiper.SetNodes(nodes)
+	return gossiper
+}
+
+// SetNodes replaces the set of nodes, which need not include this node.
+func (g *Gossiper) SetNodes(nodes []topology.NodeID) {
+	g.neighbors.Store(new(findNeighbors(g.self, nodes)))
+}
+
+// GetNeighbors returns the nodes with which this node starts exchanges. The caller must not modify the result.
+func (g *Gossiper) GetNeighbors() []topology.NodeID { return *g.neighbors.Load() }
+
+// findNeighbors returns the nodes whose distance from self, on the ring of node IDs, is a power of
+// two. With n nodes, that limits a node to 2 log2(n) connections and a path to log2(n) steps.
+func findNeighbors(self topology.NodeID, nodes []topology.NodeID) (neighbors []topology.NodeID) {
+	ring := slices.Compact(slices.Sorted(slices.Values(append([]topology.NodeID{self}, nodes...))))
+	index := slices.Index(ring, self)
+	for distance := 1; distance < len(ring); distance *= 2 {
+		neighbors = append(neighbors, ring[(index+distance)%len(ring)], ring[(index-distance+len(ring))%len(ring)])
+	}
+	slices.Sort(neighbors)
+	return slices.Compact(neighbors)
+}
+
+// Run starts exchanges until ctx ends.
+func (g *Gossiper) Run(ctx context.Context) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	for round := 0; ; round++ {
+		g.runRound(random)
+		interval := roundInterval
+		if round < maxStartupRounds && g.time.GetClusterTimeMs() == 0 {
+			interval = startupInterval
+		}
+		select {
+		case <-time.After(interval*3/4 + rand.N(interval/2)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Gossiper) runRound(random *rand.Rand) {
+	g.time.Update()
+	neighbors := g.GetNeighbors()
+	buildCopies := sync.OnceValue(func() *Exchange { return g.buildExchange(nil) })
+	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
+		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(buildCopies), nil)
+	}
+}
+
+// buildRequest returns the result of buildCopies, or a request with only the time.
+func (g *Gossiper) buildRequest(buildCopies func() *Exchange) *Exchange {
+	if g.copyCredit += meanCopiesPerExchange; g.copyCredit < g.settled.GetShardCount() {
+		return &Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs()}
+	}
+	g.copyCredit %= g.settled.GetShardCount()
+	return buildCopies()
+}
+
+// buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.
+func (g *Gossiper) buildExchange(peerVersions []agenthost.SettledVersion) *Exchange {
+	exchange := &Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs()}
+	shardCount := g.settled.GetShardCount()
+	firstShard, byteCount := rand.N(shardCount), 0
+	for offset := 0; offset < shardCount && byteCount < maxExchangeBytes; offset++ {
+		shard := (firstShard + offset) % shardCount
+		known := g.settled.Get(shard)
+		if known == nil || exchange.IsReply && !known.Version.IsNewerThan(peerVersions[shard]) {
+			continue
+		}
+		encoded := &Copy{Shard: uint32(shard), Epoch: known.Version.Epoch, Sequence: known.Version.Sequence, Settled: known.Settled}
+		exchange.Copies = append(exchange.Copies, encoded)
+		byteCount += encoded.SizeVT()
+	}
+	return exchange
+}
+
+// Receive merges the message in payload, which the node from sent, and returns the reply or nil.
+func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*Exchange, error) {
+	exchange := &Exchange{}
+	if err := exchange.UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("decode gossip: %w", err)
+	}
+	g.time.Observe(from, exchange.TimeMs)
+	if exchange.IsTimeOnly {
+		return &Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs()}, nil
+	}
+	peerVersions := make([]agenthost.SettledVersion, g.settled.GetShardCount())
+	for _, received := range exchange.Copies {
+		if int(received.Shard) >= len(peerVersions) {
+			return nil, fmt.Errorf("gossip names shard %d, which is not below the shard count %d", received.Shard, len(peerVersions))
+		}
+		version := agenthost.SettledVersion{Epoch: received.Epoch, Sequence: received.Sequence}
+		peerVersions[received.Shard] = version
+		g.settled.Update(int(received.Shard), &agenthost.SettledCopy{Version: version, Settled: received.Settled})
+	}
+	if exchange.IsReply {
+		return nil, nil
+	}
+	return g.buildExchange(peerVersions), nil
+}

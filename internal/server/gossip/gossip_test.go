@@ -1,0 +1,144 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/cluster/clustertime"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/agenthost"
+)
+
+// simulatedNetwork delivers each exchange at once, or loses it. gossipers is indexed by node ID - 1.
+type simulatedNetwork struct {
+	t               *testing.T
+	random          *rand.Rand
+	lossProbability float64
+	gossipers       []*Gossiper
+	sender          topology.NodeID
+}
+
+func newSimulatedNetwork(t *testing.T, nodeCount, shardCount int) *simulatedNetwork {
+	network := &simulatedNetwork{t: t, random: rand.New(rand.NewPCG(1, 2))}
+	nodes := make([]topology.NodeID, nodeCount)
+	for index := range nodes {
+		nodes[index] = topology.NodeID(index + 1)
+	}
+	clock := clustertime.Clock{GetElapsedMs: func() int64 { return 0 }, GetSystemMs: func() int64 { return 1234 }}
+	for _, node := range nodes {
+		network.gossipers = append(network.gossipers, New(node, nodes, network, agenthost.NewSettledTable(shardCount), clustertime.New(nodeCount, clock)))
+	}
+	return network
+}
+
+func (n *simulatedNetwork) Send(node topology.NodeID, _ transport.Channel, payload transport.Payload, _ *transport.Batch) bool {
+	if reply := n.deliver(n.sender, node, payload.(*Exchange)); reply != nil {
+		require.Nil(n.t, n.deliver(node, n.sender, reply))
+	}
+	return true
+}
+
+func (n *simulatedNetwork) deliver(from, to topology.NodeID, exchange *Exchange) *Exchange {
+	if n.random.Float64() < n.lossProbability {
+		return nil
+	}
+	encoded, err := exchange.MarshalVT()
+	require.NoError(n.t, err)
+	reply, err := n.gossipers[to-1].Receive(from, encoded)
+	require.NoError(n.t, err)
+	return reply
+}
+
+func (n *simulatedNetwork) runRound() {
+	for _, index := range n.random.Perm(len(n.gossipers)) {
+		n.sender = topology.NodeID(index + 1)
+		n.gossipers[index].runRound(n.random)
+	}
+}
+
+func newCopy(epoch, sequence uint64, exceptionCount int) *agenthost.SettledCopy {
+	exception := &record.Exception{Attempt: &record.AttemptRef{IdHigh: 1, IdLow: 2, Number: 3, Nonce: 4}, PrepareTs: 5}
+	return &agenthost.SettledCopy{
+		Version: agenthost.SettledVersion{Epoch: epoch, Sequence: sequence},
+		Settled: &record.Settled{SettledTs: 100, Exceptions: slices.Repeat([]*record.Exception{exception}, exceptionCount)},
+	}
+}
+
+func TestCopiesAndTimeReachEveryNode(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, shardCount, maxRounds int
+		lossProbability                  float64
+	}{{6, 30, 3, 0}, {400, 30, 10, 0}, {400, 30, 20, 0.3}, {400, 2000, 30, 0}} {
+		shardCount := test.shardCount
+		network := newSimulatedNetwork(t, test.nodeCount, shardCount)
+		network.lossProbability = test.lossProbability
+		for shard := range shardCount {
+			network.gossipers[shard*13%test.nodeCount].settled.Update(shard, newCopy(1, 1, 0))
+		}
+		isIncomplete := func(g *Gossiper) bool {
+			return len(g.buildExchange(nil).Copies) < shardCount || g.time.GetClusterTimeMs() != 1234
+		}
+		roundCount := 0
+		for ; slices.ContainsFunc(network.gossipers, isIncomplete); roundCount++ {
+			require.Less(t, roundCount, test.maxRounds, "%+v", test)
+			network.runRound()
+		}
+		require.LessOrEqual(t, len(network.gossipers[0].GetNeighbors()), 18)
+		t.Logf("%+v: %d rounds", test, roundCount)
+	}
+}
+
+func TestNewestWholeCopyWins(t *testing.T) {
+	network := newSimulatedNetwork(t, 3, 2)
+	for index, copies := range [][2]*agenthost.SettledCopy{
+		{newCopy(1, 9, 3), newCopy(4, 2, 0)},
+		{newCopy(2, 1, 1), newCopy(4, 1, 2)},
+		{newCopy(1, 8, 0), newCopy(3, 7, 1)},
+	} {
+		network.gossipers[index].settled.Update(0, copies[0])
+		network.gossipers[index].settled.Update(1, copies[1])
+	}
+	network.runRound()
+	for _, gossiper := range network.gossipers {
+		require.Len(t, gossiper.settled.Get(0).Settled.Exceptions, 1)
+		require.Empty(t, gossiper.settled.Get(1).Settled.Exceptions)
+	}
+	require.Empty(t, network.deliver(1, 2, network.gossipers[0].buildExchange(nil)).Copies)
+}
+
+func TestMeanExchangeSizeDoesNotGrowWithTheShardCount(t *testing.T) {
+	for _, shardCount := range []int{500, 4000} {
+		gossiper := newSimulatedNetwork(t, 3, shardCount).gossipers[0]
+		for shard := range shardCount {
+			gossiper.settled.Update(shard, newCopy(1, 1, 0))
+		}
+		copyCount := 0
+		for range 100 {
+			copyCount += len(gossiper.buildRequest(func() *Exchange { return gossiper.buildExchange(nil) }).Copies)
+		}
+		require.Equal(t, 100*meanCopiesPerExchange, copyCount)
+	}
+}
+
+func TestExchangeSizeIsBounded(t *testing.T) {
+	gossiper := newSimulatedNetwork(t, 3, 200).gossipers[0]
+	for shard := range 200 {
+		gossiper.settled.Update(shard, newCopy(1, 1, 1024))
+	}
+	require.InEpsilon(t, maxExchangeBytes, gossiper.buildExchange(nil).SizeVT(), 0.02)
+}
+
+func TestMalformedExchangeIsRefused(t *testing.T) {
+	gossiper := newSimulatedNetwork(t, 3, 2).gossipers[0]
+	encoded, err := (&Exchange{Copies: []*Copy{{Shard: 2}}}).MarshalVT()
+	require.NoError(t, err)
+	_, err = gossiper.Receive(2, encoded)
+	require.ErrorContains(t, err, "shard 2, which is not below the shard count 2")
+	_, err = gossiper.Receive(2, encoded[:len(encoded)-1])
+	require.ErrorContains(t, err, "decode gossip")
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"errors"
+
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/network/transport"
+)
+
+func (n *Node) newBootstrapParticipant() *bootstrap.Participant {
+	var initialNodes []topology.NodeID
+	for _, node := range n.config.Cluster.StorageNodes {
+		initialNodes = append(initialNodes, node.ID)
+	}
+	return bootstrap.New(bootstrap.Config{
+		NodeID: n.config.NodeID, InitialNodes: initialNodes,
+		DataDirectory: n.config.DataDirectory, CredentialsDirectory: n.config.Cluster.CredentialsDirectory,
+		GetProgress: n.getBootstrapProgress, Logger: n.config.Logger,
+		Send: func(to topology.NodeID, message *topologypb.Bootstrap) {
+			n.transport.Send(to, transport.ChannelPlacement, &topologypb.Message{Bootstrap: message}, nil)
+		},
+	})
+}
+
+func (n *Node) getBootstrapProgress() bootstrap.Progress {
+	status := n.store.Load().GetStatus()
+	progress := bootstrap.Progress{IsKnown: status.DiskError == "", HasHistory: n.GetPlacement().GetVersion() > topology.InitialVersion}
+	for _, shard := range status.Shards {
+		progress.HasHistory = progress.HasHistory || shard.Term > 0
+		progress.HasUnstartedShard = progress.HasUnstartedShard || shard.CommitIndex == 0
+		if shard.IsAwaitingBootstrap {
+			progress.BlockedShards = append(progress.BlockedShards, shard.Shard)
+		}
+	}
+	return progress
+}
+
+// Bootstrap implements admin.Member.
+func (n *Node) Bootstrap() error {
+	if n.membership.bootstrap == nil {
+		return errors.New("a cluster with an outside store needs no bootstrap")
+	}
+	return n.membership.bootstrap.GrantPermit()
+}

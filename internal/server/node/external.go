@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/cluster/lease"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/server/remotestore"
+	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/kv"
+)
+
+// verificationTimeout bounds the wait for an outside store at the start. A server that is down must
+// not keep the shards of the others from being served.
+const verificationTimeout = 5 * time.Second
+
+// ExternalConfig separates the agents from the store. Its zero value selects a storage node that runs
+// the agents of the shards that it leads.
+type ExternalConfig struct {
+	// Store makes the node an agent node in front of this store. It is required if and only if the
+	// cluster has a topology.Store.
+	Store kv.Store
+	// IgnoreLeases is a fault hook: the agent node runs an agent for every shard of which it is a candidate.
+	IgnoreLeases bool
+	// ServesRawStore makes a storage node run no agents, and serve Get, CAS and Scan to agent nodes.
+	// That lets agents restart and scale apart from the data. It is off because the extra hop costs
+	// throughput and latency: see journal/agent-process.md.
+	ServesRawStore bool
+}
+
+// checkStoreKind refuses a node of the wrong kind, which would answer from a store without the cluster's data.
+func checkStoreKind(config Config) error {
+	switch store := config.Cluster.Store; {
+	case store != nil && config.External.Store == nil:
+		return fmt.Errorf("the cluster's data is in an outside store of kind %s: run `jubilee agent`, not `jubilee storage`", store.Kind)
+	case store == nil && config.External.Store != nil:
+		return errors.New("cluster.yaml has no store section: create the cluster with `jubilee init --store`")
+	case config.External.IgnoreLeases && !config.EnableFaultHooks:
+		return errors.New("--ignore-leases needs --enable-fault-hooks")
+	}
+	return nil
+}
+
+// getAgentStore returns the store that the agents use.
+func (n *Node) getAgentStore() kv.Store {
+	if store := n.config.External.Store; store != nil {
+		return lease.GuardedStore{Store: store}
+	}
+	return &n.store
+}
+
+func (n *Node) handleStoreRequest(connection *transport.Connection, payload []byte) {
+	server := remotestore.Server{GetLeader: func(shard int) uint32 {
+		if shard >= len(n.leaders) {
+			return 0
+		}
+		return n.leaders[shard].Load()
+	}}
+	if n.config.External.ServesRawStore {
+		server.Store = &n.store
+	}
+	server.HandleRequest(connection, payload)
+}
+
+// openExternalStore verifies the outside store and creates a candidate for each shard of this node.
+func (n *Node) openExternalStore() error {
+	config := &n.config
+	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
+	defer cancel()
+	if err := lease.VerifyStore(ctx, config.External.Store, config.Cluster); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	placement, incarnation := topology.NewPlacement(config.Cluster), rand.Uint64()
+	for _, shard := range placement.GetShards(config.NodeID) {
+		candidates := placement.GetReplicas(shard)
+		n.candidates = append(n.candidates, shardCandidate{shard, lease.NewCandidate(lease.Config{
+			Store: config.External.Store, Cluster: config.Cluster, Shard: shard, NodeID: config.NodeID, Incarnation: incarnation,
+			Rank: slices.Index(candidates[:], config.NodeID), Logger: config.Logger,
+			OnChange: func(holder topology.NodeID, isHolder bool) {
+				n.handleLeaderChange(shard, storage.NodeID(holder), isHolder || config.External.IgnoreLeases)
+			},
+		})})
+	}
+	return nil
+}
+
+type shardCandidate struct {
+	shard int
+	*lease.Candidate
+}
+
+// getStoreStatus presents each lease of an agent node as a replica, whose leader is the holder.
+func (n *Node) getStoreStatus() (status storage.Status) {
+	if n.config.External.Store == nil {
+		return n.store.Load().GetStatus()
+	}
+	for _, candidate := range n.candidates {
+		current := candidate.GetStatus()
+		shard := storage.ShardStatus{
+			Shard: candidate.shard, Role: storage.RoleFollower, Leader: storage.NodeID(current.Holder), Term: current.Term, IsReadyLeader: current.IsHolder,
+		}
+		if current.IsHolder {
+			shard.Role = storage.RoleLeader
+		} else if current.Err != nil {
+			shard.Role, status.DiskError = storage.RoleFailed, current.Err.Error()
+		}
+		status.Shards = append(status.Shards, shard)
+	}
+	return status
+}

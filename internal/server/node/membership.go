@@ -1,0 +1,232 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
+	"jubilee.example/jubilee/internal/cluster/placement"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/storage"
+)
+
+const (
+	// A starting node asks its gossip neighbors for their versions, at an interval that doubles between these bounds.
+	minComparisonInterval = 50 * time.Millisecond
+	maxComparisonInterval = time.Second
+	cacheRetryInterval    = 5 * time.Second
+)
+
+// membership is the part of a Node that follows the placement table.
+type membership struct {
+	follower   *placement.Follower
+	controller *placement.Controller
+	// bootstrap is nil in an agent node.
+	bootstrap *bootstrap.Participant
+	// unsaved holds the newest table that is not in the data directory.
+	unsaved chan *topology.Placement
+
+	// isCurrent is set once the node has compared its table with the controller's, or with those of
+	// enough nodes. Before that, the store starts no shard whose replicas have empty disks.
+	isCurrent, hasAskedSeeds atomic.Bool
+	mutex                    sync.Mutex
+	// comparedNodes holds the nodes whose version was not newer than this node's.
+	comparedNodes map[topology.NodeID]bool
+}
+
+func (n *Node) initializeMembership(current *topology.Placement) {
+	m := &n.membership
+	m.unsaved, m.comparedNodes = make(chan *topology.Placement, 1), map[topology.NodeID]bool{}
+	m.unsaved <- current
+	m.follower = placement.NewFollower(placement.FollowerConfig{
+		Cluster: n.config.Cluster, Initial: current, Transport: n.transport,
+		OnChange: n.applyPlacement, GetNeighbors: n.gossiper.GetNeighbors, Logger: n.config.Logger,
+	})
+	m.controller = placement.NewController(placement.ControllerConfig{
+		NodeID: n.config.NodeID, Store: &n.store, Follower: m.follower, Network: n.transport, AnswerProbe: n.answerProbe, Logger: n.config.Logger,
+	})
+	if n.config.External.Store == nil {
+		m.bootstrap = n.newBootstrapParticipant()
+	}
+}
+
+// startMembership does nothing in an agent node, whose cluster has a fixed membership.
+func (n *Node) startMembership(ctx context.Context) {
+	if n.store.Load() == nil {
+		return
+	}
+	n.membership.follower.Start()
+	n.workers.Go(func() { n.membership.controller.Run(ctx) })
+	n.workers.Go(func() { n.membership.bootstrap.Run(ctx) })
+	n.workers.Go(func() { n.compareVersions(ctx) })
+	n.workers.Go(func() { n.savePlacements(ctx) })
+}
+
+func (m *membership) handleLeaderChange(shard int, isReadyLeader bool) {
+	if shard == placement.TableShard {
+		m.controller.SetLeader(isReadyLeader)
+	}
+}
+
+// GetPlacement implements admin.Member.
+func (n *Node) GetPlacement() *topology.Placement { return n.membership.follower.GetPlacement() }
+
+// ChangeMembership implements admin.Member.
+func (n *Node) ChangeMembership(ctx context.Context, change *topologypb.Change) error {
+	if n.store.Load() == nil {
+		return errors.New("a cluster with an outside store has a fixed membership")
+	}
+	_, err := n.membership.controller.Change(ctx, change)
+	return err
+}
+
+// applyPlacement passes a new table to every component.
+func (n *Node) applyPlacement(next *topology.Placement) {
+	n.relays.SetPlacement(next)
+	n.routes.SetPlacement(next)
+	members := listMembers(next, n.config.NodeID)
+	n.gossiper.SetNodes(members)
+	n.clusterTime.SetNodeCount(len(next.GetNodes()))
+	if err := n.store.Load().SetPlacement(convertPlacement(next)); err != nil {
+		n.config.Logger.Error("the store refused the placement table", "error", err)
+	}
+	select {
+	case <-n.membership.unsaved:
+	default:
+	}
+	n.membership.unsaved <- next
+	if members == nil {
+		n.config.Logger.Warn("this node was removed from the cluster, and can be stopped", "version", next.GetVersion())
+	}
+}
+
+// listMembers returns the nodes of current, or nil if self is not among them.
+func listMembers(current *topology.Placement, self topology.NodeID) (members []topology.NodeID) {
+	for _, node := range current.GetNodes() {
+		members = append(members, node.ID)
+	}
+	if !slices.Contains(members, self) {
+		return nil
+	}
+	return members
+}
+
+func convertPlacement(current *topology.Placement) storage.Placement {
+	converted := storage.Placement{Version: current.GetVersion(), Shards: make([]storage.Assignment, current.GetShardCount())}
+	for index, shard := range current.GetTable().Shards {
+		converted.Shards[index] = storage.Assignment{Replicas: convertNodeIDs[storage.NodeID](shard.Replicas), Configuration: shard.Configuration}
+	}
+	return converted
+}
+
+// savePlacements writes the tables apart from their installation, which a slow disk must not delay.
+func (n *Node) savePlacements(ctx context.Context) {
+	var current *topology.Placement
+	var retry <-chan time.Time
+	for {
+		select {
+		case current = <-n.membership.unsaved:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		retry = nil
+		if err := placement.WriteCache(n.config.DataDirectory, current); err != nil {
+			n.config.Logger.Warn("cannot cache the placement table", "error", err)
+			retry = time.After(cacheRetryInterval)
+		}
+	}
+}
+
+// compareVersions asks the seeds, and then the gossip neighbors, for newer tables until the node's table counts as current.
+func (n *Node) compareVersions(ctx context.Context) {
+	m := &n.membership
+	m.follower.FetchFromAllSeeds(ctx)
+	m.hasAskedSeeds.Store(true)
+	for interval := minComparisonInterval; !m.isCurrent.Load(); interval = min(2*interval, maxComparisonInterval) {
+		for _, neighbor := range n.gossiper.GetNeighbors() {
+			n.transport.Send(neighbor, transport.ChannelPlacement, m.follower.NewRequest(), nil)
+		}
+		if wait.ForDuration(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+// recordComparison needs most of the gossip neighbors, and three if there are so many: one of them is
+// then outside any replica set of this node.
+func (n *Node) recordComparison(peer topology.NodeID) {
+	m, neighbors := &n.membership, n.gossiper.GetNeighbors()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.comparedNodes[peer] = true
+	comparedCount := 0
+	for _, neighbor := range neighbors {
+		if m.comparedNodes[neighbor] || slices.Contains(n.config.LostNodes, neighbor) {
+			comparedCount++
+		}
+	}
+	if m.hasAskedSeeds.Load() && comparedCount >= min(len(neighbors), max(topology.ReplicaCount, len(neighbors)/2+1)) {
+		m.isCurrent.Store(true)
+	}
+}
+
+func (n *Node) handlePlacementMessage(connection *transport.Connection, payload []byte) {
+	m, peer := &n.membership, connection.GetPeer().NodeID
+	switch received := m.follower.Receive(connection, payload); {
+	case received == nil || n.store.Load() == nil:
+	case received.Bootstrap != nil:
+		m.bootstrap.Receive(peer, received.Bootstrap)
+	case received.RequestsReport:
+		connection.Send(transport.ChannelPlacement, n.answerProbe(received), nil)
+	case received.Report != nil:
+		m.controller.HandleReport(peer, received)
+	case !m.isCurrent.Load() && received.Version != 0 && received.Version <= n.GetPlacement().GetVersion():
+		n.recordComparison(peer)
+	}
+}
+
+// answerProbe returns the node's report to the controller.
+func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
+	n.membership.controller.HandleProbe(probe)
+	current := n.GetPlacement()
+	if n.membership.hasAskedSeeds.Load() && probe.Version <= current.GetVersion() {
+		n.membership.isCurrent.Store(true)
+	}
+	status := n.store.Load().GetStatus()
+	report := &topologypb.Report{IsHealthy: status.DiskError == "", ConvergedShards: map[uint32][]byte{}}
+	for _, shard := range status.Shards {
+		if shard.Role == storage.RoleRecovering {
+			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))
+		}
+		entry, configuration := current.GetTable().Shards[shard.Shard], shard.Configuration
+		if entry.Move != nil && shard.IsReadyLeader && configuration.IsSettled &&
+			slices.Equal(convertNodeIDs[topology.NodeID](configuration.Voters), slices.Sorted(slices.Values(entry.Replicas))) {
+			report.ConvergedShards[uint32(shard.Shard)] = configuration.Encoded
+		}
+	}
+	return &topologypb.Message{Version: current.GetVersion(), Report: report}
+}
+
+func (n *Node) addMembershipStatus(status *admin.NodeStatus) {
+	status.PlacementVersion = n.GetPlacement().GetVersion()
+	if participant := n.membership.bootstrap; participant != nil {
+		if err := participant.GetError(); err != nil {
+			status.BootstrapError = err.Error()
+		}
+	}
+	if controller := n.membership.controller.GetStatus(); controller != nil {
+		status.Controller = &admin.ControllerStatus{PendingWork: controller.PendingWork}
+		if controller.Version != status.PlacementVersion && controller.PendingWork == "" {
+			status.Controller.PendingWork = "the table has just changed"
+		}
+	}
+}

@@ -1,0 +1,255 @@
+// Package node wires the transport, the bundled store and the shard agents into one storage node.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/clustertime"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/relay"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/server/agenthost"
+	"jubilee.example/jubilee/internal/server/gossip"
+	"jubilee.example/jubilee/internal/storage"
+)
+
+// ErrInvalidConfig marks the errors of Start that the configuration or the credentials cause.
+var ErrInvalidConfig = errors.New("invalid configuration")
+
+// minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
+const minBalancedRatePerCore = 2000
+
+// minPacedRate is agenthost.Config.MinPacedRate. Below it a round would have too few messages to repay its delay.
+const minPacedRate = 30_000
+
+// Config configures a Node. Cluster, NodeID and DataDirectory are required.
+type Config struct {
+	Cluster       *topology.Config
+	NodeID        topology.NodeID
+	DataDirectory string
+	// EnableFaultHooks lets administrators inject network faults.
+	EnableFaultHooks bool
+	// LostNodes is storage.Config.LostNodes.
+	LostNodes []topology.NodeID
+	// CacheBytes is the total size of the caches of the store and the agents. GetCacheSizes has the default.
+	CacheBytes int64
+	// LeaseReads is storage.Config.LeaseReads.
+	LeaseReads bool
+	// External separates the agents from the store. An agent node needs no DataDirectory.
+	External ExternalConfig
+	// RebuildBytesPerSecond is storage.Config.RebuildBytesPerSecond.
+	RebuildBytesPerSecond int64
+	// ListenAddress, if set, overrides the address that the node binds.
+	ListenAddress string
+	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
+	Listener net.Listener
+	// Logger defaults to discarding all records.
+	Logger *slog.Logger
+}
+
+// Node is a running storage node.
+type Node struct {
+	config    Config
+	startTime time.Time
+
+	transport   *transport.Transport
+	relays      *relay.Server
+	routes      *router.Table
+	store       lateBoundStore
+	agents      *agenthost.Host
+	clusterTime *clustertime.Estimator
+	gossiper    *gossip.Gossiper
+	adminServer *admin.Server
+	encoder     replyEncoder
+	membership  membership
+	candidates  []shardCandidate // Of an agent node.
+
+	// deferredFrames holds the output of the agent loops until the end of their round.
+	deferredFrames transport.SharedBatch
+
+	leaders      []atomic.Uint32 // By shard; 0 if unknown.
+	cutOffShards []atomic.Bool   // By shard.
+	faultsMutex  sync.Mutex      // Serializes SetFaults.
+
+	stopWorkers context.CancelFunc
+	workers     sync.WaitGroup
+}
+
+// Start opens the data directory and serves until Close. It waits for other nodes only if neither the
+// configuration nor the data directory lists this one.
+func Start(config Config) (*Node, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	nodeCredentials, err := loadCredentials(config)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	placement, self, err := loadPlacement(config, nodeCredentials)
+	if err != nil {
+		return nil, err
+	}
+	n := newNode(config, placement, nodeCredentials)
+	var store *storage.Node // nil in an agent node.
+	if config.External.Store != nil {
+		err = n.openExternalStore()
+	} else {
+		store, err = storage.Open(n.newStorageConfig(placement))
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.store.Store(store)
+	listener := config.Listener
+	if listener == nil {
+		if listener, err = transport.Listen(cmp.Or(config.ListenAddress, self.GetListenAddress())); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	n.transport.Serve(listener)
+	var ctx context.Context
+	ctx, n.stopWorkers = context.WithCancel(context.Background())
+	n.workers.Go(func() { n.gossiper.Run(ctx) })
+	n.startMembership(ctx)
+	for _, candidate := range n.candidates {
+		n.workers.Go(func() { candidate.Run(ctx) })
+	}
+	for range encoderCount {
+		n.workers.Go(func() { n.encoder.runWorker(ctx) })
+	}
+	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
+		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,
+		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
+		"fault_hooks", config.EnableFaultHooks, "lost_nodes", config.LostNodes)
+	return n, nil
+}
+
+func loadCredentials(config Config) (*credentials.Credentials, error) {
+	if err := checkStoreKind(config); err != nil {
+		return nil, err
+	}
+	if slices.Contains(config.LostNodes, config.NodeID) {
+		return nil, fmt.Errorf("lost nodes %v include this node's id %d", config.LostNodes, config.NodeID)
+	}
+	nodeCredentials, err := credentials.Load(config.Cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: config.NodeID})
+	if _, lookupErr := config.Cluster.GetStorageNode(config.NodeID); err != nil && lookupErr != nil {
+		return nil, fmt.Errorf("%w, and `jubilee node add` has issued no certificate for it here: %w", lookupErr, err)
+	}
+	return nodeCredentials, err
+}
+
+func checkNodeIDs(placement *topology.Placement, nodes []topology.NodeID) error {
+	for _, node := range nodes {
+		if topology.FindNode(placement.GetTable(), node) == nil {
+			return fmt.Errorf("the cluster has no node with id %d", node)
+		}
+	}
+	return nil
+}
+
+// newNode creates every component except the store.
+func newNode(config Config, placement *topology.Placement, nodeCredentials *credentials.Credentials) *Node {
+	cluster := config.Cluster
+	n := &Node{
+		config:       config,
+		encoder:      make(replyEncoder, maxQueuedReplies),
+		startTime:    time.Now(),
+		clusterTime:  clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
+		leaders:      make([]atomic.Uint32, cluster.ShardCount),
+		cutOffShards: make([]atomic.Bool, cluster.ShardCount),
+		stopWorkers:  func() {},
+	}
+	n.transport = transport.New(transport.Config{
+		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
+		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, Logger: config.Logger,
+	})
+	n.relays = relay.NewServer(relay.Config{Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
+	n.routes = router.NewTable(placement, n.relays)
+	n.agents = agenthost.New(agenthost.Config{
+		Store:              n.getAgentStore(),
+		ShardCount:         cluster.ShardCount,
+		IDRetention:        cluster.IDRetention,
+		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n, deferred: &n.deferredFrames} },
+		MinPacedRate:       minPacedRate,
+		Input:              n.transport,
+		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
+		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
+		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
+		GetLeaderHint:      func(shard int) uint32 { return n.leaders[shard].Load() },
+		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
+		Logger:             config.Logger,
+	})
+	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetSettledTable(), n.clusterTime)
+	n.initializeMembership(placement)
+	n.adminServer = admin.NewServer(n)
+	return n
+}
+
+func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
+	replicas := make([][]storage.NodeID, placement.GetShardCount())
+	for shard := range replicas {
+		replicas[shard] = convertNodeIDs[storage.NodeID](placement.GetInitialReplicas(shard))
+	}
+	return storage.Config{
+		// With the fingerprint, the store refuses a directory that was written under another placement.
+		ClusterID:             fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
+		NodeID:                storage.NodeID(n.config.NodeID),
+		DataDirectory:         n.config.DataDirectory,
+		Replicas:              replicas,
+		Placement:             new(convertPlacement(placement)),
+		IsPlacementCurrent:    func(int) bool { return n.membership.isCurrent.Load() },
+		MayStartEmpty:         n.membership.bootstrap.HasPermit,
+		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
+		Network:               raftNetwork{n.transport},
+		KeyCacheBytes:         GetCacheSizes(n.config.CacheBytes).KeyBytes,
+		BlockCacheBytes:       GetCacheSizes(n.config.CacheBytes).BlockBytes,
+		LeaseReads:            n.config.LeaseReads,
+		OnLeaderChange:        n.handleLeaderChange,
+		TakeRequestCount:      n.agents.TakeMessageCount,
+		MinBalancedRate:       float64(minBalancedRatePerCore * runtime.GOMAXPROCS(0)),
+		Logger:                n.config.Logger,
+		LostNodes:             convertNodeIDs[storage.NodeID](n.config.LostNodes),
+	}
+}
+
+func convertNodeIDs[To, From topology.NodeID | storage.NodeID](nodes []From) (converted []To) {
+	for _, node := range nodes {
+		converted = append(converted, To(node))
+	}
+	return converted
+}
+
+func (n *Node) handleLeaderChange(shard int, leader storage.NodeID, isReadyLeader bool) {
+	n.leaders[shard].Store(uint32(leader))
+	n.membership.handleLeaderChange(shard, isReadyLeader)
+	if isReadyLeader && !n.config.External.ServesRawStore {
+		n.agents.StartAgent(shard)
+	} else {
+		n.agents.StopAgent(shard)
+	}
+}
+
+// Close hands over the node's leaderships, while it still redirects requests, and then stops it.
+func (n *Node) Close() (err error) {
+	if store := n.store.Load(); store != nil {
+		err = store.Close()
+	}
+	n.stopWorkers()
+	n.workers.Wait()
+	n.membership.follower.Close()
+	n.transport.Close()
+	n.adminServer.Wait()
+	n.agents.Close()
+	return err
+}

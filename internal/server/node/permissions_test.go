@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/server/remotestore"
+)
+
+// sendAsRole returns the payloads that node 1 sends back on channel, and the connection.
+func (c *testCluster) sendAsRole(role credentials.Role, channel transport.Channel, payload transport.Payload) (chan []byte, *transport.Connection) {
+	network := transport.New(transport.Config{Cluster: c.Config, Credentials: c.LoadCredentials(c.t, role, 0)})
+	c.t.Cleanup(network.Close)
+	replies := make(chan []byte, 16)
+	connection, err := network.Dial(c.ctx, 1, func(_ *transport.Connection, frames []transport.Frame) {
+		for _, frame := range frames {
+			if frame.Channel == channel {
+				replies <- append([]byte{}, frame.Payload...)
+			}
+		}
+	})
+	require.NoError(c.t, err)
+	require.True(c.t, connection.Send(channel, payload, nil))
+	return replies, connection
+}
+
+func TestClientCertificatePermitsOnlyTransactions(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, true)
+	for name, request := range map[string]struct {
+		channel transport.Channel
+		payload transport.Payload
+		// permittedRole is answered, which shows that only the role causes the refusal.
+		permittedRole credentials.Role
+	}{
+		"raw scan":   {transport.ChannelStore, &remotestore.Request{ScanLimit: 1}, credentials.RoleAgent},
+		"Raft":       {transport.ChannelRaft, transport.Bytes{}, ""},
+		"gossip":     {transport.ChannelGossip, transport.Bytes{}, ""},
+		"status":     {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_GetStatus{GetStatus: &admin.StatusOptions{}}}, credentials.RoleAdmin},
+		"profile":    {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_GetProfile{GetProfile: &admin.ProfileOptions{Kind: "heap"}}}, credentials.RoleAdmin},
+		"faults":     {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_SetFaults{SetFaults: &admin.Faults{}}}, credentials.RoleAdmin},
+		"membership": {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_ChangeMembership{ChangeMembership: &topologypb.Change{}}}, credentials.RoleAdmin},
+	} {
+		replies, connection := c.sendAsRole(credentials.RoleClient, request.channel, request.payload)
+		transporttest.Receive(t, connection.GetContext().Done())
+		// The client's own transport would also refuse a reply on these channels, with this error.
+		require.NotContains(t, context.Cause(connection.GetContext()).Error(), "invalid frame", name)
+		require.Empty(t, replies, name)
+		if request.permittedRole != "" {
+			replies, _ = c.sendAsRole(request.permittedRole, request.channel, request.payload)
+			transporttest.Receive(t, replies)
+		}
+	}
+
+	replies, _ := c.sendAsRole(credentials.RoleClient, transport.ChannelProtocol, &message.Message{Body: &message.Message_Snapshot{Snapshot: &message.SnapshotRequest{}}})
+	reply := &message.Message{}
+	require.NoError(t, reply.UnmarshalVT(transporttest.Receive(t, replies)))
+	require.Equal(t, "a snapshot request needs the admin role", reply.GetFailure().GetDetail())
+}
+
+func TestClientCannotReplaceThePlacementTable(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, false)
+	table := proto.CloneOf(c.nodes[1].GetPlacement().GetTable())
+	table.Version += 1000
+	newer, err := topology.NewPlacementFromTable(table)
+	require.NoError(t, err)
+	replies, _ := c.sendAsRole(credentials.RoleClient, transport.ChannelPlacement, &topologypb.Message{Version: table.Version, Table: newer.Encode(), RequestsTable: true})
+	transporttest.Receive(t, replies)
+	node := c.nodes[1] // The last call of the condition can overlap the cleanup, which changes c.nodes.
+	require.Never(t, func() bool { return node.GetPlacement().GetVersion() >= table.Version }, time.Second, 10*time.Millisecond)
+}

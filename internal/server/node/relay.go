@@ -1,0 +1,32 @@
+package node
+
+import (
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// relayHandler implements relay.Handler.
+type relayHandler struct{ node *Node }
+
+func (h relayHandler) HandleRequest(returnAddress uint64, request *message.Message) {
+	if router.IsReply(request) { // Only agents answer an agent.
+		return
+	}
+	for _, refusal := range h.node.agents.Deliver(agent.Address(returnAddress), []*message.Message{request}) {
+		h.node.relays.SendReply(returnAddress, refusal, nil)
+	}
+}
+
+func (h relayHandler) HandleReply(from topology.NodeID, reply *message.Message) {
+	if replies := []*message.Message{reply}; router.IsReply(reply) {
+		h.node.routes.Observe(from, replies)
+		h.node.agents.Deliver(0, replies)
+	}
+}
+
+func (n *Node) isSlow() bool {
+	store := n.store.Load()
+	return store != nil && store.IsSlow()
+}

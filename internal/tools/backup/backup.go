@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"jubilee.example/jubilee/internal/base/atomicfile"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// ShardRange is the shards from First to Last, both included.
+type ShardRange struct{ First, Last int }
+
+// WriteResult describes one run of WriteBackup.
+type WriteResult struct {
+	Result
+	Snapshot Snapshot `json:"snapshot"`
+	// MissingShardCount is 0 if the backup is complete. Otherwise other runs must copy the rest.
+	MissingShardCount int `json:"missing_shard_count"`
+}
+
+type backupWriter struct {
+	snapshotReader
+	directory string
+}
+
+// WriteBackup copies shards of one snapshot to directory, which must be absent or empty. With
+// options.Resume it joins or continues the backup in directory instead.
+func (c *Cluster) WriteBackup(ctx context.Context, directory string, shards ShardRange, options SnapshotOptions) (WriteResult, error) {
+	if shards.First < 0 || shards.First > shards.Last || shards.Last >= c.shardCount {
+		return WriteResult{}, fmt.Errorf("%w: shard range %d-%d is not within 0-%d", ErrInvalidInput, shards.First, shards.Last, c.shardCount-1)
+	}
+	w := &backupWriter{snapshotReader{Cluster: c, options: options, meter: startMeter("backup", options.Options)}, directory}
+	selected := listShards(shards.First, shards.Last+1)
+	var err error
+	switch {
+	case options.Resume:
+		w.isCopied = w.hasShardFile
+		err = w.resumeBackup(ctx, selected)
+	case len(selected) < c.shardCount: // Other processes may use the snapshot, so it cannot be replaced.
+		w.isCopied = w.hasShardFile
+		err = w.startBackup(ctx, selected)
+	default:
+		err = w.repeatAfterLoss(func() error {
+			err := w.startBackup(ctx, selected)
+			if errors.Is(err, ErrSnapshotLost) {
+				w.removeFiles()
+			}
+			return err
+		})
+	}
+	result := WriteResult{Result: w.meter.finishRun(), Snapshot: w.snapshot}
+	if err != nil {
+		return result, err
+	}
+	if result.MissingShardCount = len(w.listMissingShards(listShards(0, c.shardCount))); result.MissingShardCount == 0 {
+		manifestPath := filepath.Join(directory, manifestName)
+		if err = atomicfile.Rename(w.getIncompletePath(), manifestPath); errors.Is(err, os.ErrNotExist) && mayExist(manifestPath) {
+			err = nil // Another process has completed the backup.
+		}
+	}
+	return result, err
+}
+
+func (w *backupWriter) getIncompletePath() string {
+	return filepath.Join(w.directory, incompleteManifestName)
+}
+
+func (w *backupWriter) startBackup(ctx context.Context, shards []int) error {
+	if err := os.MkdirAll(w.directory, 0o700); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
+	}
+	// The lock on the partial manifest keeps a second process from starting in the same directory.
+	manifest, err := openPartialFile(w.getIncompletePath(), 0)
+	if err != nil {
+		return err
+	}
+	defer manifest.closeFile()
+	if err = w.checkEmptyDirectory(filepath.Base(manifest.Name())); err == nil {
+		err = w.pinSnapshot(ctx)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(manifest.Name()))
+	}
+	if err := manifest.publishJSON(w.snapshot); err != nil {
+		w.releaseSnapshot(ctx)
+		return err
+	}
+	return markInterrupted(w.copyShards(ctx, shards, w.writeShardFile))
+}
+
+func (w *backupWriter) checkEmptyDirectory(ownName string) error {
+	entries, err := os.ReadDir(w.directory)
+	switch {
+	case err != nil:
+		return err
+	case mayExist(w.getIncompletePath()):
+		return fmt.Errorf("%w: %s holds an incomplete backup; continue it with --resume, or delete it", ErrInvalidInput, w.directory)
+	case slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != ownName }):
+		return fmt.Errorf("%w: directory %s is not empty", ErrInvalidInput, w.directory)
+	}
+	return nil
+}
+
+func (w *backupWriter) resumeBackup(ctx context.Context, shards []int) error {
+	path := w.getIncompletePath()
+	if completePath := filepath.Join(w.directory, manifestName); mayExist(completePath) {
+		path = completePath
+	}
+	var snapshot Snapshot
+	if err := readJSONFile(path, &snapshot); err != nil {
+		return fmt.Errorf("find the backup to resume: %w", err)
+	}
+	if err := w.adoptSnapshot(snapshot, path); err != nil {
+		return err
+	}
+	return markInterrupted(w.copyShards(ctx, w.listMissingShards(shards), w.writeShardFile))
+}
+
+func (w *backupWriter) listMissingShards(shards []int) []int {
+	return slices.DeleteFunc(shards, w.hasShardFile)
+}
+
+func (w *backupWriter) hasShardFile(shard int) bool {
+	_, err := os.Stat(getShardPath(w.directory, shard))
+	return err == nil
+}
+
+func (w *backupWriter) writeShardFile(ctx context.Context, shard int) error {
+	file, err := openPartialFile(getShardPath(w.directory, shard), 0)
+	if err != nil {
+		return err
+	}
+	defer file.closeFile()
+	if w.hasShardFile(shard) { // Another process has copied it meanwhile.
+		return os.Remove(file.Name())
+	}
+	chain := w.snapshot.getFirstChecksum(shard)
+	err = w.scanShard(ctx, shard, "", func(page *message.SnapshotReply) error {
+		if len(page.Items) == 0 {
+			return nil
+		}
+		return writeBlock(file, &chain, page.Items)
+	})
+	if err == nil {
+		err = writeBlock(file, &chain, nil)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return file.publishFile()
+}
+
+// removeFiles deletes what this run has written. The next start reports a file that remains.
+func (w *backupWriter) removeFiles() {
+	for shard := range w.shardCount {
+		_ = os.Remove(getShardPath(w.directory, shard))
+	}
+	_ = os.Remove(w.getIncompletePath())
+}

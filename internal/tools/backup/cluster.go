@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	retransmissionTimeout = 500 * time.Millisecond
+	retryDelay            = 25 * time.Millisecond
+)
+
+// ErrSnapshotLost means that a shard no longer has the states of the snapshot. Only a new one helps.
+var ErrSnapshotLost = errors.New("the snapshot is no longer available")
+
+// Cluster sends snapshot requests to the agents of one cluster. It is safe for concurrent use.
+type Cluster struct {
+	id         string
+	shardCount int
+	router     router.Router
+	// pendingReplies maps the ID of each request in progress to its chan *message.Message.
+	pendingReplies sync.Map
+}
+
+// Connect returns the Cluster of the Router that connect creates, which needs the admin role.
+func Connect(clusterID string, shardCount int, connect Connector) (*Cluster, error) {
+	c := &Cluster{id: clusterID, shardCount: shardCount}
+	var err error
+	c.router, err = connect(c)
+	return c, err
+}
+
+// Close releases the connections.
+func (c *Cluster) Close() error { return c.router.Close() }
+
+// ReceiveReplies implements router.Receiver.
+func (c *Cluster) ReceiveReplies(replies []*message.Message) {
+	for _, reply := range replies {
+		if pending, isPending := c.pendingReplies.Load(reply.RequestId); isPending && reply.GetFailure().GetReason() != message.Failure_IN_PROGRESS {
+			select {
+			case pending.(chan *message.Message) <- reply:
+			default: // The request is retransmitted if it needs this reply.
+			}
+		}
+	}
+}
+
+// HandleConnectionLoss implements router.Receiver. The retransmission timeout is fast enough.
+func (c *Cluster) HandleConnectionLoss([]int) {}
+
+// callShard retransmits body until the agent of shard gives a result, for at most timeout. The
+// agent's clock moves up to clockTs.
+func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard int, clockTs uint64, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
+	request := &message.Message{Shard: uint32(shard), RequestId: rand.Uint64(), Clock: clockTs, Body: &message.Message_Snapshot{Snapshot: body}}
+	replies := make(chan *message.Message, 2)
+	c.pendingReplies.Store(request.RequestId, replies)
+	defer c.pendingReplies.Delete(request.RequestId)
+	var failure *message.Failure
+	for deadline, isRetry := time.Now().Add(timeout), false; time.Now().Before(deadline); {
+		delay := retransmissionTimeout
+		if !c.router.Send(request, isRetry) {
+			delay = retryDelay
+		}
+		c.router.Flush(1, 1)
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(delay):
+			isRetry = true
+			continue
+		case reply := <-replies:
+			if result := reply.GetSnapshotReply(); result != nil {
+				return result, nil
+			}
+			failure, isRetry = reply.GetFailure(), false
+		}
+		switch failure.GetReason() {
+		case message.Failure_SNAPSHOT_TOO_OLD:
+			return nil, fmt.Errorf("%w on shard %d: %s", ErrSnapshotLost, shard, failure.Detail)
+		case message.Failure_RESTORING:
+			return nil, fmt.Errorf("%w: shard %d is closed until `jubilee restore` completes", ErrInvalidInput, shard)
+		case message.Failure_INVALID:
+			return nil, fmt.Errorf("shard %d refused the request: %s", shard, failure.Detail)
+		}
+		if err := wait.ForDuration(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+	}
+	return nil, c.explainTimeout(shard, timeout, failure)
+}
+
+func (c *Cluster) explainTimeout(shard int, timeout time.Duration, lastFailure *message.Failure) error {
+	err := fmt.Errorf("shard %d gave no result within %s", shard, timeout)
+	if lastFailure.GetKey() != "" {
+		return fmt.Errorf("%w: key %q waits for shard %d", err, lastFailure.Key, lastFailure.BlockingShard)
+	}
+	unmarked := c.router
+	if marked, isMarked := unmarked.(*markedRouter); isMarked {
+		unmarked = marked.Router
+	}
+	if client, isClient := unmarked.(*router.Client); isClient {
+		return errors.Join(err, client.GetConnectionError(shard))
+	}
+	return err
+}
+
+// callAllShards sends body to every shard, and returns the highest clock, cluster time and restore time of the replies.
+func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, clockTs uint64, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
+	replies := make([]*message.SnapshotReply, c.shardCount)
+	err := visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) (err error) {
+		replies[shard], err = c.callShard(ctx, timeout, shard, clockTs, body)
+		return err
+	})
+	highest := &message.SnapshotReply{}
+	for _, reply := range replies {
+		highest.ClockTs, highest.ClusterTimeMs = max(highest.ClockTs, reply.GetClockTs()), max(highest.ClusterTimeMs, reply.GetClusterTimeMs())
+		highest.RestoreTimeMs = max(highest.RestoreTimeMs, reply.GetRestoreTimeMs())
+	}
+	return highest, err
+}
+
+// listShards returns the shards in [start, end).
+func listShards(start, end int) (shards []int) {
+	for shard := start; shard < end; shard++ {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+// visitShards calls visit for up to concurrency shards at a time, and stops at the first error.
+func visitShards(ctx context.Context, shards []int, concurrency int, visit func(ctx context.Context, shard int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, shard := range shards {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return visit(ctx, shard)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	checkpointSuffix   = ".checkpoint"
+	checkpointInterval = time.Second
+)
+
+// checkpoint states which items the first Offset bytes of a partial export hold.
+type checkpoint struct {
+	Snapshot Snapshot `json:"snapshot"`
+	Offset   int64    `json:"offset"`
+	// StartAfter has an element for each shard that is not complete.
+	StartAfter map[int]string `json:"start_after"`
+}
+
+type exporter struct {
+	snapshotReader
+	// mutex guards the rest.
+	mutex          sync.Mutex
+	output         io.Writer
+	file           *partialFile // nil if the output is a stream.
+	position       checkpoint
+	checkpointTime time.Time
+	// savedShardCount is the length of StartAfter in the last checkpoint.
+	savedShardCount int
+	// writeErr ends all writing, since the output may then hold a part of a page.
+	writeErr error
+}
+
+// ExportToStream writes one snapshot to output as JSON Lines. It cannot be resumed.
+func (c *Cluster) ExportToStream(ctx context.Context, output io.Writer, options SnapshotOptions) (Result, error) {
+	e := c.newExporter(options)
+	e.output = output
+	err := e.startSnapshot(ctx)
+	if err == nil {
+		if err = e.copyRemainingShards(ctx); err != nil {
+			e.releaseSnapshot(ctx)
+		}
+	}
+	return e.meter.finishRun(), err
+}
+
+// ExportToFile writes one snapshot as JSON Lines to a new file, which appears at path when it is complete.
+func (c *Cluster) ExportToFile(ctx context.Context, path string, options SnapshotOptions) (Result, error) {
+	e := c.newExporter(options)
+	var err error
+	switch {
+	case mayExist(path):
+		err = newExistsError(path)
+	case options.Resume:
+		err = e.resumeExport(ctx, path)
+	case mayExist(path + checkpointSuffix):
+		err = fmt.Errorf("%w: %s belongs to an incomplete export; continue it with --resume, or delete it", ErrInvalidInput, path+checkpointSuffix)
+	default:
+		err = e.repeatAfterLoss(func() error { return e.writeFile(ctx, path, 0, e.startSnapshot) })
+	}
+	return e.meter.finishRun(), err
+}
+
+func newExistsError(path string) error {
+	return fmt.Errorf("%w: %s already exists", ErrInvalidInput, path)
+}
+
+func (c *Cluster) newExporter(options SnapshotOptions) *exporter {
+	return &exporter{snapshotReader: snapshotReader{Cluster: c, options: options, meter: startMeter("export", options.Options)}}
+}
+
+func (e *exporter) startSnapshot(ctx context.Context) error {
+	if err := e.pinSnapshot(ctx); err != nil {
+		return err
+	}
+	e.position = checkpoint{Snapshot: e.snapshot, StartAfter: map[int]string{}}
+	for shard := range e.shardCount {
+		e.position.StartAfter[shard] = ""
+	}
+	return e.saveCheckpoint()
+}
+
+func (e *exporter) resumeExport(ctx context.Context, path string) error {
+	if err := readJSONFile(path+checkpointSuffix, &e.position); err != nil {
+		return fmt.Errorf("find the export to resume: %w", err)
+	}
+	if err := e.adoptSnapshot(e.position.Snapshot, path+checkpointSuffix); err != nil {
+		return err
+	}
+	return e.writeFile(ctx, path, e.position.Offset, func(context.Context) error { return nil })
+}
+
+// writeFile calls prepare once it holds the partial file, and then completes that file from offset.
+func (e *exporter) writeFile(ctx context.Context, path string, offset int64, prepare func(context.Context) error) (err error) {
+	if e.file, err = openPartialFile(path, offset); err != nil {
+		return err
+	}
+	defer e.file.closeFile()
+	e.output = e.file
+	if err := prepare(ctx); err != nil {
+		return errors.Join(err, os.Remove(e.file.Name()))
+	}
+	switch err := e.copyRemainingShards(ctx); {
+	case errors.Is(err, ErrSnapshotLost):
+		return errors.Join(err, os.Remove(path+checkpointSuffix), os.Remove(e.file.Name()))
+	case err != nil:
+		return markInterrupted(err)
+	case mayExist(path):
+		return newExistsError(path)
+	}
+	if err := e.file.publishFile(); err != nil {
+		return err
+	}
+	return os.Remove(path + checkpointSuffix)
+}
+
+func (e *exporter) copyRemainingShards(ctx context.Context) error {
+	shards := slices.DeleteFunc(listShards(0, e.shardCount), func(shard int) bool {
+		_, isRemaining := e.position.StartAfter[shard]
+		return !isRemaining
+	})
+	e.savedShardCount = len(shards)
+	return e.copyShards(ctx, shards, func(ctx context.Context, shard int) error {
+		e.mutex.Lock()
+		startAfter := e.position.StartAfter[shard]
+		e.mutex.Unlock()
+		remainingCount := 0
+		err := e.scanShard(ctx, shard, startAfter, func(page *message.SnapshotReply) error {
+			lines, err := formatLines(page.Items)
+			if err != nil {
+				return err
+			}
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			if e.writeErr == nil {
+				e.writeErr = e.writePage(shard, lines, page.NextStartAfter)
+			}
+			remainingCount = len(e.position.StartAfter)
+			return e.writeErr
+		})
+		if err != nil {
+			return err
+		}
+		return e.saveCompletedShards(remainingCount)
+	})
+}
+
+// saveCompletedShards makes the checkpoint list at most remainingCount shards, which must precede the release
+// of a shard. Shards that end while a checkpoint is being saved share the next one.
+func (e *exporter) saveCompletedShards(remainingCount int) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.writeErr == nil && e.savedShardCount > remainingCount {
+		e.writeErr = e.saveCheckpoint()
+	}
+	return e.writeErr
+}
+
+func (e *exporter) writePage(shard int, lines []byte, nextStartAfter string) error {
+	if _, err := e.output.Write(lines); err != nil {
+		return err
+	}
+	e.position.Offset += int64(len(lines))
+	if e.position.StartAfter[shard] = nextStartAfter; nextStartAfter == "" {
+		delete(e.position.StartAfter, shard)
+	}
+	if time.Since(e.checkpointTime) < checkpointInterval {
+		return nil
+	}
+	return e.saveCheckpoint()
+}
+
+func (e *exporter) saveCheckpoint() error {
+	if e.file == nil {
+		return nil
+	}
+	if err := e.file.Sync(); err != nil {
+		return err
+	}
+	e.checkpointTime, e.savedShardCount = time.Now(), len(e.position.StartAfter)
+	return writeJSONFile(e.file.path+checkpointSuffix, e.position)
+}

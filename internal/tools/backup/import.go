@@ -1,0 +1,154 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+const (
+	// importPartitionCount is about the number of partitions of an import. It is part of the meaning
+	// of a stored progress item.
+	importPartitionCount = 64
+	// maxQueuedBytes and queuedGroupCount bound the parsed items that wait for their partition.
+	maxQueuedBytes   = 2 * maxLineBytes
+	queuedGroupCount = 32
+)
+
+// importFile is an input of JSON Lines that has been validated.
+type importFile struct {
+	*os.File
+	digest []byte
+}
+
+// Import validates the whole file at path, and then commits its items.
+func Import(ctx context.Context, client *jubilee.Client, path string, policy ConflictPolicy, options Options) (Result, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrInvalidInput, err)
+	}
+	defer file.Close()
+	input := &importFile{File: file}
+	validation, err := input.validateLines(ctx, options)
+	if err != nil {
+		return Result{}, err
+	}
+	if validation.ItemCount == 0 {
+		return Result{}, fmt.Errorf("%w: the file has no items", ErrInvalidInput)
+	}
+	l := newLoader(client, "import", input.digest, policy, options)
+	return l.runLoad(ctx, validation, func() error { return nil }, func() error { return l.loadLines(ctx, input) })
+}
+
+// visitItems parses the file from its start, and returns its digest.
+func (f *importFile) visitItems(ctx context.Context, partitioning partitioning, visit func(*lineGroup) error) (digest []byte, err error) {
+	if _, err := f.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	return parseItems(ctx, f, partitioning, visit)
+}
+
+func (f *importFile) validateLines(ctx context.Context, options Options) (Result, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return Result{}, err
+	}
+	if !info.Mode().IsRegular() {
+		return Result{}, fmt.Errorf("%w: %s is not a regular file; an import reads its input twice", ErrInvalidInput, f.Name())
+	}
+	meter := startMeter("validate", Options{Logger: options.Logger})
+	meter.totalSteps.Store(info.Size())
+	f.digest, err = f.visitItems(ctx, partitioning{}, func(group *lineGroup) error {
+		meter.countItems(group.itemCount, int(group.byteCount))
+		offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
+		meter.completedSteps.Store(offset)
+		return nil
+	})
+	return meter.finishRun(), err
+}
+
+// partitioning assigns keys to partitions, so that those of a partition are on one shard, or on few.
+type partitioning struct{ shardCount, partitionCount int }
+
+func newPartitioning(shardCount int) partitioning {
+	if shardCount > importPartitionCount {
+		return partitioning{shardCount, importPartitionCount}
+	}
+	return partitioning{shardCount, importPartitionCount / shardCount * shardCount}
+}
+
+func (p partitioning) getPartition(key string) int {
+	return record.GetKeyShard(key, max(p.shardCount, p.partitionCount)) % p.partitionCount
+}
+
+// loadLines distributes the items over the partitions by key, so that the lines of one key apply in order.
+func (l *loader) loadLines(ctx context.Context, input *importFile) error {
+	partitioning := newPartitioning(l.client.GetShardCount())
+	queues := make([]chan []*loadItem, partitioning.partitionCount)
+	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range queues {
+		queues[index] = make(chan []*loadItem, queuedGroupCount)
+		group.Go(func() error { return l.newPartition(index, "line").consumeItems(ctx, queues[index], queuedBytes) })
+	}
+	group.Go(func() error {
+		digest, err := input.visitItems(ctx, partitioning, func(lines *lineGroup) error {
+			if err := queuedBytes.Acquire(ctx, lines.byteCount); err != nil {
+				return err
+			}
+			for index, share := range lines.shares {
+				if len(share) == 0 {
+					continue
+				}
+				select {
+				case queues[index] <- share:
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			}
+			return nil
+		})
+		if err == nil && string(digest) != string(input.digest) {
+			err = errors.New("the file changed during the import")
+		}
+		for index := 0; index < len(queues) && err == nil; index++ {
+			close(queues[index])
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+func (p *partition) consumeItems(ctx context.Context, queue <-chan []*loadItem, queuedBytes *semaphore.Weighted) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case items, isOpen := <-queue:
+			if !isOpen {
+				return p.commitBatch(ctx)
+			}
+			for _, item := range items {
+				if err := p.addItem(ctx, item); err != nil {
+					return err
+				}
+			}
+			queuedBytes.Release(sumBytes(items))
+		}
+	}
+}
+
+func sumBytes(items []*loadItem) (byteCount int64) {
+	for index := range items {
+		byteCount += int64(items[index].byteCount)
+	}
+	return byteCount
+}

@@ -1,0 +1,296 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+const (
+	// progressKeyPrefix begins the key of the progress item of an unfinished import or restore. Its
+	// field startedField always exists, and each other field is the position that one partition has reached.
+	progressKeyPrefix = "\x00jubilee/progress/"
+	startedField      = "started"
+
+	// MaxBatchSize leaves room for the progress item in a transaction.
+	MaxBatchSize  = record.MaxRequestKeys - 1
+	maxBatchBytes = 512 << 10
+)
+
+// ConflictPolicy says what happens to an item whose key exists with different content.
+type ConflictPolicy string
+
+// The conflict policies.
+const (
+	ConflictFail      ConflictPolicy = "fail"
+	ConflictSkip      ConflictPolicy = "skip"
+	ConflictOverwrite ConflictPolicy = "overwrite"
+)
+
+// ErrConflict means that a key of the input exists with different content.
+var ErrConflict = errors.New("the key exists with different content")
+
+// loader commits the items of one input exactly once, however often it is interrupted. The input
+// is divided into partitions, in each of which positions ascend. A batch moves the position of its
+// partition in the same transaction as its writes, on condition that it has not moved.
+type loader struct {
+	client      *jubilee.Client
+	operation   string
+	options     Options
+	policy      ConflictPolicy
+	meter       *meter
+	progressKey string
+	// commitSlots bounds the batches in progress.
+	commitSlots *semaphore.Weighted
+	batchSizer  *batchSizer
+	// startPositions holds the fields of the progress item when the run began.
+	startPositions map[string][]byte
+}
+
+type loadItem struct {
+	jubilee.Write
+	position  int64
+	byteCount int
+}
+
+// newLoader returns the loader of the input that has digest.
+func newLoader(client *jubilee.Client, operation string, digest []byte, policy ConflictPolicy, options Options) *loader {
+	return &loader{
+		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options), batchSizer: newBatchSizer(options.BatchSize),
+		progressKey: fmt.Sprintf("%s%s/%x", progressKeyPrefix, operation, digest), commitSlots: semaphore.NewWeighted(int64(options.Concurrency)),
+	}
+}
+
+func removeProgressItems(items []*record.Item) []*record.Item {
+	return slices.DeleteFunc(items, func(item *record.Item) bool { return strings.HasPrefix(item.Key, progressKeyPrefix) })
+}
+
+// retryCall repeats call until Options.Timeout, unless its error is about the request itself.
+func (l *loader) retryCall(ctx context.Context, call func(context.Context, *jubilee.Session) error) error {
+	timeoutCtx, cancel := context.WithTimeout(ctx, l.options.Timeout)
+	defer cancel()
+	for {
+		err := call(timeoutCtx, l.client.NewSession())
+		if err == nil || errors.Is(err, jubilee.ErrConditionFailed) || errors.Is(err, jubilee.ErrInvalidArgument) {
+			return err
+		}
+		if wait.ForDuration(timeoutCtx, retryDelay) != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
+
+// readItems reads keys in order, in several snapshots if their items exceed one reply.
+func (l *loader) readItems(ctx context.Context, keys []jubilee.KeyRead) (items []jubilee.Item, err error) {
+	err = l.retryCall(ctx, func(ctx context.Context, session *jubilee.Session) error {
+		result, err := session.Read(ctx, jubilee.ReadRequest{Keys: keys})
+		items = result.Items
+		return err
+	})
+	if !errors.Is(err, jubilee.ErrInvalidArgument) || len(keys) == 1 {
+		return items, err
+	}
+	if items, err = l.readItems(ctx, keys[:len(keys)/2]); err != nil {
+		return nil, err
+	}
+	rest, err := l.readItems(ctx, keys[len(keys)/2:])
+	return append(items, rest...), err
+}
+
+// commitRequest may commit request twice, so it must be idempotent or have a condition that prevents it.
+func (l *loader) commitRequest(ctx context.Context, request jubilee.CommitRequest) error {
+	return l.retryCall(ctx, func(ctx context.Context, session *jubilee.Session) error {
+		_, err := session.Commit(ctx, request)
+		return err
+	})
+}
+
+// startLoad reads the progress item, or calls prepare and creates it.
+func (l *loader) startLoad(ctx context.Context, prepare func() error) error {
+	items, err := l.readItems(ctx, jubilee.SelectKeys(l.progressKey))
+	switch {
+	case err != nil:
+		return err
+	case items[0].Exists && !l.options.Resume:
+		return fmt.Errorf("%w: the cluster has an unfinished %s of this input; continue it with --resume", ErrInvalidInput, l.operation)
+	case !items[0].Exists && l.options.Resume:
+		return fmt.Errorf("%w: the cluster has no unfinished %s of this input: it is complete, has not started, or the input has changed", ErrInvalidInput, l.operation)
+	case items[0].Exists:
+		l.startPositions = items[0].Fields
+		return nil
+	}
+	if err := prepare(); err != nil {
+		return err
+	}
+	err = l.commitRequest(ctx, jubilee.CommitRequest{
+		Conditions: []jubilee.Condition{jubilee.RequireKeyAbsent(l.progressKey)},
+		Writes:     []jubilee.Write{jubilee.SetField(l.progressKey, startedField, time.Now().UTC().AppendFormat(nil, time.RFC3339))},
+	})
+	if errors.Is(err, jubilee.ErrConditionFailed) { // An attempt with an unknown outcome has committed.
+		return nil
+	}
+	return err
+}
+
+// runLoad calls load while the progress item exists, and deletes that item if load succeeds.
+func (l *loader) runLoad(ctx context.Context, validation Result, prepare, load func() error) (Result, error) {
+	l.meter.totalSteps.Store(validation.ItemCount)
+	err := l.startLoad(ctx, prepare)
+	if err == nil {
+		err = markInterrupted(load())
+	}
+	if err == nil {
+		err = markInterrupted(l.commitRequest(ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.DeleteKey(l.progressKey)}}))
+	}
+	result := l.meter.finishRun()
+	result.ElapsedSeconds += validation.ElapsedSeconds
+	return result, err
+}
+
+// partition batches and commits a sequence of items. It is not safe for concurrent use.
+type partition struct {
+	*loader
+	field string
+	// positionName is what a position counts, for errors.
+	positionName string
+	// position is that of the last item that is known to be applied, or 0.
+	position  int64
+	batch     []*loadItem
+	batchKeys map[string]bool
+	byteCount int
+	// batchSize is the number of items at which batch is full.
+	batchSize int
+}
+
+func (l *loader) newPartition(index int, positionName string) *partition {
+	p := &partition{loader: l, positionName: positionName, field: strconv.Itoa(index), batchKeys: map[string]bool{}}
+	p.position = parsePosition(l.startPositions[p.field])
+	return p
+}
+
+// parsePosition returns 0 for an absent field.
+func parsePosition(field []byte) int64 {
+	position, _ := strconv.ParseInt(string(field), 10, 64)
+	return position
+}
+
+// addItem first commits the batch if item does not fit. It ignores an item that is already applied.
+func (p *partition) addItem(ctx context.Context, item *loadItem) error {
+	if len(p.batch) == p.batchSize || p.byteCount+item.byteCount > maxBatchBytes || p.batchKeys[item.Key] {
+		if err := p.commitBatch(ctx); err != nil {
+			return err
+		}
+	}
+	if item.position <= p.position {
+		p.meter.completedSteps.Add(1)
+		return nil
+	}
+	if len(p.batch) == 0 {
+		p.batchSize = min(p.meter.getBatchSize(), p.batchSizer.getSize())
+	}
+	p.batch, p.batchKeys[item.Key] = append(p.batch, item), true
+	p.byteCount += item.byteCount
+	return nil
+}
+
+func (p *partition) commitBatch(ctx context.Context) error {
+	if len(p.batch) == 0 {
+		return nil
+	}
+	if err := p.meter.waitForRate(ctx, len(p.batch), p.byteCount); err != nil {
+		return err
+	}
+	if err := p.commitSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.commitSlots.Release(1)
+	for firstPosition, endPosition := p.batch[0].position, p.batch[len(p.batch)-1].position; p.position < endPosition; {
+		startTime := time.Now()
+		err := p.commitRequest(ctx, p.buildRequest(endPosition))
+		switch {
+		case err == nil:
+			p.position = endPosition
+			p.batchSizer.addLatency(time.Since(startTime))
+		case errors.Is(err, jubilee.ErrConditionFailed):
+			err = p.reconcileBatch(ctx)
+		default:
+			err = fmt.Errorf("commit the batch that begins at %s %d: %w", p.positionName, firstPosition, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	p.meter.countItems(len(p.batchKeys), p.byteCount)
+	p.meter.completedSteps.Add(int64(len(p.batchKeys)))
+	p.batch, p.byteCount = nil, 0
+	clear(p.batchKeys)
+	return nil
+}
+
+func (p *partition) buildRequest(endPosition int64) jubilee.CommitRequest {
+	request := jubilee.CommitRequest{Conditions: make([]jubilee.Condition, 0, len(p.batch)+2), Writes: make([]jubilee.Write, 0, len(p.batch)+1)}
+	request.Conditions = append(request.Conditions,
+		jubilee.RequireFieldExists(p.progressKey, startedField),
+		jubilee.RequireFieldEquals(p.progressKey, p.field, strconv.AppendInt(nil, p.position, 10)))
+	if p.position == 0 {
+		request.Conditions[1] = jubilee.RequireFieldAbsent(p.progressKey, p.field)
+	}
+	for _, item := range p.batch {
+		if request.Writes = append(request.Writes, item.Write); p.policy != ConflictOverwrite {
+			request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(item.Key))
+		}
+	}
+	request.Writes = append(request.Writes, jubilee.SetField(p.progressKey, p.field, strconv.AppendInt(nil, endPosition, 10)))
+	return request
+}
+
+// reconcileBatch handles a failed condition. It removes the items that an earlier commit has
+// applied, and those that the policy does not write.
+func (p *partition) reconcileBatch(ctx context.Context) error {
+	keys := []jubilee.KeyRead{{Key: p.progressKey, Fields: []string{p.field}}}
+	for _, item := range p.batch {
+		if p.policy != ConflictOverwrite {
+			keys = append(keys, jubilee.KeyRead{Key: item.Key})
+		}
+	}
+	stored, err := p.readItems(ctx, keys)
+	if err != nil {
+		return err
+	}
+	if !stored[0].Exists {
+		return errors.New("another process has finished loading this input")
+	}
+	p.position = parsePosition(stored[0].Fields[p.field])
+	var remaining []*loadItem
+	for index, item := range p.batch {
+		var existing jubilee.Item
+		if p.policy != ConflictOverwrite {
+			existing = stored[index+1]
+		}
+		switch {
+		case item.position <= p.position:
+		case !existing.Exists:
+			remaining = append(remaining, item)
+		case bytes.Equal(existing.Value, item.Value) && maps.EqualFunc(existing.Fields, item.Fields, bytes.Equal) && maps.Equal(existing.Counters, item.Counters):
+			p.meter.unchangedCount.Add(1)
+		case p.policy == ConflictSkip:
+			p.meter.skippedCount.Add(1)
+		default:
+			return fmt.Errorf("%s %d: key %q: %w", p.positionName, item.position, item.Key, ErrConflict)
+		}
+	}
+	p.batch = remaining
+	return nil
+}

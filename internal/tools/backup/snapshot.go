@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	// firstLead and maxLead bound how far above the clocks a snapshot is pinned (S1). The lead doubles
+	// each time that a clock passes it first.
+	firstLead = 500 * time.Millisecond
+	maxLead   = 32 * time.Second
+	// maxRenewalInterval also bounds the time until a run notices that a shard has lost the snapshot.
+	maxRenewalInterval = 5 * time.Second
+	// releaseTimeout is short because the lease releases a pin anyway.
+	releaseTimeout = 2 * time.Second
+	// maxSnapshotCount is the number of snapshots that one run may start with.
+	maxSnapshotCount = 3
+)
+
+// SnapshotOptions configures an export or a backup.
+type SnapshotOptions struct {
+	Options
+	// Lease is how long the shards keep the snapshot after the process has stopped.
+	Lease time.Duration
+}
+
+// Snapshot identifies one state of a whole cluster.
+type Snapshot struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	ShardCount    int    `json:"shard_count"`
+	// Timestamp is the logical time of the snapshot, and Time the cluster's wall time just before it was pinned.
+	Timestamp hlc.Timestamp `json:"timestamp,string"`
+	Time      time.Time     `json:"time"`
+}
+
+// snapshotReader reads the snapshots of one run.
+type snapshotReader struct {
+	*Cluster
+	options  SnapshotOptions
+	meter    *meter
+	snapshot Snapshot
+	// isCopied is set if other processes may share the snapshot. It reports whether one has copied shard.
+	isCopied func(shard int) bool
+}
+
+// pinSnapshot implements S1. The snapshot has every commit that was acknowledged before the call.
+func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
+	for lead := firstLead; ; lead *= 2 {
+		highest, err := r.callAllShards(ctx, r.options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
+		if err != nil {
+			return fmt.Errorf("start a snapshot: %w", err)
+		}
+		// The random part keeps two runs from sharing a pin.
+		offset, probeTime := hlc.ConvertDuration(lead)+rand.Uint64N(hlc.ConvertDuration(lead/16)), time.Now()
+		r.snapshot = Snapshot{
+			FormatVersion: FormatVersion, ClusterID: r.id, ShardCount: r.shardCount,
+			Timestamp: highest.ClockTs + offset, Time: time.UnixMilli(highest.ClusterTimeMs).UTC(),
+		}
+		if highest.ClusterTimeMs == 0 {
+			r.snapshot.Time = probeTime.UTC()
+		}
+		if _, err = r.callAllShards(ctx, r.options.Timeout, 0, r.newLeaseRequest(message.SnapshotRequest_PIN, lead)); err == nil {
+			// An earlier scan would make the clocks jump, which aborts the commits in progress.
+			err = wait.ForDuration(ctx, time.Until(probeTime.Add(lead+lead/16)))
+		}
+		if err == nil {
+			return nil
+		}
+		if r.releaseSnapshot(ctx); !errors.Is(err, ErrSnapshotLost) {
+			return fmt.Errorf("start a snapshot: %w", err)
+		}
+		if lead >= maxLead {
+			return fmt.Errorf("start a snapshot: the shards did not all accept it within %s", lead)
+		}
+	}
+}
+
+func (r *snapshotReader) newLeaseRequest(action message.SnapshotRequest_Action, lead time.Duration) *message.SnapshotRequest {
+	return &message.SnapshotRequest{Action: action, SnapshotTs: r.snapshot.Timestamp, LeaseMs: uint32((lead + r.options.Lease).Milliseconds())}
+}
+
+// adoptSnapshot continues with the snapshot that the file at path names.
+func (r *snapshotReader) adoptSnapshot(snapshot Snapshot, path string) error {
+	if err := snapshot.validateFields(); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrInvalidInput, path, err)
+	}
+	if snapshot.ClusterID != r.id || snapshot.ShardCount != r.shardCount {
+		return fmt.Errorf("%w: %s is of cluster %s with %d shards, not of cluster %s with %d", ErrInvalidInput, path, snapshot.ClusterID, snapshot.ShardCount, r.id, r.shardCount)
+	}
+	r.snapshot = snapshot
+	return nil
+}
+
+func (s Snapshot) validateFields() error {
+	switch {
+	case s.FormatVersion != FormatVersion:
+		return fmt.Errorf("format version %d is not the supported version %d", s.FormatVersion, FormatVersion)
+	case s.ShardCount < 1 || s.ShardCount > hlc.MaxShardCount:
+		return fmt.Errorf("shard_count %d is outside 1 to %d", s.ShardCount, hlc.MaxShardCount)
+	case s.Timestamp > hlc.MaxValid:
+		return fmt.Errorf("timestamp %d exceeds the limit %d", s.Timestamp, hlc.MaxValid)
+	}
+	return nil
+}
+
+func (r *snapshotReader) releaseShard(ctx context.Context, shard int) {
+	release := &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: r.snapshot.Timestamp}
+	_, _ = r.callShard(context.WithoutCancel(ctx), releaseTimeout, shard, 0, release) // After a failure the lease expires.
+}
+
+func (r *snapshotReader) releaseSnapshot(ctx context.Context) {
+	var group sync.WaitGroup
+	for shard := range r.shardCount {
+		group.Go(func() { r.releaseShard(ctx, shard) })
+	}
+	group.Wait()
+}
+
+// copyShards calls copyShard for each of shards. It renews the lease of a shard until that call has
+// succeeded, and then releases it. After an error the remaining shards stay pinned, for a resumption.
+func (r *snapshotReader) copyShards(ctx context.Context, shards []int, copyShard func(ctx context.Context, shard int) error) error {
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stopRenewal := map[int]context.CancelFunc{}
+	for _, shard := range shards {
+		renewalCtx, stop := context.WithCancel(ctx)
+		stopRenewal[shard] = stop
+		renewals.Go(func() { r.renewLease(renewalCtx, shard, cancel) })
+	}
+	r.meter.completedSteps.Store(0)
+	r.meter.totalSteps.Store(int64(len(shards)))
+	err := visitShards(ctx, shards, r.options.Concurrency, func(ctx context.Context, shard int) error {
+		err := copyShard(ctx, shard)
+		if err == nil {
+			stopRenewal[shard]()
+			r.releaseShard(ctx, shard)
+			r.meter.completedSteps.Add(1)
+		}
+		return err
+	})
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if errors.Is(err, ErrSnapshotLost) && r.isCopied == nil {
+		r.releaseSnapshot(ctx)
+	}
+	return err
+}
+
+func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(error)) {
+	for ctx.Err() == nil {
+		_, err := r.callShard(ctx, r.options.Timeout, shard, 0, r.newLeaseRequest(message.SnapshotRequest_RENEW, 0))
+		if errors.Is(err, ErrSnapshotLost) && ctx.Err() == nil && (r.isCopied == nil || !r.isCopied(shard)) {
+			onLoss(err)
+		}
+		interval := min(r.options.Lease/4, maxRenewalInterval)
+		_ = wait.ForDuration(ctx, interval/2+rand.N(interval/2+1))
+	}
+}
+
+// scanShard passes each page of shard above startAfter to consume, without the progress items of imports.
+func (r *snapshotReader) scanShard(ctx context.Context, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
+	for hasMore := true; hasMore; {
+		page, err := r.callShard(ctx, r.options.Timeout, shard, 0, &message.SnapshotRequest{
+			Action: message.SnapshotRequest_SCAN, SnapshotTs: r.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(r.meter.getBatchSize()),
+		})
+		if err != nil {
+			return err
+		}
+		page.Items = removeProgressItems(page.Items)
+		byteCount := page.SizeVT()
+		if err := consume(page); err != nil {
+			return err
+		}
+		r.meter.countItems(len(page.Items), byteCount)
+		if err := r.meter.waitForRate(ctx, len(page.Items), byteCount); err != nil {
+			return err
+		}
+		startAfter, hasMore = page.NextStartAfter, page.NextStartAfter != ""
+	}
+	return nil
+}
+
+// repeatAfterLoss calls run until it does not lose its snapshot, at most maxSnapshotCount times. A
+// run that loses its snapshot removes its output.
+func (r *snapshotReader) repeatAfterLoss(run func() error) error {
+	for count := 1; ; count++ {
+		err := run()
+		if !errors.Is(err, ErrSnapshotLost) || count == maxSnapshotCount {
+			return err
+		}
+		r.options.Logger.Warn("starting again with a new snapshot", "error", err)
+		r.meter.itemCount.Store(0)
+		r.meter.byteCount.Store(0)
+	}
+}

@@ -1,0 +1,306 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// faultDefinitions get the storage nodes in random order. Each ends with every node running. All but
+// untoleratedFault leave one intact copy of every acknowledged write.
+var faultDefinitions = map[string]func(i *injector, nodes []*node){
+	"kill":      func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGKILL, nodes[:1], nil) },
+	"terminate": func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGTERM, nodes[:1], nil) },
+	"kill-two":  func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGKILL, nodes[:2], nil) },
+	"kill-all":  func(i *injector, _ []*node) { i.restartNodes(syscall.SIGKILL, i.cluster.getNodes(), nil) },
+	"pause":     func(i *injector, nodes []*node) { i.pauseNodes(nodes[:1+i.random.IntN(len(nodes))]) },
+	"pause-in-turn": func(i *injector, nodes []*node) {
+		for index := range 3 {
+			i.pauseNodes(nodes[index : index+1])
+		}
+	},
+	"kill-coordinator":  func(i *injector, _ []*node) { i.restartNodes(syscall.SIGKILL, i.selectCoordinator(), nil) },
+	"pause-coordinator": func(i *injector, _ []*node) { i.pauseNodes(i.selectCoordinator()) },
+	"wipe": func(i *injector, nodes []*node) {
+		i.restartNodes(syscall.SIGKILL, i.selectFirstOrAll(nodes), func(*node) error { return os.RemoveAll(nodes[0].DataDirectory) })
+	},
+	"corrupt": func(i *injector, nodes []*node) {
+		i.restartNodes(syscall.SIGKILL, i.selectFirstOrAll(nodes), func(n *node) error {
+			if n != nodes[0] {
+				return nil
+			}
+			return i.corruptFile(n)
+		})
+	},
+	// Every node starts without its data directory, and must serve nothing until the directories are back.
+	"unmount-all": func(i *injector, nodes []*node) {
+		i.restartNodes(syscall.SIGKILL, nodes, func(n *node) error { return os.Rename(n.DataDirectory, n.DataDirectory+".copy") })
+		time.Sleep(2 * i.maxStepTime)
+		i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
+	},
+	"old-copy": func(i *injector, nodes []*node) { i.restoreOldCopies(nodes[:1]) },
+	// Writes reach only A and B. A dies, B returns with an old copy, C returns, and A returns last.
+	"old-majority": func(i *injector, nodes []*node) {
+		a, b, c := nodes[0:1], nodes[1:2], nodes[2:3]
+		i.restartNodes(syscall.SIGKILL, b, saveCopy)
+		i.waitForRecovery()
+		i.stopNodes(syscall.SIGKILL, c)
+		i.sleepOneStep()
+		i.stopNodes(syscall.SIGKILL, a)
+		i.restartNodes(syscall.SIGKILL, b, restoreCopy)
+		i.startNodes(c)
+		i.sleepOneStep()
+		i.startNodes(a)
+	},
+	"messages": func(i *injector, nodes []*node) {
+		i.runWithMessageFaults(nodes, i.newLossyFaults(), func() {
+			i.sleepOneStep()
+			i.pauseNodes(nodes[:1])
+			i.sleepOneStep()
+		})
+	},
+	"partition": func(i *injector, nodes []*node) {
+		var peers []uint32
+		for _, peer := range nodes[1 : 2+i.random.IntN(len(nodes)-1)] {
+			peers = append(peers, peer.ID)
+		}
+		i.holdMessageFaults(nodes[:1], selectElement(i.random, []*admin.Faults{
+			{BlockedSources: peers, BlockedDestinations: peers}, {BlockedSources: peers}, {BlockedDestinations: peers},
+			{BlocksSendingToClients: true},
+		}))
+	},
+	"cut-off-shard": func(i *injector, nodes []*node) {
+		i.holdMessageFaults(nodes, &admin.Faults{CutOffShards: []uint32{i.random.Uint32N(uint32(i.cluster.shardCount))}})
+	},
+	untoleratedFault: (*injector).restoreOldCopies,
+}
+
+const (
+	untoleratedFault    = "restore-all"
+	messageFaultTimeout = 10 * time.Second
+)
+
+func selectFaults(names []string) ([]string, error) {
+	allNames := slices.Sorted(maps.Keys(faultDefinitions))
+	for _, name := range names {
+		if faultDefinitions[name] == nil {
+			return nil, fmt.Errorf("--faults: %q is not one of %v", name, allNames)
+		}
+	}
+	if len(names) > 0 {
+		return names, nil
+	}
+	return slices.DeleteFunc(allNames, func(name string) bool { return name == untoleratedFault }), nil
+}
+
+// injector applies faults one at a time. After the first error its steps do nothing.
+type injector struct {
+	cluster     *cluster
+	random      *rand.Rand
+	maxStepTime time.Duration
+	logger      *log.Logger
+	faultCtx    context.Context
+	err         error
+	// memberIDs are the storage nodes at the start of a round.
+	memberIDs []uint32
+}
+
+// injectFaults runs shuffled passes over names until trafficContext ends.
+func (i *injector) injectFaults(ctx, trafficContext context.Context, names []string) error {
+	for {
+		for _, index := range i.random.Perm(len(names)) {
+			i.sleepOneStep()
+			if err := i.runFault(ctx, names[index]); err != nil || trafficContext.Err() != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (i *injector) shuffleNodes() []*node {
+	nodes := slices.Clone(i.cluster.StorageNodes)
+	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes
+}
+
+func (i *injector) runFault(ctx context.Context, name string) error {
+	nodes := i.shuffleNodes()
+	i.logger.Printf("fault %s, first storage node %d", name, nodes[0].ID)
+	i.faultCtx = ctx
+	faultDefinitions[name](i, nodes)
+	endTime := time.Now()
+	if i.waitForRecovery(); i.err != nil {
+		return fmt.Errorf("recover from fault %s: %w", name, i.err)
+	}
+	i.logger.Printf("recovered in %s", time.Since(endTime).Round(time.Millisecond))
+	return nil
+}
+
+func (i *injector) applyToNodes(nodes []*node, step func(*node) error) {
+	for _, n := range nodes {
+		if i.err == nil {
+			i.err = step(n)
+		}
+	}
+}
+
+func (i *injector) waitForRecovery() {
+	if i.err == nil {
+		i.err = i.cluster.waitForRecovery(i.faultCtx)
+	}
+}
+
+func (i *injector) sleepOneStep() {
+	time.Sleep(time.Duration(i.random.Float64() * float64(i.maxStepTime)))
+}
+
+func (i *injector) selectCoordinator() []*node {
+	return []*node{selectElement(i.random, i.cluster.Coordinators)}
+}
+
+func (i *injector) selectFirstOrAll(nodes []*node) []*node {
+	return selectElement(i.random, [][]*node{nodes[:1], nodes})
+}
+
+func (i *injector) sendSignals(signal syscall.Signal, nodes []*node) {
+	i.applyToNodes(nodes, func(n *node) error { return n.sendSignal(signal) })
+}
+
+func (i *injector) stopNodes(signal syscall.Signal, nodes []*node) {
+	i.sendSignals(signal, nodes)
+	i.waitForExit(nodes)
+}
+
+func (i *injector) waitForExit(nodes []*node) {
+	i.applyToNodes(nodes, func(n *node) error {
+		return waitUntil(i.faultCtx, func(context.Context) error {
+			if n.isRunning() {
+				return fmt.Errorf("the node of %s is still running", n.LogPath)
+			}
+			return nil
+		})
+	})
+}
+
+func (i *injector) startNodes(nodes []*node) { i.applyToNodes(nodes, (*node).startProcess) }
+
+// restartNodes calls changeDirectory, if it is not nil, on each node while it is stopped.
+func (i *injector) restartNodes(signal syscall.Signal, nodes []*node, changeDirectory func(*node) error) {
+	i.stopNodes(signal, nodes)
+	if changeDirectory != nil {
+		i.applyToNodes(nodes, changeDirectory)
+	}
+	i.sleepOneStep()
+	i.startNodes(nodes)
+}
+
+func (i *injector) pauseNodes(nodes []*node) {
+	i.sendSignals(syscall.SIGSTOP, nodes)
+	i.sleepOneStep()
+	i.sleepOneStep()
+	i.sendSignals(syscall.SIGCONT, nodes)
+}
+
+func (i *injector) restoreOldCopies(nodes []*node) {
+	i.restartNodes(syscall.SIGKILL, nodes, saveCopy)
+	i.waitForRecovery()
+	time.Sleep(i.maxStepTime)
+	i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
+}
+
+func saveCopy(n *node) error {
+	return errors.Join(os.RemoveAll(n.DataDirectory+".copy"), os.CopyFS(n.DataDirectory+".copy", os.DirFS(n.DataDirectory)))
+}
+
+func restoreCopy(n *node) error {
+	return errors.Join(os.RemoveAll(n.DataDirectory), os.Rename(n.DataDirectory+".copy", n.DataDirectory))
+}
+
+// corruptFile deletes or truncates one of the node's files, or inverts one of its bytes.
+func (i *injector) corruptFile(n *node) error {
+	var paths []string
+	err := filepath.Walk(filepath.Join(n.DataDirectory, "state"), func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	path := selectElement(i.random, paths)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	offset, kind := i.random.IntN(len(content)), selectElement(i.random, []string{"delete", "truncate", "invert", "invert"})
+	i.logger.Printf("%s %s at offset %d of %d", kind, filepath.Base(path), offset, len(content))
+	switch kind {
+	case "delete":
+		return os.Remove(path)
+	case "truncate":
+		return os.Truncate(path, int64(offset))
+	}
+	content[offset] ^= 0xff
+	return os.WriteFile(path, content, 0o600)
+}
+
+func (i *injector) newLossyFaults() *admin.Faults {
+	return &admin.Faults{
+		DropProbability: i.random.Float64() * 0.05, DuplicateProbability: 0.1, ReorderProbability: 0.2,
+		DelayProbability: 0.02, MaxDelayMs: selectElement(i.random, []uint32{20, 300, 3000}), Seed: i.random.Uint64(),
+	}
+}
+
+func (i *injector) holdMessageFaults(nodes []*node, faults *admin.Faults) {
+	i.runWithMessageFaults(nodes, faults, func() {
+		for range 3 {
+			i.sleepOneStep()
+		}
+	})
+}
+
+// runWithMessageFaults sets and removes faults through one client, which still knows a node that is removed in between.
+func (i *injector) runWithMessageFaults(nodes []*node, faults *admin.Faults, run func()) {
+	config, err := topology.Load(i.cluster.ConfigPath)
+	if i.err = errors.Join(i.err, err); i.err != nil {
+		return
+	}
+	client, err := admin.NewClient(config)
+	if i.err = err; err != nil {
+		return
+	}
+	defer client.Close()
+	for _, n := range nodes {
+		// Setting fails if the node or a blocked peer has just been removed.
+		ctx, cancel := context.WithTimeout(i.faultCtx, messageFaultTimeout)
+		err := waitUntil(ctx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, faults) })
+		cancel()
+		if err != nil && strings.Contains(err.Error(), "has no node with id") && len(nodes) == 1 {
+			i.logger.Printf("skipped: %v", err)
+			return
+		}
+		i.err = errors.Join(i.err, err)
+	}
+	run()
+	i.applyToNodes(nodes, func(n *node) error {
+		return waitUntil(i.faultCtx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, nil) })
+	})
+}
+
+func selectElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}

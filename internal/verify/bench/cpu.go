@@ -1,0 +1,132 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/tools/localcluster"
+)
+
+const statusTimeout = 2 * time.Second
+
+// processCPU is the CPU time that one node has used so far.
+type processCPU struct {
+	name    string
+	seconds float64
+	// isKnown is false if the time could not be read.
+	isKnown bool
+	// runID changes when seconds starts again from zero.
+	runID uint32
+}
+
+// cpuSample holds the CPU time of all processes at one instant, in the order of the configuration.
+type cpuSample struct {
+	time                       time.Time
+	benchSeconds               float64
+	storageNodes, coordinators []processCPU
+	// shards is set for a cluster that is not temporary.
+	shards []admin.ShardReport
+}
+
+func readOwnCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+// sampleCPU reads the nodes of a temporary cluster from the operating system, and the storage nodes
+// of any other from their status. Coordinators have no status.
+func (r *runner) sampleCPU(ctx context.Context) cpuSample {
+	sample := cpuSample{time: time.Now(), benchSeconds: readOwnCPUSeconds()}
+	if r.options.GetServerCPUTime != nil {
+		cpuTime, err := r.options.GetServerCPUTime()
+		sample.storageNodes = []processCPU{{name: "servers", seconds: cpuTime.Seconds(), isKnown: err == nil}}
+		return sample
+	}
+	c := r.cluster
+	if c.local != nil {
+		sample.storageNodes = convertSlice(c.local.StorageNodes, readLocalCPU)
+		sample.coordinators = convertSlice(c.local.Coordinators, readLocalCPU)
+		return sample
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status := c.administrator.GetClusterStatus(ctx, nil)
+	sample.shards = status.Shards
+	sample.storageNodes = convertSlice(status.Nodes, func(node admin.NodeReport) processCPU {
+		return processCPU{
+			name: fmt.Sprintf("storage-%d", node.ID), seconds: node.Status.GetCpuSeconds(),
+			isKnown: node.Status != nil, runID: node.Status.GetProcessId(),
+		}
+	})
+	for _, node := range c.config.Coordinators {
+		sample.coordinators = append(sample.coordinators, processCPU{name: fmt.Sprintf("coordinator-%d", node.ID)})
+	}
+	return sample
+}
+
+// readLocalCPU returns the sum over all runs of node.
+func readLocalCPU(node *localcluster.Node) processCPU {
+	isRunning := node.IsRunning()
+	cpu := processCPU{name: node.Name, seconds: node.GetExitedCPUTime().Seconds(), isKnown: !isRunning}
+	if process, err := procfs.NewProc(node.GetPID()); isRunning && err == nil {
+		stat, err := process.Stat()
+		cpu.seconds, cpu.isKnown = cpu.seconds+stat.CPUTime(), err == nil
+	}
+	return cpu
+}
+
+func subtractSamples(after, before cpuSample) CPUUsage {
+	usage := CPUUsage{Bench: after.benchSeconds - before.benchSeconds, Nodes: compareNodes(after, before)}
+	subtractNodes := func(after, before []processCPU) (seconds float64) {
+		firsts := indexByName(before)
+		for _, last := range after {
+			first := firsts[last.name]
+			switch {
+			case first.isKnown && last.isKnown && first.runID == last.runID:
+				seconds += last.seconds - first.seconds
+				continue
+			case first.isKnown && last.isKnown: // Only the run since the restart is known.
+				seconds += last.seconds
+			}
+			usage.NotCounted = append(usage.NotCounted, last.name)
+		}
+		return seconds
+	}
+	usage.StorageNodes = subtractNodes(after.storageNodes, before.storageNodes)
+	usage.Coordinators = subtractNodes(after.coordinators, before.coordinators)
+	return usage
+}
+
+// indexByName matches the nodes of two samples, between which nodes may join or leave.
+func indexByName(nodes []processCPU) map[string]processCPU {
+	byName := make(map[string]processCPU, len(nodes))
+	for _, node := range nodes {
+		byName[node.name] = node
+	}
+	return byName
+}
+
+// compareNodes ranks the storage nodes that ran from one sample to the other. It returns nil if none did.
+func compareNodes(after, before cpuSample) *NodeLoad {
+	var used []processCPU
+	firsts := indexByName(before.storageNodes)
+	for _, last := range after.storageNodes {
+		if first := firsts[last.name]; first.isKnown && last.isKnown && first.runID == last.runID {
+			used = append(used, processCPU{name: last.name, seconds: last.seconds - first.seconds})
+		}
+	}
+	if len(used) == 0 {
+		return nil
+	}
+	slices.SortFunc(used, func(a, b processCPU) int { return cmp.Compare(a.seconds, b.seconds) })
+	busiest, elapsedSeconds := used[len(used)-1], after.time.Sub(before.time).Seconds()
+	return &NodeLoad{len(used), used[len(used)/2].seconds / elapsedSeconds, busiest.seconds / elapsedSeconds, busiest.name}
+}

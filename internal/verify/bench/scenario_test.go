@@ -1,0 +1,46 @@
+package bench_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/testbinary"
+)
+
+func runScenario(t *testing.T, name string, configure func(*bench.Options)) *bench.ScenarioResult {
+	options := newShortOptions(t, "boards")
+	options.Cluster = localcluster.Options{BinaryPath: testbinary.GetPath(t), Directory: t.TempDir(), StorageNodeCount: 3, ShardCount: 12}
+	options.Scenario, options.Duration, options.Workload.Seed = name, 6*time.Second, 1
+	configure(&options)
+	result, err := bench.Run(t.Context(), options)
+	require.NoError(t, err)
+	return result.Scenario
+}
+
+func TestCutShardScenarioSeparatesAffectedTransactions(t *testing.T) {
+	t.Parallel()
+	result := runScenario(t, bench.ScenarioCutShard, func(options *bench.Options) { options.Timeout = time.Second })
+	during := result.Phases[1]
+	assert.Equal(t, []int{1}, result.AffectedShards)
+	assert.Positive(t, during.Affected.FailedCount)
+	assert.Positive(t, during.Unaffected.SucceededCount)
+	assert.Less(t, during.Unaffected.FailedFraction, during.Affected.FailedFraction)
+	assert.Less(t, int64(result.UnnamedErrorCount), during.Affected.FailedCount)
+	assert.Positive(t, result.OutageSeconds)
+}
+
+func TestOrphanScenariosAbandonOnlyInTheMiddlePhase(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{bench.ScenarioOrphans, bench.ScenarioClientCrash} {
+		result := runScenario(t, name, func(options *bench.Options) { options.AbandonRate, options.Duration = new(20.0), 3*time.Second })
+		assert.Zero(t, result.Phases[0].Unaffected.AbandonedCount, name)
+		assert.Positive(t, result.Phases[1].Unaffected.AbandonedCount, name)
+		assert.Zero(t, result.Phases[2].Unaffected.AbandonedCount, name)
+		assert.Equal(t, name == bench.ScenarioClientCrash, len(result.CommitsInFlightAtKills) > 0, name)
+	}
+}

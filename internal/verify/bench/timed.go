@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/verify/faults"
+)
+
+func (r *runner) newResult(rate float64) *Result {
+	options := &r.options
+	result := &Result{
+		Workload: options.Workload.Name, Via: options.Via, IDs: options.IDs, Seed: options.Workload.Seed,
+		KeyPrefix: options.Workload.KeyPrefix, KeyCount: options.Workload.KeyCount,
+		OfferedRate: rate, DurationSeconds: options.Duration.Seconds(),
+	}
+	if r.cluster != nil {
+		result.StorageNodeCount, result.ShardCount = len(r.cluster.config.StorageNodes), r.cluster.config.ShardCount
+	}
+	return result
+}
+
+// completeResult adds the figures of meter to a result that has its CPU time.
+func (r *runner) completeResult(result *Result, meter *meter) {
+	result.Summary = meter.summarize()
+	result.MeetsLimits = r.options.meetsLimits(result.Summary)
+	totalRate := result.TransactionsPerSecond
+	if meter.affected != nil {
+		result.Affected = new(meter.affected.summarize())
+		totalRate += result.Affected.TransactionsPerSecond
+	}
+	result.TransactionsPerCoreSecond = result.CPU.getPerCoreRate(totalRate, meter.end.Sub(meter.start))
+}
+
+// runTimed offers rate for the warm-up and the timed run, with no gap between them.
+func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
+	options, result := &r.options, r.newResult(rate)
+	r.logf("offering %.0f transactions/s: %s of warm-up, then %s timed", rate, options.Warmup, options.Duration)
+	var phases *scenario
+	if options.Scenario != "" {
+		phases = r.newScenario(ctx)
+	}
+	meter := newMeter(time.Now().Add(options.Warmup), options.Duration)
+	if phases != nil {
+		phases.attachTo(meter)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.offerLoad(ctx, rate, 1, meter) })
+	if wait.ForDuration(ctx, time.Until(meter.start)) == nil {
+		if options.OnTimedRunStart != nil {
+			options.OnTimedRunStart()
+		}
+		group.Go(func() (err error) {
+			result.CPU, err = r.profileCPU(ctx, meter.end)
+			return err
+		})
+		group.Go(func() error {
+			result.Timeline = r.reportProgress(ctx, meter, progressHooks{})
+			return nil
+		})
+		if phases != nil {
+			group.Go(func() error { return phases.run(ctx) })
+		}
+		if len(options.Faults) > 0 {
+			group.Go(func() (err error) {
+				result.Faults, err = faults.Inject(ctx, r.cluster.newFaultTarget(), faults.Options{
+					Kinds: options.Faults, Seed: options.Workload.Seed, Duration: options.Duration,
+					Interval: options.FaultInterval, RecoveryTimeout: options.RecoveryTimeout, Logf: r.logf,
+				})
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if r.completeResult(result, meter); phases != nil {
+		result.Scenario = phases.summarize()
+	}
+	return result, nil
+}
+
+// profileCPU is measureCPU that profiles this process if asked to.
+func (r *runner) profileCPU(ctx context.Context, endTime time.Time) (usage CPUUsage, err error) {
+	if path := r.options.CPUProfilePath; path != "" {
+		file, createErr := os.Create(path)
+		if createErr != nil {
+			return usage, fmt.Errorf("create CPU profile: %w", createErr)
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return usage, err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	return r.measureCPU(ctx, endTime), context.Cause(ctx)
+}
+
+// measureCPU returns the CPU time from now until endTime, or until ctx ends.
+func (r *runner) measureCPU(ctx context.Context, endTime time.Time) CPUUsage {
+	before := r.sampleCPU(ctx)
+	_ = wait.ForDuration(ctx, time.Until(endTime))
+	return subtractSamples(r.sampleCPU(ctx), before)
+}

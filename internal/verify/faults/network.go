@@ -1,0 +1,95 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+func (in *injector) drawNetworkFault(kind Kind, random *rand.Rand) fault {
+	var description string
+	common := &admin.Faults{}
+	// A message passes the hooks of its sender and of its receiver, unless one of them is a client.
+	switch kind {
+	case Partition, OneWayPartition:
+		return in.drawPartition(kind, random)
+	case CutShard:
+		common.CutOffShards = []uint32{random.Uint32N(uint32(in.cluster.ShardCount))}
+		description = fmt.Sprintf("shard %d", common.CutOffShards[0])
+	case Drop:
+		common.DropProbability = 0.005 + 0.1*random.Float64()
+		description = fmt.Sprintf("probability %.3f", common.DropProbability)
+	case Delay:
+		common.DelayProbability, common.MaxDelayMs = 0.01+0.2*random.Float64(), 10<<random.IntN(7)
+		description = fmt.Sprintf("probability %.3f, up to %d ms", common.DelayProbability, common.MaxDelayMs)
+	case Duplicate:
+		common.DuplicateProbability = 0.05 + 0.3*random.Float64()
+		description = fmt.Sprintf("probability %.3f", common.DuplicateProbability)
+	default:
+		common.ReorderProbability = 0.05 + 0.3*random.Float64()
+		description = fmt.Sprintf("probability %.3f", common.ReorderProbability)
+	}
+	settings := map[topology.NodeID]*admin.Faults{}
+	for _, node := range in.cluster.StorageNodes {
+		common.Seed = random.Uint64()
+		settings[node.ID] = proto.CloneOf(common)
+	}
+	return in.newNetworkFault(description, settings)
+}
+
+// drawPartition blocks messages between two sides. Clients reach both, so that a deposed leader and
+// its agent still receive requests. Each side has the rule, so it survives the restart of one node.
+func (in *injector) drawPartition(kind Kind, random *rand.Rand) fault {
+	var ids []topology.NodeID
+	for _, index := range random.Perm(len(in.cluster.StorageNodes)) {
+		ids = append(ids, in.cluster.StorageNodes[index].ID)
+	}
+	boundary := 1 + random.IntN(len(ids)-1)
+	senders, receivers := ids[:boundary], ids[boundary:]
+	senderFaults, receiverFaults := &admin.Faults{BlockedDestinations: receivers}, &admin.Faults{BlockedSources: senders}
+	description := fmt.Sprintf("from nodes %v to nodes %v", senders, receivers)
+	if kind == Partition {
+		senderFaults.BlockedSources, receiverFaults.BlockedDestinations = receivers, senders
+		description = fmt.Sprintf("between nodes %v and nodes %v", senders, receivers)
+	}
+	settings := map[topology.NodeID]*admin.Faults{}
+	for _, id := range senders {
+		settings[id] = senderFaults
+	}
+	for _, id := range receivers {
+		settings[id] = receiverFaults
+	}
+	return in.newNetworkFault(description, settings)
+}
+
+func (in *injector) newNetworkFault(description string, settings map[topology.NodeID]*admin.Faults) fault {
+	return fault{description: description, inject: func(ctx context.Context, hold func()) error {
+		if err := in.applySettings(ctx, settings); err != nil {
+			return err
+		}
+		hold()
+		return in.applySettings(ctx, nil)
+	}}
+}
+
+// applySettings sets the faults of every storage node. It retries each node until it answers, because
+// the process track may have killed or paused it.
+func (in *injector) applySettings(ctx context.Context, settings map[topology.NodeID]*admin.Faults) error {
+	var group errgroup.Group
+	for _, node := range in.cluster.StorageNodes {
+		group.Go(func() error {
+			err := retryCall(ctx, func(ctx context.Context) error { return in.cluster.SetFaults(ctx, node.ID, settings[node.ID]) })
+			if err != nil {
+				return fmt.Errorf("set the network faults of %s: %w", node.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

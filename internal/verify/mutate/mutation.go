@@ -1,0 +1,38 @@
+package main
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/verify/sourceedit"
+)
+
+// mutation breaks one clause of docs/protocol.md.
+type mutation struct {
+	// name is the rule, a dot and the clause.
+	name string
+	// detector is the simulation profile that finds the fault soonest, or the name of a scripted test.
+	detector string
+	// redundancy, if set, says why no result changes. The mutation then has no detector.
+	redundancy string
+	edits      []sourceedit.Edit
+}
+
+func listMutations() []mutation {
+	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, collectionMutations, chunkMutations, snapshotMutations)
+}
+
+// newMutation returns a mutation with one edit.
+func newMutation(name, detector, file, original, replacement string) mutation {
+	return mutation{name: name, detector: detector}.addEdit(file, original, replacement)
+}
+
+// newRedundantMutation returns a mutation with one edit that other clauses make harmless.
+func newRedundantMutation(name, redundancy, file, original, replacement string) mutation {
+	return mutation{name: name, redundancy: redundancy}.addEdit(file, original, replacement)
+}
+
+// addEdit returns m with one more edit.
+func (m mutation) addEdit(file, original, replacement string) mutation {
+	m.edits = append(slices.Clip(m.edits), sourceedit.Edit{File: file, Original: original, Replacement: replacement})
+	return m
+}

@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"errors"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+// closureStep is one step of a closure: a read, followed by writes.
+type closureStep struct {
+	keys           []*message.KeyRead
+	needsExistence bool
+	// getWrites, if set, receives the states that the step read.
+	getWrites func(states []*message.KeyState) []writer.Write
+}
+
+// closure is a read-only or read-write transaction that the client runs again after ErrRestart.
+type closure struct {
+	options writer.TransactionOptions
+	steps   []closureStep
+	// shouldFail ends the closure with a rollback.
+	shouldFail bool
+}
+
+// closureRun is the state of a running closure.
+type closureRun struct {
+	*client
+	closure
+	transaction  *writer.Transaction
+	restartCount int
+	// snapshotFloorTs is that of the first read of the current run, or of the latest read if no message clock is lost.
+	snapshotFloorTs uint64
+	observations    []observation
+	writes          []writer.Write
+	// done receives the last operation of a read-write closure, and nil for a read-only one.
+	done func(*writer.Commit)
+}
+
+// maxClosureRestarts stands for the deadline of the whole closure.
+const maxClosureRestarts = 6
+
+var errClosureFailed = errors.New("the closure returned an error")
+
+func (c *client) runClosure(body closure, done func(*writer.Commit)) {
+	transaction, err := writer.NewTransaction(c.shardCount, c.session, body.options)
+	if c.requireValid(err) {
+		run := &closureRun{client: c, closure: body, transaction: transaction, done: done}
+		run.runStep(0)
+	}
+}
+
+func (r *closureRun) runStep(index int) {
+	if index == len(r.steps) {
+		if r.shouldFail {
+			r.finishClosure(errClosureFailed)
+		} else {
+			r.finishClosure(nil)
+		}
+		return
+	}
+	step := r.steps[index]
+	read, err := r.transaction.NewRead(step.keys, step.needsExistence)
+	if err != nil {
+		r.checkRefusal(err)
+		r.finishClosure(err)
+		return
+	}
+	call := r.startCall()
+	// A later read carries the session token as its message clock (T1), so only a lost clock lowers its floor.
+	if index == 0 || r.clockLossRate == 0 {
+		r.snapshotFloorTs = call.snapshotFloorTs
+	}
+	call.snapshotFloorTs = r.snapshotFloorTs
+	if r.isTracing() {
+		r.logEvent("%s CLOSURE READ %d on %s: %s", r.name, index, r.host.name, formatMessage(&message.ReadRequest{Keys: step.keys}))
+	}
+	r.host.runOperation(read, r.timeout, func() {
+		r.recordStep(step, r.collectObservations(call, step.keys, read), read.Result.SnapshotTs)
+		switch {
+		case errors.Is(read.Err, writer.ErrRestart):
+			r.countPath("client: closure restarted by a read")
+			r.restartClosure()
+		case read.Err != nil:
+			r.finishClosure(read.Err)
+		default:
+			r.addWrites(step, read.Result.States)
+			r.host.schedule(r.drawLatency(), func() { r.host.runStep(func() { r.runStep(index + 1) }) })
+		}
+	})
+}
+
+// recordStep states that the earlier reads of this run also hold in the snapshot of the new ones (R5).
+func (r *closureRun) recordStep(step closureStep, observations []observation, snapshotTs uint64) {
+	for _, read := range observations {
+		read.bufferedOperations = convertWrites(r.writes, read.key)
+		read.ignoresExistence = !step.needsExistence && read.read.Selection == message.KeyRead_NAMES
+		for _, earlier := range r.observations {
+			if earlier.key == read.key || r.restartCount > 0 {
+				// The snapshot answers a repeated read, and the first read after a restart fetches all known keys.
+				read.callContext = earlier.callContext
+				break
+			}
+		}
+		r.observations = append(r.observations, read)
+	}
+	if len(observations) > 0 {
+		r.recordSnapshot(r.observations, snapshotTs)
+	}
+}
+
+func (r *closureRun) addWrites(step closureStep, states []*message.KeyState) {
+	if step.getWrites == nil {
+		return
+	}
+	for _, write := range step.getWrites(states) {
+		r.transaction.AddWrite(write)
+		r.writes = append(r.writes, write)
+	}
+}
+
+func (r *closureRun) restartClosure() {
+	r.transaction.Restart()
+	r.observations, r.writes = nil, nil
+	if r.restartCount++; r.restartCount > maxClosureRestarts {
+		r.finishClosure(errClosureFailed)
+	} else {
+		r.runStep(0)
+	}
+}
+
+func (r *closureRun) finishClosure(cause error) {
+	if r.options.IsReadOnly {
+		r.done(nil)
+		return
+	}
+	submitted := r.newSubmission(&writer.CommitRequest{AfterIDs: r.options.AfterIDs, Writes: r.writes})
+	submitted.reads = r.observations
+	var commit *writer.Commit
+	if cause == nil {
+		commit = r.transaction.NewCommit()
+	} else {
+		commit = r.transaction.NewRollback(cause)
+		r.oracle.recordRefused(submitted)
+	}
+	r.runCommit(commit, r.options.ID, submitted, func() {
+		if errors.Is(commit.Err, writer.ErrRestart) {
+			r.countPath("client: closure restarted by its commit")
+			r.restartClosure()
+		} else {
+			r.done(commit)
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// AllProfiles is the profile name that distributes the seeds over all profiles.
+const AllProfiles = "all"
+
+// profile biases the random parameters of a seed toward a group of rare paths.
+type profile struct {
+	name             string
+	adjustParameters func(s *scheduler, p *parameters)
+}
+
+var profiles = []profile{
+	{"general", func(*scheduler, *parameters) {}},
+	{"takeovers", favorTakeovers},
+	{"deposed", favorDeposedAgents},
+	{"conditions", favorConditions},
+	{"retries", favorRetries},
+	{"exceptions", favorExceptions},
+	{"sessions", favorSessions},
+	{"chunks", favorChunks},
+	{"partition", favorPartition},
+	{"snapshots", favorSnapshots},
+	{"queries", favorLateQueries},
+}
+
+// GetProfileNames returns the valid values of Options.Profile.
+func GetProfileNames() []string {
+	names := []string{AllProfiles}
+	for _, p := range profiles {
+		names = append(names, p.name)
+	}
+	return names
+}
+
+func selectProfiles(name string) ([]profile, error) {
+	if name == AllProfiles {
+		return profiles, nil
+	}
+	index := slices.IndexFunc(profiles, func(p profile) bool { return p.name == name })
+	if index < 0 {
+		return nil, fmt.Errorf("simulate: profile %q is not one of %v", name, GetProfileNames())
+	}
+	return profiles[index : index+1], nil
+}
+
+// collectQuickly makes records disappear within the lifetime of a delayed message.
+func collectQuickly(s *scheduler, p *parameters) {
+	config := &p.agentConfig
+	config.IDRetention, config.CollectInterval = chooseMilliseconds(s, 15, 30), chooseMilliseconds(s, 2, 5)
+	config.HistoryRetention, config.RewriteDelay = choose(s, time.Millisecond/10, time.Millisecond, 4*time.Millisecond), choose(s, time.Millisecond/10, 2*time.Millisecond)
+	config.ScanPageSize, config.ScanPageInterval = choose(s, 2, 64), 0
+	p.maxDelay, p.maxClusterTimeError = chooseMilliseconds(s, 60, 100), 0
+	p.maxClockRate = min(p.maxClockRate, 1.1)
+}
+
+// disablePartitionsAndLoss keeps the workload running at full speed.
+func disablePartitionsAndLoss(p *parameters) {
+	p.hasTemporaryPartition, p.hasLastingPartition, p.dropRate, p.writerFaultRate = false, false, 0, 0
+	p.agentConfig.MaxPendingRequests = unlimited
+}
+
+// favorTakeovers lets older agents receive requests and store results while their successor
+// commits, deletes and collects.
+func favorTakeovers(s *scheduler, p *parameters) {
+	collectQuickly(s, p)
+	disablePartitionsAndLoss(p)
+	p.shardCount, p.keyCount, p.stepInterval = 2, 2, chooseMilliseconds(s, 1, 4)
+	p.takeoverInterval, p.agentFaultRate = chooseMilliseconds(s, 20, 50), choose(s, 0, 0.001, 0.003)
+	p.stallFaults = drawStallFaults(s, 0, 0.05)
+	p.staleRouteRate, p.duplicateRate, p.slowStoreRate = choose(s, 0.2, 0.4), 0.3, choose(s, 0.005, 0.02)
+	p.agentConfig.GuardWindow, p.agentConfig.CeilingLead = 8*time.Millisecond, chooseMilliseconds(s, 10, 30)
+}
+
+// favorDeposedAgents keeps agents answering after a takeover, to clients whose clocks do not reveal it.
+func favorDeposedAgents(s *scheduler, p *parameters) {
+	disablePartitionsAndLoss(p)
+	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = 2, choose(s, 2, 3), choose(s, 2, 3, 5), time.Millisecond
+	p.staleRequests, p.resolveDropRate = requestClass(s.random.IntN(int(requestClassCount))), choose(s, 0, 1.0)
+	p.readRate, p.closureRate, p.conditionRate, p.secondWriterRate = 0.4, choose(s, 0, 0.3), choose(s, 0, 0.4), choose(s, 0, 0.2)
+	p.stallFaults, p.staleRouteRate, p.newWriterRate, p.clockLossRate = drawStallFaults(s, 0.05, 0.15), choose(s, 0.3, 0.6), 0.8, choose(s, 0, 1.0, 1)
+	p.storeErrorRate, p.slowStoreRate, p.delayRate, p.agentFaultRate, p.duelRate = 0, 0, choose(s, 0, 0.02), 0, 0
+	p.takeoverInterval, p.faultDuration, p.minWriterTimeout = time.Second, 80*time.Millisecond, 3*time.Millisecond
+	p.skewInterval, p.maxSkew, p.maxClusterTimeError, p.maxClockRate = chooseMilliseconds(s, 3, 10, 1000), chooseMilliseconds(s, 20, 500), 0, 1
+	config := &p.agentConfig
+	config.CacheBytes, config.RetryInterval, config.MaxKeyVersions = choose(s, 0, 1<<20, 1<<20), 2*time.Millisecond, unlimited
+	config.IDRetention = chooseMilliseconds(s, 30, 100)
+	config.HistoryRetention, config.CollectInterval = chooseMilliseconds(s, 1, 30), chooseMilliseconds(s, 5, 40, 40)
+}
+
+// favorLateQueries answers the status queries of deposed agents after collection, while late CASes
+// recreate status records.
+func favorLateQueries(s *scheduler, p *parameters) {
+	collectQuickly(s, p)
+	disablePartitionsAndLoss(p)
+	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = 2, choose(s, 2, 3), choose(s, 2, 3), chooseMilliseconds(s, 1, 3)
+	p.readRate, p.closureRate, p.conditionRate, p.largeDeltaRate = 0.5, choose(s, 0, 0.2), choose(s, 0, 0.1), 0
+	p.stallFaults, p.resolveDropRate, p.lateCreateRate = stallFaults{queryStallRate: choose(s, 0.1, 0.3)}, 1, 1
+	p.storeErrorRate, p.slowStoreRate, p.delayRate, p.agentFaultRate, p.duelRate, p.staleSettledRate = 0, 0, 0, 0, 0, 0
+	p.staleRouteRate, p.clockLossRate, p.faultDuration = choose(s, 0, 0.05), choose(s, 0, 1.0), 200*time.Millisecond
+	p.takeoverInterval, p.skewInterval, p.maxSkew = time.Second, chooseMilliseconds(s, 10, 1000), 3*time.Millisecond
+	p.agentConfig.RequestTimeout, p.agentConfig.MaxExceptions = 100*time.Millisecond, unlimited
+}
+
+// favorConditions runs conflicting conditions and closures, with guards that expire or are lost in takeovers.
+func favorConditions(s *scheduler, p *parameters) {
+	disablePartitionsAndLoss(p)
+	p.keyCount, p.sessionCount, p.nameCount = choose(s, 2, 3), choose(s, 3, 5), choose(s, 1, 2)
+	p.readRate, p.closureRate, p.conditionRate = 0.1, choose(s, 0, 0.5), choose(s, 0.4, 0.7)
+	p.stepInterval, p.takeoverInterval = chooseMilliseconds(s, 1, 4), chooseMilliseconds(s, 25, 1000)
+	if s.drawChance(0.4) {
+		collectQuickly(s, p)
+	}
+}
+
+// favorRetries submits each ID several times, while commit CASes time out.
+func favorRetries(s *scheduler, p *parameters) {
+	p.shardCount, p.secondWriterRate, p.shortDeadlineRate, p.settleRate = 2, 0.7, 0.3, 0.2
+	p.storeErrorRate, p.duplicateRate, p.hasLastingPartition = choose(s, 0.03, 0.15), 0.3, false
+	if s.drawChance(0.6) {
+		collectQuickly(s, p)
+	}
+}
+
+// favorExceptions keeps versions unresolved while settledTs passes them, and lets late CASes
+// recreate deleted keys.
+func favorExceptions(s *scheduler, p *parameters) {
+	collectQuickly(s, p)
+	disablePartitionsAndLoss(p)
+	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = 2, 2, choose(s, 2, 3), chooseMilliseconds(s, 3, 10)
+	p.deleteRate, p.lateCreateRate, p.duplicateRate, p.resolveDropRate = 0.75, 0.9, 0.5, choose(s, 0.5, 1)
+	p.delayRate, p.storeErrorRate, p.faultDuration = choose(s, 0.05, 0.2), choose(s, 0, 0.1), 200*time.Millisecond
+	p.agentConfig.MaxExceptions, p.agentConfig.OrphanTimeout = unlimited, 60*time.Millisecond
+	p.agentConfig.IDRetention = chooseMilliseconds(s, 25, 120)
+}
+
+// favorSessions lets clocks diverge continuously, so that only tokens order transactions on different shards.
+func favorSessions(s *scheduler, p *parameters) {
+	disablePartitionsAndLoss(p)
+	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = 4, 4, choose(s, 2, 3), chooseMilliseconds(s, 1, 3)
+	p.skewInterval, p.maxSkew, p.agentFaultRate, p.takeoverInterval = chooseMilliseconds(s, 1, 2), 100*time.Millisecond, 0, time.Second
+	p.handOffRate, p.deleteRate, p.closureRate, p.conditionRate = 0.3, choose(s, 0.1, 0.6), choose(s, 0, 0.3), choose(s, 0, 0.5)
+	p.clockLossRate, p.stallRate = choose(s, 0, 1.0, 1), 0
+	p.storeErrorRate, p.slowStoreRate, p.faultDuration = 0, 0, 100*time.Millisecond
+	p.agentConfig.GuardWindow, p.agentConfig.CeilingLead = 2*time.Second, 5*time.Second
+	p.agentConfig.CommitWindow = 10 * time.Second
+	p.agentConfig.CollectInterval, p.agentConfig.HistoryRetention = chooseMilliseconds(s, 4, 40), chooseMilliseconds(s, 1, 1000)
+}
+
+// favorChunks rewrites the chunks of items with many entries during takeovers and store errors.
+func favorChunks(s *scheduler, p *parameters) {
+	disablePartitionsAndLoss(p)
+	p.shardCount, p.keyCount, p.nameCount, p.stepInterval = 2, 2, len(entryNames), chooseMilliseconds(s, 1, 3)
+	p.deleteRate, p.entryRate, p.conditionRate, p.closureRate = choose(s, 0, 0.05), 0.9, 0.05, 0.05
+	p.stallFaults = stallFaults{stallRate: choose(s, 0, 0.05, 0.15), stallKeyPrefix: choose(s, record.DataKeyPrefix, record.ChunkKeyPrefix)}
+	p.takeoverInterval, p.lateCreateRate = chooseMilliseconds(s, 20, 60), choose(s, 0.1, 0.8)
+	config := &p.agentConfig
+	config.MaxInlineBytes, config.ChunkBytes, config.CacheBytes = choose(s, 1, 12), choose(s, 1, 20), choose(s, 0, 0, 1<<20)
+	config.ScanInterval, config.ScanPageInterval, config.RewriteDelay = chooseMilliseconds(s, 2, 15), 0, chooseMilliseconds(s, 1, 4)
+}
+
+// favorPartition ends every seed with shards cut off.
+func favorPartition(s *scheduler, p *parameters) {
+	p.shardCount, p.keyCount, p.sessionCount = choose(s, 3, 4), 6, 4
+	p.hasLastingPartition, p.faultDuration = true, 90*time.Millisecond
+	p.agentConfig.MaxExceptions = choose(s, 1, unlimited, unlimited, unlimited)
+}

@@ -1,0 +1,181 @@
+// Package simulation runs the production agent and writer over a simulated store, network and
+// clocks, injects faults, and checks every result against an oracle. One seed is single-threaded
+// and reproducible. docs/simulation.md describes the faults and the checks.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// startTimeMs is the wall time, in Unix milliseconds, at which every simulation starts.
+const startTimeMs = 1_800_000_000_000
+
+// simulation is the state of one seed.
+type simulation struct {
+	*scheduler
+	parameters
+	store  *store
+	oracle *oracle
+	keys   []string
+
+	// processes is indexed by address. hosts holds the agents of each shard, oldest first.
+	processes []*process
+	hosts     [][]*agentHost
+	writers   []*writerHost
+	clients   []*client
+
+	partition partition
+	isCut     [maxShardCount]bool
+	// settledCopies holds, for each shard, the results of Agent.GetSettled that other shards can know.
+	settledCopies [maxShardCount][]*record.Settled
+	// wallTimeOffset is added to the wall time.
+	wallTimeOffset time.Duration
+	// mayStoreFutureIDs reports that an agent had no cluster time, and so could not refuse IDs from the future.
+	mayStoreFutureIDs bool
+
+	knownIDs   []record.ID
+	valueCount int64
+
+	// A scripted scenario sets these to take messages and store requests out of transit, by returning true.
+	interceptMessage func(envelope) bool
+	interceptBatch   func(*agentHost, kv.Batch, func([]kv.Result, error)) bool
+	interceptScan    func(*agentHost, kv.ScanRequest, func(kv.ScanResult, error)) bool
+}
+
+func newSimulation(s *scheduler, p parameters) *simulation {
+	created := &simulation{scheduler: s, parameters: p, oracle: newOracle(s), hosts: make([][]*agentHost, p.shardCount)}
+	created.agentConfig.ShardCount = p.shardCount
+	created.store = newStore(s, p.shardCount, &created.storeFaults)
+	created.store.observeWrite = created.observeWrite
+	for index := range p.keyCount {
+		// The first keys are on different shards.
+		shard := index
+		if index >= 2 {
+			shard = s.random.IntN(p.shardCount)
+		}
+		created.keys = append(created.keys, findKeyOnShard(index, shard, p.shardCount))
+	}
+	for shard := range p.shardCount {
+		created.startAgent(shard)
+	}
+	return created
+}
+
+// findKeyOnShard returns a key of shard that begins with "k" and index.
+func findKeyOnShard(index, shard, shardCount int) string {
+	key := fmt.Sprintf("k%d", index)
+	for suffix := 'a'; record.GetKeyShard(key, shardCount) != shard; suffix++ {
+		key = fmt.Sprintf("k%d%c", index, suffix)
+	}
+	return key
+}
+
+func (s *simulation) getWallTimeMs() int64 {
+	return startTimeMs + (s.now + s.wallTimeOffset).Milliseconds()
+}
+
+func (s *simulation) observeWrite(key *storedKey, value []byte) {
+	if s.isTracing() {
+		s.logEvent("store%d: %s v%d = %s", key.shard, formatStoreKey(key.key), key.getCurrent().version, formatStoredValue(key.key, value))
+	}
+	switch prefix := key.key[:1]; {
+	case prefix == record.StatusKeyPrefix && value != nil:
+		s.oracle.recordStatusWrite(parseStatusKey(key.key), decodeValue[record.Status](s, value))
+	case prefix == record.DataKeyPrefix:
+		s.checkChunks(key.key[1:], key.shard)
+	case prefix == record.PreImageKeyPrefix && value != nil:
+		s.checkPreImage(key.key, value)
+	case prefix == record.ChunkKeyPrefix && value == nil:
+		id, _ := record.ParseChunkKey(key.key)
+		s.checkChunks(id.Key, key.shard)
+	}
+	if value == nil {
+		// An agent that resumes now holds a view of records that have since been collected.
+		s.resumeAgents(key.shard, 0.1)
+	}
+}
+
+// checkChunks requires every chunk that the data record of key refers to.
+func (s *simulation) checkChunks(key string, shard int) {
+	for _, id := range listChunks(key, s.loadDataRecord(key)) {
+		if s.store.getValue(shard, record.GetChunkKey(id)) == nil {
+			s.reportViolation("missing-chunk", "%s refers to the absent %s", key, formatStoreKey(record.GetChunkKey(id)))
+		}
+	}
+}
+
+// decodeValue decodes a stored value. An absent key gives the zero record.
+func decodeValue[T any, R interface {
+	*T
+	record.Record
+}](s *simulation, value []byte) R {
+	decoded := R(new(T))
+	if value != nil {
+		if err := record.Decode(value, decoded); err != nil {
+			s.reportViolation("encoding", "%v", err)
+		}
+	}
+	return decoded
+}
+
+func (s *simulation) loadShardRecord(shard int) *record.Shard {
+	return decodeValue[record.Shard](s, s.store.getValue(shard, record.ShardKey))
+}
+
+// mayBeExpired reports whether id is older than the retention period at the fastest cluster time.
+func (s *simulation) mayBeExpired(id record.ID) bool {
+	return id.GetTimeMs() < s.getWallTimeMs()+(s.maxClusterTimeError-s.agentConfig.IDRetention).Milliseconds()
+}
+
+// runSeed runs one seed and returns its first violation, or nil.
+func (w *worker) runSeed(seed uint64, selected *profile, trace io.Writer) *Violation {
+	s := newScheduler(seed, w.pathCounts)
+	s.trace, s.areFaultsEnabled, s.progress = trace, true, &w.eventCount
+	func() {
+		defer func() {
+			if failure := recover(); failure != nil {
+				s.reportViolation("panic", "%v\n%s", failure, debug.Stack())
+			}
+		}()
+		p := drawParameters(s)
+		selected.adjustParameters(s, &p)
+		s.logEvent("seed %d, profile %s: %+v", seed, selected.name, p)
+		newSimulation(s, p).runPhases()
+	}()
+	if s.violation != nil {
+		s.violation.Seed, s.violation.Profile = seed, selected.name
+	}
+	return s.violation
+}
+
+func (s *simulation) runPhases() {
+	s.startWorkload()
+	s.startSnapshotReaders()
+	s.scheduleTakeovers()
+	s.scheduleClockSkew()
+	s.schedulePartitions()
+	s.runFor(s.faultDuration)
+	s.oracle.checkHistory()
+	s.stopFaults()
+	s.checkLiveness()
+	s.oracle.checkHistory()
+	for _, hosts := range s.hosts {
+		for _, host := range hosts {
+			for name, count := range host.agent.GetStatistics().PathCounts {
+				s.pathCounts["agent: "+name] += count
+			}
+		}
+	}
+	for _, host := range s.writers {
+		for name, count := range host.writer.GetPathCounts() {
+			s.pathCounts["writer: "+name] += count
+		}
+	}
+	s.pathCounts["simulation: events"] += s.eventCount
+}
