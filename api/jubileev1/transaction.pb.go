@@ -1489,6 +1489,63 @@ func (x *NewTransactionIdResponse) GetTransactionId() string {
 	return ""
 }
 
+// Rejection is the error detail that states what became of a call. An error without it leaves the outcome
+// unknown, whatever its code, because client libraries and proxies produce the same codes.
+type Rejection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the code that the coordinator chose, for example "failed_precondition".
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// The request is not committed, and never will be under its ID. If false, this call executed
+	// nothing, and another call with the same ID may still have committed.
+	IsFinal       bool `protobuf:"varint,2,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejection) Reset() {
+	*x = Rejection{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejection) ProtoMessage() {}
+
+func (x *Rejection) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
+func (*Rejection) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Rejection) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Rejection) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
 // FailedCondition is the error detail of `failed_precondition`.
 type FailedCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1503,7 +1560,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1572,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1585,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FailedCondition) GetIndex() int32 {
@@ -1569,7 +1626,7 @@ type UnavailableShard struct {
 
 func (x *UnavailableShard) Reset() {
 	*x = UnavailableShard{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1638,7 @@ func (x *UnavailableShard) String() string {
 func (*UnavailableShard) ProtoMessage() {}
 
 func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1651,7 @@ func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableShard.ProtoReflect.Descriptor instead.
 func (*UnavailableShard) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UnavailableShard) GetShard() int32 {
@@ -1614,7 +1671,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1683,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1696,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExecuteRequest) GetCalls() []*Call {
@@ -1670,7 +1727,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1739,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1752,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Call) GetCallId() int64 {
@@ -1808,7 +1865,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1877,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1890,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExecuteResponse) GetResults() []*CallResult {
@@ -1861,7 +1918,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1930,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1943,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CallResult) GetCallId() int64 {
@@ -1997,7 +2054,7 @@ func (*CallResult_GetOutcome) isCallResult_Response() {}
 
 func (*CallResult_NewTransactionId) isCallResult_Response() {}
 
-// CallError is the error that the method would have returned.
+// CallError is the error that the method would have returned. Only a coordinator produces it, so its code needs no Rejection.
 type CallError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the code, for example "failed_precondition".
@@ -2013,7 +2070,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2082,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2095,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallError) GetCode() string {
@@ -2189,7 +2246,10 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x17NewTransactionIdRequest\x12\x19\n" +
 	"\bhome_key\x18\x01 \x01(\tR\ahomeKey\"A\n" +
 	"\x18NewTransactionIdResponse\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\x81\x01\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\":\n" +
+	"\tRejection\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x19\n" +
+	"\bis_final\x18\x02 \x01(\bR\aisFinal\"\x81\x01\n" +
 	"\x0fFailedCondition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -2258,7 +2318,7 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
 	(*ReadRequest)(nil),              // 1: jubilee.v1.ReadRequest
@@ -2283,25 +2343,26 @@ var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(*GetOutcomeResponse)(nil),       // 20: jubilee.v1.GetOutcomeResponse
 	(*NewTransactionIdRequest)(nil),  // 21: jubilee.v1.NewTransactionIdRequest
 	(*NewTransactionIdResponse)(nil), // 22: jubilee.v1.NewTransactionIdResponse
-	(*FailedCondition)(nil),          // 23: jubilee.v1.FailedCondition
-	(*UnavailableShard)(nil),         // 24: jubilee.v1.UnavailableShard
-	(*ExecuteRequest)(nil),           // 25: jubilee.v1.ExecuteRequest
-	(*Call)(nil),                     // 26: jubilee.v1.Call
-	(*ExecuteResponse)(nil),          // 27: jubilee.v1.ExecuteResponse
-	(*CallResult)(nil),               // 28: jubilee.v1.CallResult
-	(*CallError)(nil),                // 29: jubilee.v1.CallError
-	nil,                              // 30: jubilee.v1.Item.FieldsEntry
-	nil,                              // 31: jubilee.v1.Item.CountersEntry
-	nil,                              // 32: jubilee.v1.Put.FieldsEntry
-	nil,                              // 33: jubilee.v1.Put.CountersEntry
+	(*Rejection)(nil),                // 23: jubilee.v1.Rejection
+	(*FailedCondition)(nil),          // 24: jubilee.v1.FailedCondition
+	(*UnavailableShard)(nil),         // 25: jubilee.v1.UnavailableShard
+	(*ExecuteRequest)(nil),           // 26: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 27: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 28: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 29: jubilee.v1.CallResult
+	(*CallError)(nil),                // 30: jubilee.v1.CallError
+	nil,                              // 31: jubilee.v1.Item.FieldsEntry
+	nil,                              // 32: jubilee.v1.Item.CountersEntry
+	nil,                              // 33: jubilee.v1.Put.FieldsEntry
+	nil,                              // 34: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	6,  // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
 	2,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
 	3,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
 	5,  // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
-	30, // 4: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	31, // 5: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	31, // 4: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	32, // 5: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
 	7,  // 6: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
 	8,  // 7: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
 	10, // 8: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
@@ -2309,39 +2370,39 @@ var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	12, // 10: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
 	13, // 11: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
 	14, // 12: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	32, // 13: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	33, // 14: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	33, // 13: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	34, // 14: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
 	6,  // 15: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
 	9,  // 16: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
 	0,  // 17: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
 	0,  // 18: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	26, // 19: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	27, // 19: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
 	1,  // 20: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
 	15, // 21: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
 	17, // 22: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
 	19, // 23: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
 	21, // 24: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
-	28, // 25: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
-	29, // 26: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	29, // 25: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	30, // 26: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
 	4,  // 27: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
 	16, // 28: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
 	18, // 29: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
 	20, // 30: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
 	22, // 31: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
-	23, // 32: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
-	24, // 33: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
+	24, // 32: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
+	25, // 33: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
 	1,  // 34: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
 	15, // 35: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
 	17, // 36: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
 	19, // 37: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
 	21, // 38: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	25, // 39: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	26, // 39: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
 	4,  // 40: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
 	16, // 41: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
 	18, // 42: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
 	20, // 43: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
 	22, // 44: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	27, // 45: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	28, // 45: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
 	40, // [40:46] is the sub-list for method output_type
 	34, // [34:40] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
@@ -2368,14 +2429,14 @@ func file_jubilee_v1_transaction_proto_init() {
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[25].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[26].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),
 		(*Call_Settle)(nil),
 		(*Call_GetOutcome)(nil),
 		(*Call_NewTransactionId)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[27].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[28].OneofWrappers = []any{
 		(*CallResult_Error)(nil),
 		(*CallResult_Read)(nil),
 		(*CallResult_Commit)(nil),
@@ -2389,7 +2450,7 @@ func file_jubilee_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
