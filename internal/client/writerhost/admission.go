@@ -61,7 +61,7 @@ type queuedCall struct {
 
 func newAdmission(capacity capacity, maxInFlight int, sheddingDuration time.Duration, getElapsed func() time.Duration) *admission {
 	a := &admission{getElapsed: getElapsed, queueBound: max(minQueueBound, maxInFlight/32*3), capacity: capacity, sheddingDuration: sheddingDuration}
-	a.timer = time.AfterFunc(writer.Never, a.runTimer)
+	a.timer = time.AfterFunc(controlInterval, a.runTimer) // A pending timer keeps the Host reachable.
 	return a
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // WireVersion is the version of the frames and of the messages in them. Peers must have the same.
-const WireVersion = 2
+const WireVersion = 3
 
 // hello is the first thing that each side sends after the TLS handshake. Its layout is the same in
 // every wire version.
