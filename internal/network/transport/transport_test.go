@@ -255,7 +255,7 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 		node     NodeID
 		expected string
 	}{
-		{newerClient, 1, "peer storage-1 has wire version 2, but this process has version 3"},
+		{newerClient, 1, "peer storage-1 has wire version 3, but this process has version 4"},
 		{startClient(t, cluster, func(config *Config) { config.Cluster = &resharded }), 1, "placement fingerprint"},
 		{startClient(t, cluster, func(config *Config) { config.Cluster = &swapped }), 2, "not storage-2"},
 		{startClient(t, otherCluster, func(config *Config) { config.Cluster = cluster.Config }), 1, "unknown authority"},
