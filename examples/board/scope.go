@@ -17,16 +17,13 @@ const (
 	userCookie = "board_user"
 	// tokenCookiePrefix starts the names of the cookies that order the user's commits across application servers.
 	tokenCookiePrefix = "board_token_"
-	// unknownCommitCookie has the ID of the user's last commit while its outcome is unknown. A token does not cover it.
-	unknownCommitCookie = "board_unknown_commit"
 )
 
 var (
 	userPattern = regexp.MustCompile(`^[a-z0-9_-]{1,32}$`)
 	idPattern   = regexp.MustCompile(`^[0-9a-f]{16}[A-Z2-7]{12}$`)
 
-	errInvalidInput      = errors.New("invalid input")
-	errEarlierCommitLost = errors.New("earlier commit is not committed")
+	errInvalidInput = errors.New("invalid input")
 )
 
 // requestScope is one HTTP request, with the Jubilee session that its cookies resume.
@@ -35,6 +32,8 @@ type requestScope struct {
 	request *http.Request
 	user    string
 	session *jubilee.Session
+	// reportedCommit is formState.ReportedCommit for the page that answers the request.
+	reportedCommit string
 }
 
 func (scope *requestScope) getCookie(name string) string {
@@ -74,28 +73,6 @@ func (scope *requestScope) saveToken() {
 		}
 	}
 	scope.setCookie(tokenCookiePrefix+rand.Text()[:8], string(scope.session.GetToken()))
-}
-
-// commitRequest applies request after everything that the user has seen or done, on any application server.
-func (scope *requestScope) commitRequest(request jubilee.CommitRequest) error {
-	if id, err := jubilee.ParseTransactionID(scope.getCookie(unknownCommitCookie)); err == nil {
-		// A post must not commit if the removal before it, whose reply was lost, did not.
-		request.AfterTransactionIDs = []jubilee.TransactionID{id}
-	}
-	result, err := scope.session.Commit(scope.request.Context(), request)
-	condition, isConditionError := errors.AsType[*jubilee.ConditionError](err)
-	switch {
-	case errors.Is(err, jubilee.ErrOutcomeUnknown):
-		scope.setCookie(unknownCommitCookie, result.ID.String())
-	case isConditionError && condition.AfterID != (jubilee.TransactionID{}):
-		scope.setCookie(unknownCommitCookie, "")
-		return errEarlierCommitLost
-	case isConditionError:
-		return errAccessDenied
-	case err == nil && request.AfterTransactionIDs != nil:
-		scope.setCookie(unknownCommitCookie, "")
-	}
-	return err
 }
 
 func (scope *requestScope) getUserName(field string) (string, error) {

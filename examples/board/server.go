@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	maxFormBytes   = 64 << 10
+	// maxFormBytes is far above a valid form, so that the error page can return a text that is too long.
+	maxFormBytes   = 8 << 20
 	maxTitleLength = 80
 	maxCardLength  = 2000
 )
@@ -88,7 +89,8 @@ func serveAction(scope *requestScope, run action) {
 		scope.writer.WriteHeader(status)
 		result = response{templateName: "error", data: message}
 	}
-	if err := templates.ExecuteTemplate(scope.writer, result.templateName, map[string]any{"User": scope.user, "Data": result.data}); err != nil {
+	page := map[string]any{"User": scope.user, "Form": scope.newFormState(), "Draft": scope.getDraft(), "Data": result.data}
+	if err := templates.ExecuteTemplate(scope.writer, result.templateName, page); err != nil {
 		slog.Warn("page not sent", "template", result.templateName, "error", err)
 	}
 }
@@ -99,6 +101,8 @@ func describeError(err error) (status int, message string) {
 		return http.StatusServiceUnavailable, "Your change may or may not be saved. Your next change is saved only if this one was."
 	case errors.Is(err, errEarlierCommitLost):
 		return http.StatusConflict, "Your previous change could not be confirmed, so this one was not saved. Check the board and try again."
+	case errors.Is(err, errUserChanged):
+		return http.StatusConflict, "You signed out after this page was loaded, so nothing was saved. Sign in again in another tab, then send it again."
 	case errors.Is(err, errAccessDenied):
 		return http.StatusForbidden, "You have no access to this board, or your role does not allow this change."
 	case errors.Is(err, errInvalidInput):
@@ -107,17 +111,21 @@ func describeError(err error) (status int, message string) {
 		return http.StatusBadRequest, "Your session cookie was not from this cluster and has been reset. Try again."
 	}
 	slog.Error("request failed", "error", err)
-	return http.StatusServiceUnavailable, "The request failed, and nothing was saved. Try again."
+	return http.StatusServiceUnavailable, "The request failed, and changed nothing. Try again."
 }
 
 // requireUser also validates the IDs in the path, which become parts of keys.
 func requireUser(run action) action {
 	return func(scope *requestScope) (response, error) {
-		user := scope.getCookie(userCookie)
-		if !userPattern.MatchString(user) {
-			return response{templateName: "sign-in"}, nil
+		if user := scope.getCookie(userCookie); userPattern.MatchString(user) {
+			scope.user = user
 		}
-		scope.user = user
+		if err := scope.checkForm(); err != nil || scope.user == "" {
+			return response{templateName: "sign-in"}, err
+		}
+		if id, isReported := scope.getUnknownCommit(); isReported {
+			scope.reportedCommit = id
+		}
 		for _, name := range []string{"board", "card"} {
 			if id := scope.request.PathValue(name); id != "" && !idPattern.MatchString(id) {
 				return response{}, fmt.Errorf("%w: the %s ID in the address is malformed", errInvalidInput, name)
@@ -148,7 +156,7 @@ func showBoard(scope *requestScope) (response, error) {
 	return response{templateName: "board", data: result}, err
 }
 
-func redirectToBoard(boardID string) response { return response{redirectPath: "/boards/" + boardID} }
+func getBoardPath(boardID string) string { return "/boards/" + boardID }
 
 func createBoard(scope *requestScope) (response, error) {
 	title, err := scope.getText("title", maxTitleLength)
@@ -156,7 +164,7 @@ func createBoard(scope *requestScope) (response, error) {
 		return response{}, err
 	}
 	boardID := generateID()
-	return redirectToBoard(boardID), scope.commitRequest(buildBoardCreation(scope.user, boardID, title))
+	return scope.commitSubmission(buildBoardCreation(scope.user, boardID, title), getBoardPath(boardID))
 }
 
 func changeMember(buildRequest func(user, boardID, member string) jubilee.CommitRequest) action {
@@ -169,7 +177,7 @@ func changeMember(buildRequest func(user, boardID, member string) jubilee.Commit
 			return response{}, fmt.Errorf("%w: you cannot change your own membership", errInvalidInput)
 		}
 		boardID := scope.request.PathValue("board")
-		return redirectToBoard(boardID), scope.commitRequest(buildRequest(scope.user, boardID, member))
+		return scope.commitSubmission(buildRequest(scope.user, boardID, member), getBoardPath(boardID))
 	}
 }
 
@@ -182,10 +190,10 @@ func createCard(scope *requestScope) (response, error) {
 	if err := observeAccessList(scope.request.Context(), scope.session, boardID); err != nil {
 		return response{}, err
 	}
-	return redirectToBoard(boardID), scope.commitRequest(buildCardCreation(scope.user, boardID, text))
+	return scope.commitSubmission(buildCardCreation(scope.user, boardID, text), getBoardPath(boardID))
 }
 
 func deleteCard(scope *requestScope) (response, error) {
 	boardID := scope.request.PathValue("board")
-	return redirectToBoard(boardID), scope.commitRequest(buildCardDeletion(scope.user, boardID, scope.request.PathValue("card")))
+	return scope.commitSubmission(buildCardDeletion(scope.user, boardID, scope.request.PathValue("card")), getBoardPath(boardID))
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -36,15 +37,30 @@ func (u *testUser) sendRequest(expectedStatus int, request *http.Request) *httpt
 	return recorder
 }
 
-func newFormRequest(path, field, value string) *http.Request {
-	request := httptest.NewRequest(http.MethodPost, "http://localhost"+path, strings.NewReader(url.Values{field: {value}}.Encode()))
+var hiddenFieldPattern = regexp.MustCompile(`type="hidden" name="(\w+)" value="([^"]*)"`)
+
+// fillForm returns the hidden fields of page, and field with value.
+func fillForm(page, field, value string) url.Values {
+	form := url.Values{field: {value}}
+	for _, match := range hiddenFieldPattern.FindAllStringSubmatch(page, -1) {
+		form.Set(match[1], match[2])
+	}
+	return form
+}
+
+func (u *testUser) loadForm(field, value string) url.Values {
+	return fillForm(u.getPage(http.StatusOK, "/"), field, value)
+}
+
+func newFormRequest(path string, form url.Values) *http.Request {
+	request := httptest.NewRequest(http.MethodPost, "http://localhost"+path, strings.NewReader(form.Encode()))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	return request
 }
 
 func (u *testUser) postForm(expectedStatus int, path, field, value string) (location string) {
 	u.Helper()
-	return u.sendRequest(expectedStatus, newFormRequest(path, field, value)).Header().Get("Location")
+	return u.sendRequest(expectedStatus, newFormRequest(path, u.loadForm(field, value))).Header().Get("Location")
 }
 
 func (u *testUser) getPage(expectedStatus int, path string) string {
@@ -72,7 +88,7 @@ func TestPostCommitsOnlyIfTheUnknownRemovalDid(t *testing.T) {
 	cluster.InjectUnknownOutcome(true)
 	ana.postForm(http.StatusServiceUnavailable, path+"/members/remove", "member", "carl")
 	ana.postForm(http.StatusSeeOther, path+"/cards", "text", "confidential")
-	require.NotContains(t, ana.cookies, unknownCommitCookie)
+	require.NotContains(t, ana.cookies, unknownCommitCookiePrefix+"ana")
 	require.Contains(t, ana.getPage(http.StatusOK, path), "confidential")
 	require.NotContains(t, carl.getPage(http.StatusForbidden, path), "confidential")
 }
@@ -112,13 +128,59 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	ana.postForm(http.StatusBadRequest, path+"/members", "member", "a/b")
 	ana.postForm(http.StatusBadRequest, path+"/members/remove", "member", "ana")
 	ana.getPage(http.StatusBadRequest, "/boards/a%2Fb")
+	ana.sendRequest(http.StatusBadRequest, newFormRequest(path+"/cards", url.Values{"text": {"no hidden fields"}}))
 
-	request := newFormRequest(path+"/cards", "text", "forged")
+	request := newFormRequest(path+"/cards", ana.loadForm("text", "forged"))
 	request.Header.Set("Sec-Fetch-Site", "cross-site")
 	ana.sendRequest(http.StatusForbidden, request)
-	request = newFormRequest(path+"/cards", "text", "forged")
+	request = newFormRequest(path+"/cards", ana.loadForm("text", "forged"))
 	request.Host = "other.invalid"
 	ana.sendRequest(http.StatusMisdirectedRequest, request)
 	require.Contains(t, ana.getPage(http.StatusOK, path), "No cards yet")
 	require.ErrorContains(t, serveBoards("", ":8080"), "loopback")
+}
+
+func TestDuplicateSubmissionDoesNotUndoALaterChange(t *testing.T) {
+	_, ana, _, path := startBoard(t)
+	addition := ana.loadForm("member", "mallory")
+	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/members", addition))
+	ana.postForm(http.StatusSeeOther, path+"/members/remove", "member", "mallory")
+	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/members", addition))
+	require.NotContains(t, ana.getPage(http.StatusOK, path), "mallory")
+
+	addition.Set("member", "trent") // The same page with other content is no duplicate.
+	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/members", addition))
+	require.Contains(t, ana.getPage(http.StatusOK, path), "trent")
+}
+
+func TestDraftOfAnUnknownOutcomeCommitsOnce(t *testing.T) {
+	for _, shouldCommit := range []bool{true, false} {
+		cluster, ana, _, path := startBoard(t)
+		cluster.InjectUnknownOutcome(shouldCommit)
+		page := ana.sendRequest(http.StatusServiceUnavailable, newFormRequest(path+"/cards", ana.loadForm("text", "agenda"))).Body.String()
+		if !shouldCommit {
+			page = ana.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", fillForm(page, "text", "agenda"))).Body.String()
+		}
+		require.Contains(t, page, "agenda</textarea>")
+		ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", fillForm(page, "text", "agenda")))
+		require.Equal(t, 1, strings.Count(ana.getPage(http.StatusOK, path), "agenda"))
+	}
+}
+
+func TestLostRemovalRefusesDuplicatesOfThePostButNoOtherUser(t *testing.T) {
+	cluster, browser, carl, path := startBoard(t)
+	cluster.InjectUnknownOutcome(false)
+	browser.postForm(http.StatusServiceUnavailable, path+"/members/remove", "member", "carl")
+	switchUser := func(name string) {
+		browser.postForm(http.StatusSeeOther, "/sign-out", "", "")
+		browser.postForm(http.StatusSeeOther, "/sign-in", "name", name)
+	}
+	switchUser("bea")
+	browser.postForm(http.StatusSeeOther, "/boards", "title", "Unrelated")
+	switchUser("ana")
+	post := browser.loadForm("text", "confidential")
+	for range 2 {
+		browser.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", post))
+	}
+	require.NotContains(t, carl.getPage(http.StatusOK, path), "confidential")
 }

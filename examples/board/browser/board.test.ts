@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { createServer, type RequestListener, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -71,6 +72,7 @@ async function prepareRemovalAndPost(manager: Page, path: string): Promise<() =>
   const secondTab = await manager.context().newPage();
   await secondTab.goto(secondUrl + path);
   return async () => {
+    await manager.getByText("Remove", { exact: true }).click();
     await clickAndLoad(manager, "Remove carl");
     await submitForm(secondTab, "Card text", confidentialText, "Post card");
     assert.equal(await secondTab.getByText(confidentialText).count(), 1);
@@ -128,7 +130,8 @@ test("users' text stays text", async () => {
   assert.equal(await manager.locator("script, img").count(), 0);
   await manager.setViewportSize({ width: 390, height: 700 });
   await saveScreenshot(manager, "narrow");
-  await clickAndLoad(manager, "Delete");
+  await manager.getByText("Delete", { exact: true }).first().click();
+  await clickAndLoad(manager, "Delete this card");
   assert.deepEqual(await manager.locator("article p").allTextContents(), ["Welcome, Carl"]);
   await manager.goto(firstUrl);
   assert.equal(await manager.getByRole("link", { name: markup }).count(), 1);
@@ -145,4 +148,93 @@ test("scripts cannot read the cookies, and another origin cannot post with them"
   assert.match(await manager.content(), /cross-origin request detected/);
   await manager.goto(firstUrl + path);
   assert.deepEqual(await manager.locator("article p").allTextContents(), ["Welcome, Carl"]);
+});
+
+test("pasted text that is too long is refused whole, and can be corrected", async () => {
+  const page = await signIn("ana");
+  for (const [label, buttonName, maxLength, selector] of [["Title", "Create board", 80, "h1"], ["Card text", "Post card", 2000, "article p"]] as const) {
+    const text = "é".repeat(maxLength + 501);
+    await page.getByLabel(label).focus();
+    await page.keyboard.insertText(text);
+    await clickAndLoad(page, buttonName);
+    assert.match(await page.content(), new RegExp(`1 to ${maxLength} characters.* has ${text.length}`));
+    assert.equal(await page.getByLabel(label).inputValue(), text);
+    await saveScreenshot(page, "draft");
+    await submitForm(page, label, text.slice(501), "Send again as ana");
+    assert.deepEqual(await page.locator(selector).allTextContents(), [text.slice(501)]);
+  }
+});
+
+test("a form that is sent several times, to either server, applies once", async () => {
+  const page = await signIn("dora");
+  for (const [label, buttonName] of [["Title", "Create board"], ["Card text", "Post card"]] as const) {
+    const [request] = await Promise.all([page.waitForRequest((sent) => sent.method() === "POST"), submitForm(page, label, "Once", buttonName)]);
+    const headers = { "Content-Type": "application/x-www-form-urlencoded", Cookie: "board_user=dora" };
+    for (const url of [firstUrl, secondUrl]) {
+      const response = await fetch(url + new URL(request.url()).pathname, { method: "POST", headers, body: request.postData(), redirect: "manual" });
+      assert.equal(response.headers.get("Location"), new URL(page.url()).pathname);
+    }
+  }
+  await page.reload();
+  assert.deepEqual(await page.locator("article p").allTextContents(), ["Once"]);
+  await submitForm(page, "Card text", "Once", "Post card"); // A new page is a new submission.
+  assert.deepEqual(await page.locator("article p").allTextContents(), ["Once", "Once"]);
+});
+
+test("a double click deletes one card or member, even if the page reloads between its clicks", async () => {
+  const { manager } = await createBoard("Launch plan");
+  for (const name of ["dan", "eve"]) {
+    await submitForm(manager, "New member", name, "Add");
+    await submitForm(manager, "Card text", `Welcome, ${name}`, "Post card");
+  }
+  for (const rows of [manager.locator("article"), manager.locator("li", { hasText: "Remove" })]) {
+    await rows.first().locator("summary").dblclick();
+    await rows.first().locator("summary").click();
+    await saveScreenshot(manager, "confirmation");
+    const box = await rows.first().getByRole("button").boundingBox();
+    assert.ok(box);
+    const clickButtonPosition = (): Promise<void> => manager.mouse.click(box.x + box.width - 10, box.y + 10);
+    await Promise.all([manager.waitForEvent("load"), clickButtonPosition()]);
+    assert.equal(await rows.getByRole("button").count(), 0, "one click can delete a row");
+    await clickButtonPosition();
+    await manager.reload();
+    assert.equal(await rows.count(), 2);
+  }
+});
+
+test("a tab that outlives its sign-in keeps its card, and never posts it as another user", async () => {
+  const { manager, path } = await createBoard("Launch plan");
+  const otherTab = await manager.context().newPage();
+  await otherTab.goto(firstUrl);
+  await clickAndLoad(otherTab, "Sign out");
+  const text = "\nFrom Ana </textarea>";
+  await submitForm(manager, "Card text", text, "Post card");
+  assert.match(await manager.content(), /signed out/);
+  await submitForm(otherTab, "Name", "carl", "Sign in");
+  await clickAndLoad(manager, "Send again as ana");
+  assert.equal(await manager.getByLabel("Card text").inputValue(), text);
+  await otherTab.goto(firstUrl + path);
+  assert.deepEqual(await otherTab.locator("article p").allTextContents(), ["Welcome, Carl"]);
+
+  await clickAndLoad(otherTab, "Sign out");
+  await submitForm(otherTab, "Name", "ana", "Sign in");
+  await clickAndLoad(manager, "Send again as ana");
+  assert.deepEqual(await manager.locator("article p, article .note").allTextContents(), [text.trim(), "ana", "Welcome, Carl", "ana"]);
+});
+
+test("a post after a lost commit keeps its draft, and only that user's posts are refused", async () => {
+  const { manager, contractor, path } = await createBoard("Launch plan");
+  const time = Date.now().toString(16).padStart(12, "0");
+  const cookie = { name: "board_unknown_commit_ana", value: `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`, url: firstUrl };
+  await contractor.goto(firstUrl + path);
+  for (const page of [manager, contractor]) {
+    await page.context().addCookies([cookie]);
+    await submitForm(page, "Card text", page === manager ? confidentialText : "From Carl", "Post card");
+  }
+  await manager.reload(); // Sends the form again.
+  assert.match(await manager.content(), /previous change could not be confirmed/);
+  await contractor.reload();
+  assert.deepEqual(await contractor.locator("article p").allTextContents(), ["From Carl", "Welcome, Carl"]);
+  await clickAndLoad(manager, "Send again as ana");
+  assert.equal(await manager.locator("article p").first().textContent(), confidentialText);
 });
