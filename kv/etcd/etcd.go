@@ -54,9 +54,9 @@ type Store struct {
 	workers     sync.WaitGroup
 }
 
-// Open connects to the members. If one does not sync its log, has lower limits than the defaults, or
-// refuses the user, the error matches kv.ErrMisconfigured. A member that is unreachable is checked
-// when it returns.
+// Open connects to the members. If one runs a release with stale reads, does not sync its log, has lower
+// limits than the defaults, or refuses the user, the error matches kv.ErrMisconfigured. A member that is
+// unreachable is checked when it returns.
 func Open(ctx context.Context, config Config) (*Store, error) {
 	if len(config.Clusters) == 0 || config.ShardCount < 1 || config.ShardCount > maxShardCount {
 		return nil, fmt.Errorf("open etcd store: cluster count %d must be positive, and ShardCount %d in the range 1 to %d", len(config.Clusters), config.ShardCount, maxShardCount)

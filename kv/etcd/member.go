@@ -141,11 +141,18 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	return nil
 }
 
-// verifyMember detects --unsafe-no-fsync, which no API reports: such a member logs a write without
-// counting a sync. The absolute count tells it from a member whose disk is slow.
 func (m *member) verifyMember(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
 	defer cancel()
+	if err := m.verifyVersion(ctx); err != nil {
+		return err
+	}
+	return m.verifyDurability(ctx)
+}
+
+// verifyDurability detects --unsafe-no-fsync, which no API reports: such a member logs a write without
+// counting a sync. The absolute count tells it from a member whose disk is slow.
+func (m *member) verifyDurability(ctx context.Context) error {
 	initialCount, _, metricsErr := m.readLogMetrics(ctx)
 	if err := m.sendProbeWrite(ctx); err != nil {
 		return err
@@ -191,12 +198,16 @@ func (m *member) sendProbeWrite(ctx context.Context) error {
 	return err
 }
 
-func (m *member) readLogMetrics(ctx context.Context) (syncCount, writtenBytes float64, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.config.Endpoints[0]+"/metrics", nil)
+func (m *member) fetchPath(ctx context.Context, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.config.Endpoints[0]+path, nil)
 	if err != nil {
-		return 0, 0, err
+		return nil, err
 	}
-	response, err := m.httpClient.Do(request)
+	return m.httpClient.Do(request)
+}
+
+func (m *member) readLogMetrics(ctx context.Context) (syncCount, writtenBytes float64, err error) {
+	response, err := m.fetchPath(ctx, "/metrics")
 	if err != nil {
 		return 0, 0, err
 	}
