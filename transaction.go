@@ -3,18 +3,22 @@ package jubilee
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
-// Snapshot serves the reads of one run of a closure, all from one consistent state. It is not safe
-// for concurrent use. Once a read has failed, every later one fails, and the closure should return
-// the error; the library decides whether to run it again.
+// Snapshot serves the reads of one run of a closure, all from one consistent state. It is safe for
+// concurrent use, but its calls run one at a time: to save rounds, read several keys with one GetItems.
+// Once a read has failed, every later one fails, and the closure should return the error; the library
+// decides whether to run it again.
 type Snapshot struct {
 	session *Session
-	call    *writerhost.Call
+	// mutex guards the other fields, and is held during a read.
+	mutex sync.Mutex
+	call  *writerhost.Call
 	// state is nil once the closure has returned.
 	state      *writer.Transaction
 	roundCount int
@@ -43,6 +47,8 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 	if span != nil {
 		defer func() { endSpan(span, err, roundCountKey.Int(result.RoundCount)) }()
 	}
+	ctx, cancel := s.applyDefaultTimeout(ctx)
+	defer cancel()
 	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{IsReadOnly: true})
 	if err != nil {
 		return result, s.wrapError("run read-only transaction", err)
@@ -77,6 +83,8 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 		defer func() { endCommitSpan(span, result, err) }()
 	}
 	id := record.ConvertUUID(options.ID)
+	ctx, cancel := s.applyDefaultTimeout(ctx)
+	defer cancel()
 	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{ID: id, AfterIDs: convertIDs(options.AfterTransactionIDs)})
 	if err != nil {
 		return CommitResult{ID: options.ID}, s.wrapError("run transaction", err)
@@ -110,8 +118,21 @@ func (s *Session) beginTransaction(ctx context.Context, options writer.Transacti
 	return call, state, err
 }
 
+// applyDefaultTimeout gives ctx the deadline of the call, so that it also bounds a closure's own work.
+func (s *Session) applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, s.host.GetDefaultTimeout())
+}
+
+// runClosure also waits for a call in progress on a goroutine that outlives closure.
 func (s *Snapshot) runClosure(closure func() error) error {
-	defer func() { s.state = nil }()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.state = nil
+	}()
 	return closure()
 }
 
@@ -144,6 +165,8 @@ func (s *Snapshot) GetField(ctx context.Context, key, field string) (value []byt
 }
 
 func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistence bool) ([]Item, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.state == nil {
 		return nil, ErrTransactionFinished
 	}
@@ -165,6 +188,8 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 // invalid write makes RunTransaction fail. The only error is [ErrTransactionFinished], after the
 // closure has returned, so a call inside the closure may ignore the result.
 func (t *Transaction) AddWrites(writes ...Write) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if t.state == nil {
 		return ErrTransactionFinished
 	}

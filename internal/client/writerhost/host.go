@@ -153,6 +153,9 @@ func (h *Host) CancelRequest(requestID uint64, cause error) {
 // GetShardCount returns the number of shards.
 func (h *Host) GetShardCount() int { return h.cluster.ShardCount }
 
+// GetDefaultTimeout returns the timeout of a call whose context has no deadline.
+func (h *Host) GetDefaultTimeout() time.Duration { return h.options.DefaultTimeout }
+
 // GetTracer returns nil if the Host has no TracerProvider.
 func (h *Host) GetTracer() trace.Tracer { return h.tracer }
 
