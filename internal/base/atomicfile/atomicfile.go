@@ -1,10 +1,11 @@
-// Package atomicfile replaces files atomically and durably.
+// Package atomicfile replaces files atomically and durably, and creates directories durably.
 package atomicfile
 
 import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Write replaces the file at path, with mode 0600. Writers of one path may run concurrently only if
@@ -40,4 +41,26 @@ func SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory is os.MkdirAll with mode 0700, and makes the directory survive a power loss. It syncs
+// every ancestor, because an interrupted earlier call or the user may have just created any of them.
+func CreateDirectory(path string) error { return createDirectory(path, SyncDirectory) }
+
+func createDirectory(path string, syncDirectory func(string) error) (err error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	if path, err = filepath.Abs(path); err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	for err == nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		err = syncDirectory(path)
+	}
+	// Such an ancestor belongs to another user or to a read-only file system, so it has no new entry.
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
 }

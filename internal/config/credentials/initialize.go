@@ -28,7 +28,7 @@ func InitializeCluster(directory string, config *topology.Config) (configPath st
 		return "", fmt.Errorf("create %s: %w", configPath, fs.ErrExist)
 	}
 	credentialsDirectory := filepath.Join(directory, config.CredentialsDirectory)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(directory); err != nil {
 		return "", err
 	}
 	if err := os.Mkdir(credentialsDirectory, 0o700); err != nil {
