@@ -65,7 +65,7 @@ func (a *Agent) acceptRequest(from Address, m *message.Message) {
 		return
 	}
 	isDataAccess := m.GetRead() != nil || m.GetPrepare() != nil
-	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil) { // S8
+	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || isSettleRequest(m)) { // S8
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
 		return
 	}

@@ -22,8 +22,17 @@ type pinRequest struct {
 }
 
 func newSnapshotRequest(body *message.SnapshotRequest) *request {
-	if body.Action == message.SnapshotRequest_SCAN {
+	switch body.Action {
+	case message.SnapshotRequest_SCAN:
 		r := &snapshotScan{body: body}
+		r.handler = r
+		return &r.request
+	case message.SnapshotRequest_SCAN_IDS:
+		r := &idScan{snapshotScan: snapshotScan{body: body}}
+		r.handler = r
+		return &r.request
+	case message.SnapshotRequest_RESTORE_IDS:
+		r := &idRestore{decidedIDs: slices.Clone(body.DecidedIds)}
 		r.handler = r
 		return &r.request
 	}
@@ -34,9 +43,9 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 
 func validateSnapshot(body *message.SnapshotRequest) error {
 	switch action := body.GetAction(); {
-	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_END_RESTORE:
+	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_RESTORE_IDS:
 		return fmt.Errorf("snapshot action %d is unknown", action)
-	case action == message.SnapshotRequest_SCAN && (body.Limit == 0 || body.Limit > record.MaxRequestKeys):
+	case (action == message.SnapshotRequest_SCAN || action == message.SnapshotRequest_SCAN_IDS) && (body.Limit == 0 || body.Limit > record.MaxRequestKeys):
 		return fmt.Errorf("limit %d is outside 1 to MaxRequestKeys %d", body.Limit, record.MaxRequestKeys)
 	case len(body.StartAfter) > record.MaxNameBytes:
 		return fmt.Errorf("startAfter size %d bytes exceeds MaxNameBytes %d", len(body.StartAfter), record.MaxNameBytes)
@@ -125,6 +134,7 @@ func (r *request) requirePin(shard *record.Shard, snapshotTs hlc.Timestamp) bool
 
 func (a *Agent) wrapSnapshotReply(reply *message.SnapshotReply) *message.Message {
 	reply.ClockTs, reply.ClusterTimeMs, reply.RestoreTimeMs = a.clock.Read(), a.environment.GetClusterTimeMs(), a.proposedShard.RestoreTimeMs
+	reply.Pins = a.storedShard.SnapshotPins
 	return &message.Message{Body: &message.Message_SnapshotReply{SnapshotReply: reply}}
 }
 

@@ -42,14 +42,15 @@ func (a *Agent) applyHorizon(id record.ID, outcome *message.Outcome) {
 	}
 }
 
-// getIDTimeMs returns the time that new IDs should carry, or 0 if there is no cluster time yet. It
-// is above idHorizon even if a wrong cluster time once pushed that too far.
+// getIDTimeMs returns the time that new IDs should carry, or 0 if there is no cluster time yet. That
+// is the cluster time, unless a wrong clock or a restore has moved idHorizon beyond it.
 func (a *Agent) getIDTimeMs() int64 {
 	clusterTimeMs := a.environment.GetClusterTimeMs()
-	if clusterTimeMs == 0 {
-		return 0
+	if clusterTimeMs == 0 || clusterTimeMs >= a.proposedShard.IdHorizonMs {
+		return clusterTimeMs
 	}
-	return max(clusterTimeMs, a.proposedShard.IdHorizonMs+a.config.IDRetention.Milliseconds())
+	// Other shards may have followed the wrong clock until their next collection.
+	return a.proposedShard.IdHorizonMs + a.config.CollectInterval.Milliseconds()
 }
 
 // checkFutureID refuses an ID whose status record would outlive the retention period by too much.

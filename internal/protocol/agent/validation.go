@@ -19,7 +19,7 @@ func (a *Agent) validateRequest(m *message.Message) error {
 	case *message.Message_Begin:
 		return a.validateBegin(body.Begin)
 	case *message.Message_Snapshot:
-		return validateSnapshot(body.Snapshot)
+		return errors.Join(validateSnapshot(body.Snapshot), a.validateSnapshotIDs(body.Snapshot))
 	case *message.Message_Commit:
 		return errors.Join(a.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
 	default:

@@ -202,6 +202,10 @@ const (
 	SnapshotRequest_BEGIN_RESTORE SnapshotRequest_Action = 5
 	// Opens the shard, unless a restore with a later id_horizon_ms has closed it.
 	SnapshotRequest_END_RESTORE SnapshotRequest_Action = 6
+	// Reads the IDs above start_after that are decided at snapshot_ts, from at most `limit` status records (S9).
+	SnapshotRequest_SCAN_IDS SnapshotRequest_Action = 7
+	// Stores the status records of decided_ids (S9).
+	SnapshotRequest_RESTORE_IDS SnapshotRequest_Action = 8
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -214,6 +218,8 @@ var (
 		4: "RENEW",
 		5: "BEGIN_RESTORE",
 		6: "END_RESTORE",
+		7: "SCAN_IDS",
+		8: "RESTORE_IDS",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
 		"PROBE":         0,
@@ -223,6 +229,8 @@ var (
 		"RENEW":         4,
 		"BEGIN_RESTORE": 5,
 		"END_RESTORE":   6,
+		"SCAN_IDS":      7,
+		"RESTORE_IDS":   8,
 	}
 )
 
@@ -1671,6 +1679,7 @@ type SnapshotRequest struct {
 	StartAfter    string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	IdHorizonMs   int64                  `protobuf:"varint,6,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
+	DecidedIds    []*record.DecidedId    `protobuf:"bytes,7,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1756,13 @@ func (x *SnapshotRequest) GetIdHorizonMs() int64 {
 	return 0
 }
 
+func (x *SnapshotRequest) GetDecidedIds() []*record.DecidedId {
+	if x != nil {
+		return x.DecidedIds
+	}
+	return nil
+}
+
 type SnapshotReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClockTs uint64                 `protobuf:"fixed64,1,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
@@ -1754,10 +1770,15 @@ type SnapshotReply struct {
 	ClusterTimeMs int64 `protobuf:"varint,2,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// For SCAN: the items that exist at snapshot_ts, in key order. A page may have none.
 	Items []*record.Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
-	// For SCAN: the start_after of the next page; empty on the last page.
+	// For SCAN and SCAN_IDS: the start_after of the next page; empty on the last page.
 	NextStartAfter string `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"`
 	// The id_horizon_ms of the latest restore (S8).
 	RestoreTimeMs int64 `protobuf:"varint,5,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
+	// For SCAN_IDS: the scan may omit the IDs whose time is below id_horizon_ms.
+	DecidedIds  []*record.DecidedId `protobuf:"bytes,6,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
+	IdHorizonMs int64               `protobuf:"varint,7,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
+	// The pins of the shard.
+	Pins          []*record.SnapshotPin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1825,6 +1846,27 @@ func (x *SnapshotReply) GetRestoreTimeMs() int64 {
 		return x.RestoreTimeMs
 	}
 	return 0
+}
+
+func (x *SnapshotReply) GetDecidedIds() []*record.DecidedId {
+	if x != nil {
+		return x.DecidedIds
+	}
+	return nil
+}
+
+func (x *SnapshotReply) GetIdHorizonMs() int64 {
+	if x != nil {
+		return x.IdHorizonMs
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetPins() []*record.SnapshotPin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
 }
 
 // Failure says that this copy of a request has no result. An earlier copy may have taken effect.
@@ -2028,7 +2070,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"_\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xd0\x02\n" +
+	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xaf\x03\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -2037,7 +2079,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vstart_after\x18\x04 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\"\n" +
-	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\"b\n" +
+	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\x12=\n" +
+	"\vdecided_ids\x18\a \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
+	"decidedIds\"\x81\x01\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -2045,13 +2089,19 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aRELEASE\x10\x03\x12\t\n" +
 	"\x05RENEW\x10\x04\x12\x11\n" +
 	"\rBEGIN_RESTORE\x10\x05\x12\x0f\n" +
-	"\vEND_RESTORE\x10\x06\"\xd3\x01\n" +
+	"\vEND_RESTORE\x10\x06\x12\f\n" +
+	"\bSCAN_IDS\x10\a\x12\x0f\n" +
+	"\vRESTORE_IDS\x10\b\"\xea\x02\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
 	"\x05items\x18\x03 \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12(\n" +
 	"\x10next_start_after\x18\x04 \x01(\tR\x0enextStartAfter\x12&\n" +
-	"\x0frestore_time_ms\x18\x05 \x01(\x03R\rrestoreTimeMs\"\xab\x03\n" +
+	"\x0frestore_time_ms\x18\x05 \x01(\x03R\rrestoreTimeMs\x12=\n" +
+	"\vdecided_ids\x18\x06 \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
+	"decidedIds\x12\"\n" +
+	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
+	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\xab\x03\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -2124,7 +2174,9 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*record.Entry)(nil),        // 25: jubilee.record.v1.Entry
 	(*record.Condition)(nil),    // 26: jubilee.record.v1.Condition
 	(*record.Operation)(nil),    // 27: jubilee.record.v1.Operation
-	(*record.Item)(nil),         // 28: jubilee.record.v1.Item
+	(*record.DecidedId)(nil),    // 28: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 29: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 30: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -2159,13 +2211,16 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	18, // 29: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
 	24, // 30: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
 	3,  // 31: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	28, // 32: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	4,  // 33: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 32: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	29, // 33: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	28, // 34: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	30, // 35: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	4,  // 36: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }

@@ -1212,17 +1212,84 @@ func (x *Item) GetEntries() []*Entry {
 	return nil
 }
 
+// DecidedId is the final outcome of a transaction ID in a snapshot (S9).
+type DecidedId struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The committed attempt, or the final attempt if the ID is aborted.
+	Attempt *AttemptRef `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// 0 if the ID is aborted.
+	CommitTs      uint64 `protobuf:"fixed64,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecidedId) Reset() {
+	*x = DecidedId{}
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecidedId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecidedId) ProtoMessage() {}
+
+func (x *DecidedId) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecidedId.ProtoReflect.Descriptor instead.
+func (*DecidedId) Descriptor() ([]byte, []int) {
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DecidedId) GetAttempt() *AttemptRef {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *DecidedId) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+func (x *DecidedId) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // ItemBlock is one block of a backup file.
 type ItemBlock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// Since backup format 2. The file has every decided ID of its shard, except those whose time is below
+	// the id_horizon_ms of one of its blocks.
+	DecidedIds    []*DecidedId `protobuf:"bytes,2,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
+	IdHorizonMs   int64        `protobuf:"varint,3,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ItemBlock) Reset() {
 	*x = ItemBlock{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1301,7 @@ func (x *ItemBlock) String() string {
 func (*ItemBlock) ProtoMessage() {}
 
 func (x *ItemBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1314,7 @@ func (x *ItemBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemBlock.ProtoReflect.Descriptor instead.
 func (*ItemBlock) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ItemBlock) GetItems() []*Item {
@@ -1255,6 +1322,20 @@ func (x *ItemBlock) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *ItemBlock) GetDecidedIds() []*DecidedId {
+	if x != nil {
+		return x.DecidedIds
+	}
+	return nil
+}
+
+func (x *ItemBlock) GetIdHorizonMs() int64 {
+	if x != nil {
+		return x.IdHorizonMs
+	}
+	return 0
 }
 
 var File_jubilee_record_v1_record_proto protoreflect.FileDescriptor
@@ -1374,9 +1455,16 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x122\n" +
-	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\":\n" +
+	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\"y\n" +
+	"\tDecidedId\x127\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
+	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x9d\x01\n" +
 	"\tItemBlock\x12-\n" +
-	"\x05items\x18\x01 \x03(\v2\x17.jubilee.record.v1.ItemR\x05itemsB2Z0jubilee.example/jubilee/internal/protocol/recordb\x06proto3"
+	"\x05items\x18\x01 \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12=\n" +
+	"\vdecided_ids\x18\x02 \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
+	"decidedIds\x12\"\n" +
+	"\rid_horizon_ms\x18\x03 \x01(\x03R\vidHorizonMsB2Z0jubilee.example/jubilee/internal/protocol/recordb\x06proto3"
 
 var (
 	file_jubilee_record_v1_record_proto_rawDescOnce sync.Once
@@ -1391,7 +1479,7 @@ func file_jubilee_record_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_record_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jubilee_record_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_jubilee_record_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_jubilee_record_v1_record_proto_goTypes = []any{
 	(Operation_Kind)(0), // 0: jubilee.record.v1.Operation.Kind
 	(Condition_Kind)(0), // 1: jubilee.record.v1.Condition.Kind
@@ -1410,7 +1498,8 @@ var file_jubilee_record_v1_record_proto_goTypes = []any{
 	(*Shard)(nil),       // 14: jubilee.record.v1.Shard
 	(*SnapshotPin)(nil), // 15: jubilee.record.v1.SnapshotPin
 	(*Item)(nil),        // 16: jubilee.record.v1.Item
-	(*ItemBlock)(nil),   // 17: jubilee.record.v1.ItemBlock
+	(*DecidedId)(nil),   // 17: jubilee.record.v1.DecidedId
+	(*ItemBlock)(nil),   // 18: jubilee.record.v1.ItemBlock
 }
 var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	0,  // 0: jubilee.record.v1.Operation.kind:type_name -> jubilee.record.v1.Operation.Kind
@@ -1427,12 +1516,14 @@ var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	13, // 11: jubilee.record.v1.Shard.settled:type_name -> jubilee.record.v1.Settled
 	15, // 12: jubilee.record.v1.Shard.snapshot_pins:type_name -> jubilee.record.v1.SnapshotPin
 	6,  // 13: jubilee.record.v1.Item.entries:type_name -> jubilee.record.v1.Entry
-	16, // 14: jubilee.record.v1.ItemBlock.items:type_name -> jubilee.record.v1.Item
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 14: jubilee.record.v1.DecidedId.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 15: jubilee.record.v1.ItemBlock.items:type_name -> jubilee.record.v1.Item
+	17, // 16: jubilee.record.v1.ItemBlock.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_record_v1_record_proto_init() }
@@ -1446,7 +1537,7 @@ func file_jubilee_record_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_record_v1_record_proto_rawDesc), len(file_jubilee_record_v1_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

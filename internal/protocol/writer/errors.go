@@ -103,7 +103,7 @@ type IDRangeError struct {
 }
 
 func (e *IDRangeError) Error() string {
-	relation := "older than the retention period"
+	relation := "older than the retention period or the last restore"
 	if e.IsFromFuture {
 		relation = "in the future"
 	}

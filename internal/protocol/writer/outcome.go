@@ -42,7 +42,7 @@ func (q *OutcomeQuery) handleFailure(r *request, failure *message.Failure) {
 	switch failure.Reason {
 	case message.Failure_ID_FROM_FUTURE:
 		q.cancelOperation(newIDRangeError(q.id, failure.ClusterTimeMs, true))
-	case message.Failure_INVALID:
+	case message.Failure_INVALID, message.Failure_RESTORING:
 		q.cancelOperation(r.convertRefusal(failure))
 	}
 }

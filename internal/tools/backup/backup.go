@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/atomicfile"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // ShardRange is the shards from First to Last, both included.
@@ -71,7 +72,7 @@ func (w *backupWriter) getIncompletePath() string {
 }
 
 func (w *backupWriter) startBackup(ctx context.Context, shards []int) error {
-	if err := os.MkdirAll(w.directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(w.directory); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
 	// The lock on the partial manifest keeps a second process from starting in the same directory.
@@ -95,6 +96,8 @@ func (w *backupWriter) startBackup(ctx context.Context, shards []int) error {
 
 func (w *backupWriter) checkEmptyDirectory(ownName string) error {
 	entries, err := os.ReadDir(w.directory)
+	// The root of a new ext4 file system has this directory.
+	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == "lost+found" && entry.IsDir() })
 	switch {
 	case err != nil:
 		return err
@@ -140,12 +143,16 @@ func (w *backupWriter) writeShardFile(ctx context.Context, shard int) error {
 		return os.Remove(file.Name())
 	}
 	chain := w.snapshot.getFirstChecksum(shard)
-	err = w.scanShard(ctx, shard, "", func(page *message.SnapshotReply) error {
-		if len(page.Items) == 0 {
+	appendBlock := func(block *record.ItemBlock) error {
+		if block.SizeVT() == 0 {
 			return nil
 		}
-		return writeBlock(file, &chain, page.Items)
-	})
+		return writeBlock(file, &chain, block)
+	}
+	err = w.scanShard(ctx, shard, "", func(page *message.SnapshotReply) error { return appendBlock(&record.ItemBlock{Items: page.Items}) })
+	if err == nil { // The later the scan, the fewer IDs it has to list.
+		err = w.scanIDs(ctx, shard, appendBlock)
+	}
 	if err == nil {
 		err = writeBlock(file, &chain, nil)
 	}

@@ -46,6 +46,15 @@ func TestRestoreIntoAnotherShardCount(t *testing.T) {
 	require.NoError(t, startCluster(t, 1).restoreBackup(t.Context(), path, newOptions()), "the refusal must leave the backup whole")
 }
 
+func TestBackupAcceptsMountPoint(t *testing.T) {
+	t.Parallel()
+	c, path := startCluster(t, 1), t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(path, "lost+found"), 0o700))
+	_, err := c.WriteBackup(t.Context(), path, c.getAllShards(), newOptions())
+	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(path, manifestName))
+}
+
 func TestLargeItemsEndPagesAndBatches(t *testing.T) {
 	t.Parallel()
 	source, target, value := startCluster(t, 1), startCluster(t, 2), bytes.Repeat([]byte("v"), record.MaxValueBytes)
@@ -124,7 +133,7 @@ func TestRestoreClosesShardsAfterRestoreWithLaterTime(t *testing.T) {
 	earlierEnd := &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: time.Now().Add(time.Hour).UnixMilli()}
 	_, err := cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)
 	require.NoError(t, err)
-	_, err = cluster.supersedeSource(t.Context(), Snapshot{Time: time.Now()}, testTimeout)
+	_, err = cluster.supersedeSource(t.Context(), Snapshot{Time: time.Now()}, 0, newOptions().Options)
 	require.NoError(t, err)
 	_, err = cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)
 	require.ErrorContains(t, err, "cannot open it")
@@ -300,7 +309,8 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 	requireRefusal(shardPath, readFile(getShardPath(otherPath, 1)))
 	requireRefusal(manifestPath, readFile(filepath.Join(otherPath, manifestName)))
 	requireRefusal(manifestPath, bytes.Replace(readFile(manifestPath), []byte(`"shard_count":2`), []byte(`"shard_count":1`), 1))
-	requireRefusal(manifestPath, bytes.Replace(readFile(manifestPath), []byte(`"format_version":1`), []byte(`"format_version":2`), 1))
+	requireRefusal(manifestPath, bytes.Replace(readFile(manifestPath), []byte(`"format_version":2`), []byte(`"format_version":1`), 1))
+	requireRefusal(manifestPath, bytes.Replace(readFile(manifestPath), []byte(`"format_version":2`), []byte(`"format_version":3`), 1))
 	require.NoError(t, os.Remove(shardPath))
 	require.ErrorIs(t, target.restoreBackup(t.Context(), path, newOptions()), ErrInvalidInput)
 	require.Empty(t, target.listStoreKeys(record.DataKeyPrefix))
@@ -309,11 +319,11 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 func FuzzReadBlocks(f *testing.F) {
 	var file bytes.Buffer
 	var chain checksum
-	require.NoError(f, writeBlock(&file, &chain, []*record.Item{{Key: "key"}}))
+	require.NoError(f, writeBlock(&file, &chain, &record.ItemBlock{Items: []*record.Item{{Key: "key"}}}))
 	require.NoError(f, writeBlock(&file, &chain, nil))
 	f.Add(file.Bytes())
 	f.Fuzz(func(t *testing.T, content []byte) {
-		err := readBlocks(bytes.NewReader(content), "file", checksum{}, func(*record.Item) error { return nil })
+		err := readBlocks(bytes.NewReader(content), "file", checksum{}, func(*record.ItemBlock) error { return nil })
 		require.Equal(t, bytes.Equal(content, file.Bytes()), err == nil)
 	})
 }
@@ -356,6 +366,11 @@ func TestFixturesRestore(t *testing.T) {
 		expected, err := os.ReadFile(path + ".jsonl")
 		require.NoError(t, err)
 		require.Equal(t, string(expected), c.exportLines())
+		if version > 1 {
+			source, err := OpenDirectory(path)
+			require.NoError(t, err)
+			require.NotEmpty(t, source.listDecidedIDs(t))
+		}
 	}
 }
 
@@ -369,6 +384,8 @@ func writeFixture(t *testing.T, path string) {
 	require.Eventually(t, func() bool { return len(c.listStoreKeys(record.GetDataKey("undecided"))) > 0 }, testTimeout, time.Millisecond)
 	isResolve := func(m *message.Message) bool { return m.GetResolve() != nil }
 	require.NoError(t, <-c.startPartialCommit(isResolve, jubilee.PutValue("key0003", []byte("changed")), jubilee.PutValue("key0004", []byte("changed"))))
+	idAhead := newIncrement(time.Now().Add(time.Minute), 0).ID
+	require.NoError(t, c.commitRequest(jubilee.CommitRequest{ID: idAhead, Writes: []jubilee.Write{jubilee.DeleteKey("absent")}}))
 	_, err := c.WriteBackup(t.Context(), path, c.getAllShards(), newOptions())
 	require.NoError(t, err)
 	lines = strings.NewReplacer(`"value3"`, `"changed"`, `"value4"`, `"changed"`).Replace(lines)

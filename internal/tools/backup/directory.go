@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -43,29 +44,51 @@ func getShardPath(directory string, shard int) string {
 
 // VisitShard passes the items of shard to visit, in key order.
 func (d *Directory) VisitShard(ctx context.Context, shard int, visit func(*record.Item) error) error {
+	return d.visitBlocks(ctx, shard, visit, func(*record.ItemBlock) error { return nil })
+}
+
+// visitBlocks is VisitShard, and also passes each block to finishBlock after its items.
+func (d *Directory) visitBlocks(ctx context.Context, shard int, visit func(*record.Item) error, finishBlock func(*record.ItemBlock) error) error {
 	file, err := os.Open(getShardPath(d.path, shard))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
 	defer file.Close()
-	return readBlocks(file, file.Name(), d.getFirstChecksum(shard), func(item *record.Item) error {
+	return readBlocks(file, file.Name(), d.getFirstChecksum(shard), func(block *record.ItemBlock) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return visit(item)
+		for _, item := range block.Items {
+			if err := visit(item); err != nil {
+				return err
+			}
+		}
+		return finishBlock(block)
 	})
 }
 
 // Verify reads the whole backup, and returns an error unless every byte is as it was written.
 func (d *Directory) Verify(ctx context.Context, concurrency int, logger *slog.Logger) (Result, error) {
-	meter := startMeter("verify", Options{Logger: logger})
+	result, _, err := d.verifyBlocks(ctx, concurrency, logger)
+	return result, err
+}
+
+// verifyBlocks is Verify. It also returns the time from which the backup lists every ID that it holds (S9).
+func (d *Directory) verifyBlocks(ctx context.Context, concurrency int, logger *slog.Logger) (_ Result, idHorizonMs int64, _ error) {
+	meter, horizonsMs := startMeter("verify", Options{Logger: logger}), make([]int64, d.ShardCount)
+	if d.FormatVersion == 1 {
+		horizonsMs[0] = d.Time.Add(unlistedIDLead).UnixMilli()
+	}
 	meter.totalSteps.Store(int64(d.ShardCount))
 	err := visitShards(ctx, listShards(0, d.ShardCount), concurrency, func(ctx context.Context, shard int) error {
 		defer meter.completedSteps.Add(1)
-		return d.VisitShard(ctx, shard, func(item *record.Item) error {
+		return d.visitBlocks(ctx, shard, func(item *record.Item) error {
 			meter.countItems(1, item.SizeVT())
+			return nil
+		}, func(block *record.ItemBlock) error {
+			horizonsMs[shard] = max(horizonsMs[shard], block.IdHorizonMs)
 			return nil
 		})
 	})
-	return meter.finishRun(), err
+	return meter.finishRun(), slices.Max(horizonsMs), err
 }

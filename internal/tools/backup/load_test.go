@@ -132,7 +132,9 @@ func mixBackups(t *testing.T, path, otherPath string, boundary int) string {
 		file, err := os.Create(getShardPath(mixedPath, shard))
 		require.NoError(t, err)
 		chain := snapshot.getFirstChecksum(shard)
-		require.NoError(t, source.VisitShard(t.Context(), shard, func(item *record.Item) error { return writeBlock(file, &chain, []*record.Item{item}) }))
+		require.NoError(t, source.VisitShard(t.Context(), shard, func(item *record.Item) error {
+			return writeBlock(file, &chain, &record.ItemBlock{Items: []*record.Item{item}})
+		}))
 		require.NoError(t, writeBlock(file, &chain, nil))
 		require.NoError(t, file.Close())
 	}

@@ -26,7 +26,7 @@ const (
 // the same cluster. That cluster must be empty, unless options.Resume is set. c and client need the
 // Traffic of a restore, because the cluster serves no other until the last item is committed (S8).
 func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *Directory, options Options) (Result, error) {
-	verification, err := source.Verify(ctx, options.Concurrency, options.Logger)
+	verification, idHorizonMs, err := source.verifyBlocks(ctx, options.Concurrency, options.Logger)
 	if err != nil {
 		return Result{}, err
 	}
@@ -42,11 +42,11 @@ func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *D
 		if err := c.checkEmpty(ctx, options); err != nil {
 			return err
 		}
-		restoreTimeMs, err = c.supersedeSource(ctx, source.Snapshot, options.Timeout)
+		restoreTimeMs, err = c.supersedeSource(ctx, source.Snapshot, idHorizonMs, options)
 		return err
 	}, func() error {
 		err := visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
-			return l.loadShard(ctx, source, shard)
+			return c.loadShard(ctx, l, source, shard)
 		})
 		if err == nil { // Before the progress item is deleted, so that a resumption can repeat it.
 			_, err = c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: restoreTimeMs})
@@ -55,12 +55,12 @@ func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *D
 	})
 }
 
-func (l *loader) loadShard(ctx context.Context, source *Directory, shard int) error {
+func (c *Cluster) loadShard(ctx context.Context, l *loader, source *Directory, shard int) error {
 	p, position := l.newPartition(shard, getShardPath(source.path, shard)+": item"), int64(0)
-	err := source.VisitShard(ctx, shard, func(item *record.Item) error {
+	err := source.visitBlocks(ctx, shard, func(item *record.Item) error {
 		position++
 		return p.addItem(ctx, &loadItem{Write: newPut(item), position: position, byteCount: item.SizeVT()})
-	})
+	}, func(block *record.ItemBlock) error { return c.restoreIDs(ctx, block.DecidedIds, l.options) })
 	if err != nil {
 		return err
 	}
@@ -115,10 +115,10 @@ func (c *Cluster) probeShards(ctx context.Context, timeout time.Duration) (*mess
 	}
 }
 
-// supersedeSource implements S7: no version and no transaction ID of the source is valid afterwards.
+// supersedeSource implements S7: no version of the source, and no transaction ID below idHorizonMs, is valid afterwards.
 // It also closes the shards, and returns the time that identifies this restore (S8).
-func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout time.Duration) (restoreTimeMs int64, err error) {
-	highest, err := c.probeShards(ctx, timeout)
+func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, idHorizonMs int64, options Options) (restoreTimeMs int64, err error) {
+	highest, err := c.probeShards(ctx, options.Timeout)
 	if err != nil {
 		return 0, err
 	}
@@ -127,7 +127,11 @@ func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, timeout 
 	if clockTs > hlc.MaxValid-hlc.ConvertDuration(maxBackupAge) {
 		return 0, fmt.Errorf("%w: timestamp %d of the backup is within two years of the limit %d", ErrInvalidInput, source.Timestamp, hlc.MaxValid)
 	}
-	restoreTimeMs = max(highest.ClusterTimeMs, highest.RestoreTimeMs+1)
-	_, err = c.callAllShards(ctx, timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: restoreTimeMs})
+	restoreTimeMs = max(highest.ClusterTimeMs, highest.RestoreTimeMs+1, idHorizonMs)
+	if restoreTimeMs > highest.ClusterTimeMs+time.Second.Milliseconds() {
+		options.Logger.Warn("the backup may hold transaction IDs that are ahead of the cluster time; earlier IDs are refused, but those that Jubilee generates are valid",
+			"first_valid_id_time", time.UnixMilli(restoreTimeMs).UTC())
+	}
+	_, err = c.callAllShards(ctx, options.Timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: restoreTimeMs})
 	return restoreTimeMs, err
 }

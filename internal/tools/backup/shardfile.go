@@ -19,7 +19,8 @@ import (
 // payload in 4 bytes, the payload, which is a record.ItemBlock, and the SHA-256 of the previous
 // checksum and the payload. The chain starts from the manifest's fields and the shard number, so a
 // file that is in the wrong position or from another backup fails at its first block.
-const FormatVersion = 1
+// Version 2 adds blocks of decided transaction IDs (S9).
+const FormatVersion = 2
 
 const maxBlockBytes = record.MaxReplyBytes
 
@@ -36,9 +37,8 @@ func (c *checksum) addPayload(payload []byte) {
 	hash.Sum(c[:0])
 }
 
-// writeBlock appends one block to a shard file whose last checksum is chain. No items end the file.
-func writeBlock(output io.Writer, chain *checksum, items []*record.Item) error {
-	block := &record.ItemBlock{Items: items}
+// writeBlock appends one block to a shard file whose last checksum is chain. An empty block ends the file.
+func writeBlock(output io.Writer, chain *checksum, block *record.ItemBlock) error {
 	payloadBytes := block.SizeVT()
 	if payloadBytes > maxBlockBytes {
 		return fmt.Errorf("block size %d bytes exceeds the limit %d", payloadBytes, maxBlockBytes)
@@ -53,8 +53,8 @@ func writeBlock(output io.Writer, chain *checksum, items []*record.Item) error {
 	return err
 }
 
-// readBlocks passes the items of a shard file to visit, each only after its block is verified.
-func readBlocks(file io.Reader, name string, chain checksum, visit func(*record.Item) error) error {
+// readBlocks passes the blocks of a shard file to visit, each only after it is verified.
+func readBlocks(file io.Reader, name string, chain checksum, visit func(*record.ItemBlock) error) error {
 	input := bufio.NewReader(file)
 	for offset := 0; ; {
 		payload, err := readBlock(input, &chain)
@@ -74,10 +74,8 @@ func readBlocks(file io.Reader, name string, chain checksum, visit func(*record.
 			}
 			return nil
 		}
-		for _, item := range block.Items {
-			if err := visit(item); err != nil {
-				return err
-			}
+		if err := visit(block); err != nil {
+			return err
 		}
 	}
 }

@@ -103,8 +103,8 @@ func (r *snapshotReader) adoptSnapshot(snapshot Snapshot, path string) error {
 
 func (s Snapshot) validateFields() error {
 	switch {
-	case s.FormatVersion != FormatVersion:
-		return fmt.Errorf("format version %d is not the supported version %d", s.FormatVersion, FormatVersion)
+	case s.FormatVersion < 1 || s.FormatVersion > FormatVersion:
+		return fmt.Errorf("format version %d is outside the supported versions 1 to %d", s.FormatVersion, FormatVersion)
 	case s.ShardCount < 1 || s.ShardCount > hlc.MaxShardCount:
 		return fmt.Errorf("shard_count %d is outside 1 to %d", s.ShardCount, hlc.MaxShardCount)
 	case s.Timestamp > hlc.MaxValid:
@@ -172,9 +172,13 @@ func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(
 
 // scanShard passes each page of shard above startAfter to consume, without the progress items of imports.
 func (r *snapshotReader) scanShard(ctx context.Context, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
+	return r.scanPages(ctx, message.SnapshotRequest_SCAN, shard, startAfter, consume)
+}
+
+func (r *snapshotReader) scanPages(ctx context.Context, action message.SnapshotRequest_Action, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
 	for hasMore := true; hasMore; {
 		page, err := r.callShard(ctx, r.options.Timeout, shard, 0, &message.SnapshotRequest{
-			Action: message.SnapshotRequest_SCAN, SnapshotTs: r.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(r.meter.getBatchSize()),
+			Action: action, SnapshotTs: r.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(r.meter.getBatchSize()),
 		})
 		if err != nil {
 			return err
@@ -185,7 +189,7 @@ func (r *snapshotReader) scanShard(ctx context.Context, shard int, startAfter st
 			return err
 		}
 		r.meter.countItems(len(page.Items), byteCount)
-		if err := r.meter.waitForRate(ctx, len(page.Items), byteCount); err != nil {
+		if err := r.meter.waitForRate(ctx, len(page.Items)+len(page.DecidedIds), byteCount); err != nil {
 			return err
 		}
 		startAfter, hasMore = page.NextStartAfter, page.NextStartAfter != ""

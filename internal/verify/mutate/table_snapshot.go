@@ -57,4 +57,6 @@ var snapshotMutations = []mutation{
 		addEdit("protocol/agent/snapshotpin.go", " && a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs", ""),
 	newMutation("S8.lateDuplicate", "TestRestoreSurvivesTakeoverAndLateDuplicate", "protocol/agent/snapshotpin.go",
 		"if body.IdHorizonMs > a.proposedShard.RestoreTimeMs {", "if true {"),
+	newMutation("S9.fence", "TestRaceIDScanFencesCommitCASOfEarlierOwner", "protocol/agent/snapshotids.go",
+		"if !a.canPromiseUndecided(status, r.body.SnapshotTs) {", "if false {"),
 }

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+func newIncrement(idTime time.Time, serialNumber int) jubilee.CommitRequest {
+	id := record.NewID(idTime.UnixMilli(), uint64(serialNumber), 0)
+	return jubilee.CommitRequest{ID: id.UUID(), Writes: []jubilee.Write{jubilee.AddCounter("key", "n", 1)}}
+}
+
+func (c *testCluster) commitRequest(request jubilee.CommitRequest) error {
+	_, err := c.client.NewSession().Commit(c.t.Context(), request)
+	return err
+}
+
+func (c *testCluster) requireCounter(expected int) {
+	read, err := c.client.NewSession().Read(c.t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys("key")})
+	require.NoError(c.t, err)
+	require.EqualValues(c.t, expected, read.Items[0].Counters["n"])
+}
+
+func TestIDsAheadOfClusterTimeKeepTheirOutcomeThroughRestores(t *testing.T) {
+	t.Parallel()
+	const commitCount = 40 // Several pages per shard.
+	c, idTime := startCluster(t, 2), time.Now().Add(9*time.Minute)
+	for index := range commitCount {
+		require.NoError(t, c.commitRequest(newIncrement(idTime, index)))
+	}
+	settled, unused := newIncrement(idTime, commitCount), newIncrement(idTime, commitCount+1)
+	_, err := c.client.NewSession().Settle(t.Context(), settled.ID)
+	require.NoError(t, err)
+
+	for _, shardCount := range []int{3, 1} {
+		path := c.writeBackup()
+		c = startCluster(t, shardCount)
+		require.NoError(t, c.restoreBackup(t.Context(), path, newOptions()))
+		for index := range commitCount {
+			require.NoError(t, c.commitRequest(newIncrement(idTime, index)))
+		}
+		c.requireCounter(commitCount)
+		require.ErrorIs(t, c.commitRequest(settled), jubilee.ErrAborted)
+	}
+	require.NoError(t, c.commitRequest(unused))
+	c.requireCounter(commitCount + 1)
+}
+
+func TestIDCommittedAfterSnapshotCanCommitAfterRestore(t *testing.T) {
+	t.Parallel()
+	source, target, path := startCluster(t, 2), startCluster(t, 1), t.TempDir()
+	_, err := source.WriteBackup(t.Context(), path, ShardRange{0, 0}, newOptions())
+	require.NoError(t, err)
+	late := newIncrement(time.Now().Add(9*time.Minute), 0)
+	late.ID = record.ConvertUUID(late.ID).MoveToShard(1, 2).UUID()
+	for index := range 8 { // The clock of shard 0 has passed the snapshot.
+		late.Writes = append(late.Writes, jubilee.PutValue(fmt.Sprint(index), nil))
+	}
+	require.NoError(t, source.commitRequest(late))
+	_, err = source.WriteBackup(t.Context(), path, ShardRange{1, 1}, newResumeOptions())
+	require.NoError(t, err)
+
+	require.NoError(t, target.restoreBackup(t.Context(), path, newOptions()))
+	target.requireCounter(0)
+	require.NoError(t, target.commitRequest(late))
+	target.requireCounter(1)
+}
+
+func TestRestoredClusterReportsAndIssuesCurrentTime(t *testing.T) {
+	t.Parallel()
+	target := startCluster(t, 1)
+	require.NoError(t, target.restoreBackup(t.Context(), startCluster(t, 1).writeBackup(), newOptions()))
+	var rangeError *jubilee.IDRangeError
+	require.ErrorAs(t, target.commitRequest(newIncrement(time.Now().Add(-5*time.Minute), 0)), &rangeError)
+	require.WithinDuration(t, time.Now(), rangeError.ClusterTime, time.Minute)
+	id, err := target.client.NewTransactionID(t.Context())
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), time.UnixMilli(record.ConvertUUID(id).GetTimeMs()), time.Minute)
+}
+
+func TestSettleDecidesNothingDuringRestore(t *testing.T) {
+	t.Parallel()
+	c, id := startCluster(t, 1), uuid.Must(uuid.NewV7())
+	cluster, _ := c.connectTraffic(&Traffic{IsRestore: true})
+	_, err := cluster.callAllShards(t.Context(), testTimeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: 1})
+	require.NoError(t, err)
+	_, err = c.client.NewSession().Settle(t.Context(), id)
+	require.ErrorContains(t, err, "until `jubilee restore` completes")
+	require.NotErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestBackupWithoutIDListExpiresEveryIDThatItMayHold(t *testing.T) {
+	t.Parallel()
+	source, err := OpenDirectory("testdata/backup-v1")
+	require.NoError(t, err)
+	_, horizonMs, err := source.verifyBlocks(t.Context(), 1, newOptions().Logger)
+	require.NoError(t, err)
+	require.Greater(t, horizonMs, source.Time.Add(10*time.Minute).UnixMilli())
+
+	c := startCluster(t, 2)
+	cluster, _ := c.connectTraffic(&Traffic{IsRestore: true})
+	restoreTimeMs, err := cluster.supersedeSource(t.Context(), source.Snapshot, time.Now().Add(9*time.Minute).UnixMilli(), newOptions().Options)
+	require.NoError(t, err)
+	_, err = cluster.callAllShards(t.Context(), testTimeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: restoreTimeMs})
+	require.NoError(t, err)
+	increment := newIncrement(time.Now().Add(30*time.Second), 0)
+	require.ErrorIs(t, c.commitRequest(increment), jubilee.ErrIDOutOfRange)
+	c.commitWrites(increment.Writes...)
+}
+
+func (d *Directory) listDecidedIDs(t *testing.T) (decidedIDs []*record.DecidedId) {
+	for shard := range d.ShardCount {
+		require.NoError(t, d.visitBlocks(t.Context(), shard, func(*record.Item) error { return nil }, func(block *record.ItemBlock) error {
+			decidedIDs = append(decidedIDs, block.DecidedIds...)
+			return nil
+		}))
+	}
+	return decidedIDs
+}
