@@ -38,6 +38,7 @@ var (
 		{name: "peer-write", workload: "peer-write", postgresWriterCount: 12, systems: peerSystems},
 		{name: "peer-uniform", workload: "peer-uniform", systems: peerSystems},
 		{name: "hot-list", workload: "hot-list", systems: []string{systemJubilee, systemClassic, systemPostgres, systemOnPostgres, systemEtcd, systemOnEtcd}},
+		{name: "hot-update", workload: "hot-update", postgresWriterCount: 4, systems: []string{systemJubilee, systemPostgres}},
 		{name: "boards", workload: "boards", postgresWriterCount: 12, systems: []string{
 			systemJubilee, systemAgents, systemClassic, systemPostgres, systemOnPostgres, systemEtcd, systemOnEtcd,
 		}},
