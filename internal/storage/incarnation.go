@@ -96,31 +96,14 @@ func openIncarnation(node *Node) (*incarnation, error) {
 }
 
 func (inc *incarnation) openDisk() error {
-	config, directory := inc.config, inc.node.directory
+	directory := inc.node.directory
 	damagedNames, err := directory.listDamaged()
 	if err := errors.Join(err, directory.createState()); err != nil {
 		return err
 	}
 	inc.hasDamagedState = len(damagedNames) > 0
-	inc.log, err = raftlog.Open(raftlog.Options{
-		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes,
-	})
-	if err != nil {
+	if err := inc.openFiles(); err != nil {
 		return err
-	}
-	inc.engine, err = engine.Open(engine.Options{
-		FS: config.FS, Directory: directory.getPath(stateName, "engine"), StagingDirectory: directory.getPath(stateName, "staging"),
-		BlockCacheBytes: config.BlockCacheBytes, KeyCacheBytes: config.KeyCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
-	})
-	if err != nil {
-		return err
-	}
-	skippedCount, err := inc.engine.VerifyTables(verificationTimeout)
-	if err != nil {
-		return err
-	}
-	if skippedCount > 0 {
-		config.Logger.Info("table files are left to the background scrub", "file_count", skippedCount, "verification_timeout", verificationTimeout)
 	}
 	if err := inc.openReplicas(); err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -45,23 +47,37 @@ type Engine struct {
 	helperCount atomic.Int64
 }
 
-// Open opens or creates the database, and deletes incomplete snapshots.
+// Open reads the database and changes no file, so that the caller can verify it. Only GetState and
+// VerifyTables may precede StartWriting.
 func Open(options Options) (*Engine, error) {
 	e := &Engine{options: options}
 	e.fs = bufferedFS{failStopFS{FS: options.FS, engine: e}}
 	e.pebbleOptions = e.newPebbleOptions()
-	if err := errors.Join(e.fs.RemoveAll(options.StagingDirectory), e.fs.MkdirAll(options.StagingDirectory, 0o700)); err != nil {
-		return nil, e.recordFailure(err)
+	readOptions := e.pebbleOptions.Clone()
+	if names, _ := e.fs.List(options.Directory); slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+		readOptions.ReadOnly = true
+	} else {
+		readOptions.FS = vfs.NewMem()
 	}
-	var err error
-	if e.database, err = pebble.Open(options.Directory, e.pebbleOptions); err != nil {
-		// An I/O error would have been recorded first, so this one concerns the contents.
-		return nil, e.recordCorruption(err)
-	}
-	if err := e.getFailure(); err != nil {
+	if err := e.openDatabase(readOptions); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
 	return e, nil
+}
+
+// StartWriting creates the database if necessary, and deletes the files that it does not use.
+func (e *Engine) StartWriting() error {
+	staging := e.options.StagingDirectory
+	if err := errors.Join(e.Close(), e.fs.RemoveAll(staging), e.fs.MkdirAll(staging, 0o700)); err != nil {
+		return e.recordFailure(err)
+	}
+	return e.openDatabase(e.pebbleOptions)
+}
+
+func (e *Engine) openDatabase(options *pebble.Options) (err error) {
+	e.database, err = pebble.Open(e.options.Directory, options)
+	// An I/O error would have been recorded first, so this one concerns the contents.
+	return e.recordCorruption(err)
 }
 
 // newPebbleOptions returns the settings that journal/data-beyond-cache.md measures.
@@ -113,7 +129,12 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 func (e *Engine) GetDiskBytes() int64 { return int64(e.database.Metrics().DiskSpaceUsage()) }
 
 // Close closes the database without a flush. All snapshot readers must be closed first.
-func (e *Engine) Close() error { return e.database.Close() }
+func (e *Engine) Close() (err error) {
+	if e.database != nil {
+		err, e.database = e.database.Close(), nil
+	}
+	return err
+}
 
 func (e *Engine) getFailure() error {
 	if failure := e.failure.Load(); failure != nil {

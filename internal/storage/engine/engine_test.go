@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -11,10 +12,17 @@ import (
 )
 
 func openEngine(fs vfs.FS) (*Engine, error) {
-	return Open(Options{
+	engine, err := Open(Options{
 		FS: fs, Directory: "/engine", StagingDirectory: "/staging", BlockCacheBytes: 1 << 20,
 		Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
 	})
+	if err != nil {
+		return nil, err
+	}
+	if err := engine.StartWriting(); err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
+	return engine, nil
 }
 
 // describeShard returns the state of a shard followed by its keys.

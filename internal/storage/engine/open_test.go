@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"log/slog"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -17,10 +16,7 @@ func TestFailedOpenLeavesNoGoroutine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := faultfs.NewDisk(1)
 		openAndClose := func() error {
-			opened, err := Open(Options{
-				FS: disk.GetFS(), Directory: "/engine", StagingDirectory: "/staging", BlockCacheBytes: 256 << 10,
-				Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
-			})
+			opened, err := openEngine(disk.GetFS())
 			if err != nil {
 				return err
 			}

@@ -179,3 +179,12 @@ func (s *Shard) InstallSnapshot(writer *SnapshotWriter) error {
 	}
 	return s.resetMemory()
 }
+
+// GetState returns the state in the files of a shard, or nil.
+func (e *Engine) GetState(number uint32) ([]byte, error) {
+	shard, err := e.OpenShard(number, 0)
+	if err != nil {
+		return nil, err
+	}
+	return shard.GetState()
+}

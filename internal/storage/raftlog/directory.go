@@ -21,9 +21,12 @@ type directory struct {
 	first, last   uint64
 	spares        []uint64
 	maxSpareCount int
+	// listedNumbers and obsoleteMarkerNames are the files that openDirectory found.
+	listedNumbers       []uint64
+	obsoleteMarkerNames []string
 }
 
-// openDirectory creates or lists the log directory, and removes what an interrupted operation left.
+// openDirectory creates or lists the log directory.
 func openDirectory(options Options) (*directory, error) {
 	d := &directory{fs: options.FS, path: options.Directory, maxSpareCount: options.MaxSpareSegments}
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
@@ -56,10 +59,8 @@ func openDirectory(options Options) (*directory, error) {
 		}
 		return d, d.createMarker(1, 0)
 	}
-	if err := d.checkLiveSegments(numbers); err != nil {
-		return nil, err
-	}
-	return d, d.removeLeftovers(numbers, markerNames[:len(markerNames)-1])
+	d.listedNumbers, d.obsoleteMarkerNames = numbers, markerNames[:len(markerNames)-1]
+	return d, d.checkLiveSegments(numbers)
 }
 
 // checkLiveSegments checks the marker against numbers, the segment files in ascending order.
@@ -78,16 +79,18 @@ func (d *directory) checkLiveSegments(numbers []uint64) error {
 	return nil
 }
 
-func (d *directory) removeLeftovers(numbers []uint64, obsoleteMarkerNames []string) error {
+// removeLeftovers removes what an interrupted operation left. The replay must have confirmed the marker,
+// because a damaged one can exclude live segments.
+func (d *directory) removeLeftovers() error {
 	// The previous process may have died before it synced the newest marker.
 	if err := syncDirectory(d.fs, d.path); err != nil {
 		return err
 	}
 	var errs []error
-	for _, name := range obsoleteMarkerNames {
+	for _, name := range d.obsoleteMarkerNames {
 		errs = append(errs, d.fs.Remove(d.fs.PathJoin(d.path, name)))
 	}
-	for _, number := range numbers {
+	for _, number := range d.listedNumbers {
 		if number < d.first {
 			errs = append(errs, d.retireSegment(number))
 		} else if number > d.last {

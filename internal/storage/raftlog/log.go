@@ -79,6 +79,9 @@ func (l *Log) recoverState() (err error) {
 	if err := l.replaySegments(); err != nil {
 		return err
 	}
+	if err := l.directory.removeLeftovers(); err != nil {
+		return err
+	}
 	if err := l.startSegment(); err != nil {
 		return err
 	}

@@ -1,0 +1,54 @@
+package storage
+
+import (
+	"fmt"
+
+	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+// openFiles opens the log and the engine. The engine deletes nothing until both have been verified,
+// because a damaged directory may hold the last copy of a write.
+func (inc *incarnation) openFiles() (err error) {
+	config, directory := inc.config, inc.node.directory
+	inc.engine, err = engine.Open(engine.Options{
+		FS: config.FS, Directory: directory.getPath(stateName, "engine"), StagingDirectory: directory.getPath(stateName, "staging"),
+		BlockCacheBytes: config.BlockCacheBytes, KeyCacheBytes: config.KeyCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
+	})
+	if err != nil {
+		return err
+	}
+	skippedCount, err := inc.engine.VerifyTables(verificationTimeout)
+	if err != nil {
+		return err
+	}
+	if skippedCount > 0 {
+		config.Logger.Info("table files are left to the background scrub", "file_count", skippedCount, "verification_timeout", verificationTimeout)
+	}
+	inc.log, err = raftlog.Open(raftlog.Options{
+		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes,
+	})
+	if err != nil {
+		return err
+	}
+	for _, group := range inc.log.ListGroups() {
+		if err := inc.checkLogContinuity(group); err != nil {
+			return err
+		}
+	}
+	return inc.engine.StartWriting()
+}
+
+// checkLogContinuity detects an engine that has lost a flush on which a truncation of the log relied.
+func (inc *incarnation) checkLogContinuity(group uint64) error {
+	encoded, err := inc.engine.GetState(uint32(group))
+	if err != nil {
+		return err
+	}
+	state, err := decodeShardState(encoded)
+	if logState, _ := inc.log.GetState(group); err == nil && state.GetApplied().GetIndex() < logState.Truncated.Index {
+		return fmt.Errorf("%w: the log of shard %d starts after index %d, but the engine has applied only index %d",
+			raftlog.ErrCorrupt, group, logState.Truncated.Index, state.GetApplied().GetIndex())
+	}
+	return err
+}
