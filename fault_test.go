@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/client/commitfault"
+	"jubilee.example/jubilee/internal/verify/commitfault"
 )
 
 func TestSessionSettlesUnknownCommitBeforeItsNextCommit(t *testing.T) {

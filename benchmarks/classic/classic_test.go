@@ -13,9 +13,9 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
-	"jubilee.example/jubilee/internal/client/commitfault"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/commitfault"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 

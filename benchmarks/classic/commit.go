@@ -13,8 +13,8 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
 	"jubilee.example/jubilee/internal/base/wait"
-	"jubilee.example/jubilee/internal/client/commitfault"
 	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/commitfault"
 	"jubilee.example/jubilee/internal/verify/workload"
 	"jubilee.example/jubilee/kv"
 )

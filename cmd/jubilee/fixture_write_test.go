@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/client/commitfault"
+	"jubilee.example/jubilee/internal/verify/commitfault"
 )
 
 var fixturePathFlag = flag.String("write-fixture", "", "path of the new zip file that TestWriteFixture creates")

@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/client/commitfault"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/commitfault"
 )
 
 // startMonitoredUp gives every node a free metrics port, and a JSON log that names it.

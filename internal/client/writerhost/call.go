@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"jubilee.example/jubilee/internal/client/commitfault"
-	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -75,8 +73,8 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	var congestedNodes []nodeShard
 	congestedNodes, call.Refusal = s.host.waitForNodes(ctx, w.shards, c.readyAt, c.deadline)
 	if _, isCommit := operation.(*writer.Commit); isCommit {
-		if filter := commitfault.NewFilter(ctx); filter != nil {
-			call.SendRequest = s.newFilteredSender(filter, operation)
+		if intercept, isSet := ctx.Value(interceptorKey{}).(Interceptor); isSet {
+			call.SendRequest = intercept(InterceptedCommit{s, operation})
 		}
 	}
 	s.startOperation(operation, call)
@@ -93,22 +91,5 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	s.host.waiters.Put(w)
 	if sample := writer.GetLatencySample(operation); sample.Latency > 0 {
 		c.sample = sample
-	}
-}
-
-func (s *stripe) newFilteredSender(filter *commitfault.Filter, operation writer.Operation) func(*message.Message, bool) {
-	return func(request *message.Message, isRetry bool) {
-		action := filter.FilterMessage(request)
-		if action.ShouldSend && action.Delay > 0 {
-			time.AfterFunc(action.Delay, func() {
-				s.host.router.Send(request, false)
-				s.host.flushRequests(1)
-			})
-		} else if action.ShouldSend {
-			s.SendRequest(request, isRetry)
-		}
-		if action.ShouldAbandon {
-			s.deferredCalls = append(s.deferredCalls, func() { s.writer.Cancel(operation, commitfault.ErrAbandoned) })
-		}
 	}
 }

@@ -16,9 +16,9 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
-	"jubilee.example/jubilee/internal/client/commitfault"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/commitfault"
 	"jubilee.example/jubilee/jubileetest"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"jubilee.example/jubilee/internal/client/commitfault"
+	"jubilee.example/jubilee/internal/verify/commitfault"
 	"jubilee.example/jubilee/internal/verify/history"
 	"jubilee.example/jubilee/internal/verify/workload"
 )

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -46,7 +47,7 @@ type contextKey struct{}
 
 // AttachFault returns a context that applies fault to each Commit or RunTransaction that receives it.
 func AttachFault(ctx context.Context, fault Fault) context.Context {
-	return context.WithValue(ctx, contextKey{}, fault)
+	return writerhost.AttachInterceptor(context.WithValue(ctx, contextKey{}, fault), fault.interceptCommit)
 }
 
 // GetFault returns the fault that ctx carries, if any.
@@ -55,54 +56,60 @@ func GetFault(ctx context.Context) (fault Fault, hasFault bool) {
 	return fault, hasFault
 }
 
-// NewFilter returns the filter for one call, or nil if ctx has no fault.
-func NewFilter(ctx context.Context) *Filter {
-	fault, hasFault := GetFault(ctx)
-	if !hasFault {
-		return nil
+func (f Fault) interceptCommit(commit writerhost.InterceptedCommit) func(*message.Message, bool) {
+	messages := &filter{fault: f}
+	return func(request *message.Message, isRetry bool) {
+		action := messages.filterMessage(request)
+		if action.shouldSend && action.delay > 0 {
+			time.AfterFunc(action.delay, func() { commit.SendLate(request) })
+		} else if action.shouldSend {
+			commit.SendRequest(request, isRetry)
+		}
+		if action.shouldAbandon {
+			commit.Cancel(ErrAbandoned)
+		}
 	}
-	return &Filter{fault: fault}
 }
 
-// Filter applies a Fault to the messages of one call. It is not safe for concurrent use.
-type Filter struct {
+// filter applies a Fault to the messages of one call. It is not safe for concurrent use.
+type filter struct {
 	fault        Fault
 	prepareCount int
 	firstCommit  *message.CommitRequest
 	isAbandoned  bool
 }
 
-// Action says what to do with one message.
-type Action struct {
-	ShouldSend bool
-	Delay      time.Duration
-	// ShouldAbandon means that the call must be canceled with ErrAbandoned.
-	ShouldAbandon bool
+// messageAction says what to do with one message.
+type messageAction struct {
+	shouldSend bool
+	delay      time.Duration
+	// shouldAbandon means that the call must be canceled with ErrAbandoned.
+	shouldAbandon bool
 }
 
-// FilterMessage returns the action for the call's next outgoing message.
-func (f *Filter) FilterMessage(m *message.Message) Action {
+// filterMessage returns the action for the call's next outgoing message.
+func (f *filter) filterMessage(m *message.Message) messageAction {
 	if f.isAbandoned {
-		return Action{}
+		return messageAction{}
 	}
-	step, action := f.fault.AbandonAt, Action{ShouldSend: true}
+	step, action := f.fault.AbandonAt, messageAction{shouldSend: true}
 	switch body := m.Body.(type) {
 	case *message.Message_Prepare:
 		if f.prepareCount++; step == AfterSomePrepares && f.prepareCount > f.fault.PrepareCount {
-			action = Action{ShouldAbandon: true}
+			action = messageAction{shouldAbandon: true}
 		}
 	case *message.Message_Commit:
 		if f.firstCommit == nil {
 			f.firstCommit = body.Commit
 		}
 		if f.firstCommit == body.Commit {
-			action.Delay = f.fault.CommitDelay
+			action.delay = f.fault.CommitDelay
 		}
-		action.ShouldSend = step != AfterSomePrepares && step != AfterAllPrepares
-		action.ShouldAbandon = !action.ShouldSend || step == AfterSendingCommit
+		action.shouldSend = step != AfterSomePrepares && step != AfterAllPrepares
+		action.shouldAbandon = !action.shouldSend || step == AfterSendingCommit
 	case *message.Message_Resolve:
-		action.ShouldSend = step != BeforeResolve || body.Resolve.CommitTs == 0
+		action.shouldSend = step != BeforeResolve || body.Resolve.CommitTs == 0
 	}
-	f.isAbandoned = action.ShouldAbandon
+	f.isAbandoned = action.shouldAbandon
 	return action
 }
