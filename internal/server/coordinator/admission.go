@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 	"go.opentelemetry.io/otel/propagation"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
@@ -23,8 +21,6 @@ const (
 	// MaxBodyBytes bounds an encoded request, before and after decompression. It leaves room for the
 	// base64 form of record.MaxRequestBytes, which the library enforces on the decoded request.
 	MaxBodyBytes = 2 * record.MaxRequestBytes
-	// maxGzipRatio is the largest expansion of the DEFLATE format.
-	maxGzipRatio = 1032
 	// maxDiscardedBytes bounds what is read of the body of a refused call.
 	maxDiscardedBytes = 8 * MaxBodyBytes
 	// elementBytes estimates the memory of one decoded list element or map entry, with the library's copy.
@@ -61,7 +57,7 @@ func (h *admissionHandler) authenticateCaller(header http.Header) error {
 	switch index := h.options.APITokens.GetCurrent().FindIndex(token); {
 	case index < 0 || !strings.EqualFold(scheme, "Bearer"):
 		h.metrics.unauthenticated.Inc()
-		return connect.NewError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token`))
+		return newAPIError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token`))
 	case index > 0:
 		h.metrics.alternateTokenCalls.Inc()
 	}
@@ -77,7 +73,8 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		_ = h.errorWriter.Write(writer, request, err)
 		return
 	}
-	body := &admittedBody{ReadCloser: request.Body, expansion: 1}
+	body := &admittedBody{ReadCloser: request.Body}
+	body.reader = chargedReader{source: request.Body, reservation: &body.reservation, quantity: "request body size"}
 	if request.URL.Path == jubileev1connect.TransactionServiceExecuteProcedure {
 		body.controller = http.NewResponseController(writer)
 	}
@@ -100,10 +97,6 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		connection.beginCall()
 		defer connection.endCall()
 	}
-	if request.Header.Get("Content-Encoding") == "gzip" || request.Header.Get("Grpc-Encoding") == "gzip" ||
-		request.Header.Get("Connect-Content-Encoding") == "gzip" {
-		body.expansion = maxGzipRatio
-	}
 	ctx := request.Context()
 	if request.Header["Traceparent"] != nil {
 		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(request.Header))
@@ -114,32 +107,50 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 }
 
 func newBodySizeError(quantity string, byteCount int64) error {
-	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
+	return newAPIError(connect.CodeInvalidArgument, fmt.Errorf(
 		"%s %d bytes exceeds the limit of %d bytes for an encoded request (%d bytes of keys and values)",
 		quantity, byteCount, MaxBodyBytes, record.MaxRequestBytes))
 }
 
 type admittedBodyKey struct{}
 
+func getAdmittedBody(ctx context.Context) *admittedBody {
+	return ctx.Value(admittedBodyKey{}).(*admittedBody)
+}
+
 // admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read.
 type admittedBody struct {
 	io.ReadCloser
 	reservation
-	// controller is set for a stream, whose readBytes count only the current message.
+	// controller is set for a stream, whose reader counts only the current message.
 	controller *http.ResponseController
-	// expansion is the largest number of decompressed bytes per byte read.
-	expansion int64
-	readBytes int64
+	reader     chargedReader
 }
 
 func (b *admittedBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	b.readBytes += int64(count)
-	if b.readBytes > MaxBodyBytes {
-		return 0, b.refuseRequest(newBodySizeError("request body size of at least", b.readBytes))
+	count, err := b.reader.Read(buffer)
+	if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+		err = b.refuseRequest(err)
 	}
-	if err := b.setReservedBytes(min(b.readBytes*b.expansion, MaxBodyBytes)); err != nil {
-		return 0, b.refuseRequest(err)
+	return count, err
+}
+
+// chargedReader reserves the bytes that it returns, and fails after MaxBodyBytes.
+type chargedReader struct {
+	source      io.Reader
+	reservation *reservation
+	// quantity names readBytes in an error.
+	quantity  string
+	readBytes int64
+}
+
+func (r *chargedReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if r.readBytes += int64(count); r.readBytes > MaxBodyBytes {
+		return 0, newBodySizeError(r.quantity+" of at least", r.readBytes)
+	}
+	if err := r.reservation.setReservedBytes(r.reservation.reservedBytes + int64(count)); err != nil {
+		return 0, err
 	}
 	return count, err
 }
@@ -162,7 +173,7 @@ type reservation struct {
 func (h *admissionHandler) admitCall() (reservation, error) {
 	if !h.calls.TryAcquire(1) {
 		h.metrics.callLimit.Inc()
-		return reservation{}, connect.NewError(connect.CodeResourceExhausted,
+		return reservation{}, newAPIError(connect.CodeResourceExhausted,
 			fmt.Errorf("coordinator is at its limit of %d calls in progress", h.options.MaxCalls))
 	}
 	return reservation{handler: h}, nil
@@ -181,7 +192,7 @@ func (r *reservation) setReservedBytes(byteCount int64) error {
 		r.handler.bytes.Release(-increase)
 	case increase > 0 && !r.handler.bytes.TryAcquire(increase):
 		r.handler.metrics.byteLimit.Inc()
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
+		return newAPIError(connect.CodeResourceExhausted, fmt.Errorf(
 			"coordinator cannot buffer %d bytes within its limit of %d bytes", byteCount, r.handler.options.MaxBufferedBytes))
 	}
 	r.reservedBytes = byteCount
@@ -203,52 +214,4 @@ func countElements(message any) (count int) {
 		}
 	}
 	return min(count, maxListElements)
-}
-
-// accountMessageSizes replaces the reservation of a request by its decoded size, and reserves the size
-// of a read reply until it has been sent. Refusing a read has no effect.
-func accountMessageSizes(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		body := ctx.Value(admittedBodyKey{}).(*admittedBody)
-		encodedBytes := body.readBytes
-		if body.expansion > 1 {
-			encodedBytes = int64(proto.Size(request.Any().(proto.Message)))
-		}
-		if err := body.setReservedBytes(encodedBytes + elementBytes*int64(countElements(request.Any()))); err != nil {
-			return nil, err
-		}
-		response, err := next(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if reply, isRead := response.Any().(*jubileev1.ReadResponse); isRead {
-			if err := body.setReservedBytes(body.reservedBytes + int64(proto.Size(reply))); err != nil {
-				return nil, err
-			}
-		}
-		return response, nil
-	}
-}
-
-// limitedDecompressor is a gzip reader that fails after MaxBodyBytes of output.
-type limitedDecompressor struct {
-	gzip.Reader
-	outputBytes int64
-}
-
-func newLimitedDecompressor() connect.Decompressor { return &limitedDecompressor{} }
-
-func newCompressor() connect.Compressor { return gzip.NewWriter(io.Discard) }
-
-func (d *limitedDecompressor) Reset(source io.Reader) error {
-	d.outputBytes = 0
-	return d.Reader.Reset(source)
-}
-
-func (d *limitedDecompressor) Read(buffer []byte) (int, error) {
-	count, err := d.Reader.Read(buffer)
-	if d.outputBytes += int64(count); d.outputBytes > MaxBodyBytes {
-		return 0, newBodySizeError("decompressed request size of at least", d.outputBytes)
-	}
-	return count, err
 }

@@ -3,9 +3,11 @@ package coordinator
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net/http"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -61,7 +63,7 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 	transport.Protocols.SetUnencryptedHTTP2(!options.UseJSON)
 	protocol := connect.WithGRPC()
 	if options.UseJSON {
-		protocol = connect.WithCodec(jsonCodec{name: "json"})
+		protocol = connect.WithCodec(jsonCodec{})
 	}
 	httpClient := authorizingClient{transport, "Bearer " + options.APIToken}
 	service := jubileev1connect.NewTransactionServiceClient(httpClient, options.URL, protocol,
@@ -92,4 +94,17 @@ func (c *Client) Close() {
 		_ = service.connection.Close() // It fails only if it is repeated.
 	}
 	c.transport.CloseIdleConnections()
+}
+
+// FindDetail returns the error detail of type Detail in err, or nil.
+func FindDetail[Detail proto.Message](err error) (none Detail) {
+	if apiError, isAPIError := errors.AsType[*connect.Error](err); isAPIError {
+		for _, detail := range apiError.Details() {
+			value, _ := detail.Value() // A detail of an unknown type does not match.
+			if found, isFound := value.(Detail); isFound {
+				return found
+			}
+		}
+	}
+	return none
 }

@@ -2,13 +2,11 @@ package coordinator
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -24,24 +22,11 @@ const maxListElements = 1 << 20
 
 var errTooManyElements = fmt.Errorf("the lists of the request exceed the limit of %d elements", maxListElements)
 
-// decodingElements bounds the elements that the process decodes at a time. A codec has no access to
-// its call, so it cannot charge them to MaxBufferedBytes; accountMessageSizes does that afterwards.
-var decodingElements = semaphore.NewWeighted(maxListElements)
+func admitAllElements(int) error { return nil }
 
-// decodeWithinLimit runs decode, after waiting for other large requests if elementCount is large.
-func decodeWithinLimit(elementCount int, decode func() error) error {
-	const maxUncountedElements = 1024
-	if elementCount > maxUncountedElements {
-		weight := int64(min(elementCount, maxListElements))
-		_ = decodingElements.Acquire(context.Background(), weight) // It fails only if the context ends.
-		defer decodingElements.Release(weight)
-	}
-	return decode()
-}
+type jsonCodec struct{}
 
-type jsonCodec struct{ name string }
-
-func (c jsonCodec) Name() string { return c.name }
+func (jsonCodec) Name() string { return "json" }
 
 func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
 
@@ -63,15 +48,22 @@ var jsonErrorPattern = regexp.MustCompile(`\((line \d+:\d+)\): ` +
 
 // DecodeJSON parses a request strictly. Its errors contain no value of the request.
 func DecodeJSON(data []byte, message proto.Message) error {
-	if len(data) > maxListElements && countArraySeparators(data) > maxListElements {
+	return jsonCodec{}.Decode(data, message, admitAllElements)
+}
+
+// Decode first passes an upper bound of the number of list elements and map entries to admitElements.
+func (jsonCodec) Decode(data []byte, message proto.Message, admitElements func(count int) error) error {
+	separatorCount := bytes.Count(data, []byte(","))
+	if separatorCount > maxListElements && countArraySeparators(data) > maxListElements {
 		return errTooManyElements
 	}
-	err := decodeWithinLimit(bytes.Count(data, []byte(",")), func() error {
-		if proto.Reset(message); decodeCanonicalJSON(data, message.ProtoReflect()) {
-			return nil
-		}
-		return protojson.Unmarshal(data, message)
-	})
+	if err := admitElements(min(separatorCount, maxListElements)); err != nil {
+		return err
+	}
+	if proto.Reset(message); decodeCanonicalJSON(data, message.ProtoReflect()) {
+		return nil
+	}
+	err := protojson.Unmarshal(data, message)
 	if err == nil {
 		return nil
 	}
@@ -120,13 +112,20 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 }
 
-func (binaryCodec) Unmarshal(data []byte, message any) error {
-	request := message.(proto.Message)
+func (c binaryCodec) Unmarshal(data []byte, message any) error {
+	return c.Decode(data, message.(proto.Message), admitAllElements)
+}
+
+// Decode first passes the number of list elements and map entries to admitElements.
+func (binaryCodec) Decode(data []byte, request proto.Message, admitElements func(count int) error) error {
 	var elementCount int
 	if err := validateWireFormat(data, request.ProtoReflect().Descriptor(), &elementCount); err != nil {
 		return err
 	}
-	return decodeWithinLimit(elementCount, func() error { return proto.Unmarshal(data, request) })
+	if err := admitElements(elementCount); err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, request)
 }
 
 // validateWireFormat refuses what proto.Unmarshal would skip: unknown fields, fields of the wrong

@@ -27,13 +27,17 @@ func TestTooManyElementsAreRefusedBeforeDecoding(t *testing.T) {
 	require.Equal(t, 3, countArraySeparators([]byte(`{"a": [1, {"b": "],\\", "c": [2, 3]}, 4], "d": 5}`)))
 }
 
-func TestLargeRequestsAreDecodedOneAtATime(t *testing.T) {
-	require.NoError(t, decodeWithinLimit(2*maxListElements, func() error {
-		require.False(t, decodingElements.TryAcquire(1))
-		return DecodeJSON([]byte(`{"writes": [{}, {}]}`), &jubileev1.CommitRequest{}) // A small request does not wait.
-	}))
-	require.True(t, decodingElements.TryAcquire(maxListElements))
-	decodingElements.Release(maxListElements)
+func TestElementsAreAdmittedBeforeDecoding(t *testing.T) {
+	for _, format := range []messageFormat{jsonCodec{}, binaryCodec{}} {
+		data, err := format.Marshal(&jubileev1.CommitRequest{AfterTransactionIds: make([]string, 100)})
+		require.NoError(t, err)
+		request := &jubileev1.CommitRequest{}
+		require.ErrorIs(t, format.Decode(data, request, func(count int) error {
+			require.GreaterOrEqual(t, count, 100)
+			return io.ErrShortBuffer
+		}), io.ErrShortBuffer)
+		require.Empty(t, request.GetAfterTransactionIds())
+	}
 }
 
 // BenchmarkCodec times the steps of journal/coordinator-admission.md on six writes of 500 random bytes.

@@ -36,12 +36,29 @@ func GetErrorCode(err error) connect.Code {
 	return connect.CodeUnavailable
 }
 
-// convertError returns the API error of a library error, with a detail that names the condition or shard.
-func convertError(err error) *connect.Error {
-	apiError := connect.NewError(GetErrorCode(err), err)
-	failed, unavailable := getErrorDetails(apiError)
-	return addErrorDetails(apiError, failed, unavailable)
+// isFinalByCode has the codes that state what became of a call.
+var isFinalByCode = map[connect.Code]bool{
+	connect.CodeFailedPrecondition: true, connect.CodeAborted: true, connect.CodeAlreadyExists: true,
+	connect.CodeOutOfRange: false, connect.CodeInvalidArgument: false, connect.CodeUnauthenticated: false, connect.CodeResourceExhausted: false,
 }
+
+// newAPIError creates every error of a call. It adds the detail Rejection if code states an outcome.
+func newAPIError(code connect.Code, err error) *connect.Error {
+	apiError := connect.NewError(code, err)
+	failed, unavailable := getErrorDetails(apiError)
+	return addErrorDetails(apiError, failed, unavailable, newRejection(code))
+}
+
+// newRejection returns nil if code leaves the outcome unknown.
+func newRejection(code connect.Code) *jubileev1.Rejection {
+	if isFinal, isRejection := isFinalByCode[code]; isRejection {
+		return &jubileev1.Rejection{Code: code.String(), IsFinal: isFinal}
+	}
+	return nil
+}
+
+// convertError returns the API error of a library error.
+func convertError(err error) *connect.Error { return newAPIError(GetErrorCode(err), err) }
 
 // getErrorDetails describes the library error that apiError wraps. At most one result is not nil.
 func getErrorDetails(apiError *connect.Error) (*jubileev1.FailedCondition, *jubileev1.UnavailableShard) {
@@ -61,7 +78,10 @@ func getErrorDetails(apiError *connect.Error) (*jubileev1.FailedCondition, *jubi
 // addErrorDetails adds the messages that are not nil pointers, and returns apiError.
 func addErrorDetails(apiError *connect.Error, messages ...proto.Message) *connect.Error {
 	for _, message := range messages {
-		if detail, err := connect.NewErrorDetail(message); err == nil && message.ProtoReflect().IsValid() {
+		if !message.ProtoReflect().IsValid() {
+			continue
+		}
+		if detail, err := connect.NewErrorDetail(message); err == nil {
 			apiError.AddDetail(detail)
 		}
 	}

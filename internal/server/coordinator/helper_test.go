@@ -152,6 +152,12 @@ func (s *testServer) requireError(err error, code connect.Code, fragments ...str
 	require.ErrorAs(s, err, &apiError)
 	require.Equal(s, code.String(), apiError.Code().String(), "%.300s", apiError.Message())
 	require.True(s, connect.IsWireError(err), "the client generated the error: %v", err)
+	if rejection := FindDetail[*jubileev1.Rejection](err); code == connect.CodeUnavailable {
+		require.Nil(s, rejection)
+	} else {
+		require.Equal(s, code.String(), rejection.GetCode())
+		require.Equal(s, code == connect.CodeFailedPrecondition || code == connect.CodeAborted || code == connect.CodeAlreadyExists, rejection.GetIsFinal())
+	}
 	for _, fragment := range fragments {
 		require.Contains(s, apiError.Message(), fragment)
 	}
@@ -167,7 +173,7 @@ func (s *testServer) requireDetail(err error, expected proto.Message) {
 	s.Helper()
 	var apiError *connect.Error
 	require.ErrorAs(s, err, &apiError)
-	require.Len(s, apiError.Details(), 1)
+	require.NotEmpty(s, apiError.Details()) // Rejection follows, so the index 0 stays valid.
 	actual, err := apiError.Details()[0].Value()
 	require.NoError(s, err)
 	require.True(s, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)

@@ -8,13 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
@@ -71,16 +68,7 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 
 	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
 	methods.workers = &workerPool{tasks: make(chan func()), shutdown: methods.shutdown}
-	_, handler := jubileev1connect.NewTransactionServiceHandler(methods,
-		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec{name: "json"}),
-		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
-		connect.WithCompression("gzip", newLimitedDecompressor, newCompressor),
-		// Most HTTP clients accept gzip without being asked to. Replies are never compressed.
-		connect.WithCompressMinBytes(math.MaxInt),
-		connect.WithInterceptors(newTimeoutInterceptor(options.DefaultTimeout), connect.UnaryInterceptorFunc(accountMessageSizes)),
-	)
-	return &Server{options: options, service: methods, admission: newAdmissionHandler(handler, options, methods.metrics)}, nil
+	return &Server{options: options, service: methods, admission: newAdmissionHandler(methods.newHandler(), options, methods.metrics)}, nil
 }
 
 // Serve serves calls on a TCP listener until ctx ends. It then closes listener and completes the calls in progress.
@@ -155,17 +143,10 @@ func limitTimeout(timeout time.Duration) time.Duration {
 	return min(timeout-min(timeout/10, maxReplyMargin), maxCallTimeout)
 }
 
-// newTimeoutInterceptor gives every unary call a deadline.
-func newTimeoutInterceptor(defaultTimeout time.Duration) connect.UnaryInterceptorFunc {
-	return func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			timeout := defaultTimeout
-			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-				timeout = limitTimeout(time.Until(deadline))
-			}
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			return next(ctx, request)
-		}
+// applyTimeout gives a unary call its deadline.
+func applyTimeout(ctx context.Context, defaultTimeout time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithTimeout(ctx, limitTimeout(time.Until(deadline)))
 	}
+	return context.WithTimeout(ctx, defaultTimeout)
 }

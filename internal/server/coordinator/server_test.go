@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,24 @@ func TestDecodedElementsCountTowardTheByteLimit(t *testing.T) {
 	})
 }
 
+func TestStalledCompressedUploadsReserveOnlyTheirBytes(t *testing.T) {
+	t.Parallel()
+	const uploadCount, uploadBytes = 8, 40_000
+	s := startTestServer(t, ClientOptions{}, Options{})
+	for range uploadCount {
+		input, output := io.Pipe()
+		defer output.Close()
+		request := httptest.NewRequest(http.MethodPost, "/jubilee.v1.TransactionService/Commit", input)
+		request.Header = http.Header{"Authorization": {"Bearer " + testAPIToken}, "Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
+		go s.server.admission.ServeHTTP(httptest.NewRecorder(), request)
+		for _, byteCount := range []int{uploadBytes, 1} { // The second write returns after the first is charged.
+			_, err := output.Write(make([]byte, byteCount))
+			require.NoError(t, err)
+		}
+	}
+	s.mustCommit(incrementViews)
+}
+
 func TestContentLengthBeyondDiscardLimitIsRefusedBeforeTheBody(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t, ClientOptions{}, Options{})
@@ -120,13 +139,11 @@ func TestContentLengthBeyondDiscardLimitIsRefusedBeforeTheBody(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, readStatusCode(t, bufio.NewReader(connection)))
 }
 
-func TestTimeoutInterceptorLeavesTimeForTheReply(t *testing.T) {
+func TestTimeoutLeavesTimeForTheReply(t *testing.T) {
 	getDeadline := func(ctx context.Context) (deadline time.Time) {
-		_, err := newTimeoutInterceptor(time.Hour)(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
-			deadline, _ = ctx.Deadline()
-			return nil, nil
-		})(ctx, nil)
-		require.NoError(t, err)
+		ctx, cancel := applyTimeout(ctx, time.Hour)
+		defer cancel()
+		deadline, _ = ctx.Deadline()
 		return deadline
 	}
 	require.WithinDuration(t, time.Now().Add(time.Hour), getDeadline(t.Context()), time.Minute)

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
@@ -28,21 +25,6 @@ type service struct {
 
 // tokenHeader holds the values of SessionTokenHeader in a request and in its reply.
 type tokenHeader struct{ request, reply string }
-
-// serveUnary runs method for a unary call. It sets the reply's token header also when method fails.
-func serveUnary[Request, Response any](ctx context.Context, call *connect.Request[Request],
-	method func(context.Context, *Request, *tokenHeader) (*Response, error),
-) (*connect.Response[Response], error) {
-	header := tokenHeader{request: strings.Join(call.Header().Values(SessionTokenHeader), ",")}
-	response, err := method(ctx, call.Msg, &header)
-	if info, _ := connect.CallInfoForHandlerContext(ctx); header.reply != "" {
-		info.ResponseHeader().Set(SessionTokenHeader, header.reply)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(response), nil
-}
 
 // runInSession runs operation in a session that starts from the request's tokens. It returns the
 // session's new token, and puts it in header also when operation fails.
@@ -151,25 +133,4 @@ func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTr
 		return nil, convertError(err)
 	}
 	return &jubileev1.NewTransactionIdResponse{TransactionId: id.String()}, nil
-}
-
-func (s *service) Read(ctx context.Context, call *connect.Request[jubileev1.ReadRequest]) (*connect.Response[jubileev1.ReadResponse], error) {
-	return serveUnary(ctx, call, s.executeRead)
-}
-
-func (s *service) Commit(ctx context.Context, call *connect.Request[jubileev1.CommitRequest]) (*connect.Response[jubileev1.CommitResponse], error) {
-	return serveUnary(ctx, call, s.executeCommit)
-}
-
-func (s *service) Settle(ctx context.Context, call *connect.Request[jubileev1.SettleRequest]) (*connect.Response[jubileev1.SettleResponse], error) {
-	return serveUnary(ctx, call, s.executeSettle)
-}
-
-func (s *service) GetOutcome(ctx context.Context, call *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error) {
-	return serveUnary(ctx, call, s.getOutcome)
-}
-
-//nolint:revive // The generated service interface fixes the name.
-func (s *service) NewTransactionId(ctx context.Context, call *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error) {
-	return serveUnary(ctx, call, s.newTransactionID)
 }

@@ -46,23 +46,23 @@ func collectBatch[Message any](first streamElement[Message], queue chan streamEl
 // serverStream is one call of Execute. Each call in it is admitted and charged like a unary one.
 type serverStream struct {
 	service *service
-	stream  *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
+	stream  *connect.BidiStream[encodedRequest, jubileev1.ExecuteResponse]
 	body    *admittedBody
 	results chan streamElement[jubileev1.CallResult]
 	calls   sync.WaitGroup
 }
 
-// Execute sends the result of every call that it started before it returns, unless it cannot send.
-func (s *service) Execute(ctx context.Context, stream *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) error {
+// executeStream sends the result of every call that it started before it returns, unless it cannot send.
+func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[encodedRequest, jubileev1.ExecuteResponse]) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current := &serverStream{
-		service: s, stream: stream, body: ctx.Value(admittedBodyKey{}).(*admittedBody),
+		service: s, stream: stream, body: getAdmittedBody(ctx),
 		results: make(chan streamElement[jubileev1.CallResult], streamQueueLength),
 	}
 	controller := current.body.controller
 	if err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})); err != nil {
-		return connect.NewError(connect.CodeUnavailable, err)
+		return newAPIError(connect.CodeUnavailable, err)
 	}
 	var receiveErr, endReason error
 	go func() {
@@ -86,7 +86,7 @@ func (s *service) Execute(ctx context.Context, stream *connect.BidiStream[jubile
 		case first, isOpen := <-current.results:
 			switch {
 			case !isOpen && endReason != nil:
-				return connect.NewError(connect.CodeUnavailable, endReason)
+				return newAPIError(connect.CodeUnavailable, endReason)
 			case !isOpen:
 				return receiveErr
 			}
@@ -101,7 +101,7 @@ func (s *service) Execute(ctx context.Context, stream *connect.BidiStream[jubile
 
 func (s *serverStream) sendResults(first streamElement[jubileev1.CallResult]) error {
 	batch, results := collectBatch(first, s.results)
-	_ = s.body.controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // Execute has checked the support.
+	_ = s.body.controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // executeStream has checked the support.
 	err := s.stream.Send(&jubileev1.ExecuteResponse{Results: results})
 	_ = s.body.controller.SetWriteDeadline(time.Time{})
 	for _, element := range batch {
@@ -115,7 +115,7 @@ func (s *serverStream) sendResults(first streamElement[jubileev1.CallResult]) er
 func (s *serverStream) receiveCalls(ctx context.Context) error {
 	connection := getConnection(ctx)
 	for {
-		request, err := s.stream.Receive()
+		encoded, err := s.stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -125,8 +125,12 @@ func (s *serverStream) receiveCalls(ctx context.Context) error {
 		if err := s.body.handler.authenticateCaller(s.stream.RequestHeader()); err != nil {
 			return err
 		}
+		request := &jubileev1.ExecuteRequest{}
+		if err := encoded.decodeInto(request, s.body); err != nil {
+			return err
+		}
 		// The calls take over the bytes of their message, so the message's own reservation ends first.
-		s.body.readBytes = 0
+		s.body.reader.readBytes = 0
 		_ = s.body.setReservedBytes(0) // A decrease cannot fail.
 		for _, call := range request.GetCalls() {
 			admitted, err := s.admitCall(call)
@@ -200,7 +204,7 @@ func (s *service) executeCall(ctx context.Context, call *jubileev1.Call) *jubile
 		response.NewTransactionId, err = s.newTransactionID(ctx, request.NewTransactionId, &header)
 		result.Response = response
 	default:
-		err = connect.NewError(connect.CodeInvalidArgument, errors.New("a call needs one of read, commit, settle, getOutcome and newTransactionId"))
+		err = newAPIError(connect.CodeInvalidArgument, errors.New("a call needs one of read, commit, settle, getOutcome and newTransactionId"))
 	}
 	if err != nil {
 		return newErrorResult(err, header.reply)

@@ -120,7 +120,11 @@ func (c *streamClient) executeCall(ctx context.Context, call *jubileev1.Call) (*
 // The code of a coordinator applies to the call, since it first sends all results.
 func convertStreamError(err error) error {
 	if apiError, _ := errors.AsType[*connect.Error](err); connect.IsWireError(err) {
-		return connect.NewWireError(apiError.Code(), apiError.Unwrap())
+		callError := connect.NewWireError(apiError.Code(), apiError.Unwrap())
+		for _, detail := range apiError.Details() {
+			callError.AddDetail(detail)
+		}
+		return callError
 	}
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("stream ended: %w", err))
 }
@@ -135,7 +139,7 @@ func convertCallError(callError *jubileev1.CallError) error {
 	if token := callError.GetSessionToken(); token != "" {
 		apiError.Meta().Set(SessionTokenHeader, token)
 	}
-	return addErrorDetails(apiError, callError.GetFailedCondition(), callError.GetUnavailableShard())
+	return addErrorDetails(apiError, callError.GetFailedCondition(), callError.GetUnavailableShard(), newRejection(code))
 }
 
 // callOverStream executes call, and returns the part of its result that getResponse selects.

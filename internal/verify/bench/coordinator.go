@@ -131,21 +131,18 @@ func (s *coordinatorSession) submit(ctx context.Context, id uuid.UUID, transacti
 func (s *coordinatorSession) decodeCommitError(err error) reply {
 	unknown := reply{outcome: history.OutcomeUnknown, failureClass: failureUnknown, err: err}
 	// The client library derives codes from transport failures too. Those say nothing about the outcome.
-	connectError, isConnectError := errors.AsType[*connect.Error](err)
-	if !isConnectError || !connect.IsWireError(err) {
+	if coordinator.FindDetail[*jubileev1.Rejection](err) == nil {
 		return unknown
 	}
+	connectError, _ := errors.AsType[*connect.Error](err)
 	if token := connectError.Meta().Get(coordinator.SessionTokenHeader); token != "" {
 		s.token = token
 	}
 	switch connectError.Code() {
 	case connect.CodeFailedPrecondition:
 		result := reply{outcome: history.OutcomeFailedCondition, failedConditionIndex: -1}
-		for _, detail := range connectError.Details() {
-			value, _ := detail.Value()
-			if condition, isCondition := value.(*jubileev1.FailedCondition); isCondition {
-				result.failedConditionIndex = int(condition.Index)
-			}
+		if condition := coordinator.FindDetail[*jubileev1.FailedCondition](err); condition != nil {
+			result.failedConditionIndex = int(condition.Index)
 		}
 		return result
 	case connect.CodeAborted:
@@ -218,13 +215,6 @@ func encodeWrite(write workload.Write) *jubileev1.Write {
 
 // decodeUnavailableShard returns the shard that the error of a coordinator names.
 func decodeUnavailableShard(err error) (shard int, isNamed bool) {
-	if apiError, isAPIError := errors.AsType[*connect.Error](err); isAPIError {
-		for _, detail := range apiError.Details() {
-			value, _ := detail.Value() // An unknown detail names no shard.
-			if unavailable, isShard := value.(*jubileev1.UnavailableShard); isShard {
-				return int(unavailable.Shard), true
-			}
-		}
-	}
-	return 0, false
+	unavailable := coordinator.FindDetail[*jubileev1.UnavailableShard](err)
+	return int(unavailable.GetShard()), unavailable != nil
 }

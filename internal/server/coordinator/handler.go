@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"compress/gzip"
+	"context"
+	"io"
+	"math"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+)
+
+var handlerOptions = connect.WithHandlerOptions(
+	connect.WithCodec(deferringCodec{binaryCodec{}, "proto"}),
+	connect.WithCodec(deferringCodec{jsonCodec{}, "json"}),
+	connect.WithCodec(deferringCodec{jsonCodec{}, "json; charset=utf-8"}),
+	connect.WithCompression("gzip",
+		func() connect.Decompressor { return &deferringDecompressor{} }, func() connect.Compressor { return gzip.NewWriter(io.Discard) }),
+	// Most HTTP clients accept gzip without being asked to. Replies are never compressed.
+	connect.WithCompressMinBytes(math.MaxInt),
+)
+
+// newHandler returns the handler of all methods. It needs the context of an admissionHandler.
+func (s *service) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	registerUnary(mux, s, jubileev1connect.TransactionServiceReadProcedure, s.executeRead)
+	registerUnary(mux, s, jubileev1connect.TransactionServiceCommitProcedure, s.executeCommit)
+	registerUnary(mux, s, jubileev1connect.TransactionServiceSettleProcedure, s.executeSettle)
+	registerUnary(mux, s, jubileev1connect.TransactionServiceGetOutcomeProcedure, s.getOutcome)
+	registerUnary(mux, s, jubileev1connect.TransactionServiceNewTransactionIdProcedure, s.newTransactionID)
+	const executeProcedure = jubileev1connect.TransactionServiceExecuteProcedure
+	mux.Handle(executeProcedure, connect.NewBidiStreamHandler(executeProcedure, s.executeStream, handlerOptions))
+	return mux
+}
+
+// registerUnary serves procedure with method. It sets the reply's token header also when method fails.
+func registerUnary[Request, Response any](mux *http.ServeMux, s *service, procedure string, method func(context.Context, *Request, *tokenHeader) (*Response, error)) {
+	serveCall := func(ctx context.Context, call *connect.Request[encodedRequest]) (*connect.Response[Response], error) {
+		body, request := getAdmittedBody(ctx), new(Request)
+		if err := call.Msg.decodeInto(any(request).(proto.Message), body); err != nil {
+			return nil, err
+		}
+		ctx, cancel := applyTimeout(ctx, s.defaultTimeout)
+		defer cancel()
+		header := tokenHeader{request: strings.Join(call.Header().Values(SessionTokenHeader), ",")}
+		response, err := method(ctx, request, &header)
+		if info, _ := connect.CallInfoForHandlerContext(ctx); header.reply != "" {
+			info.ResponseHeader().Set(SessionTokenHeader, header.reply)
+		}
+		if reply, isRead := any(response).(*jubileev1.ReadResponse); isRead && err == nil { // Refusing a read has no effect.
+			err = body.setReservedBytes(body.reservedBytes + int64(proto.Size(reply)))
+		}
+		if err != nil {
+			return nil, err
+		}
+		return connect.NewResponse(response), nil
+	}
+	mux.Handle(procedure, connect.NewUnaryHandler(procedure, serveCall, handlerOptions))
+}

@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+)
+
+// encodedRequest is a message as it arrived. The method decompresses and decodes it, because Connect
+// would do so without the call's reservation, and report errors without the detail Rejection.
+type encodedRequest struct {
+	data []byte
+	// format is nil for an empty gRPC message.
+	format messageFormat
+}
+
+// messageFormat is JSON or binary protobuf.
+type messageFormat interface {
+	connect.Codec
+	MarshalAppend(buffer []byte, message any) ([]byte, error)
+	Decode(data []byte, message proto.Message, admitElements func(count int) error) error
+}
+
+// deferringCodec unmarshals only to an encodedRequest.
+type deferringCodec struct {
+	messageFormat
+	name string
+}
+
+func (c deferringCodec) Name() string { return c.name }
+
+func (c deferringCodec) Unmarshal(data []byte, message any) error {
+	*message.(*encodedRequest) = encodedRequest{bytes.Clone(data), c.messageFormat}
+	return nil
+}
+
+// deferringDecompressor leaves its input compressed.
+type deferringDecompressor struct{ io.ReadCloser }
+
+func (d *deferringDecompressor) Reset(source io.Reader) error {
+	d.ReadCloser = io.NopCloser(source)
+	return nil
+}
+
+// gzipMagic begins neither a JSON text nor a protobuf message, in which it would be wire type 7.
+var gzipMagic = []byte{0x1f, 0x8b}
+
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+// decodeInto charges body for the memory of each step before that step allocates it.
+func (r *encodedRequest) decodeInto(message proto.Message, body *admittedBody) (err error) {
+	data := r.data
+	r.data = nil // Connect retains r until the call ends.
+	if bytes.HasPrefix(data, gzipMagic) {
+		data, err = decompressRequest(data, &body.reservation)
+	}
+	if err == nil && r.format != nil {
+		err = r.format.Decode(data, message, func(count int) error { return body.setReservedBytes(int64(len(data) + elementBytes*count)) })
+	}
+	if _, isAPIError := errors.AsType[*connect.Error](err); err != nil && !isAPIError {
+		return newAPIError(connect.CodeInvalidArgument, fmt.Errorf("decode request: %w", err))
+	}
+	return err
+}
+
+func decompressRequest(data []byte, admitted *reservation) ([]byte, error) {
+	decompressor := gzipReaders.Get().(*gzip.Reader)
+	defer gzipReaders.Put(decompressor)
+	if err := decompressor.Reset(bytes.NewReader(data)); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(&chargedReader{source: decompressor, reservation: admitted, quantity: "decompressed request size"})
+}
