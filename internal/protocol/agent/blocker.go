@@ -62,10 +62,11 @@ func (a *Agent) wakeConditions(k *keyState) {
 }
 
 // waitForBlockers reports whether nothing blocks the Prepare on any of its keys (C3). Safety needs only
-// the first two searches. The last keeps earlier waiters from starving.
+// the first two searches. The last keeps earlier waiters from starving. A validation skips it,
+// because they may be waiting for its own attempt.
 func (r *prepareRequest) waitForBlockers() bool {
 	return r.waitForBlocker((*prepareKey).findConditionBlocker) && r.waitForBlocker((*prepareKey).findWriteBlocker) &&
-		r.waitForRoom() && r.waitForBlocker((*prepareKey).findEarlierWaiter)
+		r.waitForRoom() && (r.body.IsValidation || r.waitForBlocker((*prepareKey).findEarlierWaiter))
 }
 
 func (r *prepareRequest) waitForBlocker(findBlocker func(*prepareKey) (*attemptState, bool)) bool {

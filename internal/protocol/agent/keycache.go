@@ -52,6 +52,8 @@ type keyState struct {
 
 	// validUntilTs is at least that of every read reply. No Prepare of a write replies before the clock has reached it (R3).
 	validUntilTs hlc.Timestamp
+	// writeDelayEndsAt is the time before which no Prepare that adds a version replies (V5).
+	writeDelayEndsAt time.Duration
 
 	guards  []*guard      // C3
 	waiters []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).

@@ -16,10 +16,12 @@ const activeCeilingLeads = 10
 type ownership struct {
 	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
 	// is the value to store next; none of its bounds is below that of any value written before.
-	storedShard, proposedShard   *record.Shard
-	shardVersion                 kv.Version
-	isShardDirty, isShardWriting bool
-	shardWatchers                []*task // Woken when storedShard changes.
+	storedShard, proposedShard *record.Shard
+	shardVersion               kv.Version
+	// writingShard is the value of the CAS in flight, or nil.
+	writingShard  *record.Shard
+	isShardDirty  bool
+	shardWatchers []*task // Woken when storedShard changes.
 }
 
 // readShardForTakeover implements O1.
@@ -140,14 +142,14 @@ func (a *Agent) maintainCeiling() time.Duration {
 
 // writeShard stores proposedShard. One CAS is in flight at a time.
 func (a *Agent) writeShard() {
-	if !a.isShardDirty || a.isShardWriting {
+	if !a.isShardDirty || a.writingShard != nil {
 		return
 	}
-	a.isShardDirty, a.isShardWriting = false, true
 	shard := copyShard(a.proposedShard)
+	a.isShardDirty, a.writingShard = false, shard
 	finish := func(version kv.Version) {
 		previousPins := a.storedShard.SnapshotPins
-		a.storedShard, a.shardVersion, a.isShardWriting = shard, version, false
+		a.storedShard, a.shardVersion, a.writingShard = shard, version, nil
 		a.collectReleasedPins(previousPins)
 		a.wakeTasks(&a.shardWatchers)
 	}

@@ -46,6 +46,9 @@ const (
 	pathReadAtRefreshed
 	pathCheckAdopted
 	pathSnapshotTooOld
+	pathWriteDelayed
+	pathBarrierWait
+	pathBarrierTimeout
 	pathAbort
 	pathOrphanAborted
 	pathBlockerAborted
@@ -127,6 +130,9 @@ var pathNames = [pathCount]string{
 	pathCheckAdopted:              "O7 ReadAt used an earlier check",
 	pathReadAtRefreshed:           "R4 ReadAt covered by an earlier refresh",
 	pathSnapshotTooOld:            "R4 state no longer available",
+	pathWriteDelayed:              "V5 write delayed for a read",
+	pathBarrierWait:               "V6 commit waited for a barrier",
+	pathBarrierTimeout:            "V6 barrier timed out",
 	pathAbort:                     "G1 abort CAS",
 	pathOrphanAborted:             "G1 orphan timed out",
 	pathBlockerAborted:            "G1 blocker timed out",

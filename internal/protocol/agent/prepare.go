@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
@@ -38,6 +39,9 @@ type prepareRequest struct {
 	maxCommitTs hlc.Timestamp
 	// isCheckedByWrite reports that the ownership check of a CAS covers the request.
 	isCheckedByWrite bool
+	// originTs is that of the reply (V4), and delayEndsAt its earliest time (V5).
+	originTs    hlc.Timestamp
+	delayEndsAt time.Duration
 	// refusal is the reply if a condition or a limit stopped the request.
 	refusal *message.Message
 }
@@ -85,7 +89,7 @@ func (r *prepareRequest) makeProgress() {
 			r.startRefresh() // The request will probably fail, and should not store its versions first.
 		}
 	}
-	if r.phase == prepareLoaded && r.waitForRefresh() && r.waitForOtherTurn() {
+	if r.phase == prepareLoaded && r.waitForRefresh() && (r.body.IsValidation || r.waitForOtherTurn()) {
 		r.joinQueues()
 		r.phase = prepareQueued
 	}
@@ -172,6 +176,7 @@ func (r *prepareRequest) executeKeys() {
 		if key.guard != nil {
 			r.maxCommitTs = a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, r.attempt.Number))
 			key.guard.maxCommitTs = r.maxCommitTs
+			r.originTs = key.key.findOriginTs(hlc.Infinity, key.conditionFootprint.GetMask(), max(r.originTs, r.body.KnownTs)) // V4
 		}
 		if len(key.write.Operations) == 0 {
 			continue
@@ -180,8 +185,13 @@ func (r *prepareRequest) executeKeys() {
 			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
 			key.key.writeRate.countEvent(a.now)
 			key.markTurnWritten()
+			r.delayEndsAt = max(r.delayEndsAt, key.key.writeDelayEndsAt)
 		} else {
 			a.countPath(pathPrepareRepeated)
+			key.version.OriginTs = a.clock.Tick() // V4
+			if r.body.IsValidation && key.version.isAcknowledgedHere() {
+				continue
+			}
 		}
 		// C4: a repeated Prepare also writes, which fences the CASes of earlier owners.
 		key.requiredWrite, r.isCheckedByWrite = a.requestWrite(key.key), true
@@ -248,7 +258,7 @@ func (r *prepareRequest) confirmReply() {
 		r.finishWithReply(r.refusal)
 		return
 	}
-	if !r.waitForReadValidity() {
+	if !r.waitForReadValidity() || !r.waitForWriteDelay() {
 		return
 	}
 	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4

@@ -33,6 +33,8 @@ type readRequest struct {
 	inlineFootprint [1]item.Footprint
 	// minSnapshotTs covers the writes that may have been acknowledged before the read arrived.
 	minSnapshotTs hlc.Timestamp
+	// readTs is the reading of the clock of R1, or 0 for a ReadAt.
+	readTs hlc.Timestamp
 	// isReservationEnded reports that the reader's transaction ended while the read was queued.
 	isReservationEnded bool
 	// isCheckOutdated reports that the reply depends on something that the started ownership check does not cover.
@@ -163,6 +165,8 @@ func (r *readRequest) startRefresh() bool {
 		r.agent.clock.Observe(r.refreshTs) // R4
 	} else {
 		r.refreshTs = r.agent.flushTs // R1
+		r.readTs = r.refreshTs
+		r.delayWrites()
 	}
 	if !r.checkHistory() {
 		return false
@@ -249,6 +253,7 @@ func (r *readRequest) buildReply() *message.Message {
 	reply.ValidUntilTs, reply.States = r.refreshTs, makeSlice(&parts.pointer, len(r.pins))
 	if r.body.SnapshotTs == 0 {
 		reply.MinSnapshotTs = r.minSnapshotTs // R3
+		reply.ReadTs = r.readTs
 	}
 	sizeBytes := 0
 	for index, pin := range r.pins {
@@ -258,6 +263,7 @@ func (r *readRequest) buildReply() *message.Message {
 		selectState(selected, state, r.body.Keys[index], footprint)
 		selected.IsContended = !r.body.Keys[index].IsReserved && pin.key.isContended(footprint)
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
+		reply.OriginTs = pin.key.findOriginTs(r.refreshTs, item.WholeMask, reply.OriginTs) // The version reveals writes to any name.
 		if len(r.pins) <= maxUnmeasuredKeys {
 			continue
 		}

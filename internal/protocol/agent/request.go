@@ -166,5 +166,6 @@ func (a *Agent) sendFailure(key requestKey, failure *message.Failure) {
 
 func (a *Agent) sendReply(key requestKey, reply *message.Message) {
 	reply.Shard, reply.RequestId, reply.Clock = uint32(a.config.Shard), key.id, a.clock.Read()
+	reply.WatermarkTs = a.getWatermark()
 	a.environment.SendReply(key.from, reply)
 }

@@ -43,7 +43,7 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 
 func validateSnapshot(body *message.SnapshotRequest) error {
 	switch action := body.GetAction(); {
-	case body == nil || action < message.SnapshotRequest_PROBE || action > message.SnapshotRequest_RESTORE_IDS:
+	case body == nil || message.SnapshotRequest_Action_name[int32(action)] == "":
 		return fmt.Errorf("snapshot action %d is unknown", action)
 	case (action == message.SnapshotRequest_SCAN || action == message.SnapshotRequest_SCAN_IDS) && (body.Limit == 0 || body.Limit > record.MaxRequestKeys):
 		return fmt.Errorf("limit %d is outside 1 to MaxRequestKeys %d", body.Limit, record.MaxRequestKeys)
@@ -75,6 +75,13 @@ func (r *pinRequest) makeProgress() {
 			return
 		}
 		isStored = hasPin(a.storedShard, snapshotTs)
+	case message.SnapshotRequest_ADVANCE:
+		isStored = a.storedShard.CeilingTs >= snapshotTs
+	case message.SnapshotRequest_END_BARRIER:
+		if !r.requirePin(a.proposedShard, snapshotTs) {
+			return
+		}
+		isStored = findPin(a.storedShard, snapshotTs).GetBarrierTimeoutMs() == 0
 	case message.SnapshotRequest_RELEASE:
 		isStored = !hasPin(a.storedShard, snapshotTs)
 	}
@@ -108,8 +115,13 @@ func (r *pinRequest) proposeChange() bool {
 		if body.IdHorizonMs > a.proposedShard.IdHorizonMs {
 			a.proposedShard.IdHorizonMs, a.isShardDirty = body.IdHorizonMs, true
 		}
+	case body.Action == message.SnapshotRequest_ADVANCE:
+		a.clock.Observe(body.SnapshotTs) // V6
+		a.proposeCeiling(body.SnapshotTs)
+	case body.Action == message.SnapshotRequest_END_BARRIER:
+		a.endBarrier(body.SnapshotTs)
 	case hasPin(a.proposedShard, body.SnapshotTs):
-		a.proposePin(body) // The next write of the shard record stores the lease.
+		a.proposePin(body, findPin(a.proposedShard, body.SnapshotTs).BarrierTimeoutMs) // The next write of the shard record stores the lease.
 	case body.Action == message.SnapshotRequest_RENEW:
 	case a.clock.Read() >= body.SnapshotTs: // S1
 		a.countPath(pathPinRefused)
@@ -118,7 +130,7 @@ func (r *pinRequest) proposeChange() bool {
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 		return false
 	default:
-		a.proposePin(body)
+		a.proposePin(body, body.BarrierTimeoutMs)
 		a.isShardDirty = true
 	}
 	return true
@@ -139,7 +151,16 @@ func (a *Agent) wrapSnapshotReply(reply *message.SnapshotReply) *message.Message
 }
 
 func hasPin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
-	return slices.ContainsFunc(shard.SnapshotPins, func(pin *record.SnapshotPin) bool { return pin.SnapshotTs == snapshotTs })
+	return findPin(shard, snapshotTs) != nil
+}
+
+func findPin(shard *record.Shard, snapshotTs hlc.Timestamp) *record.SnapshotPin {
+	for _, pin := range shard.SnapshotPins {
+		if pin.SnapshotTs == snapshotTs {
+			return pin
+		}
+	}
+	return nil
 }
 
 // copyPinsWithout returns a copy of the proposed pins that lacks the one of snapshotTs.
@@ -147,9 +168,13 @@ func (a *Agent) copyPinsWithout(snapshotTs hlc.Timestamp) []*record.SnapshotPin 
 	return slices.DeleteFunc(slices.Clone(a.proposedShard.SnapshotPins), func(pin *record.SnapshotPin) bool { return pin.SnapshotTs == snapshotTs })
 }
 
-func (a *Agent) proposePin(body *message.SnapshotRequest) {
+func (a *Agent) proposePin(body *message.SnapshotRequest, barrierTimeoutMs uint32) {
 	expiryTs := a.clock.Read() + hlc.ConvertDuration(time.Duration(body.LeaseMs)*time.Millisecond)
-	pins := append(a.copyPinsWithout(body.SnapshotTs), &record.SnapshotPin{SnapshotTs: body.SnapshotTs, ExpiryTs: expiryTs})
+	a.replacePin(&record.SnapshotPin{SnapshotTs: body.SnapshotTs, ExpiryTs: expiryTs, BarrierTimeoutMs: barrierTimeoutMs})
+}
+
+func (a *Agent) replacePin(pin *record.SnapshotPin) {
+	pins := append(a.copyPinsWithout(pin.SnapshotTs), pin)
 	slices.SortFunc(pins, func(x, y *record.SnapshotPin) int { return cmp.Compare(x.SnapshotTs, y.SnapshotTs) })
 	a.proposedShard.SnapshotPins = pins
 }

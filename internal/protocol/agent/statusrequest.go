@@ -169,6 +169,7 @@ func (r *commitRequest) writeDecision(status *statusState) {
 	case r.body.MaxCommitTs != 0 && commitTs > r.body.MaxCommitTs:
 		a.countPath(pathCommitAboveMax)
 		a.writeStatus(&r.task, status, newStatusRecord(record.Status_ABORTED, r.attempt))
+	case !r.passBarriers(commitTs):
 	case a.passCeiling(&r.task, commitTs): // The next owner issues only higher commit timestamps.
 		a.countPath(pathCommit)
 		next := status.copyRecord(record.Status_COMMITTED)

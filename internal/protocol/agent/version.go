@@ -58,11 +58,17 @@ func (v *version) getLowerBound() hlc.Timestamp {
 	}
 }
 
+// isAcknowledgedHere reports whether this agent has stored v and replied for it.
+func (v *version) isAcknowledgedHere() bool {
+	return v.acknowledgedTs != 0 && v.acknowledgedTs != hlc.Infinity
+}
+
 // addVersion adds the tentative version of a Prepare (C4).
 func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write, sizeBytes int) *version {
 	stored := &record.Version{Attempt: attempt.encoded, PrepareTs: a.clock.Tick(), Operations: write.Operations}
 	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow))
 	v := &version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
+	v.OriginTs = stored.PrepareTs
 	v.attachAttempt(attempt)
 	return v
 }
@@ -70,6 +76,7 @@ func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write,
 // restoreVersion adds a version of a loaded record.
 func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
 	v := &version{Write: item.NewWrite(stored.Operations), stored: stored, sizeBytes: stored.SizeVT(), key: k, isStored: true}
+	v.OriginTs = hlc.Infinity // V1: a validation may have followed prepareTs.
 	if stored.CommitTs != 0 {
 		k.insertCommitted(v, stored.CommitTs)
 		return
@@ -111,6 +118,7 @@ func (k *keyState) removeUndecided(v *version, state versionState) {
 
 func (k *keyState) insertCommitted(v *version, commitTs hlc.Timestamp) {
 	v.state, v.CommitTs, v.stored.CommitTs = versionCommitted, commitTs, commitTs
+	v.OriginTs = min(v.OriginTs, commitTs)
 	index, _ := slices.BinarySearchFunc(k.committed, commitTs, func(other *version, ts hlc.Timestamp) int {
 		return cmp.Compare(other.CommitTs, ts)
 	})

@@ -20,11 +20,12 @@ type Base struct {
 
 // undoRecord reverts one folded version.
 type undoRecord struct {
-	commitTs hlc.Timestamp
-	foldedAt time.Duration
-	isWhole  bool
-	item     *Item           // With isWhole: the previous item.
-	entries  []*record.Entry // Otherwise: the previous entries.
+	commitTs, originTs hlc.Timestamp
+	mask               Mask
+	foldedAt           time.Duration
+	isWhole            bool
+	item               *Item           // With isWhole: the previous item.
+	entries            []*record.Entry // Otherwise: the previous entries.
 }
 
 // NewBase returns a base without history. A blank base, whose ts is 0, has no state below
@@ -47,7 +48,7 @@ func (b *Base) GetFloorTs() hlc.Timestamp { return b.floorTs }
 
 // Fold applies a committed write. Writes that overlap must be folded in commit timestamp order.
 func (b *Base) Fold(write *Write, now time.Duration) {
-	undo := undoRecord{commitTs: write.CommitTs, foldedAt: now, isWhole: write.Footprint.IsWhole()}
+	undo := undoRecord{commitTs: write.CommitTs, originTs: write.OriginTs, mask: write.Footprint.GetMask(), foldedAt: now, isWhole: write.Footprint.IsWhole()}
 	if undo.isWhole {
 		undo.item, b.item = b.item, nil
 	}
@@ -78,6 +79,18 @@ func (b *Base) TrimHistory(cutoff time.Duration) bool {
 		b.undoLog = nil
 	}
 	return b.undoLog != nil
+}
+
+// FindOriginTs returns the largest of minTs and the originTs of each folded write that committed at or below
+// snapshotTs and may overlap mask (V1). floorTs stands for the writes that have left the undo log.
+func (b *Base) FindOriginTs(snapshotTs hlc.Timestamp, mask Mask, minTs hlc.Timestamp) hlc.Timestamp {
+	originTs := max(minTs, b.floorTs)
+	for index := len(b.undoLog) - 1; index >= 0 && b.undoLog[index].commitTs > originTs; index-- {
+		if undo := &b.undoLog[index]; undo.commitTs <= snapshotTs && undo.mask.MayOverlap(mask) {
+			originTs = max(originTs, undo.originTs)
+		}
+	}
+	return originTs
 }
 
 // State is the state of a key in one snapshot.

@@ -16,6 +16,9 @@ type Write struct {
 	Footprint  Footprint
 	// CommitTs is 0 until the attempt is known to be committed.
 	CommitTs hlc.Timestamp
+	// OriginTs is above every watermark that the shard issued before the origin of the write (V1). Once the
+	// attempt is committed, it is at most CommitTs.
+	OriginTs hlc.Timestamp
 	// growthBytes bounds the size that Operations add to any item.
 	growthBytes int
 	// largeDeltaCount counts the counter additions beyond maxSmallDelta.

@@ -206,20 +206,26 @@ const (
 	SnapshotRequest_SCAN_IDS SnapshotRequest_Action = 7
 	// Stores the status records of decided_ids (S9).
 	SnapshotRequest_RESTORE_IDS SnapshotRequest_Action = 8
+	// Moves the clock and the ceiling to snapshot_ts (V6).
+	SnapshotRequest_ADVANCE SnapshotRequest_Action = 9
+	// Ends the barrier of a snapshot that is still pinned (V6).
+	SnapshotRequest_END_BARRIER SnapshotRequest_Action = 10
 )
 
 // Enum value maps for SnapshotRequest_Action.
 var (
 	SnapshotRequest_Action_name = map[int32]string{
-		0: "PROBE",
-		1: "PIN",
-		2: "SCAN",
-		3: "RELEASE",
-		4: "RENEW",
-		5: "BEGIN_RESTORE",
-		6: "END_RESTORE",
-		7: "SCAN_IDS",
-		8: "RESTORE_IDS",
+		0:  "PROBE",
+		1:  "PIN",
+		2:  "SCAN",
+		3:  "RELEASE",
+		4:  "RENEW",
+		5:  "BEGIN_RESTORE",
+		6:  "END_RESTORE",
+		7:  "SCAN_IDS",
+		8:  "RESTORE_IDS",
+		9:  "ADVANCE",
+		10: "END_BARRIER",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
 		"PROBE":         0,
@@ -231,6 +237,8 @@ var (
 		"END_RESTORE":   6,
 		"SCAN_IDS":      7,
 		"RESTORE_IDS":   8,
+		"ADVANCE":       9,
+		"END_BARRIER":   10,
 	}
 )
 
@@ -362,6 +370,9 @@ type Message struct {
 	TrafficClass TrafficClass `protobuf:"varint,40,opt,name=traffic_class,json=trafficClass,proto3,enum=jubilee.message.v1.TrafficClass" json:"traffic_class,omitempty"`
 	// In the reply to a request that is not FOREGROUND: a FOREGROUND Read or Prepare arrived within the last second.
 	HasForegroundLoad bool `protobuf:"varint,41,opt,name=has_foreground_load,json=hasForegroundLoad,proto3" json:"has_foreground_load,omitempty"`
+	// In a reply: the agent's clock, within its ceiling. Every write to the shard with an originTs at or
+	// below it has its origin before this reply (V1).
+	WatermarkTs uint64 `protobuf:"fixed64,42,opt,name=watermark_ts,json=watermarkTs,proto3" json:"watermark_ts,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -452,6 +463,13 @@ func (x *Message) GetHasForegroundLoad() bool {
 		return x.HasForegroundLoad
 	}
 	return false
+}
+
+func (x *Message) GetWatermarkTs() uint64 {
+	if x != nil {
+		return x.WatermarkTs
+	}
+	return 0
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -758,7 +776,9 @@ type ReadRequest struct {
 	// ignored). Its reservations end when the agent learns an outcome of that ID, or after a timeout.
 	Reserver *record.AttemptRef `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
 	// With reserver: the milliseconds from the first copy of this request to the call's deadline, or 0 if unknown.
-	TimeoutMs     uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// For this long, the replies to new writes of the keys are delayed (V5). It affects only progress.
+	WriteDelayMs  uint32 `protobuf:"varint,5,opt,name=write_delay_ms,json=writeDelayMs,proto3" json:"write_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +837,13 @@ func (x *ReadRequest) GetReserver() *record.AttemptRef {
 func (x *ReadRequest) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetWriteDelayMs() uint32 {
+	if x != nil {
+		return x.WriteDelayMs
 	}
 	return 0
 }
@@ -920,6 +947,10 @@ type ReadReply struct {
 	// At least the commit timestamp of every returned state, absent ones included.
 	// The states hold in every snapshot in [min_snapshot_ts, valid_until_ts].
 	MinSnapshotTs uint64 `protobuf:"fixed64,3,opt,name=min_snapshot_ts,json=minSnapshotTs,proto3" json:"min_snapshot_ts,omitempty"`
+	// At least the originTs of every write in the states (V1).
+	OriginTs uint64 `protobuf:"fixed64,4,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
+	// For Read: the clock reading of R1, before it was raised. The reply covers every write that was acknowledged by then.
+	ReadTs        uint64 `protobuf:"fixed64,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +1002,20 @@ func (x *ReadReply) GetValidUntilTs() uint64 {
 func (x *ReadReply) GetMinSnapshotTs() uint64 {
 	if x != nil {
 		return x.MinSnapshotTs
+	}
+	return 0
+}
+
+func (x *ReadReply) GetOriginTs() uint64 {
+	if x != nil {
+		return x.OriginTs
+	}
+	return 0
+}
+
+func (x *ReadReply) GetReadTs() uint64 {
+	if x != nil {
+		return x.ReadTs
 	}
 	return 0
 }
@@ -1038,9 +1083,13 @@ func (x *KeyPrepare) GetOperations() []*record.Operation {
 
 // PrepareRequest carries all keys of one attempt on one shard, each once (C2 to C4).
 type PrepareRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Keys          []*KeyPrepare          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Keys    []*KeyPrepare          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The reply need not report an originTs at or below this watermark (V4).
+	KnownTs uint64 `protobuf:"fixed64,3,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
+	// The attempt has had a reply to an equal Prepare (V4). It affects only progress.
+	IsValidation  bool `protobuf:"varint,4,opt,name=is_validation,json=isValidation,proto3" json:"is_validation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1136,20 @@ func (x *PrepareRequest) GetKeys() []*KeyPrepare {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetKnownTs() uint64 {
+	if x != nil {
+		return x.KnownTs
+	}
+	return 0
+}
+
+func (x *PrepareRequest) GetIsValidation() bool {
+	if x != nil {
+		return x.IsValidation
+	}
+	return false
 }
 
 // FailedCondition identifies a false condition by its indexes in a PrepareRequest.
@@ -1165,8 +1228,10 @@ type PrepareReply struct {
 	// The versions and waiting Prepares of the fullest key, relative to the versions that it may hold, or 0
 	// below half. Writers slow down above 100.
 	KeyLoadPercent uint32 `protobuf:"varint,6,opt,name=key_load_percent,json=keyLoadPercent,proto3" json:"key_load_percent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// At least every originTs above known_ts of the writes that the conditions saw (V4).
+	OriginTs      uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareReply) Reset() {
@@ -1237,6 +1302,13 @@ func (x *PrepareReply) GetBusyKeyIndexes() []uint32 {
 func (x *PrepareReply) GetKeyLoadPercent() uint32 {
 	if x != nil {
 		return x.KeyLoadPercent
+	}
+	return 0
+}
+
+func (x *PrepareReply) GetOriginTs() uint64 {
+	if x != nil {
+		return x.OriginTs
 	}
 	return 0
 }
@@ -1672,16 +1744,18 @@ func (x *Resolve) GetCommitTs() uint64 {
 
 // SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it.
 type SnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        SnapshotRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=jubilee.message.v1.SnapshotRequest_Action" json:"action,omitempty"`
-	SnapshotTs    uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
-	LeaseMs       uint32                 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	StartAfter    string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	IdHorizonMs   int64                  `protobuf:"varint,6,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
-	DecidedIds    []*record.DecidedId    `protobuf:"bytes,7,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Action      SnapshotRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=jubilee.message.v1.SnapshotRequest_Action" json:"action,omitempty"`
+	SnapshotTs  uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	LeaseMs     uint32                 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	StartAfter  string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	Limit       uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	IdHorizonMs int64                  `protobuf:"varint,6,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
+	DecidedIds  []*record.DecidedId    `protobuf:"bytes,7,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
+	// For PIN: the barrier_timeout_ms of the pin.
+	BarrierTimeoutMs uint32 `protobuf:"varint,8,opt,name=barrier_timeout_ms,json=barrierTimeoutMs,proto3" json:"barrier_timeout_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
@@ -1761,6 +1835,13 @@ func (x *SnapshotRequest) GetDecidedIds() []*record.DecidedId {
 		return x.DecidedIds
 	}
 	return nil
+}
+
+func (x *SnapshotRequest) GetBarrierTimeoutMs() uint32 {
+	if x != nil {
+		return x.BarrierTimeoutMs
+	}
+	return 0
 }
 
 type SnapshotReply struct {
@@ -1958,7 +2039,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa6\b\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xc9\b\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1967,7 +2048,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"has_waited\x18\x0f \x01(\bR\thasWaited\x12E\n" +
 	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12.\n" +
-	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x125\n" +
+	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12!\n" +
+	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +
@@ -1997,25 +2079,28 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x03ALL\x10\x00\x12\t\n" +
 	"\x05NAMES\x10\x01\x12\t\n" +
 	"\x05RANGE\x10\x02\x12\f\n" +
-	"\bMETADATA\x10\x03\"\xb9\x01\n" +
+	"\bMETADATA\x10\x03\"\xdf\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x129\n" +
 	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"\xc4\x01\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12$\n" +
+	"\x0ewrite_delay_ms\x18\x05 \x01(\rR\fwriteDelayMs\"\xc4\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12!\n" +
-	"\fis_contended\x18\x06 \x01(\bR\visContended\"\x8f\x01\n" +
+	"\fis_contended\x18\x06 \x01(\bR\visContended\"\xc5\x01\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +
-	"\x0fmin_snapshot_ts\x18\x03 \x01(\x06R\rminSnapshotTs\"\x9a\x01\n" +
+	"\x0fmin_snapshot_ts\x18\x03 \x01(\x06R\rminSnapshotTs\x12\x1b\n" +
+	"\torigin_ts\x18\x04 \x01(\x06R\boriginTs\x12\x17\n" +
+	"\aread_ts\x18\x05 \x01(\x06R\x06readTs\"\x9a\x01\n" +
 	"\n" +
 	"KeyPrepare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
@@ -2024,21 +2109,24 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"}\n" +
+	"operations\"\xbd\x01\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\"r\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
+	"\bknown_ts\x18\x03 \x01(\x06R\aknownTs\x12#\n" +
+	"\ris_validation\x18\x04 \x01(\bR\fisValidation\"r\n" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
-	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xa2\x02\n" +
+	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xbf\x02\n" +
 	"\fPrepareReply\x12N\n" +
 	"\x10failed_condition\x18\x01 \x01(\v2#.jubilee.message.v1.FailedConditionR\x0ffailedCondition\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
 	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\x12&\n" +
 	"\x0fhot_key_indexes\x18\x04 \x03(\rR\rhotKeyIndexes\x12(\n" +
 	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12(\n" +
-	"\x10key_load_percent\x18\x06 \x01(\rR\x0ekeyLoadPercent\"\x86\x01\n" +
+	"\x10key_load_percent\x18\x06 \x01(\rR\x0ekeyLoadPercent\x12\x1b\n" +
+	"\torigin_ts\x18\a \x01(\x06R\boriginTs\"\x86\x01\n" +
 	"\fBeginRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12%\n" +
 	"\x0ewritten_shards\x18\x02 \x03(\rR\rwrittenShards\x12\x16\n" +
@@ -2070,7 +2158,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"_\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xaf\x03\n" +
+	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xfb\x03\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -2081,7 +2169,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\"\n" +
 	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\x12=\n" +
 	"\vdecided_ids\x18\a \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
-	"decidedIds\"\x81\x01\n" +
+	"decidedIds\x12,\n" +
+	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\"\x9f\x01\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -2091,7 +2180,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rBEGIN_RESTORE\x10\x05\x12\x0f\n" +
 	"\vEND_RESTORE\x10\x06\x12\f\n" +
 	"\bSCAN_IDS\x10\a\x12\x0f\n" +
-	"\vRESTORE_IDS\x10\b\"\xea\x02\n" +
+	"\vRESTORE_IDS\x10\b\x12\v\n" +
+	"\aADVANCE\x10\t\x12\x0f\n" +
+	"\vEND_BARRIER\x10\n" +
+	"\"\xea\x02\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +

@@ -60,6 +60,14 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.WatermarkTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WatermarkTs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.HasForegroundLoad {
 		i--
 		if m.HasForegroundLoad {
@@ -522,6 +530,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteDelayMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -700,6 +713,18 @@ func (m *ReadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadTs))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.OriginTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginTs))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.MinSnapshotTs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinSnapshotTs))
@@ -845,6 +870,22 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsValidation {
+		i--
+		if m.IsValidation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.KnownTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownTs))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Keys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -960,6 +1001,12 @@ func (m *PrepareReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OriginTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginTs))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.KeyLoadPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyLoadPercent))
@@ -1513,6 +1560,11 @@ func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BarrierTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierTimeoutMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.DecidedIds) > 0 {
 		for iNdEx := len(m.DecidedIds) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.DecidedIds[iNdEx]).(interface {
@@ -1800,6 +1852,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.HasForegroundLoad {
 		n += 3
 	}
+	if m.WatermarkTs != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2047,6 +2102,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
+	if m.WriteDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteDelayMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2105,6 +2163,12 @@ func (m *ReadReply) SizeVT() (n int) {
 		n += 9
 	}
 	if m.MinSnapshotTs != 0 {
+		n += 9
+	}
+	if m.OriginTs != 0 {
+		n += 9
+	}
+	if m.ReadTs != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2171,6 +2235,12 @@ func (m *PrepareRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KnownTs != 0 {
+		n += 9
+	}
+	if m.IsValidation {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2226,6 +2296,9 @@ func (m *PrepareReply) SizeVT() (n int) {
 	}
 	if m.KeyLoadPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyLoadPercent))
+	}
+	if m.OriginTs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2437,6 +2510,9 @@ func (m *SnapshotRequest) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BarrierTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3194,6 +3270,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasForegroundLoad = bool(v != 0)
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatermarkTs", wireType)
+			}
+			m.WatermarkTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatermarkTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3564,6 +3650,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteDelayMs", wireType)
+			}
+			m.WriteDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3872,6 +3977,26 @@ func (m *ReadReply) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MinSnapshotTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginTs", wireType)
+			}
+			m.OriginTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadTs", wireType)
+			}
+			m.ReadTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -4190,6 +4315,36 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownTs", wireType)
+			}
+			m.KnownTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsValidation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsValidation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4567,6 +4722,16 @@ func (m *PrepareReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginTs", wireType)
+			}
+			m.OriginTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5704,6 +5869,25 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierTimeoutMs", wireType)
+			}
+			m.BarrierTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

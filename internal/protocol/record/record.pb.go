@@ -1090,11 +1090,13 @@ func (x *Shard) GetIsRestoring() bool {
 
 // SnapshotPin keeps the state of every key at snapshot_ts until the clock passes expiry_ts (S1, S6).
 type SnapshotPin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotTs    uint64                 `protobuf:"fixed64,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
-	ExpiryTs      uint64                 `protobuf:"fixed64,2,opt,name=expiry_ts,json=expiryTs,proto3" json:"expiry_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs uint64                 `protobuf:"fixed64,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	ExpiryTs   uint64                 `protobuf:"fixed64,2,opt,name=expiry_ts,json=expiryTs,proto3" json:"expiry_ts,omitempty"`
+	// Unless it is 0, no commitTs above snapshot_ts is issued. A commit that waits this long releases the pin (V6).
+	BarrierTimeoutMs uint32 `protobuf:"varint,3,opt,name=barrier_timeout_ms,json=barrierTimeoutMs,proto3" json:"barrier_timeout_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotPin) Reset() {
@@ -1137,6 +1139,13 @@ func (x *SnapshotPin) GetSnapshotTs() uint64 {
 func (x *SnapshotPin) GetExpiryTs() uint64 {
 	if x != nil {
 		return x.ExpiryTs
+	}
+	return 0
+}
+
+func (x *SnapshotPin) GetBarrierTimeoutMs() uint32 {
+	if x != nil {
+		return x.BarrierTimeoutMs
 	}
 	return 0
 }
@@ -1446,11 +1455,12 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rsnapshot_pins\x18\n" +
 	" \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\fsnapshotPins\x12&\n" +
 	"\x0frestore_time_ms\x18\v \x01(\x03R\rrestoreTimeMs\x12!\n" +
-	"\fis_restoring\x18\f \x01(\bR\visRestoring\"K\n" +
+	"\fis_restoring\x18\f \x01(\bR\visRestoring\"y\n" +
 	"\vSnapshotPin\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x06R\n" +
 	"snapshotTs\x12\x1b\n" +
-	"\texpiry_ts\x18\x02 \x01(\x06R\bexpiryTs\"|\n" +
+	"\texpiry_ts\x18\x02 \x01(\x06R\bexpiryTs\x12,\n" +
+	"\x12barrier_timeout_ms\x18\x03 \x01(\rR\x10barrierTimeoutMs\"|\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +

@@ -847,6 +847,11 @@ func (m *SnapshotPin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BarrierTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierTimeoutMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ExpiryTs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiryTs))
@@ -1375,6 +1380,9 @@ func (m *SnapshotPin) SizeVT() (n int) {
 	}
 	if m.ExpiryTs != 0 {
 		n += 9
+	}
+	if m.BarrierTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3364,6 +3372,25 @@ func (m *SnapshotPin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpiryTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierTimeoutMs", wireType)
+			}
+			m.BarrierTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5728,6 +5755,25 @@ func (m *SnapshotPin) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExpiryTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierTimeoutMs", wireType)
+			}
+			m.BarrierTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -64,9 +65,29 @@ func (c *Commit) startAttempt() {
 		Attempt: c.attempt, WrittenShards: c.plan.writtenShards, Digest: c.plan.digest,
 	}}
 	c.sendRequest(begin, c.getStatusShard())
+	if c.views = nil; c.plan.hasConditions && len(c.plan.shards) > 1 {
+		c.views = make(shardViews, len(c.plan.shards))
+		for index, shard := range c.plan.shards {
+			c.views[index].shard = shard
+		}
+	}
+	c.sendPrepares(false)
+}
+
+// sendPrepares sends a Prepare to each shard whose view is not retained.
+func (c *Commit) sendPrepares(isValidation bool) {
+	c.views.startRound(c.writer.config.Watermarks)
 	calls := make([]prepareCall, len(c.plan.parts))
 	for index, part := range c.plan.parts {
 		call := &calls[index]
+		if c.views != nil {
+			if c.views[index].isRetained {
+				continue
+			}
+			call.prepare.KnownTs, call.prepare.IsValidation = c.views[index].knownTs, isValidation
+		} else if c.plan.hasConditions {
+			call.prepare.KnownTs = hlc.Infinity
+		}
 		call.prepare.Attempt, call.prepare.Keys, call.body.Prepare = c.attempt, part.keys, &call.prepare
 		call.request.message.Body, call.request.index, call.request.byteCount = &call.body, index, part.byteCount
 		c.sendRequest(&call.request, c.plan.shards[index])
@@ -110,6 +131,9 @@ func (c *Commit) handlePrepareReply(partIndex int, reply *message.PrepareReply) 
 		}
 		return
 	}
+	if c.views != nil {
+		c.views[partIndex].originTs = reply.OriginTs
+	}
 	c.minCommitTs = max(c.minCommitTs, reply.MinCommitTs)
 	if reply.MaxCommitTs != 0 && (c.maxCommitTs == 0 || reply.MaxCommitTs < c.maxCommitTs) {
 		c.maxCommitTs = reply.MaxCommitTs
@@ -147,10 +171,14 @@ func (c *Commit) failFirstRound(failure error) {
 	c.continueFirstRound()
 }
 
-// continueFirstRound sends Commit (C5) or reports the failure, once every reply is in.
+// continueFirstRound sends a validation (V4) or Commit (C5), or reports the failure, once every reply is in.
 func (c *Commit) continueFirstRound() {
 	switch {
 	case c.liveCount > 0:
+	case c.failure == nil && c.views.selectStale():
+		c.writer.countPath("V4 conditions validated")
+		c.sendPrepares(true)
+		c.handleShardDown(0)
 	case c.failure == nil:
 		c.sendCommit()
 	case errors.Is(c.failure, ErrRestart):

@@ -28,6 +28,8 @@ type Config struct {
 	FirstRequestID, RequestIDStride uint64
 	// IDClock supplies the time in new IDs. Writers with one origin of elapsed time may share it.
 	IDClock *IDClock
+	// Watermarks may be shared by the Writers of one cluster.
+	Watermarks Watermarks
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
 	FindPeer PeerFinder
 	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
@@ -49,6 +51,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		FirstRequestID:    firstRequestID,
 		RequestIDStride:   1,
 		IDClock:           idClock,
+		Watermarks:        make(Watermarks, shardCount),
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,

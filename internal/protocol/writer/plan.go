@@ -29,8 +29,9 @@ type plan struct {
 	// homeKeys are the written keys in request order, or the first condition's key if there is none.
 	homeKeys []string
 	// elements has the conditions and writes in the order of the parts.
-	elements []planElement
-	digest   []byte
+	elements      []planElement
+	digest        []byte
+	hasConditions bool
 }
 
 type planPart struct {
@@ -71,7 +72,7 @@ func newPlan(shardCount int, request *CommitRequest, needsDigest bool) (plan, er
 		byteCount += writeBytes
 		operationCount += 1 + len(write.Fields) + len(write.Counters)
 	}
-	var p plan
+	p := plan{hasConditions: len(request.Conditions) > 0}
 	keyCount := p.sortElements(shardCount, request)
 	if err := checkRequestLimits(keyCount, byteCount); err != nil {
 		return plan{}, err

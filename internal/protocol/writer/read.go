@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -29,6 +30,10 @@ type Read struct {
 	// request's index is the offset of its first slot.
 	roundSlots               []int
 	replyBytes, restartCount int
+	// isValidating means that the current round is a validation (V2).
+	isValidating                  bool
+	validationCount               int
+	roundStartedAt, roundDuration time.Duration
 }
 
 // ReadResult has one state per key, in request order. The caller owns the states.
@@ -131,20 +136,59 @@ func (r *Read) startOperation() {
 
 func (r *Read) wakeUp() { r.startRound() }
 
-// startRound sends Read for the slots that have no state, or else ReadAt for those whose state is
-// not valid at the snapshot's timestamp. If there are neither, the snapshot is consistent.
+// startRound sends Read for the slots that have no state, or else for those that need a validation, or else
+// ReadAt for those whose state is not valid at the snapshot's timestamp. If there are none, the snapshot is consistent.
 func (r *Read) startRound() {
 	s := r.snapshot
 	r.retireRequests()
+	r.isValidating, r.roundStartedAt = false, r.writer.now
 	switch {
 	case r.selectSlots(func(candidate *slot) bool { return candidate.state == nil }):
-		r.sendRound(0)
+		r.sendFirstReads()
+	case s.views.selectStale():
+		r.sendValidation()
 	case r.selectSlots(func(candidate *slot) bool { return candidate.validUntilTs < s.timestamp }):
 		r.writer.countPath("R4 ReadAt")
 		r.sendRound(s.timestamp)
 	default:
 		r.finishOperation(r.collectResult())
 	}
+}
+
+func (r *Read) sendFirstReads() {
+	s := r.snapshot
+	s.assignViews()
+	for index := range s.views {
+		s.views[index].isRetained = false
+	}
+	for index := range s.slots {
+		if s.slots[index].state != nil {
+			s.views[s.slots[index].viewIndex].isRetained = true
+		}
+	}
+	r.sendReads()
+}
+
+// sendValidation implements V2. A shard that would need a ReadAt is read in the same round.
+func (r *Read) sendValidation() {
+	s := r.snapshot
+	r.writer.countPath("V2 read validated")
+	for index := range s.slots {
+		if s.slots[index].validUntilTs < s.timestamp {
+			s.views[s.slots[index].viewIndex].isRetained = false
+		}
+	}
+	r.selectSlots(func(candidate *slot) bool { return !s.views[candidate.viewIndex].isRetained })
+	r.isValidating = true
+	r.validationCount++
+	r.sendReads()
+}
+
+func (r *Read) sendReads() {
+	if retainedCount := r.snapshot.views.startRound(r.writer.config.Watermarks); retainedCount == 0 && r.transaction != nil {
+		r.snapshot.watermarks = r.writer.copyWatermarks()
+	}
+	r.sendRound(0)
 }
 
 // selectSlots sets roundSlots, and reports whether it has an element.
@@ -179,9 +223,11 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		call := &calls[0]
 		call.read.Keys, call.read.SnapshotTs, call.body.Read = keys[start:end:end], snapshotTs, &call.read
 		call.request.message.Body, call.request.index = &call.body, start
-		if r.transaction != nil && snapshotTs == 0 {
+		call.read.WriteDelayMs = r.getWriteDelayMs()
+		isFirstRead := snapshotTs == 0 && !r.isValidating
+		if r.transaction != nil && isFirstRead {
 			r.transaction.reserveKeys(&call.read, shard)
-		} else if r.reserver != nil && snapshotTs == 0 {
+		} else if r.reserver != nil && isFirstRead {
 			for offset, index := range r.roundSlots[start:end] {
 				if index < len(r.keySlots) { // The other slots belong to conditions.
 					reserveKey(&call.read, offset, r.reserver)
@@ -207,24 +253,34 @@ func reserveKey(read *message.ReadRequest, index int, reserver *record.AttemptRe
 
 func (r *Read) handleReply(request *request, reply *message.Message) {
 	s, result, snapshotTs := r.snapshot, reply.GetReadReply(), request.message.GetRead().SnapshotTs
-	replyBytes := r.replyBytes
+	replyBytes, isFirstRead := r.replyBytes, snapshotTs == 0 && !r.isValidating
+	validUntilTs := cmp.Or(snapshotTs, result.ValidUntilTs)
+	view := &s.views[s.slots[r.roundSlots[request.index]].viewIndex]
+	view.originTs, r.roundDuration = max(view.originTs, result.OriginTs), r.writer.now-r.roundStartedAt
+	if snapshotTs == 0 {
+		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
+	}
 	for offset, state := range result.States {
 		target := &s.slots[r.roundSlots[request.index+offset]]
 		switch {
-		case snapshotTs == 0 && state.IsContended && r.transaction.shouldReserve(target.selection.Key):
+		case isFirstRead && state.IsContended && r.transaction.shouldReserve(target.selection.Key):
 			r.writer.countPath("contended key read again with a reservation")
 			r.transaction.markContended(target.selection.Key)
-		case snapshotTs == 0:
-			s.timestamp = max(s.timestamp, result.MinSnapshotTs, state.Version)
+		case isFirstRead:
+			s.timestamp = max(s.timestamp, state.Version)
 			replyBytes += state.SizeVT()
-			target.state, target.validUntilTs = state, result.ValidUntilTs
+			target.state, target.validUntilTs = state, validUntilTs
 		case !target.isExposed:
-			target.state, target.validUntilTs = state, snapshotTs
+			target.state, target.validUntilTs = state, validUntilTs
 		case target.isUnchanged(state):
-			target.validUntilTs = snapshotTs
+			target.validUntilTs = validUntilTs
 		default:
 			r.writer.countPath("R5 restart: key changed")
 			r.transaction.markContended(target.selection.Key)
+			if r.isValidating && r.transaction.isReadOnly { // Other transactions reserve the key.
+				r.transaction.failedValidationCount++
+				r.transaction.roundDuration = r.roundDuration
+			}
 			r.finishOperation(ErrRestart)
 			return
 		}

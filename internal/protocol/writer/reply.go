@@ -10,7 +10,7 @@ import (
 
 // isValidReply reports whether reply can answer request. Operations rely on what it checks.
 func isValidReply(request, reply *message.Message) bool {
-	if reply.Shard != request.Shard || reply.Clock > hlc.MaxValid {
+	if reply.Shard != request.Shard || max(reply.Clock, reply.WatermarkTs) > hlc.MaxValid {
 		return false
 	}
 	if reply.GetFailure() != nil {

@@ -10,10 +10,13 @@ import (
 )
 
 // snapshot is a set of reads. It is consistent when every slot has a state that is valid at
-// timestamp (R4).
+// timestamp (R4), and no shard needs a validation (V2).
 type snapshot struct {
 	slots     []slot
 	timestamp uint64
+	views     shardViews
+	// watermarks holds a watermark of every shard from before the oldest Read of a closure's slots (V3).
+	watermarks []uint64
 }
 
 // slot is one selection of one key.
@@ -23,6 +26,9 @@ type slot struct {
 	state        *message.KeyState
 	validUntilTs uint64
 	shard        int
+	viewIndex    int
+	// hasView means that viewIndex is set.
+	hasView bool
 	// needsExistence means that a closure sees whether the item of a NAMES selection exists.
 	needsExistence bool
 	// isRequested distinguishes the slots of this run of a closure from those that are prefetched.
@@ -55,6 +61,25 @@ func (s *snapshot) findOrAddSlot(selection *message.KeyRead, shardCount int) int
 		}
 	}
 	return newIndex
+}
+
+// assignViews gives each new slot the view of its shard.
+func (s *snapshot) assignViews() {
+	s.views = slices.Grow(s.views, len(s.slots)-len(s.views))
+	for index := range s.slots {
+		added := &s.slots[index]
+		if added.hasView {
+			continue
+		}
+		added.hasView, added.viewIndex = true, slices.IndexFunc(s.views, func(view shardView) bool { return view.shard == added.shard })
+		if added.viewIndex < 0 {
+			view := shardView{shard: added.shard}
+			if s.watermarks != nil {
+				view.knownTs = s.watermarks[added.shard] // V3
+			}
+			added.viewIndex, s.views = len(s.views), append(s.views, view)
+		}
+	}
 }
 
 // isUnchanged reports whether a closure that saw the slot's state could equally have seen state.

@@ -46,6 +46,10 @@ type Transaction struct {
 	err          error
 	restartCount int
 	longestWait  shardWait
+	// failedValidationCount counts the restarts of a read-only transaction that a validation caused, and
+	// roundDuration is that of the last one (V5).
+	failedValidationCount int
+	roundDuration         time.Duration
 
 	// reserver is the ID under which reservedShards may hold a turn for this transaction, with the number of its
 	// next attempt. The end of an earlier attempt does not end that turn.
@@ -100,6 +104,7 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 		return nil, t.err
 	}
 	r := &Read{task: t.newTask(), snapshot: &t.snapshot, transaction: t, keySlots: make([]int, len(keys))}
+	r.validationCount, r.roundDuration = t.failedValidationCount, t.roundDuration
 	for index, key := range keys {
 		r.keySlots[index] = t.snapshot.findOrAddSlot(key, t.shardCount)
 		if needsExistence {

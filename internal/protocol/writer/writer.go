@@ -43,7 +43,10 @@ type Writer struct {
 	parkedCount int
 	latency     latencyEstimator
 	hotKeys     hotKeyCache
-	pathCounts  map[string]uint64
+	// watermarkCopy is an immutable copy of the Watermarks, made at watermarksCopiedAt.
+	watermarkCopy      []hlc.Timestamp
+	watermarksCopiedAt time.Duration
+	pathCounts         map[string]uint64
 }
 
 // New returns an idle Writer.
@@ -127,6 +130,7 @@ func (w *Writer) Receive(reply *message.Message) {
 		r.task.leastLatency = min(cmp.Or(r.task.leastLatency, latency), latency)
 	}
 	w.clock = max(w.clock, reply.Clock)
+	w.config.Watermarks.raiseWatermark(r.getShard(), reply.WatermarkTs)
 	if failure := reply.GetFailure(); failure != nil {
 		r.handleFailure(failure)
 		return

@@ -15,9 +15,11 @@ import (
 
 const (
 	// firstLead and maxLead bound how far above the clocks a snapshot is pinned (S1). The lead doubles
-	// each time that a clock passes it first.
-	firstLead = 500 * time.Millisecond
+	// each time that a clock passes it first. The clocks jump by up to the lead (V6), and firstLead expires no guard.
+	firstLead = 250 * time.Millisecond
 	maxLead   = 32 * time.Second
+	// maxBarrierTimeout bounds how long a commit waits for a run that stalls at the barrier. The lead does too.
+	maxBarrierTimeout = time.Second
 	// maxRenewalInterval also bounds the time until a run notices that a shard has lost the snapshot.
 	maxRenewalInterval = 5 * time.Second
 	// releaseTimeout is short because the lease releases a pin anyway.
@@ -69,11 +71,7 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 		if highest.ClusterTimeMs == 0 {
 			r.snapshot.Time = probeTime.UTC()
 		}
-		if _, err = r.callAllShards(ctx, r.options.Timeout, 0, r.newLeaseRequest(message.SnapshotRequest_PIN, lead)); err == nil {
-			// An earlier scan would make the clocks jump, which aborts the commits in progress.
-			err = wait.ForDuration(ctx, time.Until(probeTime.Add(lead+lead/16)))
-		}
-		if err == nil {
+		if err = r.pinShards(ctx, lead); err == nil {
 			return nil
 		}
 		if r.releaseSnapshot(ctx); !errors.Is(err, ErrSnapshotLost) {
@@ -83,6 +81,18 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 			return fmt.Errorf("start a snapshot: the shards did not all accept it within %s", lead)
 		}
 	}
+}
+
+// pinShards pins the snapshot behind a barrier, which it ends once every clock has reached the snapshot (V6).
+func (r *snapshotReader) pinShards(ctx context.Context, lead time.Duration) error {
+	for _, action := range []message.SnapshotRequest_Action{message.SnapshotRequest_PIN, message.SnapshotRequest_ADVANCE, message.SnapshotRequest_END_BARRIER} {
+		request := r.newLeaseRequest(action, lead)
+		request.BarrierTimeoutMs = uint32(min(lead, maxBarrierTimeout).Milliseconds())
+		if _, err := r.callAllShards(ctx, r.options.Timeout, 0, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *snapshotReader) newLeaseRequest(action message.SnapshotRequest_Action, lead time.Duration) *message.SnapshotRequest {

@@ -78,12 +78,14 @@ func (c *client) readKeys(keys []*message.KeyRead, conditions []writer.Condition
 	}
 	c.host.runOperation(read, c.timeout, func() {
 		observations := c.collectObservations(call, keys, read)
-		if read.Err == nil {
-			for _, condition := range conditions {
-				observations = append(observations, observation{callContext: call, key: condition.Key, condition: convertCondition(condition)})
-			}
+		for _, condition := range conditions {
+			observations = append(observations, observation{callContext: call, key: condition.Key, condition: convertCondition(condition)})
 		}
-		c.recordSnapshot(observations, read.Result.SnapshotTs)
+		if read.Err == nil {
+			c.recordSnapshot(observations, read.Result.SnapshotTs)
+		} else if errors.Is(read.Err, writer.ErrConditionFailed) {
+			c.recordView(observations, read.Result.SnapshotTs)
+		}
 		c.checkConditionError(call, conditions, read.Err)
 		done(read)
 	})
@@ -117,6 +119,13 @@ func (c *client) recordSnapshot(observations []observation, snapshotTs uint64) {
 		read.snapshotTs = snapshotTs
 		c.observeTimestamp(c.oracle.recordObservation(read))
 	}
+	c.recordView(observations, snapshotTs)
+}
+
+func (c *client) recordView(observations []observation, snapshotTs uint64) {
+	seen := view{description: c.name, timestamp: snapshotTs}
+	seen.addObservations(observations)
+	c.oracle.views = append(c.oracle.views, seen)
 }
 
 func (c *client) checkRefusal(err error) {

@@ -85,7 +85,11 @@ func (r *closureRun) runStep(index int) {
 			r.finishClosure(read.Err)
 		default:
 			r.addWrites(step, read.Result.States)
-			r.host.schedule(r.drawLatency(), func() { r.host.runStep(func() { r.runStep(index + 1) }) })
+			pause := r.drawLatency()
+			if r.drawFault(r.delayRate) {
+				pause = r.drawLongDelay(r.maxDelay)
+			}
+			r.host.schedule(pause, func() { r.host.runStep(func() { r.runStep(index + 1) }) })
 		}
 	})
 }

@@ -430,8 +430,8 @@ func TestKnownFailure21TokenOrdersCommitsUnderClockSkew(t *testing.T) {
 	runScenario(t, func(s *scenario) { s.Equal([]int64{1, 1}, s.postCardDuringRead(true)) })
 }
 
-func TestKnownFailure21AnomalyOccursWithoutToken(t *testing.T) {
-	runScenario(t, func(s *scenario) { s.Equal([]int64{0, 1}, s.postCardDuringRead(false)) })
+func TestKnownFailure21RealTimeOrdersCommitsWithoutToken(t *testing.T) {
+	runScenario(t, func(s *scenario) { s.Equal([]int64{1, 1}, s.postCardDuringRead(false)) })
 }
 
 func TestKnownFailure22FutureTimestampHidesNoWrite(t *testing.T) {

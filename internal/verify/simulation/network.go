@@ -11,6 +11,8 @@ type networkFaults struct {
 	dropRate, duplicateRate, delayRate float64
 	// resolveDropRate is an additional probability of losing a Resolve notification.
 	resolveDropRate float64
+	// slowKeyRequestRate: a Read or Prepare takes up to maxDelay, so that whole transactions fit between two of one round.
+	slowKeyRequestRate float64
 	// staleRouteRate: a request goes to an agent that is not the newest of its shard.
 	staleRouteRate float64
 	staleRequests  requestClass
@@ -69,7 +71,7 @@ func (s *simulation) sendMessage(e envelope) {
 		e.message = s.encodeAndDecode(e.message)
 	}
 	if m := e.message; s.drawFault(s.clockLossRate) {
-		e.message = &message.Message{Shard: m.Shard, RequestId: m.RequestId, Body: m.Body}
+		e.message = &message.Message{Shard: m.Shard, RequestId: m.RequestId, WatermarkTs: m.WatermarkTs, Body: m.Body}
 	}
 	if s.interceptMessage != nil && s.interceptMessage(e) {
 		return
@@ -77,7 +79,9 @@ func (s *simulation) sendMessage(e envelope) {
 	if e.message.GetResolve() != nil && s.drawFault(s.resolveDropRate) {
 		return
 	}
-	if s.drawFault(s.delayRate) {
+	if isKeyRequest := e.message.GetRead() != nil || e.message.GetPrepare() != nil; isKeyRequest && s.drawFault(s.slowKeyRequestRate) {
+		s.transmitMessage(e, s.drawDuration(0, s.maxDelay))
+	} else if s.drawFault(s.delayRate) {
 		s.transmitMessage(e, s.drawLongDelay(s.maxDelay))
 	} else {
 		s.transmitMessage(e, s.drawLatency())

@@ -102,6 +102,7 @@ type oracle struct {
 	// writes holds the committed writes of each key in commitTs order.
 	writes       map[string][]keyWrite
 	observations []observation
+	views        []view
 }
 
 func newOracle(s *scheduler) *oracle {
@@ -267,4 +268,5 @@ func (o *oracle) checkHistory() {
 	for _, t := range o.commits {
 		o.checkCommit(t)
 	}
+	o.checkRealTimeOrder()
 }

@@ -29,6 +29,7 @@ var profiles = []profile{
 	{"partition", favorPartition},
 	{"snapshots", favorSnapshots},
 	{"queries", favorLateQueries},
+	{"real-time", favorInversions},
 }
 
 // GetProfileNames returns the valid values of Options.Profile.
@@ -152,6 +153,19 @@ func favorSessions(s *scheduler, p *parameters) {
 	p.agentConfig.GuardWindow, p.agentConfig.CeilingLead = 2*time.Second, 5*time.Second
 	p.agentConfig.CommitWindow = 10 * time.Second
 	p.agentConfig.CollectInterval, p.agentConfig.HistoryRetention = chooseMilliseconds(s, 4, 40), chooseMilliseconds(s, 1, 1000)
+}
+
+// favorInversions gives later transactions lower timestamps than earlier ones, between the requests of one read or commit.
+func favorInversions(s *scheduler, p *parameters) {
+	favorSessions(s, p)
+	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = choose(s, 2, 3, 4), choose(s, 3, 4), 5, time.Millisecond
+	p.readRate, p.conditionRate, p.nameCount = choose(s, 0.2, 0.4), choose(s, 0, 0.3, 0.7), choose(s, 1, 3)
+	p.handOffRate, p.newWriterRate, p.secondWriterRate, p.shortDeadlineRate, p.largeDeltaRate = 0, choose(s, 0.1, 0.5), 0, 0, 0
+	p.slowKeyRequestRate, p.maxDelay, p.minWriterTimeout, p.downTimeout = choose(s, 0.1, 0.2), 20*time.Millisecond, 25*time.Millisecond, time.Second
+	p.takeoverInterval, p.faultDuration = chooseMilliseconds(s, 30, 1000, 1000), 150*time.Millisecond
+	config := &p.agentConfig
+	config.MinBlockerTimeout, config.OrphanTimeout, config.MaxKeyVersions = chooseMilliseconds(s, 2, 15), 60*time.Millisecond, unlimited
+	config.IDRetention, config.ValidityLeadPercent = 200*time.Millisecond, choose(s, 0, 100)
 }
 
 // favorChunks rewrites the chunks of items with many entries during takeovers and store errors.

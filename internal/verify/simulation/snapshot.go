@@ -131,12 +131,27 @@ func (r *snapshotReader) pinShards() {
 	r.snapshotTs += r.random.Uint64N(hlc.ConvertDuration(time.Millisecond)) // The timestamp identifies the pin (S1).
 	lease := r.lead + chooseMilliseconds(r.scheduler, 20, 1000, 1000)
 	pin := &message.SnapshotRequest{Action: message.SnapshotRequest_PIN, SnapshotTs: r.snapshotTs, LeaseMs: uint32(lease.Milliseconds())}
+	pin.BarrierTimeoutMs = uint32((r.lead * choose[time.Duration](r.scheduler, 1, 4, 10)).Milliseconds())
 	r.sendToAllShards(pin, func(shard int, _ *message.SnapshotReply) {
 		r.hasPredecessor[shard] = len(r.hosts[shard]) > 1
-	}, func() {
-		r.lead = max(r.lead/2, time.Millisecond)
-		r.runLater(func() { r.scanShard(0, "") })
+	}, r.passBarrier)
+}
+
+// passBarrier implements V6.
+func (r *snapshotReader) passBarrier() {
+	ignoreReply := func(int, *message.SnapshotReply) {}
+	r.sendToAllShards(&message.SnapshotRequest{Action: message.SnapshotRequest_ADVANCE, SnapshotTs: r.snapshotTs}, ignoreReply, func() {
+		r.sendToAllShards(&message.SnapshotRequest{Action: message.SnapshotRequest_END_BARRIER, SnapshotTs: r.snapshotTs}, ignoreReply, r.startScan)
 	})
+}
+
+func (r *snapshotReader) startScan() {
+	seen := view{description: "a pinned snapshot", timestamp: r.snapshotTs}
+	for _, key := range r.keys {
+		seen.parts = append(seen.parts, viewPart{key: key, names: wholeItem})
+	}
+	r.oracle.views, r.lead = append(r.oracle.views, seen), max(r.lead/2, time.Millisecond)
+	r.runLater(func() { r.scanShard(0, "") })
 }
 
 func (r *snapshotReader) scanShard(shard int, startAfter string) {

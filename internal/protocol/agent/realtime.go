@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file holds the agent's side of real-time order (V1 to V6). journal/real-time-order.md has the safety argument.
+
+// getWatermark returns a timestamp below every later reading of the shard's clock, also by a later owner (V1).
+func (a *Agent) getWatermark() hlc.Timestamp {
+	return min(a.clock.Read(), a.storedShard.GetCeilingTs())
+}
+
+// findOriginTs is item.Base.FindOriginTs, including the committed versions that are not folded.
+func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, mask item.Mask, minTs hlc.Timestamp) hlc.Timestamp {
+	for _, v := range k.committed {
+		if v.CommitTs <= snapshotTs && v.Footprint.GetMask().MayOverlap(mask) {
+			minTs = max(minTs, v.OriginTs)
+		}
+	}
+	return k.base.FindOriginTs(snapshotTs, mask, minTs)
+}
+
+// delayWrites implements V5. A write that waited longer than OrphanTimeout would be aborted by its other shards.
+func (r *readRequest) delayWrites() {
+	if r.body.WriteDelayMs == 0 {
+		return
+	}
+	endsAt := r.agent.now + min(time.Duration(r.body.WriteDelayMs)*time.Millisecond, r.agent.config.OrphanTimeout)
+	for _, pin := range r.pins {
+		pin.key.writeDelayEndsAt = max(pin.key.writeDelayEndsAt, endsAt)
+	}
+}
+
+// waitForWriteDelay reports whether the delays that the Prepare met have ended. Later reads do not extend them.
+func (r *prepareRequest) waitForWriteDelay() bool {
+	if r.delayEndsAt <= r.agent.now {
+		return true
+	}
+	r.agent.countPath(pathWriteDelayed)
+	r.hasWaited = true
+	r.agent.wakeTaskAt(&r.task, r.delayEndsAt)
+	return false
+}
+
+// findBarrier returns a pin that forbids commitTs (V6), or nil. A released pin counts until its release
+// is durable, because a later owner could otherwise report that the barrier had held.
+func (a *Agent) findBarrier(commitTs hlc.Timestamp) *record.SnapshotPin {
+	for _, shard := range [...]*record.Shard{a.proposedShard, a.writingShard, a.storedShard} {
+		for _, pin := range shard.GetSnapshotPins() {
+			proposed := findPin(a.proposedShard, pin.SnapshotTs)
+			if isEnded := proposed != nil && proposed.BarrierTimeoutMs == 0; pin.BarrierTimeoutMs != 0 && commitTs > pin.SnapshotTs && !isEnded {
+				return pin
+			}
+		}
+	}
+	return nil
+}
+
+// passBarriers reports whether commitTs may be issued. If not, the request is woken when that may have changed.
+func (r *commitRequest) passBarriers(commitTs hlc.Timestamp) bool {
+	a := r.agent
+	pin := a.findBarrier(commitTs)
+	if pin == nil {
+		return true
+	}
+	a.countPath(pathBarrierWait)
+	r.hasWaited, a.shardWatchers = true, append(a.shardWatchers, &r.task)
+	if timeoutAt := r.arrivedAt + time.Duration(pin.BarrierTimeoutMs)*time.Millisecond; timeoutAt > a.now {
+		a.wakeTaskAt(&r.task, timeoutAt)
+	} else {
+		a.countPath(pathBarrierTimeout)
+		a.releasePin(pin.SnapshotTs)
+	}
+	return false
+}
+
+func (a *Agent) endBarrier(snapshotTs hlc.Timestamp) {
+	if pin := findPin(a.proposedShard, snapshotTs); pin.GetBarrierTimeoutMs() != 0 {
+		a.replacePin(&record.SnapshotPin{SnapshotTs: snapshotTs, ExpiryTs: pin.ExpiryTs})
+		a.isShardDirty = true
+		a.wakeTasks(&a.shardWatchers)
+	}
+}
