@@ -75,6 +75,7 @@ func TestHandshakeIdentifiesEachRoleUnderWrongClocks(t *testing.T) {
 			actual, err := GetPeerIdentity(state)
 			require.NoError(t, err)
 			require.Equal(t, identity, actual)
+			require.GreaterOrEqual(t, state.PeerCertificates[0].NotBefore.Unix(), int64(0), "rustls refuses a date before 1970")
 		}
 	}
 }

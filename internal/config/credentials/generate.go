@@ -16,10 +16,11 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// The validity period covers every reading of a wrong clock, from before the Unix epoch to the
+// The validity period covers every reading of a wrong clock, from the Unix epoch to the
 // value that RFC 5280 reserves for "no expiration": a clock error must not disconnect a node.
+// rustls refuses a certificate with a date before the epoch.
 var (
-	validFrom  = time.Date(1969, time.January, 1, 0, 0, 0, 0, time.UTC)
+	validFrom  = time.Date(1970, time.January, 1, 0, 0, 0, 0, time.UTC)
 	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
 
