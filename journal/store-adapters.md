@@ -37,6 +37,21 @@ Without cancellation, backends pile up behind a lost standby. A new session give
 Forcing `synchronous_commit` on in the session was possible. Refusing it was chosen, because an operator who turned it off should learn
 of the conflict.
 
+**An agent that vanishes in the middle of a batch.** The batch is one pipelined round trip, so I had assumed that the server never waits for
+the client while it holds locks. It does when the batch spans several packets: it executes the first statements, and then reads. The row locks
+stopped every shard that shared a call with a locked key, and each timed-out call left a backend waiting, until `max_connections` was reached.
+
+| Option | Result |
+|---|---|
+| Cancel the waiting statement | Unsafe; see the first gap above. |
+| TCP keepalives on the server | Detects a vanished host, but a paused process's kernel answers them. Kept, because it also frees idle connections. |
+| **`transaction_timeout` and `lock_timeout`** | Chosen. The first equals the call's own timeout, so it fails no call that could have succeeded. A large write raises it for its transaction. |
+
+**Failover.** The adapter had replaced pgx's `ValidateConnect`, which is how pgx implements `target_session_attrs`. A demoted primary with
+`default_transaction_read_only` was therefore used forever. A host must now be writable, whatever the URL says. A standby or a read-only server
+was also classed as a configuration error, so an agent that started during a failover exited for good. Fixing that exposed another gap: the
+check for asynchronous standbys ran only in `Open`, and so never for a server that was down at that time. It now runs on the first connection.
+
 ## etcd
 
 A request is a `Txn` of nested single-key `Txn`s, followed by the final Gets, so one mismatch affects no other write. The version is the
@@ -57,7 +72,17 @@ key is never written again, its fragments remain.
 
 **`--unsafe-no-fsync`** appears in no API. `WAL.sync` returns before it updates its histogram, so the adapter logs a write and checks that
 the count in `/metrics` rises. A stalled disk looks the same, so the total must also be no more than startup and segment cuts explain. The
-adapter's tests, this one included, pass on etcd 3.4.16 and 3.7.4.
+adapter's tests, this one included, passed on etcd 3.4.16 and 3.7.4.
+
+**Releases with stale reads.** etcd repeated an unanswered ReadIndex request under the same ID, so a delayed heartbeat response could confirm
+a later read ([etcd 20418](https://github.com/etcd-io/etcd/issues/20418)). Its changelogs list the fix in 3.5.28 and 3.6.9. The sources agree: 3.6.8
+reuses the ID, and 3.6.9 and 3.7.0 take a new one. The adapter refuses everything older, a real 3.6.8 included. It refuses all of 3.4, whose backport I did
+not verify. The stale read itself was not reproduced. Some releases give the status, which has the version, only to the root role, so the adapter
+falls back to `/version`, and refuses a member that reveals neither.
+
+The changelog of 3.5.36 lists a second stale read: a leader that has removed itself from a cluster of two answers ReadIndex alone. Raft 3.7.0
+still has that code, and etcd 3.7.4 does not set `StepDownOnRemoval`. Refusing it would refuse the release that the tests use, and it needs a
+cluster that shrinks to one member, so the manual states it instead. The bundled store sets that option.
 
 **A failed leader.** I expected an outage as long as etcd's election. It was 5 s, because etcd never answers a write that the old leader
 dropped, and those requests held every worker until their timeout. Requests now end when a probe sees a new Raft term. With three members

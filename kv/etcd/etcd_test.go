@@ -162,19 +162,22 @@ func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
 			response, err := other.Put(ctx, "other", strings.Repeat("x", valueBytes))
 			require.NoError(t, err)
 			revision = response.Header.Revision
-		} else if refusal = swapKey(); errors.Is(refusal, kv.ErrMisconfigured) {
+		} else if refusal = swapKey(); errors.Is(refusal, errLowSpace) {
 			break
 		} else {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
 	require.ErrorContains(t, refusal, "--auto-compaction-retention")
+	require.NotErrorIs(t, refusal, kv.ErrMisconfigured, "an agent must start in this state")
+	started := openStore(t, newConfig(server)).clusters[0]
 
 	_, err = other.Compact(ctx, revision, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		_, err := other.Put(ctx, "other", "etcd has raised no alarm")
-		return err == nil && swapKey() == nil
+		_, selectionErr := started.selectClient()
+		return err == nil && swapKey() == nil && selectionErr == nil
 	}, time.Minute, 50*time.Millisecond)
 }
 

@@ -168,7 +168,7 @@ func (c *cluster) checkCompaction(ctx context.Context) error {
 		return nil
 	}
 	if err == nil && revision > uncompactedRevisionLimit {
-		return fmt.Errorf("%s has reached revision %d with no compaction, and will exhaust its space quota; set --auto-compaction-retention", c.name, revision)
+		return fmt.Errorf("%s has reached revision %d with no compaction, and will exhaust its space quota; set --auto-compaction-retention=10s", c.name, revision)
 	}
 	return err
 }

@@ -38,6 +38,9 @@ const (
 	maxQuotaPercent = 70
 )
 
+// errLowSpace does not match kv.ErrMisconfigured, because the next compaction can end it.
+var errLowSpace = errors.New("low on space")
+
 // dialOptions reconnects within a second, not gRPC's two minutes. Static windows need no bandwidth probes.
 var dialOptions = []grpc.DialOption{
 	grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, MaxDelay: probeInterval}, MinConnectTimeout: 5 * time.Second}),
@@ -101,7 +104,7 @@ func (m *member) probeMember(ctx context.Context) error {
 		}
 	}
 	if state.err != nil {
-		m.verifiedAt, state.isRefused = time.Time{}, errors.Is(state.err, kv.ErrMisconfigured)
+		m.verifiedAt, state.isRefused = time.Time{}, errors.Is(state.err, kv.ErrMisconfigured) || errors.Is(state.err, errLowSpace)
 		if isAccessError(state.err) {
 			state.err = fmt.Errorf("%w: %w; the user needs read and write access to the prefix %q", kv.ErrMisconfigured, rpctypes.Error(state.err), m.cluster.keys)
 		}
@@ -135,8 +138,8 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
 	state.term, state.isLeader = response.Header.RaftTerm, err == nil && memberStatus.Leader == memberStatus.Header.MemberId
 	if usedBytes, quotaBytes := memberStatus.GetDbSizeInUse(), memberStatus.GetDbSizeQuota(); quotaBytes > 0 && usedBytes > quotaBytes/100*maxQuotaPercent {
-		return fmt.Errorf("%w: %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention) or raise --quota-backend-bytes",
-			kv.ErrMisconfigured, usedBytes, maxQuotaPercent, quotaBytes)
+		return fmt.Errorf("%w: %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention=10s) or raise --quota-backend-bytes",
+			errLowSpace, usedBytes, maxQuotaPercent, quotaBytes)
 	}
 	return nil
 }

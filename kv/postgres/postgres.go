@@ -56,7 +56,8 @@ type Store struct {
 }
 
 // Open connects to the servers. If one is configured to lose acknowledged writes, or refuses the
-// role, the error matches kv.ErrMisconfigured. A server that is unreachable is checked when it returns.
+// role, the error matches kv.ErrMisconfigured. A server that is unreachable, read-only or a standby, as
+// during a failover, is checked when it becomes writable.
 func Open(ctx context.Context, config Config) (*Store, error) {
 	if len(config.Servers) == 0 || config.ShardCount < 1 {
 		return nil, fmt.Errorf("open PostgreSQL store: server count %d and ShardCount %d must be positive", len(config.Servers), config.ShardCount)
@@ -79,7 +80,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		s.closePools()
 		return nil, err
 	}
-	adapterConfig := adapter.Config{ShardCount: config.ShardCount, ReadConcurrency: readConcurrency, WriteConcurrency: writeConcurrency}
+	adapterConfig := adapter.Config{ShardCount: config.ShardCount, ReadConcurrency: readConcurrency, WriteConcurrency: writeConcurrency, Timeout: callTimeout}
 	ctx, s.stopMonitors = context.WithCancel(context.Background())
 	for _, current := range s.servers {
 		adapterConfig.Servers = append(adapterConfig.Servers, current)

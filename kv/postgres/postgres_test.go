@@ -106,7 +106,8 @@ func TestStandbys(t *testing.T) {
 	primary := storeserver.StartPostgres(t)
 	standby := primary.StartStandby()
 	require.Eventually(t, func() bool { return primary.ExecuteSQL("SELECT count(*) FROM pg_stat_replication") == "1" }, waitTimeout, pollInterval)
-	requireRefusal(t, newConfig(standby), "is a standby")
+	_, err := postgres.Open(t.Context(), newConfig(standby))
+	require.ErrorContains(t, err, "is a standby")
 
 	// The checks must work for a role that cannot see the details of replication.
 	primary.ExecuteSQL("CREATE ROLE application LOGIN PASSWORD '"+primary.Password+"'", "GRANT CREATE ON SCHEMA public TO application")
@@ -123,7 +124,7 @@ func TestStandbys(t *testing.T) {
 	requireRefusal(t, config, "synchronous_commit is local")
 
 	// A write that timed out must stay invisible until the standby has it.
-	err := executeOperation(store, kv.Get)
+	err = executeOperation(store, kv.Get)
 	require.NoError(t, err)
 	standby.Crash()
 	err = executeOperation(store, kv.CompareAndSwap)

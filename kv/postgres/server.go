@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +22,8 @@ const (
 	connectTimeout = 5 * time.Second
 	// monitorInterval bounds the time for which a reloaded, unsafe setting goes unnoticed.
 	monitorInterval = time.Second
+	// callTimeout is the timeout of a call that writes little, and equals transaction_timeout in timeoutSQL.
+	callTimeout = 5 * time.Second
 )
 
 // sessionSQL fixes the isolation level, and plans each statement once, as index lookups, although
@@ -27,12 +31,23 @@ const (
 const sessionSQL = `SET default_transaction_isolation = 'read committed'; SET plan_cache_mode = force_generic_plan;
 	SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off`
 
+// timeoutSQL makes the server end the work of an agent that has paused or vanished in the middle of a batch.
+// Its row locks would block every other agent, whose abandoned backends would then exhaust max_connections.
+// None of these timeouts interrupts a commit that waits for a standby. transaction_timeout needs
+// PostgreSQL 17; before it, only the TCP timeouts release locks.
+const timeoutSQL = `SET lock_timeout = '2s'; SELECT set_config(name, '5s', false) FROM pg_settings WHERE name = 'transaction_timeout';
+	SET tcp_keepalives_idle = '2s'; SET tcp_keepalives_interval = '1s'; SET tcp_keepalives_count = 3; SET tcp_user_timeout = '5s'`
+
 // server is the adapter.Server of one primary.
 type server struct {
 	name        string
 	quotedTable string
 	statements  statements
 	pool        *pgxpool.Pool
+	// verifyTargetAttributes implements the URL's target_session_attrs, or is nil.
+	verifyTargetAttributes pgconn.ValidateConnectFunc
+	// needsStandbyCheck holds until verifyStandbys has passed once.
+	needsStandbyCheck atomic.Bool
 }
 
 type connectableKey struct{}
@@ -55,20 +70,30 @@ func newServer(config *Config, index int) (*server, error) {
 	if password := config.Servers[index].Password; password != "" {
 		connectionConfig.Password = password
 	}
-	dial := connectionConfig.DialFunc
+	dialer, err := applyClientParameters(&connectionConfig.Config)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", s.name, kv.ErrMisconfigured, err)
+	}
 	connectionConfig.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if ctx.Value(connectableKey{}) == nil {
 			return nil, errors.ErrUnsupported
 		}
-		return dial(ctx, network, address)
+		return dialer.DialContext(ctx, network, address)
 	}
-	connectionConfig.ConnectTimeout, connectionConfig.ValidateConnect = connectTimeout, s.verifySettings
+	s.needsStandbyCheck.Store(!config.AllowAsynchronousStandbys)
+	s.verifyTargetAttributes, connectionConfig.ValidateConnect = connectionConfig.ValidateConnect, s.verifyHost
+	connectionConfig.ConnectTimeout = cmp.Or(connectionConfig.ConnectTimeout, connectTimeout)
+	poolConfig.BeforeClose = func(connection *pgx.Conn) {
+		if connection.IsClosed() { // After a timeout, pgx would keep the pool's slot for 15 s, waiting for a dead host.
+			connection.PgConn().Conn().Close()
+		}
+	}
 	poolConfig.MinConns, poolConfig.MinIdleConns, poolConfig.MaxConns, poolConfig.AfterConnect = 0, 0, maxConnectionCount, s.prepareSession
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), poolConfig)
 	return s, err
 }
 
-// prepareServer creates the table if config says so, and makes the checks that run only at the start.
+// prepareServer creates the table if config says so, and makes the checks of a first session.
 func (s *server) prepareServer(ctx context.Context, config *Config) error {
 	ctx, cancel := context.WithTimeout(markConnectable(ctx), 2*connectTimeout)
 	defer cancel()
@@ -77,10 +102,7 @@ func (s *server) prepareServer(ctx context.Context, config *Config) error {
 		return s.describeError(err)
 	}
 	defer connection.Close(ctx)
-	if !config.AllowAsynchronousStandbys {
-		err = verifyStandbys(ctx, connection.PgConn())
-	}
-	if err == nil && config.CreatesTable {
+	if config.CreatesTable {
 		_, err = connection.Exec(ctx, s.statements.createTable)
 	}
 	if err == nil {
@@ -97,21 +119,21 @@ func (s *server) prepareSession(ctx context.Context, connection *pgx.Conn) error
 	if err := verifyReplicationProgress(ctx, connection.PgConn()); err != nil {
 		return err
 	}
-	if _, err := connection.Exec(ctx, sessionSQL); err != nil {
+	if _, err := connection.Exec(ctx, sessionSQL+"; "+timeoutSQL); err != nil {
 		return err
 	}
 	_, err := connection.Exec(ctx, s.statements.barrier)
 	return err
 }
 
-// monitorSettings closes every connection when a setting becomes unsafe. No new one passes verifySettings.
+// monitorSettings closes every connection when a setting becomes unsafe or the host read-only. New ones try each host.
 func (s *server) monitorSettings(ctx context.Context) {
 	for wait.ForDuration(ctx, monitorInterval) == nil {
 		checkContext, cancel := context.WithTimeout(markConnectable(ctx), connectTimeout)
 		err := s.pool.AcquireFunc(checkContext, func(connection *pgxpool.Conn) error {
 			return s.verifySettings(checkContext, connection.Conn().PgConn())
 		})
-		if cancel(); errors.Is(err, kv.ErrMisconfigured) {
+		if cancel(); errors.Is(err, kv.ErrMisconfigured) || errors.Is(err, errNotPrimary) {
 			s.pool.Reset()
 		}
 	}

@@ -3,11 +3,15 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"jubilee.example/jubilee/kv"
 )
+
+// errNotPrimary does not match kv.ErrMisconfigured, because every host is in this state during a failover.
+var errNotPrimary = errors.New("not a writable primary")
 
 // unsafeError is a reason why a server can lose an acknowledged write or return a stale read.
 type unsafeError string
@@ -18,8 +22,12 @@ func (e unsafeError) Unwrap() error { return kv.ErrMisconfigured }
 
 // Each query returns the description of a problem, or NULL. None needs a privilege.
 const (
+	roleSQL = `SELECT CASE
+		WHEN pg_is_in_recovery() THEN 'the server is a standby, whose reads can be stale'
+		WHEN current_setting('transaction_read_only') = 'on' THEN 'the server is read-only (default_transaction_read_only)'
+		END`
+
 	settingsSQL = `SELECT CASE
-		WHEN pg_is_in_recovery() THEN 'the server is a standby, whose reads can be stale; use the primary'
 		WHEN current_setting('fsync') <> 'on' THEN 'fsync is off, so a power failure loses acknowledged writes'
 		WHEN current_setting('full_page_writes') <> 'on' THEN 'full_page_writes is off, so a power failure can corrupt pages'
 		WHEN current_setting('synchronous_commit') = 'off'
@@ -52,8 +60,36 @@ func findProblem(ctx context.Context, connection *pgconn.PgConn, query string, p
 	return string(result.Rows[0][0]), nil
 }
 
+// verifyHost runs on each new connection. After an error, pgx tries the next host of the URL.
+func (s *server) verifyHost(ctx context.Context, connection *pgconn.PgConn) error {
+	if err := s.verifySettings(ctx, connection); err != nil {
+		return err
+	}
+	if s.needsStandbyCheck.Load() {
+		if err := verifyStandbys(ctx, connection); err != nil {
+			return err
+		}
+		s.needsStandbyCheck.Store(false)
+	}
+	if s.verifyTargetAttributes == nil {
+		return nil
+	}
+	err := s.verifyTargetAttributes(ctx, connection)
+	if _, isPreference := errors.AsType[*pgconn.NotPreferredError](err); isPreference {
+		return nil
+	} else if _, isFromServer := errors.AsType[*pgconn.PgError](err); err != nil && !isFromServer && ctx.Err() == nil && !connection.IsClosed() {
+		return fmt.Errorf("%w: target_session_attrs excludes the primary; use read-write, primary or any", kv.ErrMisconfigured)
+	}
+	return err
+}
+
 // verifySettings runs on each new connection, and periodically.
 func (s *server) verifySettings(ctx context.Context, connection *pgconn.PgConn) error {
+	if problem, err := findProblem(ctx, connection, roleSQL); err != nil {
+		return err
+	} else if problem != "" {
+		return fmt.Errorf("%w: %s", errNotPrimary, problem)
+	}
 	problem, err := findProblem(ctx, connection, settingsSQL, []byte(s.quotedTable))
 	if problem != "" {
 		return unsafeError(problem)
@@ -61,7 +97,7 @@ func (s *server) verifySettings(ctx context.Context, connection *pgconn.PgConn) 
 	return err
 }
 
-// verifyStandbys runs only at the start, so that attaching a backup tool cannot stop the service.
+// verifyStandbys runs only on the first connection, so that attaching a backup tool cannot stop the service.
 func verifyStandbys(ctx context.Context, connection *pgconn.PgConn) error {
 	problem, err := findProblem(ctx, connection, standbysSQL)
 	if problem != "" {

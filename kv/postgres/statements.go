@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -70,6 +72,7 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 		// With one lock order, the batches of different agents cannot deadlock.
 		slices.SortFunc(writes, func(a, b int) int { return compareKeys(operations[a], operations[b].Shard, operations[b].Key) })
 		batch.Queue("BEGIN")
+		extendTransactionTimeout(ctx, &batch)
 		for len(writes) > 0 {
 			count := s.countSameStatement(operations, writes)
 			s.queueWrites(&batch, operations, writes[:count], results)
@@ -84,6 +87,16 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 		return nil, s.describeError(err)
 	}
 	return results, nil
+}
+
+// extendTransactionTimeout gives a large write the longer timeout of its ctx. Only the value 0 stops a running timer.
+func extendTransactionTimeout(ctx context.Context, batch *pgx.Batch) {
+	deadline, _ := ctx.Deadline()
+	if timeout := time.Until(deadline); timeout > callTimeout+time.Second {
+		for _, milliseconds := range []int64{0, timeout.Milliseconds()} {
+			batch.Queue("SELECT set_config(name, $1, true) FROM pg_settings WHERE name = 'transaction_timeout'", strconv.FormatInt(milliseconds, 10))
+		}
+	}
 }
 
 func compareKeys(operation adapter.Operation, shard int, key string) int {
