@@ -9,6 +9,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/coordinator"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 func init() {
@@ -105,7 +106,7 @@ func (c *commitCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	message := &jubileev1.CommitRequest{}
-	if err := coordinator.DecodeJSON(content, message); err != nil {
+	if err := apiwire.DecodeJSON(content, message); err != nil {
 		return withExitCode(exitUsage, fmt.Errorf("parse commit request: %w", err))
 	}
 	return c.runInSession(ctx, env, func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error {

@@ -19,9 +19,9 @@ import (
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/server/coordinator"
 	"jubilee.example/jubilee/internal/server/remotestore"
 	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/kv"
 )
@@ -154,7 +154,7 @@ func (f *fixture) checkContent(t *testing.T) *jubilee.Session {
 	}, processTimeout, 200*time.Millisecond)
 	checkKeys()
 	require.Equal(t, f.HasMovedReplica, status["membership"].(map[string]any)["version"] != 1.0)
-	require.Equal(t, "card 0", readThroughCoordinator(t, coordinator.ClientOptions{URL: up.Coordinators[0].URL, APIToken: up.APIToken}, "first/card/0"))
+	require.Equal(t, "card 0", readThroughCoordinator(t, apiclient.ClientOptions{URL: up.Coordinators[0].URL, APIToken: up.APIToken}, "first/card/0"))
 	return session
 }
 

@@ -20,18 +20,18 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
-	"jubilee.example/jubilee/internal/server/coordinator"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 // rotationLoad increments two counters atomically through the library, and reads them through a
 // coordinator with the commit's session token. Any failed call fails the test.
 type rotationLoad struct {
-	apiClient   atomic.Pointer[coordinator.Client]
+	apiClient   atomic.Pointer[apiclient.Client]
 	commitCount atomic.Int64
 	stop        func()
 }
 
-func startRotationLoad(t *testing.T, client *jubilee.Client, apiClient *coordinator.Client) *rotationLoad {
+func startRotationLoad(t *testing.T, client *jubilee.Client, apiClient *apiclient.Client) *rotationLoad {
 	load, isStopped, workers := &rotationLoad{}, &atomic.Bool{}, &sync.WaitGroup{}
 	load.apiClient.Store(apiClient)
 	load.stop = func() { isStopped.Store(true); workers.Wait() }
@@ -78,11 +78,11 @@ func TestEveryCredentialRotatesUnderLoad(t *testing.T) {
 	client, err := jubilee.Open(up.Config, jubilee.Options{DefaultTimeout: processTimeout, Logger: newEnvironment(globalFlags{}, nil, nil, clientLog).Logger})
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
-	newAPIClient := func() *coordinator.Client {
-		options, err := coordinator.LoadClientOptions(cluster, cluster.Coordinators[0])
+	newAPIClient := func() *apiclient.Client {
+		options, err := apiclient.LoadClientOptions(cluster, cluster.Coordinators[0])
 		require.NoError(t, err)
 		options.UseStream = true
-		apiClient := coordinator.NewClient(options)
+		apiClient := apiclient.NewClient(options)
 		t.Cleanup(apiClient.Close)
 		return apiClient
 	}

@@ -19,14 +19,14 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/server/coordinator"
 	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
-func readThroughCoordinator(t *testing.T, options coordinator.ClientOptions, key string) string {
+func readThroughCoordinator(t *testing.T, options apiclient.ClientOptions, key string) string {
 	t.Helper()
-	client := coordinator.NewClient(options)
+	client := apiclient.NewClient(options)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), processTimeout)
 	defer cancel()
@@ -57,7 +57,7 @@ func TestDataSurvivesSIGKILLOfEveryProcess(t *testing.T) {
 	second := startUp(t, directory, "--shards=15")
 	require.Equal(t, first.APIToken, second.APIToken)
 	for index := range keyCount {
-		options := coordinator.ClientOptions{URL: second.Coordinators[index%2].URL, APIToken: second.APIToken, UseJSON: index%4 < 2}
+		options := apiclient.ClientOptions{URL: second.Coordinators[index%2].URL, APIToken: second.APIToken, UseJSON: index%4 < 2}
 		require.Equal(t, fmt.Sprint("value ", index), readThroughCoordinator(t, options, fmt.Sprint("card/", index)))
 	}
 
@@ -152,7 +152,7 @@ func TestTemporaryClusterKeepsDataThroughNodeFaults(t *testing.T) {
 	require.NoError(t, err)
 	defer cluster.Close()
 	runBinary(t, exitSuccess, "", "put", "--config", cluster.ConfigPath, "--timeout=1m", "card", "kept")
-	options, err := coordinator.LoadClientOptions(cluster.Config, cluster.Config.Coordinators[0])
+	options, err := apiclient.LoadClientOptions(cluster.Config, cluster.Config.Coordinators[0])
 	require.NoError(t, err)
 
 	node := cluster.StorageNodes[0]

@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 const (
@@ -199,7 +200,7 @@ func (r *reservation) setReservedBytes(byteCount int64) error {
 	return nil
 }
 
-// countElements returns the number of list elements and map entries in a request, up to maxListElements.
+// countElements returns the number of list elements and map entries in a request, up to apiwire.MaxListElements.
 func countElements(message any) (count int) {
 	switch request := message.(type) {
 	case *jubileev1.CommitRequest:
@@ -213,5 +214,5 @@ func countElements(message any) (count int) {
 			count += 1 + len(selector.GetFields())
 		}
 	}
-	return min(count, maxListElements)
+	return min(count, apiwire.MaxListElements)
 }

@@ -12,10 +12,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 func TestHealthCheckNeedsNoToken(t *testing.T) {
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	for service, expected := range map[string]string{
 		"":                                      `SERVING"`,
 		jubileev1connect.TransactionServiceName: `SERVING"`,
@@ -33,7 +34,7 @@ func TestHealthCheckNeedsNoToken(t *testing.T) {
 }
 
 func TestReflectionNeedsTheToken(t *testing.T) {
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	transport := &http.Transport{Protocols: &http.Protocols{}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	defer transport.CloseIdleConnections()

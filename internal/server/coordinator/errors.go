@@ -4,10 +4,10 @@ import (
 	"errors"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 // errorCodes maps library errors to API codes; the first match applies. An unknown outcome precedes
@@ -36,25 +36,11 @@ func GetErrorCode(err error) connect.Code {
 	return connect.CodeUnavailable
 }
 
-// isFinalByCode has the codes that state what became of a call.
-var isFinalByCode = map[connect.Code]bool{
-	connect.CodeFailedPrecondition: true, connect.CodeAborted: true, connect.CodeAlreadyExists: true,
-	connect.CodeOutOfRange: false, connect.CodeInvalidArgument: false, connect.CodeUnauthenticated: false, connect.CodeResourceExhausted: false,
-}
-
 // newAPIError creates every error of a call. It adds the detail Rejection if code states an outcome.
 func newAPIError(code connect.Code, err error) *connect.Error {
 	apiError := connect.NewError(code, err)
 	failed, unavailable := getErrorDetails(apiError)
-	return addErrorDetails(apiError, failed, unavailable, newRejection(code))
-}
-
-// newRejection returns nil if code leaves the outcome unknown.
-func newRejection(code connect.Code) *jubileev1.Rejection {
-	if isFinal, isRejection := isFinalByCode[code]; isRejection {
-		return &jubileev1.Rejection{Code: code.String(), IsFinal: isFinal}
-	}
-	return nil
+	return apiwire.AddErrorDetails(apiError, failed, unavailable, apiwire.NewRejection(code))
 }
 
 // convertError returns the API error of a library error.
@@ -73,17 +59,4 @@ func getErrorDetails(apiError *connect.Error) (*jubileev1.FailedCondition, *jubi
 		return nil, &jubileev1.UnavailableShard{Shard: int32(shardError.Shard)}
 	}
 	return nil, nil
-}
-
-// addErrorDetails adds the messages that are not nil pointers, and returns apiError.
-func addErrorDetails(apiError *connect.Error, messages ...proto.Message) *connect.Error {
-	for _, message := range messages {
-		if !message.ProtoReflect().IsValid() {
-			continue
-		}
-		if detail, err := connect.NewErrorDetail(message); err == nil {
-			apiError.AddDetail(detail)
-		}
-	}
-	return apiError
 }

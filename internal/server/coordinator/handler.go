@@ -13,12 +13,13 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 var handlerOptions = connect.WithHandlerOptions(
-	connect.WithCodec(deferringCodec{binaryCodec{}, "proto"}),
-	connect.WithCodec(deferringCodec{jsonCodec{}, "json"}),
-	connect.WithCodec(deferringCodec{jsonCodec{}, "json; charset=utf-8"}),
+	connect.WithCodec(deferringCodec{apiwire.Binary, "proto"}),
+	connect.WithCodec(deferringCodec{apiwire.JSON, "json"}),
+	connect.WithCodec(deferringCodec{apiwire.JSON, "json; charset=utf-8"}),
 	connect.WithCompression("gzip",
 		func() connect.Decompressor { return &deferringDecompressor{} }, func() connect.Compressor { return gzip.NewWriter(io.Discard) }),
 	// Most HTTP clients accept gzip without being asked to. Replies are never compressed.
@@ -47,10 +48,10 @@ func registerUnary[Request, Response any](mux *http.ServeMux, s *service, proced
 		}
 		ctx, cancel := applyTimeout(ctx, s.defaultTimeout)
 		defer cancel()
-		header := tokenHeader{request: strings.Join(call.Header().Values(SessionTokenHeader), ",")}
+		header := tokenHeader{request: strings.Join(call.Header().Values(apiwire.SessionTokenHeader), ",")}
 		response, err := method(ctx, request, &header)
 		if info, _ := connect.CallInfoForHandlerContext(ctx); header.reply != "" {
-			info.ResponseHeader().Set(SessionTokenHeader, header.reply)
+			info.ResponseHeader().Set(apiwire.SessionTokenHeader, header.reply)
 		}
 		if reply, isRead := any(response).(*jubileev1.ReadResponse); isRead && err == nil { // Refusing a read has no effect.
 			err = body.setReservedBytes(body.reservedBytes + int64(proto.Size(reply)))

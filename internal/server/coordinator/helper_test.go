@@ -19,6 +19,8 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -29,12 +31,12 @@ type testServer struct {
 	*testing.T
 	cluster       *jubileetest.Cluster
 	server        *Server
-	clientOptions ClientOptions
-	client        *Client
+	clientOptions apiclient.ClientOptions
+	client        *apiclient.Client
 	stop          func()
 }
 
-func startTestServer(t *testing.T, clientOptions ClientOptions, options Options) *testServer {
+func startTestServer(t *testing.T, clientOptions apiclient.ClientOptions, options Options) *testServer {
 	t.Helper()
 	cluster, err := jubileetest.StartCluster(jubileetest.Options{})
 	require.NoError(t, err)
@@ -52,7 +54,7 @@ func startTestServer(t *testing.T, clientOptions ClientOptions, options Options)
 	if options.Certificate != nil {
 		clientOptions.URL = "https://" + listener.Addr().String()
 	}
-	s := &testServer{T: t, cluster: cluster, server: server, clientOptions: clientOptions, client: NewClient(clientOptions)}
+	s := &testServer{T: t, cluster: cluster, server: server, clientOptions: clientOptions, client: apiclient.NewClient(clientOptions)}
 	s.stop = sync.OnceFunc(func() {
 		s.client.Close()
 		http.DefaultClient.CloseIdleConnections()
@@ -65,15 +67,15 @@ func startTestServer(t *testing.T, clientOptions ClientOptions, options Options)
 
 // runOnBothProtocols runs test with a new server over gRPC, and with another over JSON.
 func runOnBothProtocols(t *testing.T, options Options, test func(s *testServer)) {
-	runWithClients(t, map[string]ClientOptions{"grpc": {}, "json": {UseJSON: true}}, options, test)
+	runWithClients(t, map[string]apiclient.ClientOptions{"grpc": {}, "json": {UseJSON: true}}, options, test)
 }
 
 // runOnAllProtocols is runOnBothProtocols, and also runs test over the method Execute.
 func runOnAllProtocols(t *testing.T, options Options, test func(s *testServer)) {
-	runWithClients(t, map[string]ClientOptions{"grpc": {}, "json": {UseJSON: true}, "stream": {UseStream: true}}, options, test)
+	runWithClients(t, map[string]apiclient.ClientOptions{"grpc": {}, "json": {UseJSON: true}, "stream": {UseStream: true}}, options, test)
 }
 
-func runWithClients(t *testing.T, clients map[string]ClientOptions, options Options, test func(s *testServer)) {
+func runWithClients(t *testing.T, clients map[string]apiclient.ClientOptions, options Options, test func(s *testServer)) {
 	t.Parallel()
 	for name, clientOptions := range clients {
 		t.Run(name, func(t *testing.T) {
@@ -91,7 +93,7 @@ func parseMessage[T any, P interface {
 }](s *testServer, text string) P {
 	s.Helper()
 	message := P(new(T))
-	require.NoError(s, DecodeJSON([]byte(text), message))
+	require.NoError(s, apiwire.DecodeJSON([]byte(text), message))
 	return message
 }
 
@@ -126,7 +128,7 @@ func (s *testServer) mustCommit(requestJSON string) *jubileev1.CommitResponse {
 	require.NoError(s, err)
 	require.NotEmpty(s, response.Msg.GetSessionToken())
 	if !s.clientOptions.UseStream {
-		require.Equal(s, response.Msg.GetSessionToken(), response.Header().Get(SessionTokenHeader))
+		require.Equal(s, response.Msg.GetSessionToken(), response.Header().Get(apiwire.SessionTokenHeader))
 	}
 	return response.Msg
 }
@@ -152,7 +154,7 @@ func (s *testServer) requireError(err error, code connect.Code, fragments ...str
 	require.ErrorAs(s, err, &apiError)
 	require.Equal(s, code.String(), apiError.Code().String(), "%.300s", apiError.Message())
 	require.True(s, connect.IsWireError(err), "the client generated the error: %v", err)
-	if rejection := FindDetail[*jubileev1.Rejection](err); code == connect.CodeUnavailable {
+	if rejection := apiwire.FindDetail[*jubileev1.Rejection](err); code == connect.CodeUnavailable {
 		require.Nil(s, rejection)
 	} else {
 		require.Equal(s, code.String(), rejection.GetCode())
@@ -166,7 +168,7 @@ func (s *testServer) requireError(err error, code connect.Code, fragments ...str
 // getSessionTokens returns the values of the session token header of an error from the server.
 func getSessionTokens(err error) []string {
 	apiError, _ := errors.AsType[*connect.Error](err)
-	return apiError.Meta().Values(SessionTokenHeader)
+	return apiError.Meta().Values(apiwire.SessionTokenHeader)
 }
 
 func (s *testServer) requireDetail(err error, expected proto.Message) {

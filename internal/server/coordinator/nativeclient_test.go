@@ -9,12 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 func (s *testServer) useNativeClient() {
 	s.Helper()
 	var err error
-	s.client, err = NewNativeClient(s.clientOptions)
+	s.client, err = apiclient.NewNativeClient(s.clientOptions)
 	require.NoError(s, err)
 }
 
@@ -41,7 +42,7 @@ func requireConcurrentCalls(s *testServer) {
 func TestNativeClientDistinguishesRepliesFromTransportFailures(t *testing.T) {
 	t.Parallel()
 	const maxCalls = 1000
-	s := startTestServer(t, ClientOptions{}, Options{MaxCalls: maxCalls})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{MaxCalls: maxCalls})
 	s.useNativeClient()
 	requireConcurrentCalls(s)
 

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 // proxyFault replaces the reply of a call that the coordinator has executed.
@@ -82,15 +84,15 @@ func startFaultyProxy(s *testServer, fault *atomic.Value) string {
 
 func TestNoProxyFailureStatesAnOutcome(t *testing.T) {
 	t.Parallel()
-	s, expectedCount := startTestServer(t, ClientOptions{}, Options{}), 0
+	s, expectedCount := startTestServer(t, apiclient.ClientOptions{}, Options{}), 0
 	var currentFault atomic.Value
-	options := ClientOptions{URL: startFaultyProxy(s, &currentFault), APIToken: testAPIToken}
-	for clientName, newClient := range map[string]func() (*Client, error){
-		"grpc-go":  func() (*Client, error) { return NewNativeClient(options) },
-		"grpc":     func() (*Client, error) { return NewClient(options), nil },
-		"grpc-web": func() (*Client, error) { return NewClient(options, connect.WithGRPCWeb()), nil },
-		"json": func() (*Client, error) {
-			return NewClient(ClientOptions{URL: options.URL, APIToken: testAPIToken, UseJSON: true}), nil
+	options := apiclient.ClientOptions{URL: startFaultyProxy(s, &currentFault), APIToken: testAPIToken}
+	for clientName, newClient := range map[string]func() (*apiclient.Client, error){
+		"grpc-go":  func() (*apiclient.Client, error) { return apiclient.NewNativeClient(options) },
+		"grpc":     func() (*apiclient.Client, error) { return apiclient.NewClient(options), nil },
+		"grpc-web": func() (*apiclient.Client, error) { return apiclient.NewClient(options, connect.WithGRPCWeb()), nil },
+		"json": func() (*apiclient.Client, error) {
+			return apiclient.NewClient(apiclient.ClientOptions{URL: options.URL, APIToken: testAPIToken, UseJSON: true}), nil
 		},
 	} {
 		for faultName, fault := range listProxyFaults() {
@@ -101,7 +103,7 @@ func TestNoProxyFailureStatesAnOutcome(t *testing.T) {
 			_, err = client.Commit(t.Context(), s.newCommit(id, incrementViews))
 			client.Close()
 			require.Error(t, err, "%s, %s", clientName, faultName)
-			require.Nil(t, FindDetail[*jubileev1.Rejection](err), "%s, %s", clientName, faultName)
+			require.Nil(t, apiwire.FindDetail[*jubileev1.Rejection](err), "%s, %s", clientName, faultName)
 			require.Equal(t, jubileev1.Outcome_OUTCOME_COMMITTED, s.getOutcome(id).GetOutcome(), "%s, %s: %v", clientName, faultName, err)
 			_, err = s.callCommit(id, incrementViews)
 			require.NoError(t, err)

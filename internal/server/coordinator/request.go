@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 // encodedRequest is a message as it arrived. The method decompresses and decodes it, because Connect
@@ -17,26 +19,19 @@ import (
 type encodedRequest struct {
 	data []byte
 	// format is nil for an empty gRPC message.
-	format messageFormat
-}
-
-// messageFormat is JSON or binary protobuf.
-type messageFormat interface {
-	connect.Codec
-	MarshalAppend(buffer []byte, message any) ([]byte, error)
-	Decode(data []byte, message proto.Message, admitElements func(count int) error) error
+	format apiwire.Format
 }
 
 // deferringCodec unmarshals only to an encodedRequest.
 type deferringCodec struct {
-	messageFormat
+	apiwire.Format
 	name string
 }
 
 func (c deferringCodec) Name() string { return c.name }
 
 func (c deferringCodec) Unmarshal(data []byte, message any) error {
-	*message.(*encodedRequest) = encodedRequest{bytes.Clone(data), c.messageFormat}
+	*message.(*encodedRequest) = encodedRequest{bytes.Clone(data), c.Format}
 	return nil
 }
 

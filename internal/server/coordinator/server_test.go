@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 func TestWrongAPITokenIsUnauthenticated(t *testing.T) {
@@ -26,7 +27,7 @@ func TestWrongAPITokenIsUnauthenticated(t *testing.T) {
 		for _, token := range []string{"wrong", testAPIToken + "x", testAPIToken[:len(testAPIToken)-1], strings.ToUpper(testAPIToken)} {
 			options := s.clientOptions
 			options.APIToken = token
-			client := NewClient(options)
+			client := apiclient.NewClient(options)
 			err := commitWrites(s, client, newPuts("card", 1, 1)...)
 			s.requireError(err, connect.CodeUnauthenticated)
 			require.NotContains(s, err.Error(), token)
@@ -60,7 +61,7 @@ func readStatusCode(t *testing.T, reader *bufio.Reader) int {
 
 func TestMissingAPITokenIsRefusedBeforeTheBody(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	for _, header := range []string{"", "Authorization: Bearer \r\n", "Authorization: Basic " + testAPIToken + "\r\n"} {
 		require.Equal(t, http.StatusUnauthorized, readStatusCode(t, bufio.NewReader(startPartialCommit(s, header, 100))))
 	}
@@ -117,7 +118,7 @@ func TestDecodedElementsCountTowardTheByteLimit(t *testing.T) {
 func TestStalledCompressedUploadsReserveOnlyTheirBytes(t *testing.T) {
 	t.Parallel()
 	const uploadCount, uploadBytes = 8, 40_000
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	for range uploadCount {
 		input, output := io.Pipe()
 		defer output.Close()
@@ -134,7 +135,7 @@ func TestStalledCompressedUploadsReserveOnlyTheirBytes(t *testing.T) {
 
 func TestContentLengthBeyondDiscardLimitIsRefusedBeforeTheBody(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	connection := startPartialCommit(s, "Authorization: Bearer "+testAPIToken+"\r\n", maxDiscardedBytes+1)
 	require.Equal(t, http.StatusBadRequest, readStatusCode(t, bufio.NewReader(connection)))
 }
@@ -158,7 +159,7 @@ func TestTimeoutLeavesTimeForTheReply(t *testing.T) {
 
 func TestShutdownCompletesCallsInProgress(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{ShutdownTimeout: time.Minute})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{ShutdownTimeout: time.Minute})
 	for path, expected := range map[string]string{"/livez": "ok\n", "/readyz?verbose": "shutdown: ok\n"} {
 		response, err := http.Get(s.clientOptions.URL + path)
 		require.NoError(t, err)
@@ -205,7 +206,7 @@ func TestBothProtocolsWorkOverTLS(t *testing.T) {
 	require.NoError(t, err)
 	certificate, err := credentials.Load(config, credentials.Identity{Role: credentials.RoleCoordinator})
 	require.NoError(t, err)
-	clientOptions, err := LoadClientOptions(config, topology.Node{Address: "127.0.0.1:1", ListenAddress: ":1"})
+	clientOptions, err := apiclient.LoadClientOptions(config, topology.Node{Address: "127.0.0.1:1", ListenAddress: ":1"})
 	require.NoError(t, err)
 	require.Equal(t, "https://127.0.0.1:1", clientOptions.URL)
 	for _, clientOptions.UseJSON = range []bool{false, true} {
@@ -215,7 +216,7 @@ func TestBothProtocolsWorkOverTLS(t *testing.T) {
 		s.useNativeClient()
 		requireConcurrentCalls(s)
 
-		plaintext := NewClient(ClientOptions{URL: strings.Replace(s.clientOptions.URL, "https", "http", 1), APIToken: testAPIToken, UseJSON: clientOptions.UseJSON})
+		plaintext := apiclient.NewClient(apiclient.ClientOptions{URL: strings.Replace(s.clientOptions.URL, "https", "http", 1), APIToken: testAPIToken, UseJSON: clientOptions.UseJSON})
 		_, err := plaintext.Read(t.Context(), connect.NewRequest(&jubileev1.ReadRequest{Keys: []*jubileev1.KeySelector{{Key: "card"}}}))
 		require.Error(t, err)
 	}

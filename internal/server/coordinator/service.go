@@ -8,10 +8,8 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
-
-// SessionTokenHeader carries the session token of a reply. In a request it is merged with the body's token.
-const SessionTokenHeader = "Jubilee-Session-Token"
 
 type service struct {
 	client         *jubilee.Client
@@ -23,7 +21,7 @@ type service struct {
 	workers *workerPool
 }
 
-// tokenHeader holds the values of SessionTokenHeader in a request and in its reply.
+// tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.
 type tokenHeader struct{ request, reply string }
 
 // runInSession runs operation in a session that starts from the request's tokens. It returns the
@@ -34,7 +32,7 @@ func (s *service) runInSession(header *tokenHeader, requestToken string, operati
 		return "", convertError(fmt.Errorf("sessionToken: %w", err))
 	}
 	if err := session.MergeToken(jubilee.Token(header.request)); err != nil {
-		return "", convertError(fmt.Errorf("header %s: %w", SessionTokenHeader, err))
+		return "", convertError(fmt.Errorf("header %s: %w", apiwire.SessionTokenHeader, err))
 	}
 	err = operation(session)
 	header.reply = string(session.GetToken())

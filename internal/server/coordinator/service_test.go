@@ -18,6 +18,8 @@ import (
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/commitfault"
 	"jubilee.example/jubilee/jubileetest"
 )
@@ -39,7 +41,7 @@ func TestEveryWriteKindIsApplied(t *testing.T) {
 			{"key": "old", "delete": {}}]}`)
 		response, err := s.callRead(`{"sessionToken": "` + committed.GetSessionToken() + `", "keys": [{"key": "old"}, {"key": "card"}]}`)
 		require.NoError(s, err)
-		require.Equal(s, response.Msg.GetSessionToken(), response.Header().Get(SessionTokenHeader))
+		require.Equal(s, response.Msg.GetSessionToken(), response.Header().Get(apiwire.SessionTokenHeader))
 		require.Positive(s, response.Msg.GetRoundCount())
 		deleted, card := response.Msg.GetItems()[0], response.Msg.GetItems()[1]
 		require.Equal(s, "old", deleted.GetKey())
@@ -206,7 +208,7 @@ func TestSessionTokensAreMergedAndAuthenticated(t *testing.T) {
 		first, second := s.mustCommit(createList).GetSessionToken(), s.mustCommit(incrementViews).GetSessionToken()
 		getMergedToken := func(bodyToken, headerToken string) (string, error) {
 			request := connect.NewRequest(&jubileev1.GetOutcomeRequest{TransactionId: newTransactionID(), SessionToken: bodyToken})
-			request.Header().Set(SessionTokenHeader, headerToken)
+			request.Header().Set(apiwire.SessionTokenHeader, headerToken)
 			response, err := s.client.GetOutcome(s.Context(), request)
 			if err != nil {
 				return "", err
@@ -223,12 +225,12 @@ func TestSessionTokensAreMergedAndAuthenticated(t *testing.T) {
 
 		forged := []byte(second)
 		forged[len(forged)/2] = map[bool]byte{true: 'B', false: 'A'}[forged[len(forged)/2] == 'A']
-		foreign := startTestServer(s.T, ClientOptions{}, Options{}).mustCommit(createList).GetSessionToken()
+		foreign := startTestServer(s.T, apiclient.ClientOptions{}, Options{}).mustCommit(createList).GetSessionToken()
 		for _, token := range []string{string(forged), foreign, "garbage", first + "," + string(forged)} {
 			_, err := s.callCommit(newTransactionID(), `{"sessionToken": "`+token+`", `+incrementViews[1:])
 			s.requireError(err, connect.CodeInvalidArgument, "sessionToken")
 			_, err = getMergedToken("", token)
-			s.requireError(err, connect.CodeInvalidArgument, SessionTokenHeader)
+			s.requireError(err, connect.CodeInvalidArgument, apiwire.SessionTokenHeader)
 		}
 		require.EqualValues(s, 1, s.readItem("card").GetCounters()["views"])
 	})

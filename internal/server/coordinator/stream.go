@@ -12,43 +12,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
-
-const (
-	// streamQueueLength bounds the calls or results that wait for one stream. Further ones block.
-	streamQueueLength = 1024
-	// streamBatchBytes is the size at which a message of a stream takes no further element.
-	streamBatchBytes = 256 << 10
-)
-
-// streamElement is a call or a result that waits for its stream.
-type streamElement[Message any] struct {
-	message   *Message
-	byteCount int
-	// reservation is set for the result of an admitted call.
-	reservation *reservation
-}
-
-// collectBatch returns first and the elements that are already in queue, up to streamBatchBytes.
-func collectBatch[Message any](first streamElement[Message], queue chan streamElement[Message]) (batch []streamElement[Message], messages []*Message) {
-	batch = append(make([]streamElement[Message], 0, 1+len(queue)), first)
-	for byteCount := first.byteCount; byteCount < streamBatchBytes && len(queue) > 0; {
-		batch = append(batch, <-queue)
-		byteCount += batch[len(batch)-1].byteCount
-	}
-	messages = make([]*Message, len(batch))
-	for index, element := range batch {
-		messages[index] = element.message
-	}
-	return batch, messages
-}
 
 // serverStream is one call of Execute. Each call in it is admitted and charged like a unary one.
 type serverStream struct {
 	service *service
 	stream  *connect.BidiStream[encodedRequest, jubileev1.ExecuteResponse]
 	body    *admittedBody
-	results chan streamElement[jubileev1.CallResult]
+	results chan apiwire.StreamElement[jubileev1.CallResult]
 	calls   sync.WaitGroup
 }
 
@@ -58,7 +30,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 	defer cancel()
 	current := &serverStream{
 		service: s, stream: stream, body: getAdmittedBody(ctx),
-		results: make(chan streamElement[jubileev1.CallResult], streamQueueLength),
+		results: make(chan apiwire.StreamElement[jubileev1.CallResult], apiwire.StreamQueueLength),
 	}
 	controller := current.body.controller
 	if err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})); err != nil {
@@ -99,14 +71,14 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 	}
 }
 
-func (s *serverStream) sendResults(first streamElement[jubileev1.CallResult]) error {
-	batch, results := collectBatch(first, s.results)
+func (s *serverStream) sendResults(first apiwire.StreamElement[jubileev1.CallResult]) error {
+	batch, results := apiwire.CollectBatch(first, s.results)
 	_ = s.body.controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // executeStream has checked the support.
 	err := s.stream.Send(&jubileev1.ExecuteResponse{Results: results})
 	_ = s.body.controller.SetWriteDeadline(time.Time{})
 	for _, element := range batch {
-		if element.reservation != nil {
-			element.reservation.releaseCapacity()
+		if element.Release != nil {
+			element.Release()
 		}
 	}
 	return err
@@ -171,7 +143,11 @@ func (s *serverStream) queueResult(call *jubileev1.Call, result *jubileev1.CallR
 			return
 		}
 	}
-	s.results <- streamElement[jubileev1.CallResult]{result, byteCount, admitted}
+	element := apiwire.StreamElement[jubileev1.CallResult]{Message: result, ByteCount: byteCount}
+	if admitted != nil {
+		element.Release = admitted.releaseCapacity
+	}
+	s.results <- element
 }
 
 func (s *service) executeCall(ctx context.Context, call *jubileev1.Call) *jubileev1.CallResult {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 func newCommitCall(callID int64, writes ...*jubileev1.Write) *jubileev1.Call {
@@ -43,7 +44,7 @@ func receiveErrorCodes(stream *connect.BidiStreamForClient[jubileev1.ExecuteRequ
 func TestStreamMatchesResultsToConcurrentCallsAndReleasesCapacity(t *testing.T) {
 	t.Parallel()
 	const maxCalls, maxBytes = 1000, 64 << 20
-	s := startTestServer(t, ClientOptions{UseStream: true}, Options{MaxCalls: maxCalls, MaxBufferedBytes: maxBytes})
+	s := startTestServer(t, apiclient.ClientOptions{UseStream: true}, Options{MaxCalls: maxCalls, MaxBufferedBytes: maxBytes})
 	requireConcurrentCalls(s)
 	for range MaxBodyBytes>>20 + 1 { // The size limit applies to a message, not to the stream.
 		require.NoError(t, commitWrites(s, s.client, newPuts("large", 1, 1<<20)...))
@@ -55,7 +56,7 @@ func TestStreamMatchesResultsToConcurrentCallsAndReleasesCapacity(t *testing.T) 
 
 func TestStreamRefusesSingleCallsAndContinues(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{UseStream: true}, Options{MaxCalls: 2})
+	s := startTestServer(t, apiclient.ClientOptions{UseStream: true}, Options{MaxCalls: 2})
 	require.False(t, s.readItem("card0").GetExists())
 	acquireCapacity(s, s.server.admission.calls, 1) // The stream holds the other.
 	s.requireError(commitWrites(s, s.client, newPuts("card", 1, 1)...), connect.CodeResourceExhausted, "2 calls")
@@ -65,7 +66,7 @@ func TestStreamRefusesSingleCallsAndContinues(t *testing.T) {
 
 func TestStreamAnswersEveryCallAfterTheCallerHasFinishedSending(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	expired := newCommitCall(3, newPuts("expired", 1, 1)...)
 	expired.TimeoutMs = -1
 	stream := openExecuteStream(s, newCommitCall(1, newPuts("card", 1, 1)...), &jubileev1.Call{CallId: 2}, expired)
@@ -77,7 +78,7 @@ func TestStreamAnswersEveryCallAfterTheCallerHasFinishedSending(t *testing.T) {
 
 func TestUnknownFieldEndsTheStreamAfterEarlierResults(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	stream := openExecuteStream(s, newCommitCall(1, newPuts("accepted", 1, 1)...))
 	malformed := newCommitCall(2, newPuts("refused", 1, 1)...)
 	malformed.GetCommit().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
@@ -90,7 +91,7 @@ func TestUnknownFieldEndsTheStreamAfterEarlierResults(t *testing.T) {
 
 func TestShutdownEndsAnOpenStream(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{ShutdownTimeout: time.Hour})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{ShutdownTimeout: time.Hour})
 	stream := openExecuteStream(s, newCommitCall(1, newPuts("card", 1, 1)...))
 	_, err := stream.Receive()
 	require.NoError(t, err)
@@ -101,7 +102,7 @@ func TestShutdownEndsAnOpenStream(t *testing.T) {
 
 func TestStreamClientReopensItsStream(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{UseStream: true}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{UseStream: true}, Options{})
 	s.mustCommit(incrementViews)
 	s.client.Close()
 	s.mustCommit(incrementViews)

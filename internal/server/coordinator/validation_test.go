@@ -16,6 +16,8 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 func TestMalformedRequestsAreRefused(t *testing.T) {
@@ -55,7 +57,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 
 func TestJSONIsStrictAndErrorsQuoteNoValue(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	prefix := `{"transactionId": "` + newTransactionID() + `", "writes": [{"key": "card", "put": {}}`
 	for body, expected := range map[string]string{
 		prefix + `], "condition": [{"key": "k", "exists": true}]}`:                        `unknown field "condition"`,
@@ -91,7 +93,7 @@ func TestJSONIsStrictAndErrorsQuoteNoValue(t *testing.T) {
 
 func TestBinaryRequestsRefuseWhatProtobufWouldSkip(t *testing.T) {
 	t.Parallel()
-	s := startTestServer(t, ClientOptions{}, Options{})
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	encodeVarintField := func(number protowire.Number) []byte {
 		return protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), 1)
 	}
@@ -129,7 +131,7 @@ func newPutWithFields(key string, count, valueBytes int) *jubileev1.Write {
 	return newPut(key, &jubileev1.Put{Fields: fields})
 }
 
-func commitWrites(s *testServer, client *Client, writes ...*jubileev1.Write) error {
+func commitWrites(s *testServer, client *apiclient.Client, writes ...*jubileev1.Write) error {
 	_, err := client.Commit(s.Context(), connect.NewRequest(&jubileev1.CommitRequest{TransactionId: newTransactionID(), Writes: writes}))
 	return err
 }
@@ -169,7 +171,7 @@ func TestLimitsAcceptTheBoundAndRefuseMore(t *testing.T) {
 
 func TestOversizedBodyIsInvalidAlsoAfterDecompression(t *testing.T) {
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
-		gzipClient := NewClient(s.clientOptions, connect.WithSendGzip())
+		gzipClient := apiclient.NewClient(s.clientOptions, connect.WithSendGzip())
 		defer gzipClient.Close()
 		oversized := newPuts("large", 1, MaxBodyBytes)
 		s.requireError(commitWrites(s, s.client, oversized...), connect.CodeInvalidArgument, "request body size", fmt.Sprint(MaxBodyBytes))
@@ -188,13 +190,13 @@ func FuzzDecodeCommitRequest(f *testing.F) {
 	sample := &jubileev1.CommitRequest{}
 	sampleJSON := []byte(`{"transactionId": "01890a5d-ac96-774b-bcce-b302099a8057", ` +
 		`"conditions": [{"key": "k", "fieldExists": {"field": "a", "exists": false}}], ` + createList[1:])
-	require.NoError(f, DecodeJSON(sampleJSON, sample))
+	require.NoError(f, apiwire.DecodeJSON(sampleJSON, sample))
 	sampleBinary, err := proto.Marshal(sample)
 	require.NoError(f, err)
 	f.Add(sampleJSON)
 	f.Add(sampleBinary)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, codec := range []connect.Codec{binaryCodec{}, jsonCodec{}} {
+		for _, codec := range []connect.Codec{apiwire.Binary, apiwire.JSON} {
 			message := &jubileev1.CommitRequest{}
 			if codec.Unmarshal(data, message) != nil {
 				continue

@@ -12,8 +12,8 @@ import (
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/server/coordinator"
 	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/faults"
 )
 
@@ -33,7 +33,7 @@ type cluster struct {
 	directory    string
 	logDirectory string
 
-	serviceClients []*coordinator.Client
+	serviceClients []*apiclient.Client
 }
 
 func getParentDirectory(options *Options) string {
@@ -111,7 +111,7 @@ func (c *cluster) getExitError() error {
 }
 
 // newServiceClients returns one client per coordinator.
-func (c *cluster) newServiceClients(via string) (clients []*coordinator.Client, err error) {
+func (c *cluster) newServiceClients(via string) (clients []*apiclient.Client, err error) {
 	for _, node := range c.config.Coordinators {
 		client, err := newServiceClient(c.config, node, via)
 		if err != nil {
@@ -122,16 +122,16 @@ func (c *cluster) newServiceClients(via string) (clients []*coordinator.Client, 
 	return clients, nil
 }
 
-func newServiceClient(config *topology.Config, node topology.Node, via string) (*coordinator.Client, error) {
-	options, err := coordinator.LoadClientOptions(config, node)
+func newServiceClient(config *topology.Config, node topology.Node, via string) (*apiclient.Client, error) {
+	options, err := apiclient.LoadClientOptions(config, node)
 	if err != nil {
 		return nil, err
 	}
 	if via == ViaUnaryGRPC {
-		return coordinator.NewNativeClient(options)
+		return apiclient.NewNativeClient(options)
 	}
 	options.UseJSON, options.UseStream = via == ViaJSON, via == ViaGRPC
-	return coordinator.NewClient(options), nil
+	return apiclient.NewClient(options), nil
 }
 
 // newFaultTarget describes a temporary cluster to package faults.

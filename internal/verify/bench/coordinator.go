@@ -11,7 +11,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
-	"jubilee.example/jubilee/internal/server/coordinator"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 	"jubilee.example/jubilee/internal/verify/history"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
@@ -131,17 +131,17 @@ func (s *coordinatorSession) submit(ctx context.Context, id uuid.UUID, transacti
 func (s *coordinatorSession) decodeCommitError(err error) reply {
 	unknown := reply{outcome: history.OutcomeUnknown, failureClass: failureUnknown, err: err}
 	// The client library derives codes from transport failures too. Those say nothing about the outcome.
-	if coordinator.FindDetail[*jubileev1.Rejection](err) == nil {
+	if apiwire.FindDetail[*jubileev1.Rejection](err) == nil {
 		return unknown
 	}
 	connectError, _ := errors.AsType[*connect.Error](err)
-	if token := connectError.Meta().Get(coordinator.SessionTokenHeader); token != "" {
+	if token := connectError.Meta().Get(apiwire.SessionTokenHeader); token != "" {
 		s.token = token
 	}
 	switch connectError.Code() {
 	case connect.CodeFailedPrecondition:
 		result := reply{outcome: history.OutcomeFailedCondition, failedConditionIndex: -1}
-		if condition := coordinator.FindDetail[*jubileev1.FailedCondition](err); condition != nil {
+		if condition := apiwire.FindDetail[*jubileev1.FailedCondition](err); condition != nil {
 			result.failedConditionIndex = int(condition.Index)
 		}
 		return result
@@ -215,6 +215,6 @@ func encodeWrite(write workload.Write) *jubileev1.Write {
 
 // decodeUnavailableShard returns the shard that the error of a coordinator names.
 func decodeUnavailableShard(err error) (shard int, isNamed bool) {
-	unavailable := coordinator.FindDetail[*jubileev1.UnavailableShard](err)
+	unavailable := apiwire.FindDetail[*jubileev1.UnavailableShard](err)
 	return int(unavailable.GetShard()), unavailable != nil
 }

@@ -1,17 +1,17 @@
-package coordinator
+// Package apiclient calls a coordinator over JSON, gRPC or a stream, for benchmarks and tests.
+package apiclient
 
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"net/http"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 // ClientOptions configures NewClient.
@@ -54,7 +54,7 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 	transport := &http.Transport{
 		Protocols:           &http.Protocols{},
 		TLSClientConfig:     options.newTLSConfig(),
-		MaxIdleConnsPerHost: maxStreamsPerConnection,
+		MaxIdleConnsPerHost: 4096,
 		// A typical JSON request or reply then takes one system call.
 		ReadBufferSize: 16 << 10, WriteBufferSize: 16 << 10,
 	}
@@ -63,7 +63,7 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 	transport.Protocols.SetUnencryptedHTTP2(!options.UseJSON)
 	protocol := connect.WithGRPC()
 	if options.UseJSON {
-		protocol = connect.WithCodec(jsonCodec{})
+		protocol = connect.WithCodec(apiwire.JSON)
 	}
 	httpClient := authorizingClient{transport, "Bearer " + options.APIToken}
 	service := jubileev1connect.NewTransactionServiceClient(httpClient, options.URL, protocol,
@@ -94,17 +94,4 @@ func (c *Client) Close() {
 		_ = service.connection.Close() // It fails only if it is repeated.
 	}
 	c.transport.CloseIdleConnections()
-}
-
-// FindDetail returns the error detail of type Detail in err, or nil.
-func FindDetail[Detail proto.Message](err error) (none Detail) {
-	if apiError, isAPIError := errors.AsType[*connect.Error](err); isAPIError {
-		for _, detail := range apiError.Details() {
-			value, _ := detail.Value() // A detail of an unknown type does not match.
-			if found, isFound := value.(Detail); isFound {
-				return found
-			}
-		}
-	}
-	return none
 }

@@ -1,9 +1,10 @@
-package coordinator
+package apiwire
 
 import (
 	"bytes"
 	"compress/gzip"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ import (
 )
 
 func TestTooManyElementsAreRefusedBeforeDecoding(t *testing.T) {
-	const count = maxListElements + 2
+	const count = MaxListElements + 2
 	request := &jubileev1.CommitRequest{}
 	emptyWrite := []byte{5<<3 | 2, 0}
 	require.ErrorIs(t, binaryCodec{}.Unmarshal(bytes.Repeat(emptyWrite, count), request), errTooManyElements)
@@ -28,7 +29,7 @@ func TestTooManyElementsAreRefusedBeforeDecoding(t *testing.T) {
 }
 
 func TestElementsAreAdmittedBeforeDecoding(t *testing.T) {
-	for _, format := range []messageFormat{jsonCodec{}, binaryCodec{}} {
+	for _, format := range []Format{jsonCodec{}, binaryCodec{}} {
 		data, err := format.Marshal(&jubileev1.CommitRequest{AfterTransactionIds: make([]string, 100)})
 		require.NoError(t, err)
 		request := &jubileev1.CommitRequest{}
@@ -42,9 +43,11 @@ func TestElementsAreAdmittedBeforeDecoding(t *testing.T) {
 
 // BenchmarkCodec times the steps of journal/coordinator-admission.md on six writes of 500 random bytes.
 func BenchmarkCodec(b *testing.B) {
-	request := &jubileev1.CommitRequest{TransactionId: newTransactionID(), Writes: newPuts("card/", 6, 500)}
-	for _, write := range request.GetWrites() {
-		rand.Read(write.GetPut().GetValue())
+	request := &jubileev1.CommitRequest{TransactionId: "01890a5d-ac96-774b-bcce-b302099a8057"}
+	for index := range 6 {
+		put := &jubileev1.Put{Value: make([]byte, 500)}
+		rand.Read(put.Value)
+		request.Writes = append(request.Writes, &jubileev1.Write{Key: fmt.Sprint("card/", index), Kind: &jubileev1.Write_Put{Put: put}})
 	}
 	binary, err := binaryCodec{}.Marshal(request)
 	require.NoError(b, err)

@@ -1,4 +1,4 @@
-package coordinator
+package apiclient
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 const reconnectDelay = 100 * time.Millisecond
@@ -39,7 +40,7 @@ func NewNativeClient(options ClientOptions) (*Client, error) {
 	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		// By default, the calls of a restarted coordinator could fail for another 2 minutes.
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay}, MinConnectTimeout: transferTimeout}))
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay}, MinConnectTimeout: time.Minute}))
 	if err != nil {
 		return nil, err
 	}
@@ -76,11 +77,11 @@ func convertStatus(callStatus *status.Status, replyMetadata metadata.MD) error {
 		return connect.NewError(connect.CodeUnavailable, callStatus.Err())
 	}
 	apiError := connect.NewWireError(connect.Code(callStatus.Code()), errors.New(callStatus.Message()))
-	for _, token := range replyMetadata.Get(SessionTokenHeader) {
-		apiError.Meta().Add(SessionTokenHeader, token)
+	for _, token := range replyMetadata.Get(apiwire.SessionTokenHeader) {
+		apiError.Meta().Add(apiwire.SessionTokenHeader, token)
 	}
 	for _, detail := range callStatus.Proto().GetDetails() {
-		apiError = addErrorDetails(apiError, detail)
+		apiError = apiwire.AddErrorDetails(apiError, detail)
 	}
 	return apiError
 }

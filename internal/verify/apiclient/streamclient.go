@@ -1,4 +1,4 @@
-package coordinator
+package apiclient
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 // streamClient sends its calls through one Execute stream, which it opens again after a failure. It
@@ -32,13 +33,13 @@ type clientStream struct {
 	// ctx ends after the last result was delivered. Its cause is the reason.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	calls  chan streamElement[jubileev1.Call]
+	calls  chan apiwire.StreamElement[jubileev1.Call]
 	// waiters is guarded by the mutex of the streamClient.
 	waiters map[int64]chan *jubileev1.CallResult
 }
 
 func (c *streamClient) openStream() *clientStream {
-	opened := &clientStream{calls: make(chan streamElement[jubileev1.Call], streamQueueLength), waiters: map[int64]chan *jubileev1.CallResult{}}
+	opened := &clientStream{calls: make(chan apiwire.StreamElement[jubileev1.Call], apiwire.StreamQueueLength), waiters: map[int64]chan *jubileev1.CallResult{}}
 	opened.ctx, opened.cancel = context.WithCancelCause(context.Background())
 	stream := c.Execute(opened.ctx)
 	go func() {
@@ -46,7 +47,7 @@ func (c *streamClient) openStream() *clientStream {
 		for {
 			select {
 			case first := <-opened.calls:
-				_, calls := collectBatch(first, opened.calls)
+				_, calls := apiwire.CollectBatch(first, opened.calls)
 				if stream.Send(&jubileev1.ExecuteRequest{Calls: calls}) != nil {
 					return
 				}
@@ -97,7 +98,7 @@ func (c *streamClient) executeCall(ctx context.Context, call *jubileev1.Call) (*
 	call.CallId, stream.waiters[c.lastCallID] = c.lastCallID, waiter
 	c.mutex.Unlock()
 
-	element := streamElement[jubileev1.Call]{message: call, byteCount: proto.Size(call)}
+	element := apiwire.StreamElement[jubileev1.Call]{Message: call, ByteCount: proto.Size(call)}
 	for calls := stream.calls; ; calls = nil {
 		select {
 		case calls <- element:
@@ -137,9 +138,9 @@ func convertCallError(callError *jubileev1.CallError) error {
 	_ = code.UnmarshalText([]byte(callError.GetCode())) // An undefined name leaves CodeUnknown.
 	apiError := connect.NewWireError(code, errors.New(callError.GetMessage()))
 	if token := callError.GetSessionToken(); token != "" {
-		apiError.Meta().Set(SessionTokenHeader, token)
+		apiError.Meta().Set(apiwire.SessionTokenHeader, token)
 	}
-	return addErrorDetails(apiError, callError.GetFailedCondition(), callError.GetUnavailableShard(), newRejection(code))
+	return apiwire.AddErrorDetails(apiError, callError.GetFailedCondition(), callError.GetUnavailableShard(), apiwire.NewRejection(code))
 }
 
 // callOverStream executes call, and returns the part of its result that getResponse selects.

@@ -1,4 +1,4 @@
-package coordinator
+package apiwire
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -16,13 +17,23 @@ import (
 // The codecs differ from those of Connect in refusing unknown fields: a condition that the
 // coordinator does not understand must never be ignored.
 
-// maxListElements bounds the memory of decoding, which turns an element of 2 bytes into a struct of
+// MaxListElements bounds the memory of decoding, which turns an element of 2 bytes into a struct of
 // about 80. The library's request size limit admits fewer elements, but applies only after decoding.
-const maxListElements = 1 << 20
+const MaxListElements = 1 << 20
 
-var errTooManyElements = fmt.Errorf("the lists of the request exceed the limit of %d elements", maxListElements)
+var errTooManyElements = fmt.Errorf("the lists of the request exceed the limit of %d elements", MaxListElements)
+
+// Format is JSON or binary protobuf.
+type Format interface {
+	connect.Codec
+	MarshalAppend(buffer []byte, message any) ([]byte, error)
+	Decode(data []byte, message proto.Message, admitElements func(count int) error) error
+}
 
 func admitAllElements(int) error { return nil }
+
+// JSON is the format protobuf JSON.
+var JSON Format = jsonCodec{}
 
 type jsonCodec struct{}
 
@@ -54,10 +65,10 @@ func DecodeJSON(data []byte, message proto.Message) error {
 // Decode first passes an upper bound of the number of list elements and map entries to admitElements.
 func (jsonCodec) Decode(data []byte, message proto.Message, admitElements func(count int) error) error {
 	separatorCount := bytes.Count(data, []byte(","))
-	if separatorCount > maxListElements && countArraySeparators(data) > maxListElements {
+	if separatorCount > MaxListElements && countArraySeparators(data) > MaxListElements {
 		return errTooManyElements
 	}
-	if err := admitElements(min(separatorCount, maxListElements)); err != nil {
+	if err := admitElements(min(separatorCount, MaxListElements)); err != nil {
 		return err
 	}
 	if proto.Reset(message); decodeCanonicalJSON(data, message.ProtoReflect()) {
@@ -101,6 +112,9 @@ func countArraySeparators(data []byte) (count int) {
 	return count
 }
 
+// Binary is the binary format of protobuf.
+var Binary Format = binaryCodec{}
+
 type binaryCodec struct{}
 
 func (binaryCodec) Name() string { return "proto" }
@@ -143,7 +157,7 @@ func validateWireFormat(data []byte, descriptor protoreflect.MessageDescriptor, 
 			return fmt.Errorf("%s has no field number %d of wire type %d", descriptor.Name(), number, wireType)
 		}
 		if field.Cardinality() == protoreflect.Repeated {
-			if *elementCount++; *elementCount > maxListElements {
+			if *elementCount++; *elementCount > MaxListElements {
 				return errTooManyElements
 			}
 		}
