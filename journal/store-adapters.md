@@ -84,6 +84,11 @@ The changelog of 3.5.36 lists a second stale read: a leader that has removed its
 still has that code, and etcd 3.7.4 does not set `StepDownOnRemoval`. Refusing it would refuse the release that the tests use, and it needs a
 cluster that shrinks to one member, so the manual states it instead. The bundled store sets that option.
 
+**History.** The manual recommended a retention of 5 minutes, which I had sized for idle lease renewals. At 1,000 transactions/s that reached
+the limit of 70% of the quota in 210 s, before the first compaction: about 7 KB per transaction. The adapter needs history only between reading a head
+and its fragments, so the manual now says 10 s. One member with that setting served `boards` at 1,000/s on 50,000 keys for 420 s, with no failure,
+no violation in 425,263 transactions, and at most 279 MB in use. Compacting from the agents would need no setting, but would break other applications' watches.
+
 **A failed leader.** I expected an outage as long as etcd's election. It was 5 s, because etcd never answers a write that the old leader
 dropped, and those requests held every worker until their timeout. Requests now end when a probe sees a new Raft term. With three members
 at 300 transactions/s, one leader paused and the next killed, one run each (the first over TLS, on a busier machine):
