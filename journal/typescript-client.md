@@ -32,6 +32,21 @@ spends about a quarter of its 84 ms in buffer copies and garbage collection, sin
 then copied into the stream's message. Large reads pay for the conversion to a `Map`. Replacing `Object.entries` there by a loop moved
 the ratio to unary from 0.52 to 0.67. Removing one of the copies of a commit gained nothing measurable.
 
+**"Safe by construction" was wrong.** The client still trusted two codes of an error that ended the stream: `unauthenticated`, and
+`invalid_argument` for a large request. A proxy's status 401 gives the first, and connect-node reports a truncated reply as the second, both
+after the commit may have executed. The client now trusts only the coordinator's `Rejection` detail. A test proxy forwards the commit and then replaces its reply.
+
+## A silent connection loss
+
+Every attempt used the one HTTP/2 session, until connect-node's PING gave up on it after 15 to 25 s, which exceeds a call's timeout. A
+short PING timeout would end a healthy session whose PING waits behind a request of 16 MiB. The client instead replaces a connection when a
+call fails after 1.5 s with no result for any call. The old connection stays open until its calls end, so a wrong guess costs one handshake.
+
+## Order of fields
+
+The fields of an item are a protobuf map, which arrives in any order, so a page of `a` to `f` iterated as `defabc`. The test of page order
+sorted its result before comparing it, and so could not fail. The client now sorts names, by their bytes only if one has a surrogate pair.
+
 ## Session tokens
 
 Treating tokens as opaque needs a set of the tokens of overlapping calls, all sent with the next call. That is unbounded, and passes

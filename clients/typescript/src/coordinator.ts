@@ -1,23 +1,23 @@
 import type { UnknownField } from "@bufbuild/protobuf";
-import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
-import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { ConnectError } from "@connectrpc/connect";
+import { Connection, needsOwnStream } from "./connection.js";
 import { type ErrorCode, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
-import { batchBytes, CallStream } from "./stream.js";
 
 /** After a transport failure, other coordinators are preferred for this long. */
 const avoidanceMs = 5000;
 const loopbackPattern = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
-/** The connection to one coordinator. */
+/** Sends calls to one coordinator, and replaces its connection when that becomes unresponsive. */
 export class Coordinator {
   /** A time of `performance.now()`. */
   avoidedUntil = 0;
   readonly #url: string;
   readonly #headers: Headers;
-  readonly #sessionManager: Http2SessionManager;
-  readonly #service: Client<typeof api.TransactionService>;
-  #stream: CallStream | undefined;
+  readonly #caCertificate: string | Buffer | undefined;
+  /** The current connection, and the replaced ones that still have calls in progress. */
+  readonly #connections = new Set<Connection>();
+  #currentConnection: Connection | undefined;
 
   constructor(url: string, apiToken: string, caCertificate: string | Buffer | undefined) {
     const parsed = URL.canParse(url) ? new URL(url) : undefined;
@@ -26,31 +26,37 @@ export class Coordinator {
     }
     this.#url = parsed.origin;
     this.#headers = new Headers({ Authorization: `Bearer ${apiToken}` });
-    this.#sessionManager = new Http2SessionManager(url, { pingIntervalMs: 10_000 }, { ca: caCertificate });
-    const transport = createConnectTransport({ baseUrl: url, httpVersion: "2", sessionManager: this.#sessionManager });
-    this.#service = createClient(api.TransactionService, transport);
+    this.#caCertificate = caCertificate;
   }
 
   /** Makes one attempt. Without a result it throws `unavailable`, unless the coordinator refused the whole stream. */
   async sendCall(request: UnknownField, timeoutMs: number, signal: AbortSignal | undefined): Promise<api.CallResult> {
-    // A large request gets its own stream, so that it neither delays small ones nor ends their stream.
-    const isLarge = request.data.length > batchBytes;
-    const stream = !isLarge && this.#stream?.isClosed === false ? this.#stream : new CallStream(this.#service, this.#headers);
-    if (!isLarge) this.#stream = stream;
+    const connection = this.#getConnection();
     try {
-      return await stream.sendCall(request, timeoutMs, signal);
+      return await connection.sendCall(request, timeoutMs, signal);
     } catch (cause) {
       const error = ConnectError.from(cause);
+      // A proxy or connect-node can produce any `error.code` after the call has executed. Only a coordinator adds this detail.
+      const rejectionCode = error.findDetails(api.RejectionSchema)[0]?.code;
       let code: ErrorCode = "unavailable";
       if (signal?.aborted) code = "canceled";
-      else if (error.code === Code.Unauthenticated) code = "unauthenticated";
-      else if (error.code === Code.InvalidArgument && isLarge) code = "invalid_argument";
+      else if (rejectionCode === "unauthenticated" || (rejectionCode === "invalid_argument" && needsOwnStream(request))) code = rejectionCode;
       else this.avoidedUntil = performance.now() + avoidanceMs;
       throw new JubileeError(code, `coordinator ${this.#url}: ${error.rawMessage}`, { cause });
+    } finally {
+      if (connection.isUnresponsive && connection.isIdle && this.#connections.delete(connection)) connection.close();
     }
   }
 
+  #getConnection(): Connection {
+    if (this.#currentConnection === undefined || this.#currentConnection.isUnresponsive) {
+      this.#currentConnection = new Connection(this.#url, this.#headers, this.#caCertificate);
+      this.#connections.add(this.#currentConnection);
+    }
+    return this.#currentConnection;
+  }
+
   close(): void {
-    this.#sessionManager.abort();
+    for (const connection of this.#connections) connection.close();
   }
 }

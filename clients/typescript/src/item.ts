@@ -1,6 +1,6 @@
 import type * as api from "./generated/jubilee/v1/transaction_pb.js";
 
-/** The selected part of a key's item. The maps have no particular order. */
+/** The selected part of a key's item. The maps iterate in the order of the UTF-8 bytes of their names. */
 export interface Item {
   readonly key: string;
   readonly exists: boolean;
@@ -17,16 +17,22 @@ function wrapBytes(bytes: Uint8Array): Buffer {
   return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.byteLength);
 }
 
-/** Compares UTF-8 bytes as the cluster does. JavaScript's own string order differs above U+D7FF. */
-function findLastName(names: readonly string[]): string {
-  return names.map((name) => Buffer.from(name)).reduce((last, name) => (name.compare(last) > 0 ? name : last)).toString();
+/** Matches the code units from which JavaScript's string order differs from the order of UTF-8 bytes. */
+const surrogatePattern = /[\ud800-\udfff]/;
+
+/** Sorts in place by UTF-8 bytes, as the cluster does. A protobuf map arrives in any order. */
+function sortNames(names: string[]): string[] {
+  if (!names.some((name) => surrogatePattern.test(name))) return names.sort();
+  const encodings = new Map(names.map((name) => [name, Buffer.from(name)]));
+  return names.sort((left, right) => Buffer.compare(encodings.get(left) as Buffer, encodings.get(right) as Buffer));
 }
 
 /** Returns maps, because in a plain object a user named "constructor" would be in every access list. */
 export function convertItem(item: api.Item): Item {
-  const fields = new Map<string, Buffer>();
-  for (const name of Object.keys(item.fields)) fields.set(name, wrapBytes(item.fields[name] as Uint8Array));
-  const counters = new Map(Object.entries(item.counters));
-  const nextStartAfter = item.hasMore ? findLastName([...fields.keys(), ...counters.keys()]) : undefined;
+  const [fieldNames, counterNames] = [sortNames(Object.keys(item.fields)), sortNames(Object.keys(item.counters))];
+  const [fields, counters] = [new Map<string, Buffer>(), new Map<string, bigint>()];
+  for (const name of fieldNames) fields.set(name, wrapBytes(item.fields[name] as Uint8Array));
+  for (const name of counterNames) counters.set(name, item.counters[name] as bigint);
+  const nextStartAfter = item.hasMore ? sortNames([...fieldNames.slice(-1), ...counterNames.slice(-1)]).at(-1) : undefined;
   return { key: item.key, exists: item.exists, version: item.version, value: wrapBytes(item.value), fields, counters, nextStartAfter };
 }

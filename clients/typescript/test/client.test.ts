@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { v7 as generateUuidV7 } from "uuid";
 import * as jubilee from "../src/index.js";
-import { findFreePort, startCluster, stopProcess } from "./cluster.js";
+import { startCluster, startCoordinator } from "./cluster.js";
 
 const cluster = await startCluster("--shards=4");
 const options = { urls: cluster.urls, apiToken: cluster.apiToken, timeoutMs: 60_000 };
@@ -60,7 +59,16 @@ test("unusual names and 64-bit counters survive, and pages follow byte order", a
       actual.push(...page.fields.keys());
       startAfter = page.nextStartAfter;
     }
-    assert.deepEqual(actual.sort(), names.toSorted());
+    assert.deepEqual(actual, names);
+  }
+});
+
+test("fields and counters iterate in name order, however they are selected", async () => {
+  const session = client.newSession();
+  const names = ["10", "9", ..."abcdef"];
+  await session.commit({ writes: names.toReversed().flatMap((name) => [jubilee.setField("order", name, ""), jubilee.addCounter("order", name, 1n)]) });
+  for (const item of await session.read({ keys: ["order", { key: "order", fieldRange: {} }, { key: "order", fields: names.toReversed() }] })) {
+    assert.deepEqual([[...item.fields.keys()], [...item.counters.keys()]], [names, names]);
   }
 });
 
@@ -172,11 +180,7 @@ test("calls beyond maxInFlight are refused", async () => {
 });
 
 test("TLS requires the cluster's certificate authority", async (t) => {
-  const address = `127.0.0.1:${await findFreePort()}`;
-  const flags = ["--config", `${cluster.directory}/data/cluster.yaml`, "--tls", "--listen-address", address];
-  const coordinator = spawn(cluster.binaryPath, ["coordinator", ...flags], { stdio: "ignore" });
-  t.after(() => stopProcess(coordinator));
-  const urls = [`https://${address}`];
+  const urls = [`https://${await startCoordinator(t, cluster, "--tls")}`];
   const trusting = new jubilee.Client({ ...options, urls, caCertificate: readFileSync(`${cluster.directory}/data/credentials/ca.crt`) });
   await trusting.newSession().commit({ writes: [jubilee.putValue("tls", "")] });
   await assert.rejects(new jubilee.Client({ ...options, urls, timeoutMs: 1000 }).newSession().read({ keys: ["tls"] }), { code: "unavailable" });

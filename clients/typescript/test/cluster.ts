@@ -1,10 +1,12 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
+import * as http2 from "node:http2";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
 export const packageDirectory = fileURLToPath(new URL("../..", import.meta.url));
@@ -21,12 +23,26 @@ export async function stopProcess(child: ChildProcess): Promise<void> {
   if (child.kill("SIGTERM")) await once(child, "exit");
 }
 
-export async function findFreePort(): Promise<number> {
+/** Returns a port that refuses connections until `t` ends: the local port of a connected socket, which no other process is given. */
+export async function reserveClosedPort(t: TestContext): Promise<number> {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
+  const socket = connect({ host: "127.0.0.1", port: (server.address() as AddressInfo).port, localAddress: "127.0.0.1" });
+  t.after(() => void (socket.destroy(), server.close()));
+  await once(socket, "connect");
+  return (socket.address() as AddressInfo).port;
+}
+
+/** Starts a further coordinator on a port that it chooses, and returns its address. */
+export async function startCoordinator(t: TestContext, cluster: Cluster, ...flags: string[]): Promise<string> {
+  const parameters = ["coordinator", "--config", `${cluster.directory}/data/cluster.yaml`, "--listen-address=127.0.0.1:0", "--log-format=json", ...flags];
+  const coordinator = spawn(cluster.binaryPath, parameters, { stdio: ["ignore", "ignore", "pipe"] });
+  t.after(() => stopProcess(coordinator));
+  for await (const line of createInterface(coordinator.stderr)) {
+    const record = JSON.parse(line) as { msg: string; listen_address: string };
+    if (record.msg === "coordinator started") return record.listen_address;
+  }
+  throw new Error("jubilee coordinator exited before it started");
 }
 
 /** Runs `jubilee up`, with the executable in TEST_JUBILEE_BINARY or else one built from this checkout. */
@@ -85,6 +101,11 @@ export class FaultProxy {
     });
   }
 
+  /** Stops forwarding on the open connections without closing them, as a firewall that loses its state does. New connections work. */
+  freezeConnections(): void {
+    for (const socket of this.#sockets) socket.removeAllListeners("data").removeAllListeners("close");
+  }
+
   /** Ends the fault, and the connections whose framing it has damaged. */
   heal(): void {
     this.mode = "forward";
@@ -96,4 +117,19 @@ export class FaultProxy {
     this.heal();
     this.#server.close();
   }
+}
+
+/** Starts an HTTP/2 proxy that forwards each request, waits for the coordinator's reply, and calls `replaceReply` instead of forwarding that. */
+export async function startHttpProxy(t: TestContext, targetUrl: string, replaceReply: (stream: http2.ServerHttp2Stream, contentType: string) => void): Promise<string> {
+  const upstream = http2.connect(targetUrl);
+  const server = http2.createServer().listen(0, "127.0.0.1");
+  server.on("session", (session) => t.after(() => session.destroy()));
+  server.on("stream", (stream: http2.ServerHttp2Stream, headers) => {
+    const request = upstream.request(headers).on("error", () => undefined);
+    stream.on("error", () => undefined).pipe(request);
+    request.once("data", () => stream.destroyed || replaceReply(stream, headers["content-type"] ?? ""));
+  });
+  t.after(() => void (upstream.destroy(), server.close()));
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }

@@ -1,9 +1,13 @@
 import assert from "node:assert/strict";
+import { constants, type ServerHttp2Stream } from "node:http2";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ConnectError, createClient } from "@connectrpc/connect";
+import { createConnectTransport, createGrpcTransport } from "@connectrpc/connect-node";
 import { v7 as generateUuidV7 } from "uuid";
-import { addCounter, Client, type CommitRequest, OutcomeUnknownError, type Session } from "../src/index.js";
-import { FaultProxy, findFreePort, type ProxyMode, startCluster } from "./cluster.js";
+import { RejectionSchema, TransactionService } from "../src/generated/jubilee/v1/transaction_pb.js";
+import { addCounter, Client, type CommitRequest, OutcomeUnknownError, putValue, type Session } from "../src/index.js";
+import { FaultProxy, type ProxyMode, reserveClosedPort, startCluster, startHttpProxy } from "./cluster.js";
 
 const cluster = await startCluster("--shards=4");
 after(() => cluster.stop());
@@ -104,7 +108,7 @@ test("an expired unknown commit blocks the session until it is waived", async (t
 
 test("concurrent commits apply once each while connections break and a coordinator is down", async (t) => {
   const proxies = await Promise.all(cluster.urls.map((url) => startProxy(t, url)));
-  const client = newClient([`http://127.0.0.1:${await findFreePort()}`, ...proxies.map((proxy) => proxy.url)]);
+  const client = newClient([`http://127.0.0.1:${await reserveClosedPort(t)}`, ...proxies.map((proxy) => proxy.url)]);
   let commitCount = 0;
   await Promise.all(Array.from({ length: 32 }, async () => {
     const session = client.newSession();
@@ -125,3 +129,64 @@ test("close ends a commit in progress as unknown", async (t) => {
   client.close();
   await rejection;
 });
+
+test("the attempt after a silent connection loss uses a new connection", async (t) => {
+  const proxy = await startProxy(t, cluster.urls[0]);
+  const session = newClient([proxy.url]).newSession();
+  await session.commit(newIncrement("silent"));
+  proxy.freezeConnections();
+  // Calls with short timeouts add up to the same evidence as a long one. The last ones may already succeed.
+  const readBriefly = () => session.read({ keys: ["silent"] }, { timeoutMs: 500 });
+  await assert.rejects(readBriefly(), { code: "unavailable" });
+  for (let index = 0; index < 3; index++) await Promise.allSettled([readBriefly()]);
+  t.mock.timers.enable({ apis: ["setTimeout"] }); // No timeout can now end an attempt on the old connection.
+  await session.commit(newIncrement("silent"), { signal: AbortSignal.timeout(30_000) });
+  t.mock.timers.reset();
+  assert.equal(await readCount("silent"), 2n);
+});
+
+const replyFaults: Record<string, (stream: ServerHttp2Stream, contentType: string) => void> = {
+  "status 401": (stream) => stream.respond({ ":status": 401 }, { endStream: true }),
+  "status 429": (stream) => stream.respond({ ":status": 429 }, { endStream: true }),
+  "ENHANCE_YOUR_CALM": (stream) => stream.close(constants.NGHTTP2_ENHANCE_YOUR_CALM),
+  "a truncated message": (stream, contentType) => {
+    stream.respond({ ":status": 200, "content-type": contentType });
+    stream.end(Uint8Array.of(0, 0, 0, 0, 9, 1));
+  },
+};
+
+for (const [name, replaceReply] of Object.entries(replyFaults)) {
+  test(`${name} from a proxy, in place of a commit's result, is an unknown outcome`, async (t) => {
+    const controller = new AbortController();
+    let replyCount = 0;
+    const url = await startHttpProxy(t, cluster.urls[0], (stream, contentType) => (++replyCount === 1 ? replaceReply(stream, contentType) : controller.abort()));
+    const writes = [addCounter(name, "count", 1n), putValue("large", Buffer.alloc(300 << 10))];
+    await assert.rejects(newClient([url]).newSession().commit({ writes }, { signal: controller.signal }), OutcomeUnknownError);
+    assert.equal(await readCount(name), 1n);
+  });
+}
+
+for (const [protocol, createTransport] of Object.entries({
+  "Connect over HTTP/1.1": (baseUrl: string) => createConnectTransport({ baseUrl, httpVersion: "1.1" }),
+  "Connect over HTTP/2": (baseUrl: string) => createConnectTransport({ baseUrl, httpVersion: "2" }),
+  "gRPC": (baseUrl: string) => createGrpcTransport({ baseUrl }),
+})) {
+  test(`${protocol}: a generated client tells a reset connection from an aborted ID by the Rejection detail`, async (t) => {
+    const proxy = await startProxy(t, cluster.urls[0]);
+    const service = createClient(TransactionService, createTransport(proxy.url));
+    const options = { headers: { Authorization: `Bearer ${cluster.apiToken}` } };
+    const commitIncrement = (transactionId: string) => service.commit({ transactionId, writes: [addCounter(protocol, "count", 100n)] }, options);
+    const getRejections = (transactionId: string) => commitIncrement(transactionId).then(
+      () => assert.fail("the commit succeeded"),
+      (error: unknown) => ConnectError.from(error).findDetails(RejectionSchema).map(({ code, isFinal }) => ({ code, isFinal })),
+    );
+    const [abortedId, committedId] = [generateUuidV7(), generateUuidV7()];
+    await service.settle({ transactionId: abortedId }, options);
+    assert.deepEqual(await getRejections(abortedId), [{ code: "aborted", isFinal: true }]);
+    proxy.mode = "resetOnReply";
+    assert.deepEqual(await getRejections(committedId), []);
+    proxy.heal();
+    await commitIncrement(committedId);
+    assert.equal(await readCount(protocol), 100n);
+  });
+}

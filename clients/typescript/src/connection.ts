@@ -1,0 +1,66 @@
+import type { UnknownField } from "@bufbuild/protobuf";
+import { type Client, createClient } from "@connectrpc/connect";
+import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import * as api from "./generated/jubilee/v1/transaction_pb.js";
+import { batchBytes, CallStream } from "./stream.js";
+
+/** Below the timeout of a first attempt, so that the second attempt already uses a new connection. */
+const maxSilenceMs = 1500;
+
+/**
+ * One HTTP/2 session. It detects a silent loss from the absence of results. A PING would wait behind a large
+ * request on a slow link, so its timeout could not be short.
+ */
+export class Connection {
+  readonly #headers: Headers;
+  readonly #sessionManager: Http2SessionManager;
+  readonly #service: Client<typeof api.TransactionService>;
+  #stream: CallStream | undefined;
+  #callCount = 0;
+  /** The `performance.now()` of the first call since the last result. */
+  #silenceStartTime: number | undefined;
+  #isUnresponsive = false;
+
+  constructor(url: string, headers: Headers, caCertificate: string | Buffer | undefined) {
+    this.#headers = headers;
+    this.#sessionManager = new Http2SessionManager(url, {}, { ca: caCertificate });
+    const transport = createConnectTransport({ baseUrl: url, httpVersion: "2", sessionManager: this.#sessionManager });
+    this.#service = createClient(api.TransactionService, transport);
+  }
+
+  /** True once a call has failed after `maxSilenceMs` with no result for any call. Calls in progress may still complete. */
+  get isUnresponsive(): boolean {
+    return this.#isUnresponsive;
+  }
+
+  get isIdle(): boolean {
+    return this.#callCount === 0;
+  }
+
+  async sendCall(request: UnknownField, timeoutMs: number, signal: AbortSignal | undefined): Promise<api.CallResult> {
+    const isShared = !needsOwnStream(request);
+    const stream = isShared && this.#stream?.isClosed === false ? this.#stream : new CallStream(this.#service, this.#headers);
+    if (isShared) this.#stream = stream;
+    this.#silenceStartTime ??= performance.now();
+    this.#callCount++;
+    try {
+      const result = await stream.sendCall(request, timeoutMs, signal);
+      this.#silenceStartTime = this.#callCount > 1 ? performance.now() : undefined;
+      return result;
+    } catch (error) {
+      this.#isUnresponsive ||= performance.now() - (this.#silenceStartTime ?? Infinity) >= maxSilenceMs;
+      throw error;
+    } finally {
+      this.#callCount--;
+    }
+  }
+
+  close(): void {
+    this.#sessionManager.abort();
+  }
+}
+
+/** A large request gets its own stream, so that it neither delays small ones nor ends their stream. */
+export function needsOwnStream(request: UnknownField): boolean {
+  return request.data.length > batchBytes;
+}
