@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/tools/backup"
@@ -17,6 +18,7 @@ func init() {
 	registerCommand[backupCommand]("backup", "Write a transactionally consistent copy of a running cluster.")
 	registerCommand[restoreCommand]("restore", "Load a backup into an empty cluster with any number of shards.")
 	registerCommand[verifyBackupCommand]("verify-backup", "Check that a backup is complete and undamaged.")
+	registerCommand[releaseSnapshotCommand]("release-snapshot", "Release the snapshot of an abandoned backup or export.")
 }
 
 type backupCommand struct {
@@ -130,4 +132,26 @@ func (c *verifyBackupCommand) checkHistory(ctx context.Context, source *backup.D
 		err = withExitCode(exitViolation, fmt.Errorf("check the backup against the history: %s", report))
 	}
 	return err
+}
+
+type releaseSnapshotCommand struct {
+	configFlag
+	Snapshot uint64        `arg:"" help:"Timestamp of the snapshot, as 'status' lists it."`
+	Timeout  time.Duration `default:"30s" help:"Longest wait for one shard."`
+}
+
+func (c *releaseSnapshotCommand) Run(ctx context.Context, env *environment) error {
+	if err := checkFlagMinimum("timeout", &c.Timeout, time.Millisecond); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	cluster, _, err := (&transferFlags{configFlag: c.configFlag}).connectAsAdmin()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	shardCount, err := cluster.ReleaseSnapshot(ctx, c.Snapshot, c.Timeout)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	return env.printResult(map[string]int{"shard_count": shardCount}, fmt.Sprintf("released the snapshot on %d shards", shardCount))
 }

@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"syscall"
+	"time"
 
+	"jubilee.example/jubilee/internal/base/logqueue"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -16,7 +20,12 @@ const (
 	exitUsage          = 2
 	exitOutcomeUnknown = 3
 	exitViolation      = 4
+	// exitBrokenPipe is what a shell reports for a process that SIGPIPE has ended.
+	exitBrokenPipe = 141
 )
+
+// logFlushTimeout bounds the wait for a stalled standard error at exit.
+const logFlushTimeout = 2 * time.Second
 
 // defaultErrorCodes holds the "code" of a JSON error for each exit code.
 var defaultErrorCodes = map[int]string{
@@ -35,6 +44,8 @@ type environment struct {
 	JSON bool
 	// isLogJSON makes the final error a log record too, so that every line of standard error is JSON.
 	isLogJSON bool
+	// log carries the records of Logger and the final error to Stderr.
+	log *logqueue.Writer
 }
 
 func newEnvironment(flags globalFlags, stdin io.Reader, stdout, stderr io.Writer) *environment {
@@ -44,11 +55,13 @@ func newEnvironment(flags globalFlags, stdin io.Reader, stdout, stderr io.Writer
 		}
 		return attribute
 	}}
-	var handler slog.Handler = slog.NewTextHandler(stderr, options)
-	if flags.LogFormat == "json" {
-		handler = slog.NewJSONHandler(stderr, options)
+	env := &environment{Stdin: stdin, Stdout: stdout, Stderr: stderr, JSON: flags.JSON, isLogJSON: flags.LogFormat == "json"}
+	env.log = logqueue.NewWriter(stderr, func(recordCount int) { env.Logger.Error("log records dropped", "record_count", recordCount) })
+	env.Logger = slog.New(slog.NewTextHandler(env.log, options))
+	if env.isLogJSON {
+		env.Logger = slog.New(slog.NewJSONHandler(env.log, options))
 	}
-	return &environment{Stdin: stdin, Stdout: stdout, Stderr: stderr, Logger: slog.New(handler), JSON: flags.JSON, isLogJSON: flags.LogFormat == "json"}
+	return env
 }
 
 // printResult writes result as one line of JSON with --json, and otherwise text and a newline.
@@ -77,20 +90,24 @@ func withExitCode(exitCode int, err error) error {
 	return &exitError{error: err, exitCode: exitCode, errorCode: defaultErrorCodes[exitCode]}
 }
 
-// reportError writes a non-nil err to standard error and returns the exit code.
+// reportError writes a non-nil err to standard error, flushes the log and returns the exit code.
 func (e *environment) reportError(err error) int {
+	defer e.log.Flush(logFlushTimeout)
 	if err == nil {
 		return exitSuccess
+	}
+	if fileError, isFileError := errors.AsType[*fs.PathError](err); isFileError && errors.Is(fileError, syscall.EPIPE) {
+		return exitBrokenPipe
 	}
 	failure := &exitError{exitCode: exitFailure, errorCode: defaultErrorCodes[exitFailure]}
 	errors.As(err, &failure)
 	switch {
 	case e.JSON:
-		_ = json.NewEncoder(e.Stderr).Encode(map[string]string{"code": failure.errorCode, "message": err.Error()})
+		_ = json.NewEncoder(e.log).Encode(map[string]string{"code": failure.errorCode, "message": err.Error()})
 	case e.isLogJSON:
 		e.Logger.Error("command failed", "code", failure.errorCode, "error", err)
 	default:
-		fmt.Fprintln(e.Stderr, "jubilee:", err)
+		fmt.Fprintln(e.log, "jubilee:", err)
 	}
 	return failure.exitCode
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -50,6 +51,10 @@ type globalFlags struct {
 }
 
 func main() {
+	// A panic then ends the process with SIGABRT. Its default exit code is exitUsage, after which a service is not restarted.
+	debug.SetTraceback("crash")
+	// A write to a closed standard stream then returns EPIPE, so a server continues and an export releases its snapshot.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, restoreSignals) // A second signal terminates the process.
 	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))

@@ -81,10 +81,11 @@ func (c *upCommand) Run(ctx context.Context, env *environment) error {
 		Coordinators: describeUpNodes(cluster.Coordinators),
 		StorageNodes: describeUpNodes(cluster.StorageNodes),
 	}
-	if err = env.printResult(result, formatRunningCluster(cluster)); err == nil {
-		<-ctx.Done()
+	if err := env.printResult(result, formatRunningCluster(cluster)); err != nil {
+		env.Logger.Warn("cluster description not printed", "error", err)
 	}
-	return errors.Join(err, cluster.Close())
+	<-ctx.Done()
+	return cluster.Close()
 }
 
 // checkFlags refuses the zero values that localcluster would replace by defaults, and explicit flags

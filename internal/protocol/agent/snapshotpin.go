@@ -126,7 +126,7 @@ func (r *pinRequest) proposeChange() bool {
 	case a.clock.Read() >= body.SnapshotTs: // S1
 		a.countPath(pathPinRefused)
 	case len(a.proposedShard.SnapshotPins) >= maxSnapshotPins:
-		detail := fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied or its lease expires", maxSnapshotPins)
+		detail := fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied, its lease expires or `jubilee release-snapshot` releases it", maxSnapshotPins)
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 		return false
 	default:

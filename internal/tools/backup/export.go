@@ -16,6 +16,8 @@ import (
 const (
 	checkpointSuffix   = ".checkpoint"
 	checkpointInterval = time.Second
+	// maxStreamLease has only to outlast an outage of a shard, because a stream cannot be resumed.
+	maxStreamLease = 2 * time.Minute
 )
 
 // checkpoint states which items the first Offset bytes of a partial export hold.
@@ -42,6 +44,7 @@ type exporter struct {
 
 // ExportToStream writes one snapshot to output as JSON Lines. It cannot be resumed.
 func (c *Cluster) ExportToStream(ctx context.Context, output io.Writer, options SnapshotOptions) (Result, error) {
+	options.Lease = min(options.Lease, maxStreamLease)
 	e := c.newExporter(options)
 	e.output = output
 	err := e.startSnapshot(ctx)
