@@ -71,7 +71,7 @@ func (r *echoRouter) Close() error {
 
 // BenchmarkClient runs six-key transactions on 30 shards. Its figures include the replies' allocations.
 func BenchmarkClient(b *testing.B) {
-	host, err := writerhost.New(writerhost.Cluster{ShardCount: 30, Connect: connectEchoRouter}, writerhost.Options{})
+	host, err := writerhost.NewHandle(writerhost.Cluster{ShardCount: 30, Connect: connectEchoRouter}, writerhost.Options{})
 	require.NoError(b, err)
 	defer host.Close()
 	var read jubilee.ReadRequest

@@ -9,11 +9,8 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
-	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/config/credentials"
-	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -32,51 +29,41 @@ type Options struct {
 }
 
 // Client holds the connections to one cluster. It is safe for concurrent use.
-type Client writerhost.Host
+type Client writerhost.Handle
 
 // Open returns a client of the cluster that the cluster.yaml at configPath describes. It reads the
-// client credentials that the file refers to, and follows their rotation. It waits for a connection, for at
-// most 3 s, only if the file lists seeds and no storage nodes.
+// client credentials that the file refers to, and follows the changes of all these files. It waits for a
+// connection, for at most 3 s, only if the file lists seeds and no storage nodes.
 func Open(configPath string, options Options) (*Client, error) {
-	config, err := topology.Load(configPath)
+	configs, err := credentials.LoadConfig(configPath)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := credentials.LoadSessionTokenKeys(config)
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	cluster, err := describeCluster(configs.GetCurrent(), logger)
 	if err != nil {
 		return nil, err
 	}
-	installedKeys := keys.GetCurrent()
-	tokens := token.NewCodec((*installedKeys)[0], config.ClusterID)
-	tokens.SetSecrets(*installedKeys)
-	host, err := writerhost.New(writerhost.Cluster{
-		ShardCount: config.ShardCount,
-		Tokens:     tokens,
-		WatchTokens: func(ctx context.Context) {
-			keys.Watch(ctx, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), func() {
-				if current := keys.GetCurrent(); current != installedKeys {
-					installedKeys = current
-					tokens.SetSecrets(*current)
-				}
-			})
-		},
-		Connect: func(receiver router.Receiver) (router.Router, error) {
-			return router.NewClient(config, receiver, options.Logger)
-		},
-	}, writerhost.Options(options))
-	return (*Client)(host), err
+	handle, err := writerhost.NewHandle(cluster, writerhost.Options(options))
+	if err != nil {
+		return nil, err
+	}
+	handle.StartWatcher(func(ctx context.Context, replace func(writerhost.Cluster) error) {
+		followConfig(ctx, configs, logger, replace)
+	})
+	return (*Client)(handle), nil
 }
 
-func (c *Client) getHost() *writerhost.Host { return (*writerhost.Host)(c) }
+func (c *Client) getHost() *writerhost.Host { return (*writerhost.Handle)(c).GetHost() }
 
 // Close closes the connections. Calls in progress end as if they were canceled, with ErrClosed.
-func (c *Client) Close() error { return c.getHost().Close() }
+func (c *Client) Close() error { return (*writerhost.Handle)(c).Close() }
 
 // GetShardCount returns the number of shards of the cluster.
 func (c *Client) GetShardCount() int { return c.getHost().GetShardCount() }
 
 // NewSession returns a session with no history. It costs one allocation, and needs no closing.
-func (c *Client) NewSession() *Session { return &Session{host: c.getHost()} }
+func (c *Client) NewSession() *Session { return &Session{client: c} }
 
 // ResumeSession is NewSession followed by [Session.MergeToken].
 func (c *Client) ResumeSession(token Token) (*Session, error) {

@@ -28,12 +28,13 @@ func (s *Session) readStates(ctx context.Context, request ReadRequest) (result w
 	if _, span := s.startSpan(ctx, "Read"); span != nil {
 		defer func() { endReadSpan(span, len(request.Keys), result.RoundCount, err) }()
 	}
-	read, err := writer.NewRead(s.host.GetShardCount(), &s.state, convertKeyReads(request.Keys), convertConditions(request.Conditions))
+	host := s.client.getHost()
+	read, err := writer.NewRead(host.GetShardCount(), &s.state, convertKeyReads(request.Keys), convertConditions(request.Conditions))
 	if err == nil && request.ReserveFor != (TransactionID{}) {
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
 	}
 	if err == nil {
-		err = s.runOperation(ctx, read)
+		err = runOperation(ctx, host, read)
 	}
 	if err != nil {
 		return writer.ReadResult{}, err

@@ -13,18 +13,20 @@ import (
 // Session orders its calls causally: whoever sees one of its commits also sees everything that the
 // session had read or written before. It is safe for concurrent use.
 type Session struct {
-	host  *writerhost.Host
-	state writer.Session
+	client *Client
+	state  writer.Session
 }
 
 // GetToken returns the session's history. A call that fails can extend it too. A token does not
 // carry unknown commits: pass [Session.GetUnknownCommits] on as AfterTransactionIDs, or settle them.
-func (s *Session) GetToken() Token { return Token(s.host.GetTokens().Format(s.state.GetToken())) }
+func (s *Session) GetToken() Token {
+	return Token(s.client.getHost().GetTokens().Format(s.state.GetToken()))
+}
 
 // MergeToken adds the history of token to the session. It returns [ErrInvalidToken], and changes
 // nothing, unless this cluster issued every part of token.
 func (s *Session) MergeToken(token Token) error {
-	timestamp, err := s.host.GetTokens().Parse(string(token))
+	timestamp, err := s.client.getHost().GetTokens().Parse(string(token))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
@@ -56,7 +58,8 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (result Com
 		span.SetAttributes(writeCountKey.Int(len(request.Writes)), conditionCountKey.Int(len(request.Conditions)))
 	}
 	id := record.ConvertUUID(request.ID)
-	call, err := s.host.BeginCall(ctx)
+	host := s.client.getHost()
+	call, err := host.BeginCall(ctx)
 	if err != nil {
 		return CommitResult{ID: request.ID}, s.wrapError("commit", writer.NewRefusalError(&s.state, id, err))
 	}
@@ -65,7 +68,7 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (result Com
 	for index := range writes {
 		writes[index] = writer.Write(request.Writes[index])
 	}
-	commit, err := writer.NewCommit(s.host.GetShardCount(), &s.state, writer.CommitRequest{
+	commit, err := writer.NewCommit(host.GetShardCount(), &s.state, writer.CommitRequest{
 		ID: id, AfterIDs: convertIDs(request.AfterTransactionIDs), Conditions: convertConditions(request.Conditions), Writes: writes,
 	})
 	if err != nil {
@@ -101,7 +104,7 @@ var outcomesByState = map[message.Outcome_State]Outcome{
 func (s *Session) queryOutcome(ctx context.Context, id TransactionID, shouldAbort bool) (OutcomeResult, error) {
 	query, err := writer.NewOutcomeQuery(&s.state, record.ConvertUUID(id), shouldAbort)
 	if err == nil {
-		err = s.runOperation(ctx, query)
+		err = runOperation(ctx, s.client.getHost(), query)
 	}
 	if err != nil {
 		return OutcomeResult{}, err
@@ -110,8 +113,8 @@ func (s *Session) queryOutcome(ctx context.Context, id TransactionID, shouldAbor
 }
 
 // runOperation runs a call of one operation. It returns an error only if the call is refused.
-func (s *Session) runOperation(ctx context.Context, operation writer.Operation) error {
-	call, err := s.host.BeginCall(ctx)
+func runOperation(ctx context.Context, host *writerhost.Host, operation writer.Operation) error {
+	call, err := host.BeginCall(ctx)
 	if err != nil {
 		return err
 	}
@@ -124,7 +127,7 @@ func (s *Session) wrapError(operation string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", operation, s.host.ExplainError(err))
+	return fmt.Errorf("%s: %w", operation, s.client.getHost().ExplainError(err))
 }
 
 func convertIDs(ids []TransactionID) []record.ID {

@@ -46,7 +46,7 @@ var errorTypes = []struct {
 
 // startSpan returns a nil span if the call is not recorded.
 func (s *Session) startSpan(ctx context.Context, method string) (context.Context, trace.Span) {
-	tracer := s.host.GetTracer()
+	tracer := s.client.getHost().GetTracer()
 	if tracer == nil {
 		return ctx, nil
 	}

@@ -107,11 +107,12 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 }
 
 func (s *Session) beginTransaction(ctx context.Context, options writer.TransactionOptions) (writerhost.Call, *writer.Transaction, error) {
-	state, err := writer.NewTransaction(s.host.GetShardCount(), &s.state, options)
+	host := s.client.getHost()
+	state, err := writer.NewTransaction(host.GetShardCount(), &s.state, options)
 	if err != nil {
 		return writerhost.Call{}, nil, err
 	}
-	call, err := s.host.BeginCall(ctx)
+	call, err := host.BeginCall(ctx)
 	if err != nil && !options.IsReadOnly {
 		err = writer.NewRefusalError(&s.state, options.ID, err)
 	}
@@ -123,7 +124,7 @@ func (s *Session) applyDefaultTimeout(ctx context.Context) (context.Context, con
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, s.host.GetDefaultTimeout())
+	return context.WithTimeout(ctx, s.client.getHost().GetDefaultTimeout())
 }
 
 // runClosure also waits for a call in progress on a goroutine that outlives closure.

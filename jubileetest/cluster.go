@@ -107,7 +107,7 @@ func (c *Cluster) waitUntilReady() error {
 
 // NewClient returns a further client, as another application server would have. The caller closes it.
 func (c *Cluster) NewClient(options jubilee.Options) (*jubilee.Client, error) {
-	host, err := writerhost.New(writerhost.Cluster{
+	host, err := writerhost.NewHandle(writerhost.Cluster{
 		ShardCount: len(c.isCutOff),
 		Tokens:     c.tokens,
 		Connect: func(receiver router.Receiver) (router.Router, error) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"jubilee.example/jubilee"
@@ -42,10 +44,44 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 	); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	cluster, err := c.loadConfig()
+	configs, err := credentials.LoadConfig(c.Config)
 	if err != nil {
-		return err
+		return withExitCode(exitUsage, err)
 	}
+	memlimit.Configure()
+	defer memlimit.ReserveHeadroom(coordinatorHeadroomBytes)()
+	for err == nil && ctx.Err() == nil {
+		err = c.serveUntilClusterChanges(ctx, env, configs)
+	}
+	return err
+}
+
+// serveUntilClusterChanges returns nil when ctx ends, or when cluster.yaml names other credentials and
+// those are complete. The library follows every other change by itself.
+func (c *coordinatorCommand) serveUntilClusterChanges(ctx context.Context, env *environment, configs *credentials.Source[topology.Config]) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cluster := configs.GetCurrent()
+	watcher.Go(func() {
+		configs.Watch(ctx, slog.New(slog.DiscardHandler), func() { // The library logs the changes.
+			if next := configs.GetCurrent(); (next.ClusterID != cluster.ClusterID || next.CredentialsDirectory != cluster.CredentialsDirectory) && c.hasCredentials(next) {
+				cancel()
+			}
+		})
+	})
+	return c.serveCluster(ctx, env, cluster)
+}
+
+func (c *coordinatorCommand) hasCredentials(cluster *topology.Config) bool {
+	_, _, optionsErr := c.loadOptions(cluster)
+	_, certificateErr := credentials.Load(cluster, credentials.Identity{Role: credentials.RoleClient})
+	_, keyErr := credentials.LoadSessionTokenKeys(cluster)
+	return errors.Join(optionsErr, certificateErr, keyErr) == nil
+}
+
+func (c *coordinatorCommand) serveCluster(ctx context.Context, env *environment, cluster *topology.Config) error {
 	address, options, err := c.loadOptions(cluster)
 	if err != nil {
 		return withExitCode(exitUsage, err)
@@ -60,8 +96,6 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	defer stopMonitor()
-	memlimit.Configure()
-	defer memlimit.ReserveHeadroom(coordinatorHeadroomBytes)()
 	options.Logger = env.Logger
 	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls, TracerProvider: tracerProvider})
 	if err != nil {

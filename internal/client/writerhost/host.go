@@ -54,7 +54,7 @@ type Cluster struct {
 	WatchTokens func(ctx context.Context)
 }
 
-// Host is the representation of jubilee.Client. Its methods are safe for concurrent use.
+// Host runs the calls of one client under one configuration. Its methods are safe for concurrent use.
 type Host struct {
 	options       Options
 	cluster       Cluster

@@ -16,6 +16,8 @@ const pollInterval = 400 * time.Millisecond
 // Source holds a value that is parsed from files, and replaces it when they change. It is safe for
 // concurrent use.
 type Source[T any] struct {
+	// subject names the value in the log.
+	subject string
 	paths   []string
 	load    func() (*T, error)
 	current atomic.Pointer[T]
@@ -25,7 +27,7 @@ type Source[T any] struct {
 }
 
 func newSource[T any](load func() (*T, error), paths ...string) (*Source[T], error) {
-	source := &Source[T]{paths: paths, load: load}
+	source := &Source[T]{subject: "credentials", paths: paths, load: load}
 	source.loadedDigest = source.hashFiles()
 	value, err := load()
 	if err != nil {
@@ -50,9 +52,9 @@ func (s *Source[T]) Watch(ctx context.Context, logger *slog.Logger, afterPoll fu
 		case <-ticker.C:
 		}
 		if isReloaded, err := s.pollFiles(); err != nil {
-			logger.Error("credentials not reloaded", "paths", s.paths, "error", err)
+			logger.Error(s.subject+" not reloaded", "paths", s.paths, "error", err)
 		} else if isReloaded {
-			logger.Info("credentials reloaded", "paths", s.paths)
+			logger.Info(s.subject+" reloaded", "paths", s.paths)
 		}
 		if afterPoll != nil {
 			afterPoll()

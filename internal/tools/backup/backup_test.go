@@ -340,7 +340,7 @@ func (r filteringRouter) Send(request *message.Message, isRetry bool) bool {
 
 // startPartialCommit commits writes in the background through a client that loses some messages.
 func (c *testCluster) startPartialCommit(isDropped func(*message.Message) bool, writes ...jubilee.Write) <-chan error {
-	host, err := writerhost.New(writerhost.Cluster{ShardCount: c.shardCount, Connect: func(receiver router.Receiver) (router.Router, error) {
+	host, err := writerhost.NewHandle(writerhost.Cluster{ShardCount: c.shardCount, Connect: func(receiver router.Receiver) (router.Router, error) {
 		return filteringRouter{c.agents.Connect(receiver), isDropped}, nil
 	}}, writerhost.Options{DefaultTimeout: testTimeout})
 	require.NoError(c.t, err)

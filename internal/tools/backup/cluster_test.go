@@ -44,7 +44,7 @@ func startCluster(t *testing.T, shardCount int) *testCluster {
 	})
 	t.Cleanup(c.agents.Close)
 	connect := func(receiver router.Receiver) (router.Router, error) { return c.agents.Connect(receiver), nil }
-	host, err := writerhost.New(
+	host, err := writerhost.NewHandle(
 		writerhost.Cluster{ShardCount: shardCount, Tokens: token.NewCodec([]byte("secret"), "test"), Connect: connect},
 		writerhost.Options{DefaultTimeout: testTimeout})
 	require.NoError(t, err)

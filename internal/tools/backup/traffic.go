@@ -73,6 +73,6 @@ func (r *markedRouter) ReceiveReplies(replies []*message.Message) {
 
 // OpenClient returns a client for Import and Restore. Its session tokens are valid in no other client.
 func OpenClient(shardCount int, connect Connector) (*jubilee.Client, error) {
-	host, err := writerhost.New(writerhost.Cluster{ShardCount: shardCount, Tokens: token.NewCodec([]byte(rand.Text()), ""), Connect: connect}, writerhost.Options{})
+	host, err := writerhost.NewHandle(writerhost.Cluster{ShardCount: shardCount, Tokens: token.NewCodec([]byte(rand.Text()), ""), Connect: connect}, writerhost.Options{})
 	return (*jubilee.Client)(host), err
 }

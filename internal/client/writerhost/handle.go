@@ -1,0 +1,68 @@
+package writerhost
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
+)
+
+// drainPollInterval is the time between two checks of whether a replaced Host still has calls.
+const drainPollInterval = time.Second
+
+// Handle is the representation of jubilee.Client. It refers to the Host of the current configuration.
+// Its methods are safe for concurrent use.
+type Handle struct {
+	current atomic.Pointer[Host]
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// NewHandle returns a Handle of a new Host.
+func NewHandle(cluster Cluster, options Options) (*Handle, error) {
+	host, err := New(cluster, options)
+	if err != nil {
+		return nil, err
+	}
+	h := &Handle{}
+	h.current.Store(host)
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	return h, nil
+}
+
+// GetHost returns the Host for a new call.
+func (h *Handle) GetHost() *Host { return h.current.Load() }
+
+// StartWatcher runs watch until Close. Each call of replace directs new calls to cluster. Those in
+// progress end on their previous Host.
+func (h *Handle) StartWatcher(watch func(ctx context.Context, replace func(cluster Cluster) error)) {
+	h.workers.Go(func() { watch(h.ctx, h.replaceHost) })
+}
+
+func (h *Handle) replaceHost(cluster Cluster) error {
+	previous := h.GetHost()
+	next, err := New(cluster, previous.options)
+	if err != nil {
+		return err
+	}
+	h.current.Store(next)
+	h.workers.Go(func() {
+		defer previous.Close()
+		for wait.ForDuration(h.ctx, drainPollInterval) == nil {
+			if previous.inFlightCount.Load() == 0 {
+				return
+			}
+		}
+	})
+	return nil
+}
+
+// Close closes every Host.
+func (h *Handle) Close() error {
+	h.cancel()
+	h.workers.Wait()
+	return h.GetHost().Close()
+}
