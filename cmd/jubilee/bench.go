@@ -22,12 +22,13 @@ func init() {
 
 // benchCommand's flags stay valid across releases, so that releases can be compared.
 type benchCommand struct {
-	Workload           string `required:"" group:"Workload" placeholder:"NAME" help:"One of boards, boards-low-skew, commits, reads, hot-list, hot-put, hot-update, churn, peer-mix, peer-write, peer-uniform."`
-	Seed               uint64 `group:"Workload" placeholder:"N" help:"Seed of the data, the traffic and the faults (default: random)."`
-	Keys               int    `group:"Workload" placeholder:"N" help:"Number of keys (default: 200,000 per storage node, 50,000 above 100 nodes, 500,000 in all for peer workloads)."`
-	Members            int    `group:"Workload" default:"1500" help:"Size of the hot list."`
-	KeysPerTransaction int    `group:"Workload" placeholder:"N" help:"Fixed number of keys in a transaction (default: the workload's distribution)."`
-	ValueBytes         int    `group:"Workload" placeholder:"N" help:"Fixed size of values (default: the workload's distribution)."`
+	Workload           string  `required:"" group:"Workload" placeholder:"NAME" help:"One of boards, boards-low-skew, commits, reads, hot-list, hot-put, hot-update, churn, peer-mix, peer-write, peer-uniform."`
+	Seed               uint64  `group:"Workload" placeholder:"N" help:"Seed of the data, the traffic and the faults (default: random)."`
+	Keys               int     `group:"Workload" placeholder:"N" help:"Number of keys (default: 200,000 per storage node, 50,000 above 100 nodes, 500,000 in all for peer workloads)."`
+	Members            int     `group:"Workload" default:"1500" help:"Size of the hot list."`
+	KeysPerTransaction int     `group:"Workload" placeholder:"N" help:"Fixed number of keys in a transaction (default: the workload's distribution)."`
+	ValueBytes         int     `group:"Workload" placeholder:"N" help:"Fixed size of values (default: the workload's distribution)."`
+	ReadBackFraction   float64 `group:"Workload" default:"1" help:"Part of the keys that the final read-back samples. Every answer of the run is checked in any case."`
 
 	Via            string        `group:"Load" default:"library" enum:"library,grpc,grpc-unary,json" help:"Interface: library, grpc (one stream per client and coordinator), grpc-unary or json."`
 	IDs            string        `group:"Load" name:"ids" placeholder:"home|random" help:"Shard of status keys (default: home with the library, random otherwise)."`
@@ -81,7 +82,7 @@ func (c *benchCommand) Validate() error {
 		requirePositive("id-retention", c.IDRetention), requirePositive("members", c.Members),
 		requirePositive("max-outstanding", *cmp.Or(c.MaxOutstanding, new(1))), requirePositive("clients", c.Clients),
 		requirePositive("storage-nodes", c.StorageNodes), requirePositive("load-factor", c.LoadFactor),
-		requirePositive("search-duration", c.SearchDuration), c.validatePeers(),
+		requirePositive("search-duration", c.SearchDuration), requirePositive("read-back-fraction", c.ReadBackFraction), c.validatePeers(),
 	)
 }
 
@@ -166,7 +167,7 @@ func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, fault
 		AbandonRate: c.AbandonRate, SlowWriterDelay: c.SlowWriterDelay, Faults: faultKinds, FaultInterval: c.FaultInterval,
 		ClosedLoopConcurrencies: c.ClosedLoop, ClosedLoopDuration: c.Duration,
 		Scenario: c.Scenario, LoadFactor: c.LoadFactor, SearchDuration: c.SearchDuration,
-		HistoryPath: c.History, CPUProfilePath: c.CPUProfile, NodeLogDirectory: c.LogDir,
+		HistoryPath: c.History, CPUProfilePath: c.CPUProfile, NodeLogDirectory: c.LogDir, ReadBackFraction: c.ReadBackFraction,
 		Log: env.Stderr, ShowProgress: c.Progress, KeepTimeline: c.Report != "",
 	})
 	switch {

@@ -37,6 +37,7 @@ type nodeCommands struct {
 	WaitBalanced  nodeWaitBalancedCommand  `cmd:"" help:"Wait until no replica has to move and every active node is in service."`
 	WaitStoppable nodeWaitStoppableCommand `cmd:"" help:"Wait until the nodes can stop together with no loss of service."`
 	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start the shards of which no replica has data as empty ones. Their former keys are then absent."`
+	Purge         nodePurgeCommand         `cmd:"" help:"Remove deleted and overwritten data from the files of all nodes now."`
 	PrintConfig   nodePrintConfigCommand   `cmd:"" help:"Print a cluster.yaml with a few current seeds instead of storage_nodes."`
 }
 

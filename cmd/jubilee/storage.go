@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"time"
 
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/node"
@@ -13,6 +14,7 @@ func init() { registerCommand[storageCommand]("storage", "Run one storage node."
 const (
 	maxCacheMiB            = 1 << 20
 	maxRebuildMiBPerSecond = 1 << 20
+	maxPurgeInterval       = 365 * 24 * time.Hour
 )
 
 type storageCommand struct {
@@ -23,6 +25,7 @@ type storageCommand struct {
 	CacheMiB            int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or half of the memory budget if that is less)."`
 	LeaseReads          bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
 	RebuildMiBPerSecond int64             `name:"rebuild-mib-per-second" default:"128" help:"Limit on the replica data that the node sends, and on what it receives, to move or rebuild shards."`
+	PurgeInterval       time.Duration     `default:"1h" help:"Time within which deleted and overwritten data leaves all files. A node may rewrite all its data once per interval."`
 	ListenAddress       string            `placeholder:"HOST:PORT" help:"Address to bind instead of the one in cluster.yaml or in the placement table."`
 	ExternalAgents      bool              `help:"Run no agents, and serve raw store operations to agent nodes. Set it on all nodes or none."`
 }
@@ -30,6 +33,7 @@ type storageCommand struct {
 func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	if err := errors.Join(
 		checkFlagRange("cache-mib", c.CacheMiB, 0, maxCacheMiB), checkFlagRange("rebuild-mib-per-second", c.RebuildMiBPerSecond, 1, maxRebuildMiBPerSecond),
+		checkFlagRange("purge-interval", c.PurgeInterval, time.Minute, maxPurgeInterval),
 	); err != nil {
 		return withExitCode(exitUsage, err)
 	}
@@ -37,6 +41,7 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 		config.DataDirectory, config.ListenAddress = c.DataDirectory, c.ListenAddress
 		config.CacheBytes, config.RebuildBytesPerSecond = c.CacheMiB<<20, c.RebuildMiBPerSecond<<20
 		config.LeaseReads, config.LostNodes = c.LeaseReads, c.LostNodes
+		config.PurgeInterval = c.PurgeInterval
 		config.External.ServesRawStore = c.ExternalAgents
 		return func() {}, nil
 	})

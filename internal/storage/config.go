@@ -89,6 +89,8 @@ type Config struct {
 	// LogRetentionBytes is the size of the Raft log above which entries are discarded even if a
 	// follower lacks them; that follower then needs a snapshot. The default is 512 MiB.
 	LogRetentionBytes int64
+	// PurgeInterval is the time within which a deleted or replaced value leaves all files. The default is 1 hour.
+	PurgeInterval time.Duration
 	// BlockCacheBytes bounds the engine's block cache. The default is 256 MiB.
 	BlockCacheBytes int64
 	// KeyCacheBytes bounds the recently used and the unflushed keys and values, over all shards. The
@@ -127,6 +129,7 @@ func (c *Config) applyDefaults() {
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)
 	c.LogSegmentBytes = cmp.Or(c.LogSegmentBytes, 16<<20)
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 512<<20)
+	c.PurgeInterval = cmp.Or(c.PurgeInterval, time.Hour)
 	c.BlockCacheBytes = cmp.Or(c.BlockCacheBytes, 256<<20)
 	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
 	c.deferredApplyRate = cmp.Or(c.deferredApplyRate, 32_000)
@@ -154,7 +157,7 @@ func (c *Config) validateFields() error {
 		"TickInterval": int64(c.TickInterval), "RequestTimeout": int64(c.RequestTimeout),
 		"LogSegmentBytes": c.LogSegmentBytes, "LogRetentionBytes": c.LogRetentionBytes,
 		"BlockCacheBytes": c.BlockCacheBytes, "RebuildBytesPerSecond": c.RebuildBytesPerSecond,
-		"KeyCacheBytes": c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes,
+		"KeyCacheBytes": c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes, "PurgeInterval": int64(c.PurgeInterval),
 	} {
 		if value < 0 {
 			return fmt.Errorf("parameter %s is %d, expected a positive value", name, value)

@@ -68,6 +68,8 @@ type incarnation struct {
 	checkpointCreditBytes int64
 	checkpointCount       int
 	checkpointOrder       []*replica
+	// firstKeptSegment is the segment before which a purge truncates the log.
+	firstKeptSegment uint64
 	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
 	hasDamagedState bool
 	// transferCount numbers the outgoing snapshots, of which activeTransferCount are in progress.
@@ -141,6 +143,7 @@ func (inc *incarnation) runUntilStopped() error {
 	}
 	inc.startWorker(func() error { return inc.flushes.consumeBatches(inc.lifetime.Done(), runTasks) })
 	inc.startWorker(inc.scrubEngine)
+	inc.startWorker(inc.purgeLogPeriodically)
 	inc.runLoop()
 	inc.stop(nil)
 	inc.node.stopServing()

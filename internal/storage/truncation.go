@@ -8,12 +8,12 @@ import (
 // as one that is receiving a snapshot and needs the entries after it.
 const catchUpRetentionFactor = 8
 
-// truncateLog releases the oldest segment while the log is over its size limit. An entry is
+// truncateLog releases the oldest segment while the log is over its size limit, or a purge needs it. An entry is
 // discarded only after the engine has flushed its effect.
 func (inc *incarnation) truncateLog() {
 	usage := inc.log.GetUsage()
 	logBytes := int64(usage.SegmentCount) * inc.config.LogSegmentBytes
-	if logBytes <= inc.config.LogRetentionBytes {
+	if logBytes <= inc.config.LogRetentionBytes && usage.FirstSegment >= inc.firstKeptSegment {
 		return
 	}
 	for _, pin := range usage.Pins {

@@ -31,6 +31,7 @@ type Request struct {
 	//	*Request_GetStatus
 	//	*Request_SetFaults
 	//	*Request_GetProfile
+	//	*Request_Purge
 	//	*Request_ChangeMembership
 	//	*Request_Bootstrap
 	Body isRequest_Body `protobuf_oneof:"body"`
@@ -104,6 +105,15 @@ func (x *Request) GetGetProfile() *ProfileOptions {
 	return nil
 }
 
+func (x *Request) GetPurge() *PurgeOptions {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Purge); ok {
+			return x.Purge
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChangeMembership() *topologypb.Change {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ChangeMembership); ok {
@@ -145,6 +155,10 @@ type Request_GetProfile struct {
 	GetProfile *ProfileOptions `protobuf:"bytes,3,opt,name=get_profile,json=getProfile,proto3,oneof"`
 }
 
+type Request_Purge struct {
+	Purge *PurgeOptions `protobuf:"bytes,30,opt,name=purge,proto3,oneof"`
+}
+
 type Request_ChangeMembership struct {
 	// Only the node that runs the placement controller accepts it.
 	ChangeMembership *topologypb.Change `protobuf:"bytes,20,opt,name=change_membership,json=changeMembership,proto3,oneof"`
@@ -159,6 +173,8 @@ func (*Request_GetStatus) isRequest_Body() {}
 func (*Request_SetFaults) isRequest_Body() {}
 
 func (*Request_GetProfile) isRequest_Body() {}
+
+func (*Request_Purge) isRequest_Body() {}
 
 func (*Request_ChangeMembership) isRequest_Body() {}
 
@@ -475,6 +491,43 @@ func (x *Faults) GetCutOffShards() []uint32 {
 	return nil
 }
 
+// PurgeOptions makes the node remove deleted and overwritten values from its files before it replies.
+type PurgeOptions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeOptions) Reset() {
+	*x = PurgeOptions{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeOptions) ProtoMessage() {}
+
+func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
+func (*PurgeOptions) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
 type ProfileOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "cpu", or the name of a runtime/pprof profile such as "heap".
@@ -487,7 +540,7 @@ type ProfileOptions struct {
 
 func (x *ProfileOptions) Reset() {
 	*x = ProfileOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +552,7 @@ func (x *ProfileOptions) String() string {
 func (*ProfileOptions) ProtoMessage() {}
 
 func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +565,7 @@ func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileOptions.ProtoReflect.Descriptor instead.
 func (*ProfileOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProfileOptions) GetKind() string {
@@ -536,6 +589,9 @@ type NodeStatus struct {
 	// User and system time of the process.
 	CpuSeconds    float64 `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ResidentBytes uint64  `protobuf:"varint,4,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	// What the process has read from and written to disks, as the operating system counts it.
+	DiskReadBytes    uint64 `protobuf:"varint,60,opt,name=disk_read_bytes,json=diskReadBytes,proto3" json:"disk_read_bytes,omitempty"`
+	DiskWrittenBytes uint64 `protobuf:"varint,61,opt,name=disk_written_bytes,json=diskWrittenBytes,proto3" json:"disk_written_bytes,omitempty"`
 	// 0 while the node has no estimate of the cluster time.
 	ClusterTimeMs int64 `protobuf:"varint,5,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// The node's system clock minus the cluster time.
@@ -568,7 +624,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +636,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +649,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetProcessId() uint32 {
@@ -620,6 +676,20 @@ func (x *NodeStatus) GetCpuSeconds() float64 {
 func (x *NodeStatus) GetResidentBytes() uint64 {
 	if x != nil {
 		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskReadBytes() uint64 {
+	if x != nil {
+		return x.DiskReadBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskWrittenBytes() uint64 {
+	if x != nil {
+		return x.DiskWrittenBytes
 	}
 	return 0
 }
@@ -772,7 +842,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +854,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +867,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertificateStatus) GetIssuer() string {
@@ -834,7 +904,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +916,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +929,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyStatus) GetBlockers() []*KeyBlocker {
@@ -907,7 +977,7 @@ type KeyBlocker struct {
 
 func (x *KeyBlocker) Reset() {
 	*x = KeyBlocker{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +989,7 @@ func (x *KeyBlocker) String() string {
 func (*KeyBlocker) ProtoMessage() {}
 
 func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1002,7 @@ func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
 func (*KeyBlocker) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyBlocker) GetTransactionId() string {
@@ -980,7 +1050,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1062,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1075,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -1043,7 +1113,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1125,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1138,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1184,7 +1254,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1266,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1279,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -1334,7 +1404,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1416,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1429,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1380,14 +1450,15 @@ var File_jubilee_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\x90\x03\n" +
+	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xc8\x03\n" +
 	"\aRequest\x12@\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1f.jubilee.admin.v1.StatusOptionsH\x00R\tgetStatus\x129\n" +
 	"\n" +
 	"set_faults\x18\x02 \x01(\v2\x18.jubilee.admin.v1.FaultsH\x00R\tsetFaults\x12C\n" +
 	"\vget_profile\x18\x03 \x01(\v2 .jubilee.admin.v1.ProfileOptionsH\x00R\n" +
-	"getProfile\x12J\n" +
+	"getProfile\x126\n" +
+	"\x05purge\x18\x1e \x01(\v2\x1e.jubilee.admin.v1.PurgeOptionsH\x00R\x05purge\x12J\n" +
 	"\x11change_membership\x18\x14 \x01(\v2\x1b.jubilee.topology.v1.ChangeH\x00R\x10changeMembership\x12B\n" +
 	"\tbootstrap\x18\x16 \x01(\v2\".jubilee.admin.v1.BootstrapOptionsH\x00R\tbootstrap\x12+\n" +
 	"\x11placement_version\x18\x15 \x01(\x04R\x10placementVersionB\x06\n" +
@@ -1416,11 +1487,12 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x19blocks_sending_to_clients\x18\t \x01(\bR\x16blocksSendingToClients\x12A\n" +
 	"\x1dblocks_receiving_from_clients\x18\n" +
 	" \x01(\bR\x1ablocksReceivingFromClients\x12$\n" +
-	"\x0ecut_off_shards\x18\v \x03(\rR\fcutOffShards\"E\n" +
+	"\x0ecut_off_shards\x18\v \x03(\rR\fcutOffShards\"\x0e\n" +
+	"\fPurgeOptions\"E\n" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\x81\b\n" +
+	"durationMs\"\xd7\b\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1429,6 +1501,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
 	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\x12&\n" +
+	"\x0fdisk_read_bytes\x18< \x01(\x04R\rdiskReadBytes\x12,\n" +
+	"\x12disk_written_bytes\x18= \x01(\x04R\x10diskWrittenBytes\x12&\n" +
 	"\x0fcluster_time_ms\x18\x05 \x01(\x03R\rclusterTimeMs\x120\n" +
 	"\x14clock_offset_seconds\x18\x06 \x01(\x01R\x12clockOffsetSeconds\x12&\n" +
 	"\x0fhas_fault_hooks\x18\a \x01(\bR\rhasFaultHooks\x12\x1d\n" +
@@ -1535,47 +1609,49 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),           // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),             // 1: jubilee.admin.v1.Reply
 	(*BootstrapOptions)(nil),  // 2: jubilee.admin.v1.BootstrapOptions
 	(*StatusOptions)(nil),     // 3: jubilee.admin.v1.StatusOptions
 	(*Faults)(nil),            // 4: jubilee.admin.v1.Faults
-	(*ProfileOptions)(nil),    // 5: jubilee.admin.v1.ProfileOptions
-	(*NodeStatus)(nil),        // 6: jubilee.admin.v1.NodeStatus
-	(*CertificateStatus)(nil), // 7: jubilee.admin.v1.CertificateStatus
-	(*KeyStatus)(nil),         // 8: jubilee.admin.v1.KeyStatus
-	(*KeyBlocker)(nil),        // 9: jubilee.admin.v1.KeyBlocker
-	(*ControllerStatus)(nil),  // 10: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),     // 11: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),       // 12: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),            // 13: jubilee.admin.v1.HotKey
-	nil,                       // 14: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                       // 15: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil), // 16: jubilee.topology.v1.Change
+	(*PurgeOptions)(nil),      // 5: jubilee.admin.v1.PurgeOptions
+	(*ProfileOptions)(nil),    // 6: jubilee.admin.v1.ProfileOptions
+	(*NodeStatus)(nil),        // 7: jubilee.admin.v1.NodeStatus
+	(*CertificateStatus)(nil), // 8: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),         // 9: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),        // 10: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),  // 11: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),     // 12: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),       // 13: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),            // 14: jubilee.admin.v1.HotKey
+	nil,                       // 15: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                       // 16: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil), // 17: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
 	4,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
-	5,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
-	16, // 3: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
-	2,  // 4: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
-	6,  // 5: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	11, // 6: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	10, // 7: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	7,  // 8: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	8,  // 9: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	14, // 10: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	9,  // 11: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	12, // 12: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	13, // 13: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	15, // 14: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
+	5,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
+	17, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	2,  // 5: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
+	7,  // 6: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
+	12, // 7: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	11, // 8: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	8,  // 9: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	9,  // 10: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	15, // 11: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	10, // 12: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	13, // 13: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	14, // 14: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	16, // 15: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -1587,17 +1663,18 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_GetStatus)(nil),
 		(*Request_SetFaults)(nil),
 		(*Request_GetProfile)(nil),
+		(*Request_Purge)(nil),
 		(*Request_ChangeMembership)(nil),
 		(*Request_Bootstrap)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

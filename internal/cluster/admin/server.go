@@ -87,6 +87,11 @@ func (s *Server) executeRequest(ctx context.Context, request *Request) (reply *R
 		err = s.node.SetFaults(body.SetFaults)
 	case *Request_GetProfile:
 		reply.Profile, err = collectProfile(ctx, body.GetProfile)
+	case *Request_Purge:
+		err = errors.New("the node does not support a purge")
+		if purger, isPurger := s.node.(Purger); isPurger {
+			err = purger.Purge(ctx)
+		}
 	case *Request_ChangeMembership:
 		err = errors.New("the node does not support membership changes")
 		if member, isMember := s.node.(Member); isMember {

@@ -52,6 +52,8 @@ type Config struct {
 	External ExternalConfig
 	// RebuildBytesPerSecond is storage.Config.RebuildBytesPerSecond.
 	RebuildBytesPerSecond int64
+	// PurgeInterval is storage.Config.PurgeInterval.
+	PurgeInterval time.Duration
 	// ListenAddress, if set, overrides the address that the node binds.
 	ListenAddress string
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
@@ -210,6 +212,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		Placement:             new(convertPlacement(placement)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.isCurrent.Load() },
 		MayStartEmpty:         n.membership.bootstrap.HasPermit,
+		PurgeInterval:         n.config.PurgeInterval,
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
 		Network:               raftNetwork{n.transport},
 		KeyCacheBytes:         GetCacheSizes(n.config.CacheBytes).KeyBytes,

@@ -19,3 +19,11 @@ func (s *Shard) Delete() error {
 	}
 	return s.resetMemory()
 }
+
+// Purge returns once no file holds a value that an earlier Apply has deleted or replaced.
+func (s *Shard) Purge(ctx context.Context) error {
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	return s.engine.database.Compact(ctx, appendKey(nil, s.number, stateTag, ""), appendKey(nil, s.number, endTag, ""), false)
+}

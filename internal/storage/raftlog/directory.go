@@ -21,6 +21,8 @@ type directory struct {
 	first, last   uint64
 	spares        []uint64
 	maxSpareCount int
+	// firstReusable is the first segment whose file may become a spare.
+	firstReusable uint64
 	// listedNumbers and obsoleteMarkerNames are the files that openDirectory found.
 	listedNumbers       []uint64
 	obsoleteMarkerNames []string
@@ -153,7 +155,7 @@ func (d *directory) createMarker(first, last uint64) error {
 }
 
 func (d *directory) retireSegment(number uint64) error {
-	if len(d.spares) >= d.maxSpareCount {
+	if len(d.spares) >= d.maxSpareCount || number < d.firstReusable {
 		return d.fs.Remove(d.getSegmentPath(number))
 	}
 	d.spares = append(d.spares, number)

@@ -124,6 +124,8 @@ type Pin struct {
 type Usage struct {
 	// SegmentCount includes the active segment, and excludes spares.
 	SegmentCount int
+	// FirstSegment is the number of the oldest segment.
+	FirstSegment uint64
 	// Pins lists, by ascending group, what prevents the reuse of the oldest segment. It is empty if
 	// that segment is the active one. The first sync after the last pin is released retires the segment.
 	Pins []Pin
@@ -134,6 +136,9 @@ func (l *Log) GetUsage() Usage {
 	l.stateMutex.RLock()
 	defer l.stateMutex.RUnlock()
 	usage := Usage{SegmentCount: len(l.segments)}
+	if usage.SegmentCount > 0 {
+		usage.FirstSegment = l.segments[0].number
+	}
 	if usage.SegmentCount <= 1 {
 		return usage
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -48,6 +49,7 @@ func (r *runner) preloadKeys(ctx context.Context, commits iter.Seq[*workload.Tra
 // readBack reads every key with no session token, which shows that no acknowledged write was lost
 // and that every shard serves.
 func (r *runner) readBack(ctx context.Context, reads iter.Seq[*workload.Transaction]) error {
+	reads = sampleSequence(reads, cmp.Or(r.options.ReadBackFraction, 1), r.options.Workload.Seed)
 	return r.runBatches(ctx, "read-back", reads, func(read *workload.Transaction) func(context.Context) error {
 		return func(ctx context.Context) error { return r.newLibraryCaller().read(ctx, read).err }
 	})

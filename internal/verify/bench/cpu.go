@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"jubilee.example/jubilee/internal/base/procstat"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 )
@@ -24,6 +25,8 @@ type processCPU struct {
 	isKnown bool
 	// runID changes when seconds starts again from zero.
 	runID uint32
+	// These count the disk traffic of the current run of the node.
+	diskReadBytes, diskWrittenBytes uint64
 }
 
 // cpuSample holds the CPU time of all processes at one instant, in the order of the configuration.
@@ -64,6 +67,7 @@ func (r *runner) sampleCPU(ctx context.Context) cpuSample {
 		return processCPU{
 			name: fmt.Sprintf("storage-%d", node.ID), seconds: node.Status.GetCpuSeconds(),
 			isKnown: node.Status != nil, runID: node.Status.GetProcessId(),
+			diskReadBytes: node.Status.GetDiskReadBytes(), diskWrittenBytes: node.Status.GetDiskWrittenBytes(),
 		}
 	})
 	for _, node := range c.config.Coordinators {
@@ -79,6 +83,7 @@ func readLocalCPU(node *localcluster.Node) processCPU {
 	if process, err := procfs.NewProc(node.GetPID()); isRunning && err == nil {
 		stat, err := process.Stat()
 		cpu.seconds, cpu.isKnown = cpu.seconds+stat.CPUTime(), err == nil
+		cpu.diskReadBytes, cpu.diskWrittenBytes = procstat.ReadDiskBytes(node.GetPID())
 	}
 	return cpu
 }
@@ -92,6 +97,8 @@ func subtractSamples(after, before cpuSample) CPUUsage {
 			switch {
 			case first.isKnown && last.isKnown && first.runID == last.runID:
 				seconds += last.seconds - first.seconds
+				usage.diskReadBytes += last.diskReadBytes - min(first.diskReadBytes, last.diskReadBytes)
+				usage.diskWrittenBytes += last.diskWrittenBytes - min(first.diskWrittenBytes, last.diskWrittenBytes)
 				continue
 			case first.isKnown && last.isKnown: // Only the run since the restart is known.
 				seconds += last.seconds

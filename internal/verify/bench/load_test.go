@@ -179,13 +179,14 @@ func TestSettlementWaitsForTheClusterButNotUntilExpiry(t *testing.T) {
 func TestCPUOfUnknownAndRestartedNodesIsNamed(t *testing.T) {
 	actual := subtractSamples(cpuSample{
 		benchSeconds: 5, time: time.Time{}.Add(2 * time.Second),
-		storageNodes: []processCPU{{"steady", 7, true, 1}, {"restarted", 2, true, 2}, {"silent", 0, false, 0}},
+		storageNodes: []processCPU{{"steady", 7, true, 1, 30, 90}, {"restarted", 2, true, 2, 0, 0}, {"silent", 0, false, 0, 0, 0}},
 	}, cpuSample{
 		benchSeconds: 1,
-		storageNodes: []processCPU{{"steady", 4, true, 1}, {"restarted", 9, true, 1}, {"silent", 3, true, 1}},
+		storageNodes: []processCPU{{"steady", 4, true, 1, 10, 50}, {"restarted", 9, true, 1, 1, 1}, {"silent", 3, true, 1, 1, 1}},
 	})
-	assert.Equal(t, CPUUsage{Bench: 4, StorageNodes: 5, NotCounted: []string{"restarted", "silent"},
+	assert.Equal(t, CPUUsage{Bench: 4, StorageNodes: 5, NotCounted: []string{"restarted", "silent"}, diskReadBytes: 20, diskWrittenBytes: 40,
 		Nodes: &NodeLoad{NodeCount: 1, MedianCores: 1.5, BusiestCores: 1.5, BusiestName: "steady"}}, actual)
+	assert.Equal(t, StorageCost{500_000, 2, 8}, actual.getStorageCost(10, 5))
 }
 
 func TestClosedLoopKeepsItsConcurrency(t *testing.T) {

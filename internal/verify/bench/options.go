@@ -100,6 +100,8 @@ type Options struct {
 
 	// HistoryPath, if set, names a new file that keeps the history.
 	HistoryPath string
+	// ReadBackFraction is the part of the keys that is read at the end of the run. Zero selects all.
+	ReadBackFraction float64
 	// CPUProfilePath, if set, names the file for a CPU profile of this process during the timed run.
 	CPUProfilePath string
 	// Log receives progress lines. Default: none.
@@ -179,6 +181,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("max outstanding %d is below 1", o.MaxOutstanding)
 	case slices.ContainsFunc(o.ClosedLoopConcurrencies, func(count int) bool { return count < 1 || count > o.MaxOutstanding }):
 		return fmt.Errorf("closed-loop concurrencies %v are outside 1 to %d", o.ClosedLoopConcurrencies, o.MaxOutstanding)
+	case !(o.ReadBackFraction >= 0 && o.ReadBackFraction <= 1):
+		return fmt.Errorf("read-back fraction %v is outside 0 to 1", o.ReadBackFraction)
 	case o.System != nil && (o.GetServerCPUTime == nil || len(o.Faults) > 0):
 		return errors.New("option System needs GetServerCPUTime, and supports no faults")
 	case len(o.Faults) > 0 && o.ConfigPath != "":

@@ -93,6 +93,23 @@ type CPUUsage struct {
 	// NotCounted names the processes whose time is missing in whole or in part.
 	NotCounted []string  `json:"not_counted,omitempty"`
 	Nodes      *NodeLoad `json:"nodes,omitempty"`
+
+	diskReadBytes, diskWrittenBytes uint64
+}
+
+// StorageCost is what all storage nodes together spent on one transaction. The disk figures need Linux.
+type StorageCost struct {
+	CPUMicrosecondsPerTransaction float64 `json:"cpu_microseconds_per_transaction"`
+	DiskReadBytesPerTransaction   float64 `json:"disk_read_bytes_per_transaction"`
+	DiskWrittenBytesPerCommit     float64 `json:"disk_written_bytes_per_commit"`
+}
+
+func (u CPUUsage) getStorageCost(transactionCount, commitCount int64) StorageCost {
+	return StorageCost{
+		CPUMicrosecondsPerTransaction: 1e6 * u.StorageNodes / float64(max(transactionCount, 1)),
+		DiskReadBytesPerTransaction:   float64(u.diskReadBytes) / float64(max(transactionCount, 1)),
+		DiskWrittenBytesPerCommit:     float64(u.diskWrittenBytes) / float64(max(commitCount, 1)),
+	}
 }
 
 func (u CPUUsage) getTotal() float64 { return u.Bench + u.StorageNodes + u.Coordinators }
@@ -120,9 +137,10 @@ type Result struct {
 
 	Summary
 	// MeetsLimits reports whether the timed run stayed within the limits of the rate search.
-	MeetsLimits               bool     `json:"meets_limits"`
-	TransactionsPerCoreSecond float64  `json:"transactions_per_core_second"`
-	CPU                       CPUUsage `json:"cpu_seconds"`
+	MeetsLimits               bool        `json:"meets_limits"`
+	TransactionsPerCoreSecond float64     `json:"transactions_per_core_second"`
+	CPU                       CPUUsage    `json:"cpu_seconds"`
+	StorageCost               StorageCost `json:"storage_cost"`
 
 	// CheckedTransactionCount covers the whole history except the preload. ViolationCount is 0.
 	CheckedTransactionCount int             `json:"checked_transactions"`
@@ -199,6 +217,8 @@ func (r *Result) formatPhase() string {
 	if len(r.CPU.NotCounted) > 0 {
 		addRow("", "not fully counted: %s", strings.Join(r.CPU.NotCounted, ", "))
 	}
+	addRow("storage", "%.0f µs of CPU and %.1f KB of disk reads per transaction, %.1f KB of disk writes per commit",
+		r.StorageCost.CPUMicrosecondsPerTransaction, r.StorageCost.DiskReadBytesPerTransaction/1000, r.StorageCost.DiskWrittenBytesPerCommit/1000)
 	if r.Scenario != nil {
 		r.Scenario.addRows(addRow)
 	}

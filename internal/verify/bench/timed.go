@@ -31,11 +31,13 @@ func (r *runner) newResult(rate float64) *Result {
 func (r *runner) completeResult(result *Result, meter *meter) {
 	result.Summary = meter.summarize()
 	result.MeetsLimits = r.options.meetsLimits(result.Summary)
-	totalRate := result.TransactionsPerSecond
+	totalRate, transactionCount, commitCount := result.TransactionsPerSecond, meter.endedCount, meter.endedCommits
 	if meter.affected != nil {
 		result.Affected = new(meter.affected.summarize())
 		totalRate += result.Affected.TransactionsPerSecond
+		transactionCount, commitCount = transactionCount+meter.affected.endedCount, commitCount+meter.affected.endedCommits
 	}
+	result.StorageCost = result.CPU.getStorageCost(transactionCount, commitCount)
 	result.TransactionsPerCoreSecond = result.CPU.getPerCoreRate(totalRate, meter.end.Sub(meter.start))
 }
 

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"jubilee.example/jubilee/internal/cluster/admin"
+)
+
+type nodePurgeCommand struct{ waitFlags }
+
+func (c *nodePurgeCommand) Run(ctx context.Context, env *environment) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		nodeCount, err := client.Purge(ctx)
+		if err != nil {
+			return fmt.Errorf("purge deleted data: %w", err)
+		}
+		return env.printResult(map[string]any{"node_count": nodeCount}, fmt.Sprintf("purged the deleted and overwritten data of %d nodes", nodeCount))
+	})
+}

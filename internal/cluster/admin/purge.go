@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// maxRewriteDelay bounds the wait for the agents to rewrite the records of earlier commits and to delete
+// their tombstones. Under load, the counts of those never reach zero.
+const maxRewriteDelay = 10 * time.Second
+
+// Purger is a Node with the bundled store.
+type Purger interface {
+	// Purge removes the deleted and overwritten values from all files of the node.
+	Purge(ctx context.Context) error
+}
+
+// Purge returns once the data that was deleted or overwritten before the call is in no file of any storage
+// node. It waits for nodes that are down, because their disks hold such data.
+func (c *Client) Purge(ctx context.Context) (nodeCount int, err error) {
+	if c.cluster.Store != nil {
+		return 0, fmt.Errorf("%w: only the outside store can purge its files", ErrRefused)
+	}
+	var rewritten *ClusterStatus
+	startTime := time.Now()
+	if err := repeatUntilSuccess(ctx, func() error {
+		status := c.GetClusterStatus(ctx, nil)
+		if len(status.UnavailableShards) > 0 {
+			startTime = time.Now()
+			return fmt.Errorf("%d of %d shards are serving", status.ServingShardCount, len(status.Shards))
+		}
+		if rewritten == nil {
+			if (!status.AreCountsComplete || status.TentativeVersions+status.Tombstones > 0) && time.Since(startTime) < maxRewriteDelay {
+				return fmt.Errorf("the agents hold %d tentative versions and %d tombstones", status.TentativeVersions, status.Tombstones)
+			}
+			rewritten = c.GetClusterStatus(ctx, nil) // Its commit indexes cover the writes that the counts reflect.
+		}
+		return checkAppliedIndexes(status, rewritten)
+	}); err != nil {
+		return 0, err
+	}
+	errs := make([]error, len(rewritten.Nodes))
+	var requests sync.WaitGroup
+	for index, node := range rewritten.Nodes {
+		requests.Go(func() {
+			if _, err := c.sendRequest(ctx, node.ID, &Request{Body: &Request_Purge{Purge: &PurgeOptions{}}}); err != nil {
+				errs[index] = fmt.Errorf("storage node %d: %w", node.ID, err)
+			}
+		})
+	}
+	requests.Wait()
+	return len(errs), errors.Join(errs...)
+}
+
+// checkAppliedIndexes returns an error unless every replica in status has applied what was committed in earlier.
+func checkAppliedIndexes(status, earlier *ClusterStatus) error {
+	commitIndexes := map[uint32]uint64{}
+	for _, node := range earlier.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			commitIndexes[replica.Shard] = max(commitIndexes[replica.Shard], replica.CommitIndex)
+		}
+	}
+	for _, node := range status.Nodes {
+		if node.Status == nil {
+			return fmt.Errorf("storage node %d does not answer: %s", node.ID, node.Error)
+		}
+		for _, replica := range node.Status.Replicas {
+			if expected := commitIndexes[replica.Shard]; replica.AppliedIndex < expected {
+				return fmt.Errorf("storage node %d has applied index %d of shard %d, expected %d", node.ID, replica.AppliedIndex, replica.Shard, expected)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
+)
+
+// Purge returns once no file of the log or the engine holds a value whose deletion or replacement the node had
+// applied before the call. Its flushes and merges yield to requests.
+func (n *Node) Purge(ctx context.Context) error {
+	n.diskMutex.RLock()
+	defer n.diskMutex.RUnlock()
+	inc := n.current.Load()
+	if inc == nil {
+		return errors.New("the node is closed or its disk failed")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(inc.lifetime, cancel)()
+	for _, hosted := range n.shards {
+		if r := hosted.replica.Load(); r != nil {
+			if err := r.applier.store.Purge(ctx); err != nil {
+				return fmt.Errorf("purge shard %d: %w", r.shard, err)
+			}
+		}
+	}
+	return inc.purgeLog(ctx, 0)
+}
+
+// purgeLog removes every byte that the log has written so far. It starts to force their truncation after delay.
+func (inc *incarnation) purgeLog(ctx context.Context, delay time.Duration) error {
+	segmentNumber, err := inc.log.StartPurge()
+	if err != nil {
+		return err
+	}
+	if err := wait.ForDuration(ctx, delay); err != nil {
+		return err
+	}
+	inc.events.pushItem(func() { inc.firstKeptSegment = max(inc.firstKeptSegment, segmentNumber) })
+	for inc.log.GetUsage().FirstSegment < segmentNumber {
+		if err := wait.ForDuration(ctx, inc.config.TickInterval); err != nil {
+			return fmt.Errorf("wait for the truncation of the log before segment %d: %w", segmentNumber, err)
+		}
+	}
+	return inc.log.SyncDirectory()
+}
+
+// purgeLogPeriodically keeps a byte in the log for at most 7/8 of PurgeInterval, and otherwise lets a follower be absent
+// for at least 1/8 of it. The pauses are random, so that nodes which started together do not flush together.
+func (inc *incarnation) purgeLogPeriodically() error {
+	for eighth := inc.config.PurgeInterval / 8; ; {
+		if err := inc.purgeLog(inc.lifetime, eighth+rand.N(eighth+1)); err != nil {
+			return err
+		}
+		if !inc.awaitDelay(2*eighth + rand.N(eighth+1)) {
+			return nil
+		}
+	}
+}
