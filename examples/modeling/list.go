@@ -1,0 +1,95 @@
+// Package modeling has the code of docs/data-modeling.md, to copy into an application.
+package modeling
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee"
+)
+
+var (
+	errNoSuchCard   = errors.New("card does not exist")
+	errAccessDenied = errors.New("access denied")
+)
+
+func appendCard(ctx context.Context, session *jubilee.Session, board, card, text string) error {
+	position := newLastPosition()
+	_, err := session.Commit(ctx, jubilee.CommitRequest{
+		Conditions: []jubilee.Condition{jubilee.RequireKeyAbsent("card/" + card)},
+		Writes: []jubilee.Write{
+			jubilee.PutValue("card/"+card, []byte(text)),
+			jubilee.SetField("card/"+card, "position/"+board, []byte(position)),
+			jubilee.SetField("cards/"+board, position, []byte(card)),
+		},
+	})
+	return err
+}
+
+func moveCard(ctx context.Context, tx *jubilee.Transaction, board, card, position string) error {
+	oldPosition, exists, err := tx.GetField(ctx, "card/"+card, "position/"+board)
+	if err != nil {
+		return err
+	}
+	if !exists {
+		return errNoSuchCard
+	}
+	return tx.AddWrites(
+		jubilee.DeleteField("cards/"+board, string(oldPosition)),
+		jubilee.SetField("cards/"+board, position, []byte(card)),
+		jubilee.SetField("card/"+card, "position/"+board, []byte(position)),
+	)
+}
+
+// readPage returns at most limit cards after the position startAfter, and the startAfter of the next page, which is empty after the last.
+func readPage(ctx context.Context, snapshot *jubilee.Snapshot, user, board, startAfter string, limit int) ([]jubilee.Item, string, error) {
+	items, err := snapshot.GetItems(ctx,
+		jubilee.KeyRead{Key: "acl/" + board, Fields: []string{user}},
+		jubilee.KeyRead{Key: "cards/" + board, FieldRange: &jubilee.FieldRange{StartAfter: startAfter, Limit: limit}})
+	if err != nil {
+		return nil, "", err
+	}
+	if _, isMember := items[0].Fields[user]; !isMember {
+		return nil, "", errAccessDenied
+	}
+	var reads []jubilee.KeyRead
+	for _, position := range slices.Sorted(maps.Keys(items[1].Fields)) {
+		reads = append(reads, jubilee.KeyRead{Key: "card/" + string(items[1].Fields[position])})
+	}
+	if len(reads) == 0 {
+		return nil, "", nil
+	}
+	cards, err := snapshot.GetItems(ctx, reads...)
+	return cards, items[1].NextStartAfter, err
+}
+
+// newSuffix makes a position unique. Its last digit is not 0, so there is always a position before it.
+func newSuffix() string { return fmt.Sprintf("%015d1", rand.Int64N(1e15)) }
+
+// newLastPosition returns a position after all earlier ones, as far as the clocks of the application servers agree.
+func newLastPosition() string { return fmt.Sprintf("%016d", time.Now().UnixMicro()) + newSuffix() }
+
+// newPositionBetween requires lower < upper. A position is the digits of a decimal fraction, and an empty lower is 0.
+func newPositionBetween(lower, upper string) string {
+	var digits []byte
+	for index := 0; ; index++ {
+		low, high := byte('0'), byte('9'+1)
+		if index < len(lower) {
+			low = lower[index]
+		}
+		if index < len(upper) {
+			high = upper[index]
+		}
+		if high > low+1 {
+			return string(append(digits, (low+high)/2)) + newSuffix()
+		}
+		if digits = append(digits, low); low < high {
+			upper = "" // Every continuation of digits is below upper.
+		}
+	}
+}
