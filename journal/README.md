@@ -2,6 +2,7 @@
 
 Each entry records one decision or investigation: the problem, the options, the measurements and what failed. Its
 figures belong to the commit and machine that it names. [docs/](../docs) describes the present system.
+A commit that is marked "not kept" is not in this repository's history. A rejected design is now committed and then reverted, so that its hash stays valid.
 
 ## Design and protocol
 
@@ -113,12 +114,13 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 | [distributed-benchmark.md](distributed-benchmark.md) | Load and checks on many machines: the shuffle, clocks, and processes that lose power |
 | [benchmark-method.md](benchmark-method.md) | How `jubilee bench` generates load, measures and injects faults |
 | [scaling.md](scaling.md) | Every run on 12 to 400 separate machines, and the bottlenecks at 400 |
-| [baseline.md](baseline.md) | The tag `baseline`: the first whole system, before speed work |
+| [baseline.md](baseline.md) | The baseline, c968f6f: the first whole system, before speed work |
 | [roofline.md](roofline.md) | The least cost of `boards`, calculated from unit costs |
 | [width.md](width.md) | Every workload, interface and transaction shape |
 | [classic-design.md](classic-design.md) | The classic design on the same store |
 | [peers.md](peers.md) | The setup and tuning of PostgreSQL and etcd |
-| [measurements.md](measurements.md) | The final measurements and their runs |
+| [results-e4c8eb3.md](results-e4c8eb3.md), [measurements.md](measurements.md) | The figures and verdicts up to release e4c8eb3, and their runs |
+| [400-nodes-with-relays.md](400-nodes-with-relays.md) | e4c8eb3 on 400 machines: 410,000/s at the peak, and three collapses at 300,000/s |
 
 ## Targets and results
 
@@ -128,36 +130,36 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 |---|---|---|---|
 | [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 238 of 238 mutations detected | Met |
 | [Audit](audit.md) | No broken promise on separate machines | On 9925b23 and 19 machines: 993,811 calls on 12 nodes, and 716,909 on 72 nodes with 800 shards and relays forced on | Met; at most 79 nodes |
-| [Orphans](../docs/performance.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 99%; 1.09 times. Killed clients: 1.24 times, but 7.6 in a run with 13% steal time | Met, but for that run |
+| [Orphans](results-e4c8eb3.md#faults-under-load) | 95% of throughput; p99 within 1.5 times | 99%; 1.09 times. Killed clients: 1.24 times, but 7.6 in a run with 13% steal time | Met, but for that run |
 | | Settled within 2 s | 1.26 s | Met |
-| [Hot keys](../docs/performance.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 17.2 ms and 7.4 ms in the worst `hot-list` runs | Met |
+| [Hot keys](results-e4c8eb3.md#hot-keys) | 5,000 commits/s with p99 of 25 ms and 15 ms | 17.2 ms and 7.4 ms in the worst `hot-list` runs | Met |
 | | Peak of 20,000 commits/s, list and value | 20,000 within limits, except `hot-put` with random IDs: commit p99 of 45 to 93 ms while leaders move, then 27 to 33 | Met, but **missed** in the first 12 s of that case |
 | | 10,000 members at 70% of 100; 100,000 work | 95%; they work, at 33% | Met |
-| | [Twice the peak](../docs/performance.md#overload): 80% goodput, quick refusals | 125 to 151% of 45,000/s; refusal p99 of at most 18 ms | Met at 90,000/s offered, which is only 1.4 times the rate served |
+| | [Twice the peak](results-e4c8eb3.md#overload): 80% goodput, quick refusals | 125 to 151% of 45,000/s; refusal p99 of at most 18 ms | Met at 90,000/s offered, which is only 1.4 times the rate served |
 | | `hot-update` with 1,000 writers: 80%, no starvation | 86 to 101% | Met |
 | | A whole-item condition gets its turn | Tested, not timed | Met |
-| [Cut-off shard](../docs/performance.md#faults-under-load) | Others: 99.9% success, p99 within 1.5 times | 2 failures in 6 runs; 1.11 times | Met |
+| [Cut-off shard](results-e4c8eb3.md#faults-under-load) | Others: 99.9% success, p99 within 1.5 times | 2 failures in 6 runs; 1.11 times | Met |
 | | Errors name the shard; blocked keys near zero | All named it; 0 to 14 keys, and 0 to 9 at the end | Errors met; **missed** by a few keys |
 | [Churn](bounded-metadata.md) | Level for 30 minutes; zero within 120 s | Level from minute 12; zero within 72 s | Met |
-| [Peers](../docs/comparisons.md) | Peak 5 times on `peer-mix` and `peer-write` | 3.7 and 3.3 times, on a contended host | **Missed** |
+| [Peers](results-e4c8eb3.md#other-systems) | Peak 5 times on `peer-mix` and `peer-write` | 3.7 and 3.3 times, on a contended host | **Missed** |
 | | Peak 2 times on `peer-uniform` | 2.4 times | Met |
 | | Per core 2 times | 2.2 and 2.6 times | Met |
 | | 2 times the classic design | 5.0 times | Met |
-| [`boards`](../docs/performance.md#boards) | 60,000/s within limits | In three runs of three on one VM; in none on another | Met on a quiet host only |
+| [`boards`](results-e4c8eb3.md#boards) | 60,000/s within limits | In three runs of three on one VM; in none on another | Met on a quiet host only |
 | | 3,000 per core | 3,004 to 3,421 on two VMs; 2,446 to 3,076 on a third | Met on a quiet host only |
 | | 90% of reads in one round | 95% or more | Met |
-| | [Twice the peak](../docs/performance.md#overload): 80% goodput | 120%, 77% and 118% of 65,000/s; refusal p99 of 0.4 to 1.4 s | **Missed** in one run, with 6% steal time |
-| | [Data ten times the caches](../docs/performance.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
+| | [Twice the peak](results-e4c8eb3.md#overload): 80% goodput | 120%, 77% and 118% of 65,000/s; refusal p99 of 0.4 to 1.4 s | **Missed** in one run, with 6% steal time |
+| | [Data ten times the caches](results-e4c8eb3.md#data-beyond-memory), under a memory cap: half the rate | 23%, bound by the reads of one shared disk | **Missed** |
 | [Low load](slow-replicas.md) | 2 round trips; 2 replicated writes | 2 and 2 | Met |
 | | Slow disk or follower: p99 within 1.5 times | 1.04 times | Met |
-| [Node lost](../docs/performance.md#loss-and-return-of-a-node) | Serves in 1.5 s; p99 within 2 times | Kill: 0.08 s; 1.11 times. Pause: 1.1 s; reads 3.9 times in one run, and up to 19 on a shared machine | **Missed** for the p99 in a pause |
+| [Node lost](results-e4c8eb3.md#loss-and-return-of-a-node) | Serves in 1.5 s; p99 within 2 times | Kill: 0.08 s; 1.11 times. Pause: 1.1 s; reads 3.9 times in one run, and up to 19 on a shared machine | **Missed** for the p99 in a pause |
 | | No pile-up afterwards | No failure; p99 at most 1.12 times afterwards, and 1.29 during the catch-up | Met, except in a run that 29% steal time overloaded throughout |
-| [Coordinators](../docs/performance.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 90%, unary 61%, JSON 63%; 62%, 48% and 35% in a contended round | **Missed** for unary calls, and in that round |
-| [400 processes](../docs/performance.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 to 9.5 s; at most 1.87% and 90 MiB | Met |
-| [400 machines](scaling.md) | 300,000/s for 5 minutes, p99 100 ms, 0.1% failures | 69,633/s, 292 ms, 0.39% before relays. With them, 102 nodes held the same rate per node and hot key as the target: 305 ms, 18 failures. | **Missed**; not run again at 400 |
+| [Coordinators](results-e4c8eb3.md#interfaces) | gRPC 70%, JSON 50% of the library | Stream 90%, unary 61%, JSON 63%; 62%, 48% and 35% in a contended round | **Missed** for unary calls, and in that round |
+| [400 processes](results-e4c8eb3.md#400-storage-processes) | Start in 2 minutes; 2% of a core, 150 MB | 4 to 9.5 s; at most 1.87% and 90 MiB | Met |
+| [400 machines](400-nodes-with-relays.md) | 300,000/s for 5 minutes, p99 100 ms, 0.1% failures | 277,181/s, 2,691 ms, 7.6% on e4c8eb3. The next three rows are from [before relays](scaling.md). | **Missed** |
 | | Peak per node 80% of that at 50 | 30% | **Missed** |
 | | Power loss and a cut: p99 within 2 times | 1.36 and 0.77 times, at 50,000/s | Met |
 | | Highest rate of `commits` | 30,019/s with no failure; 44,760/s with 0.17% | Reported |
 | [Test cluster](../docs/library.md) | Starts within 1 s | 2 ms | Met |
-| [Import and export](../docs/backup.md#performance) | 5 times commits per key | 7.4 and 14.5 times one-key commits; import 2.6 to 3 times five-key commits | Met against one-key commits |
+| [Import and export](backup.md#published-figures) | 5 times commits per key | 7.4 and 14.5 times one-key commits; import 2.6 to 3 times five-key commits | Met against one-key commits |
 | | Foreground p99 within 2 times | At most 1.7 times | Met |

@@ -66,10 +66,10 @@ found a violation.
 | c968f6f | `--seed 3 --duration 4m --id-retention 10m --storage-nodes 4 --shards 8 --fault-time 1500ms` | 65 | 78,570 |
 | c13f464 | `--seed 4 --duration 6m` | 47 | 167,658 |
 | a22dc85 | `--seed 5 --duration 5m --fault-time 4s`, only kills and disk faults | 29 | 130,593 |
-| d282748 | `--seed 6 --duration 6m` | 44 | 244,701 |
-| d282748 | `--seed 7 --duration 90s --clients 1500 --id-retention 10m --storage-nodes 6 --shards 12` (overload: 78,068 commits refused) | 11 | 538,210 |
+| d282748 (not kept) | `--seed 6 --duration 6m` | 44 | 244,701 |
+| d282748 (not kept) | `--seed 7 --duration 90s --clients 1500 --id-retention 10m --storage-nodes 6 --shards 12` (overload: 78,068 commits refused) | 11 | 538,210 |
 | 35b68bd | `--seed 8 --duration 150s --clients 16 --fault-time 2s`, everything built with `-race` | 16 | 27,218 |
-| 8668e9e | `--seed 9 --duration 4m` | 49 | 172,179 |
+| 8668e9e (not kept) | `--seed 9 --duration 4m` | 49 | 172,179 |
 | 467a0ef | `--seed 10 --duration 5m` | 70 | 344,073 |
 | 0880ad3 | `--seed 11 --duration 3m --id-retention 10m --storage-nodes 4 --shards 8 --fault-time 1500ms` | 60 | 171,326 |
 | d9228f8 | `--seed 11 --duration 4m` | 57 | 423,592 |
@@ -159,7 +159,7 @@ Steps include the membership commands and the final restarts.
 | 45fbd87 | Seeds 1, 3, 4 and 5: `--overlap --snapshots --rotate --duration 4m` | 91 | 410 | 234,941 |
 | 8da182d | Seeds 6 and 7: `--overlap --snapshots --duration 5m` | 60 | 381 | 228,541 |
 | 8da182d | `--seed 8 --overlap --snapshots --rotate --shards 6 --fault-time 1s --id-retention 10m --duration 5m` | 62 | 358 | 175,434 |
-| b03bc63 | `--seed 9 --overlap --rotate --storage-nodes 7 --shards 40 --fault-time 1500ms --duration 8m` | 57 | 349 | 367,982 |
+| b03bc63 (not kept) | `--seed 9 --overlap --rotate --storage-nodes 7 --shards 40 --fault-time 1500ms --duration 8m` | 57 | 349 | 367,982 |
 | 391bf66 | `--seed 10 --overlap --snapshots --rotate --fault-time 2s --duration 7m` | 56 | 330 | 239,976 |
 | 391bf66 | `--seed 11 --overlap --snapshots --storage-nodes 9 --shards 9 --fault-time 5s --duration 7m` | 33 | 218 | 272,046 |
 | 03d3f1d | `--seed 12 --overlap --snapshots --rotate --duration 5m` | 33 | 218 | 221,079 |
@@ -176,7 +176,7 @@ A one-time script also confirmed these promises with the commands alone:
 
 ### On separate machines
 
-Commit b03bc63 ran on 12 two-core VMs in 3 zones, 4 spares, a coordinator with TLS and a load VM, with 60 shards, an ID retention of 20 s and a dead node timeout of 12 s.
+Commit b03bc63 (not kept) ran on 12 two-core VMs in 3 zones, 4 spares, a coordinator with TLS and a load VM, with 60 shards, an ID retention of 20 s and a dead node timeout of 12 s.
 A power loss drops unsynced writes and closes no connection.
 
 ```sh

@@ -107,3 +107,39 @@ The imports ran at the default limit. Without a limit the restore took 3.1 s on 
 
 A backup under checked `boards` load was killed and resumed on three stores: the bundled one while a node was drained,
 and PostgreSQL 15 and etcd while an agent node was killed. `verify-backup --history-file` passed on each, with about 20,200 items.
+
+## Published figures
+
+Measured at commit `496f367` on an otherwise idle 32-core VM, with 6 storage nodes, 30 shards and default flags, three runs each:
+`benchmarks/backup.sh JUBILEE_BINARY commits rates none import export backup restore`.
+
+| 3 million items of 100 bytes, no other load | Items/s | Times the commits of one key in the same run |
+|---|---|---|
+| `backup` | 1,969,000 to 2,072,000 | 23 to 24 |
+| `export` | 1,225,000 to 1,280,000 | 14.5 to 15.0 |
+| `import`, both passes | 647,000 to 659,000 | 7.4 to 8.1 |
+| `restore` into 24 shards | 531,000 to 555,000 | 6.0 to 6.8 |
+| For comparison: commits of one key | 82,000 to 88,000 | |
+| For comparison: commits of five keys, in keys | 221,000 to 253,000 | |
+
+| `boards` at 25,000 transactions/s | Items/s | Commit p99, ms | Read p99, ms |
+|---|---|---|---|
+| Alone | | 26.1, 22.4, 23.2 | 13.5, 12.3, 12.2 |
+| During an import | 29,600 | 25.4, 24.1, 24.9 | 13.5, 12.2, 12.9 |
+| During an export | 27,600 | 29.1, 29.4, 27.5 | 13.8, 13.0, 12.8 |
+| During a backup | 27,600 | 26.5, 28.5, 23.7 | 13.6, 12.7, 12.2 |
+| During a restore into a second cluster, on 8 of the same cores | 231,000 to 293,000 | 38.2, 24.9, 24.0 | 16.6, 12.1, 12.4 |
+
+| `boards` at 1,000 transactions/s (`ITEMS=300000 RATE=1000`, commit `02794eb`) | Items/s | Commit p99, ms | Read p99, ms |
+|---|---|---|---|
+| Alone | | 6.4, 6.6, 6.4 | 3.0, 3.0, 2.9 |
+| During an import | 29,700 | 8.1, 8.2, 9.3 | 4.5, 4.2, 4.0 |
+| During an export | 27,700 | 9.3, 8.9, 8.8 | 3.4, 3.6, 3.5 |
+
+Each percentile covers 10 s, of which the command ran for 9 s (import), 7 s (export and backup) or about 4 s (restore). The targets, five times the
+rate of commits of one key and twice the normal p99, are met in every run.
+
+| Peak memory of the command, one run, MB | `import` | `restore` | `export` | `backup` |
+|---|---|---|---|---|
+| 1 million items of 100 bytes | 422 | 290 | 87 | 72 |
+| 600 items of 1 MB | 858 | 818 | 520 | 214 |

@@ -1,12 +1,12 @@
 # The baseline
 
-The tag `baseline` is commit `c968f6fadbd795f4e082ce08b9fc7c9664bf0d33`: the first whole system, before any speed work. It has
+The build that this journal calls `baseline` is commit `c968f6fadbd795f4e082ce08b9fc7c9664bf0d33`: the first whole system, before any speed work. It has
 Pebble with a memtable on the write path, evaluates each CAS on all three replicas, and has no admission control. Its
 formats were never released. Later versions are compared with it under the same `jubilee bench` flags.
 
 ## Acceptance
 
-Run on `c76649e`, a few commits before the tag (the README, tests and one fix to the engine's start came between), on a
+Run on `c76649e`, a few commits before it (the README, tests and one fix to the engine's start came between), on a
 32-core VM with a load average of 20 to 80 from other work. The latencies therefore say little.
 
 ```sh

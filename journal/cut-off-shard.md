@@ -63,7 +63,7 @@ list, until that member is set or deleted again. Conditions on any of these. The
 
 ## The tail during a cut still misses its target
 
-Six runs at `b018436` (`docs/performance.md` has the command) gave 1.3 to 14 times the normal commit p99 for transactions that avoid
+Six runs at `b018436` (`results-e4c8eb3.md` has the command) gave 1.3 to 14 times the normal commit p99 for transactions that avoid
 the shard; the target is 1.5. In the four quietest, p99 went from 17-18 ms to 24-49 ms while p50 rose by at most 0.6 ms. This has not
 been profiled. There are two suspects. The load process grows by 250 to 300 MiB as about 5,000 calls wait for the shard until their deadline,
 each with a goroutine, and a paused node shows the same pattern with more calls and a worse tail. And for the first 200 ms of a cut, before

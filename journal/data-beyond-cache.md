@@ -90,7 +90,7 @@ Only writes that do not read could lower the count much further. They are 45% of
 
 A model of one node drove the engine with the same traffic and no network. Its figures are per transaction of the cluster, without the log; one run each.
 The *local* runs had 3 nodes of 512 MiB at 2,500/s, on a busy machine. Two equal ones read 22 and 34 KB and had a commit p50 of 15 and 10 ms,
-so only large differences count. The tag `experiment-beyond-cache` (810fe05) has the model, `TestSim`, and a switch for each variant.
+so only large differences count. An experimental build (810fe05, not kept) had the model, `TestSim`, and a switch for each variant.
 
 | Change | Without | With |
 |---|---|---|

@@ -149,6 +149,6 @@ snapshot starts again. Two snapshots per sender restore the 6 minutes. Rebuilds 
 
 On 01769ed, `jubilee bench --progress --coordinators 0 --keys 400000 --warmup 3s --duration 18s --workload boards --scenario pause --rate 42000` ran twice on 30 cores of a shared machine.
 After the outage the cluster completed only 36,000 to 48,000 transactions/s, so the backlog lasted three more seconds. The clients refused 11,500 and 19,000 calls, and the commit p99 of
-transactions on other shards was 12 and 11 times normal. On an idle VM the worst ratio without steal time was [3.9](../docs/performance.md#loss-and-return-of-a-node).
+transactions on other shards was 12 and 11 times normal. On an idle VM the worst ratio without steal time was [3.9](results-e4c8eb3.md#loss-and-return-of-a-node).
 
 Five nodes may have too little spare capacity on that machine, or the [credits per node](node-admission.md) may hold the new leaders below theirs. Neither guess is tested.

@@ -74,7 +74,7 @@ Each clock was set 1 hour and 1 year ahead and behind, for 11 s each:
 | The load machine; all storage nodes (1 year ahead, 15 s), one of which restarts | No failure, but seconds with a p99 of up to 4 s |
 
 The spikes of the last row continued after the clocks were right. In a repetition on the same VMs, spikes of up to 1.7 s also came before and
-after the faults, while the host took 30% of one node's processor time. The run at 87f562b had none with the load machine's
+after the faults, while the host took 30% of one node's processor time. The run at 87f562b (not kept) had none with the load machine's
 clock wrong. So we attribute them to the host, but did not prove it.
 
 In the cluster with 20s of retention, outages were as long as the retention or longer, so 2,805 outcomes expired unknown and the checker
@@ -93,15 +93,15 @@ skipped 1,168 observations. The other two clusters had no unknown outcome.
 
 ## Earlier runs
 
-The builds 87f562b and 412a2c7 were main with client admission merged in, before it landed.
+The builds 87f562b and 412a2c7 (not kept) were main with client admission merged in, before it landed.
 
 | Build | Faults | Result |
 |---|---|---|
 | 96e7391 | Power loss | **Failed.** Sustained overload from the first restart on. Stopped, unchecked. |
 | 96e7391 | Full disks, clocks | **Failed.** Sustained overload from the end of the full disks on. No violation in 710,965 transactions. |
 | 96e7391, at 1,200/s | Power loss, pauses, replaced nodes | No violation in 557,482. Recovery took up to 8 s. Two replacements got a newer build by our mistake, and never joined. |
-| 87f562b | Full disks, clocks | No violation in 1,631,281. The cluster always recovered, but needed up to 15 s when a node returned. Our script failed to restart one node. |
-| 412a2c7 | Partitions, packet faults | **Failed.** One group ran out of memory after a cut link had healed. Stopped, unchecked. |
+| 87f562b (not kept) | Full disks, clocks | No violation in 1,631,281. The cluster always recovered, but needed up to 15 s when a node returned. Our script failed to restart one node. |
+| 412a2c7 (not kept) | Partitions, packet faults | **Failed.** One group ran out of memory after a cut link had healed. Stopped, unchecked. |
 | 83d7ec9 | Partitions, packet faults, slow disks, power loss, a pause, a replaced node | No violation in 1,597,484. Throughput decayed during the 6 and 6 partition, and recovery took 12 s. |
 | 83d7ec9 | Full disks | No violation in 359,708. Recovery took up to 9 s. |
 | cb6d748 | The 6 and 6 partition, for 30 s | Full throughput during it, and recovery in 4 s. |

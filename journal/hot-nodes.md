@@ -53,7 +53,7 @@ Slowness has no such gap, since a node recovers once it leads nothing. The hold-
 
 ## Fewer packets for the hot node
 
-The tag `experiment-hot-nodes` (85dda02) gave 50 nodes the fan-in and hot keys of 400, and switched designs every 4 or 8 s in all processes. The runs are unchecked, and each figure
+An experimental build (85dda02, not kept) gave 50 nodes the fan-in and hot keys of 400, and switched designs every 4 or 8 s in all processes. The runs are unchecked, and each figure
 covers six seconds from three turns. Packets are thousands per second, received plus sent. Latencies are medians of the per-second p50 and p99 of commits, in ms.
 
 | Design | Rate | List's node: packets | Top card's node: packets | Latency | Kept |

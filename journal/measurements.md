@@ -1,8 +1,8 @@
 # Raw rows of the published figures
 
-Every run behind [docs/performance.md](../docs/performance.md), which has the commands, and [docs/comparisons.md](../docs/comparisons.md).
+Every run behind [results-e4c8eb3.md](results-e4c8eb3.md), which has the commands.
 Each section ran on a new, otherwise idle 32-core AMD EPYC VM, whose host had other tenants. Latencies are in ms, and 0 means that the
-workload has no reads. No run here had a violation. Case names are those of `benchmarks/measure.sh`, and the runs of a case are in order.
+workload has no reads. No run here had a violation. Case names are those of `benchmarks/measure.sh` in e4c8eb3, and the runs of a case are in order.
 
 ## Interfaces, list sizes, a pause, killed clients and idle cost, commit `5ba868c`
 
@@ -214,7 +214,7 @@ runs of 30 s never did. The host waits in those three rounds were 10, 1 and 23 s
 | uncached | 34088 | 16987 | 1368 | 43/87.4/248 | 11.7/40.6 | 97.5 | 0/657913 | no | 465031 | 0 |
 | uncached | 31588 | 15787 | 1314 | 47.7/104/214 | 10.7/41 | 97.9 | 0/684524 | no | 439575 | 0 |
 
-`docs/performance.md` lists each run of `benchmarks/idle.sh`.
+`results-e4c8eb3.md` lists each run of `benchmarks/idle.sh`.
 
 ## Peers, commit `89ff122`
 
@@ -365,7 +365,7 @@ with 209. PostgreSQL is not checked.
 | `hot-list` | etcd | 8153; 3.4/8.1; 3.9/10.5 | 19519; 11.2/26.3; 13.1/31.2 | 23430; 72.1/129.5; 104.8/179.6 | 395809 |
 | `hot-list` | classic | 691; 89.3/98.4; 1.7/3.3 | 601; 814.1/831.5; 1.7/3.5 | 670; 4984.8/5005.3; 1.7/3.9 | 27153 |
 
-## `boards`, tag `baseline` and commit `b018436`
+## `boards`, `baseline` (c968f6f) and commit `b018436`
 
 **The host was contended during round 1.** The virtual CPUs together waited for it 13 s during the baseline's 32 s run, and 23 s
 during the 135 s suite of `b018436`. In rounds 2 and 3 they waited under 1 s and 3 to 4 s. Round 1 has the worst saturation figure of both
@@ -423,13 +423,13 @@ Interfaces, at saturation with 200,000 keys. The library uses home IDs and the o
 
 ## Faults under load, commit `b018436`
 
-Phases of 6 s. `docs/performance.md` lists the runs that are still current, and [cut-off-shard.md](cut-off-shard.md) discusses the misses. These commit p99
+Phases of 6 s. `results-e4c8eb3.md` lists the runs that are still current, and [cut-off-shard.md](cut-off-shard.md) discusses the misses. These commit p99
 ratios were superseded: cut-shard 2.75, 1.34, 2.60 with home IDs and 1.67, 1.54, 13.9 with random IDs; kill 0.96, 1.02, 1.44; pause 4.54, 15.1, 1.22;
 client-crash, then only simulated, 2.36, 0.99, 0.78.
 
 ## `hot-list` at commit `e3baad8`
 
-One otherwise idle 32-core VM; its CPUs waited for the host under 1 s per run. The commands are in `docs/performance.md`. No run had a violation.
+One otherwise idle 32-core VM; its CPUs waited for the host under 1 s per run. The commands are in `results-e4c8eb3.md`. No run had a violation.
 Cells are transactions/s, commit p99 and read p99 in ms.
 
 | Scenario | Round | Before | During | After | Refused during, after |

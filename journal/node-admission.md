@@ -33,7 +33,7 @@ was enough for a permanent collapse. With 2,000 shards and the scaled timeouts (
 | Option | Result |
 |---|---|
 | The node sheds by queueing delay | Not built. On small machines the queue is in the sockets and the tunnel, where the node cannot see it, and a refusal costs the packets that are short. The transaction's other Prepares have left by then. |
-| The client-wide limit, once per node (tag `experiment-node-slots` (65ba155)) | **Failed:** 0 done and 12 refused. Its slots expire after 300 ms, so it became a rate limit above the offered rate. At 6 samples/s it needed seconds for each decrease. |
+| The client-wide limit, once per node (65ba155, not kept) | **Failed:** 0 done and 12 refused. Its slots expire after 300 ms, so it became a rate limit above the offered rate. At 6 samples/s it needed seconds for each decrease. |
 | Slots that never expire | Rejected on paper: calls that wait for a cut-off shard or a contended key would close the node. |
 | **Credits** | Chosen. |
 
@@ -79,7 +79,7 @@ Each row removes one part from 868316b. Cells are calls done, of those that touc
 With 868316b, `hot-list` overload was worse than before. Above 1,024 undecided versions a key's record is full. The Prepares that found room were fast, the others starved, and reads diluted both.
 On 102 machines, the list's node got 18,650 Prepares/s for 10,000 commits offered. So this is the one signal that comes from the server: a Prepare's reply says how full its keys are, and that counts as the load.
 
-The tag `experiment-overload-signals` (227afe3) selects the signal with `Q` and the target with `DELAY`. An otherwise idle 32-core VM, 6 nodes, 200,000 keys, thirds of 4 s, one run each. The rate is 95% of the peak, and then twice that. Latencies are p50 and p99 in ms.
+An experimental build (227afe3, not kept) selected the signal with `Q` and the target with `DELAY`. An otherwise idle 32-core VM, 6 nodes, 200,000 keys, thirds of 4 s, one run each. The rate is 95% of the peak, and then twice that. Latencies are p50 and p99 in ms.
 
 | Workload | Client-wide signal | Node's target delay | Done before, during | Commits during | Refusals | Lag of the load generator |
 |---|---|---|---|---|---|---|

@@ -11,7 +11,7 @@ Counting with 400 local processes failed: other jobs had the machine at a load a
 So 21 storage VMs stood for two cells of the large cluster, and five load VMs ran 70 library clients. Every client link then has the rate that it has at
 400 nodes, but a node has 20 peers and not 399. That reproduced the packets of the real run: 3,800 and 8,000 per second at 50 and 175 transactions/s per node, against 4,500 and 8,000.
 
-The tags `experiment-relays` (e5b079a) and `experiment-relay-slots` (3d6a2f6) have the counters and the emulation, and switch designs every 6 s in all processes. Latencies are
+Two experimental builds (e5b079a and 3d6a2f6, not kept) had the counters and the emulation, and switched designs every 6 s in all processes. Latencies are
 medians of the per-second p50 and p99 of commits, in ms, over three to nine seconds from one to three turns. *Busy* is the cores of the median VM, tunnel included.
 These runs are unchecked unless stated.
 
@@ -85,7 +85,7 @@ direction, whose frames also carry the other's messages. It makes separate work 
 
 ## Aligned writes: not kept
 
-A relayed round trip waits for four writes and the Raft pause, each with a random phase. In `experiment-relay-slots`, the nodes of a cell pull their
+A relayed round trip waits for four writes and the Raft pause, each with a random phase. In 3d6a2f6 (not kept), the nodes of a cell pull their
 phases together from the arrival times of their frames, and start the Raft round and the writes to clients just after those arrive. Another cluster, later code, 750 per node:
 
 | Design | Latency | Node: busy |

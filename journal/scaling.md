@@ -13,7 +13,7 @@ Latencies are those of commits, in ms, over the whole phase. Cores are those of 
 
 ## The curve
 
-With [relays](relays.md), the lazy follower, admission per node and the changes for hot keys, in [runs K to O](#50-and-102-nodes-with-relays). **That code has not run on 400 nodes.**
+With [relays](relays.md), the lazy follower, admission per node and the changes for hot keys, in [runs K to O](#50-and-102-nodes-with-relays). [Its later run on 400 nodes](400-nodes-with-relays.md) has an entry of its own.
 
 | Storage nodes | Highest rate with no more than 0.1% failures | Per node | Commit p99 | Most done at any offered rate | Per node | The same for 561a021 |
 |---|---|---|---|---|---|---|
@@ -288,7 +288,7 @@ The first load on fresh VMs is slow for about 10 s, whatever the rate, and later
 
 ### 102 nodes with the clients and hot keys of 400
 
-The emulation of the tag `experiment-relay-slots`, without its aligned writes: cells of 10 nodes, 80 library clients, and four times the share of the list, the top card and the contractor case.
+The emulation of the build 3d6a2f6 (not kept), without its aligned writes: cells of 10 nodes, 80 library clients, and four times the share of the list, the top card and the contractor case.
 So 76,500/s gives each node, and each of those keys, the rate of the target. A node still has 9 relays for its status queries instead of 39, and the tunnel a quarter of the peers. L did not use the coordinators.
 
 | Run | Offered | Stands for | Done | p50 | p99 | Read p99 | Failed |
@@ -321,7 +321,7 @@ The per-second p99 fell from 280 to 250 ms after two minutes, when the nodes tha
 | A peak per node of 80% of that at 50 | Probably missed: N had 79%, and 400 nodes have more slow ones |
 | `commits` | 200,000 to 300,000/s |
 
-The previous forecast, from 50 nodes, was too high by a factor of 3.
+The previous forecast, from 50 nodes, was too high by a factor of 3. This one was [too high as well](400-nodes-with-relays.md#against-the-forecast).
 
 ## Runs without a result
 

@@ -7,7 +7,7 @@ a read in 2 network round trips and a commit in 2 replicated writes.
 
 ## Method
 
-Commit b03bc63 ran on two-core VMs with a base round trip of 2 ms or more. The VMs share their hosts, so only the ratios mean much. Each row has three runs, alternated
+Commit b03bc63 (not kept) ran on two-core VMs with a base round trip of 2 ms or more. The VMs share their hosts, so only the ratios mean much. Each row has three runs, alternated
 with the other rows of its table. A fault was set before its run's 2 s warm-up, so the figures exclude its onset. No transaction failed, and the 247,085 checked ones had no violation.
 
 ```sh

@@ -100,7 +100,7 @@ at 300 transactions/s, one leader paused and the next killed, one run each (the 
 
 ## Against the stores' own transactions
 
-[comparisons.md](../docs/comparisons.md#jubilee-on-postgresql-and-etcd) has the figures. The VM's cores waited 53 to 149 s for the host in
+[results-e4c8eb3.md](results-e4c8eb3.md#jubilee-on-postgresql-and-etcd) has the figures. The VM's cores waited 53 to 149 s for the host in
 each 55 s run, so the ranges are wide.
 
 All three `boards` runs of etcd's own transactions failed the checker, and their histories were lost with the VM. A local run failed too,
