@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -45,7 +46,7 @@ func (f *serverFlags) runNode(ctx context.Context, env *environment, kind string
 		return classifyStoreError(fmt.Errorf("start %s node %d: %w", kind, id, err))
 	}
 	monitor.SetProcess(started.NewMonitoredProcess())
-	<-ctx.Done()
+	fatalErr := started.WaitForFatalError(ctx)
 	env.Logger.Info(kind+" node stopping", "node_id", id)
 	closeErr := make(chan error, 1)
 	go func() {
@@ -55,7 +56,7 @@ func (f *serverFlags) runNode(ctx context.Context, env *environment, kind string
 	}()
 	select {
 	case err := <-closeErr:
-		return err
+		return classifyStoreError(cmp.Or(fatalErr, err))
 	case <-time.After(f.ShutdownTimeout):
 		return fmt.Errorf("%s node %d did not stop within --shutdown-timeout %s", kind, id, f.ShutdownTimeout)
 	}

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -105,17 +107,16 @@ func (d *dataDirectory) upgradeIdentity(config *Config) error {
 }
 
 func (d *dataDirectory) createIdentity(config *Config) error {
-	if err := d.createEmptyFile(formatIdentity(FormatVersion, config)); err != nil {
-		return err
-	}
-	// MkdirAll may have created any ancestor. One that cannot be opened was not created by it.
+	// MkdirAll may have created any ancestor, except one of another user or of a read-only file system.
 	for path := d.path; path != d.fs.PathDir(path); {
 		path = d.fs.PathDir(path)
-		if d.syncDirectory(path) != nil {
+		if err := d.syncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 			break
+		} else if err != nil {
+			return err
 		}
 	}
-	return nil
+	return d.createEmptyFile(formatIdentity(FormatVersion, config))
 }
 
 func (d *dataDirectory) createEmptyFile(name string) error {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,13 +24,16 @@ const (
 //   - An accepted frame was sent after this incarnation started, because it names this incarnation.
 //   - Once an incarnation of the peer is accepted, no earlier one is accepted again. A new one must
 //     echo the current epoch, which was created when its predecessor was accepted, and which an
-//     incarnation that had ended by then cannot know.
+//     incarnation that had ended by then cannot know. One that still runs, as when a node is started
+//     twice, is refused because it is established, and must recover again as a new incarnation.
 type session struct {
 	incarnation *incarnation
 	peer        NodeID
 	epoch       uint64
 	// peerIncarnation is the accepted incarnation, or zero. peerEpoch is its latest known epoch.
 	peerIncarnation, peerEpoch uint64
+	// isEstablished is storagepb.Endpoint.IsEstablished.
+	isEstablished bool
 	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
 	refusedIncarnation uint64
 	peerLoad           nodeLoad
@@ -76,7 +80,7 @@ func (s *session) flushFrame() {
 }
 
 func (s *session) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoint) {
-	frame.Sender = &storagepb.Endpoint{Incarnation: s.incarnation.id, Epoch: s.epoch}
+	frame.Sender = &storagepb.Endpoint{Incarnation: s.incarnation.id, Epoch: s.epoch, IsEstablished: s.isEstablished}
 	frame.Recipient = recipient
 	inc := s.incarnation
 	s.reportLoad(frame)
@@ -89,9 +93,16 @@ func (s *session) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoin
 func (s *session) acceptFrame(frame *storagepb.Frame) bool {
 	inc := s.incarnation
 	switch isForThisIncarnation := frame.Recipient.GetIncarnation() == inc.id; {
+	case isForThisIncarnation && frame.Recipient.IsSuperseded:
+		inc.stop(fmt.Errorf("node %d has accepted another process as this node, which may be running twice", s.peer))
+		return false
 	case isForThisIncarnation && frame.Sender.Incarnation == s.peerIncarnation:
 		s.peerEpoch = max(s.peerEpoch, frame.Sender.Epoch)
 	case isForThisIncarnation && frame.Recipient.Epoch == s.epoch:
+		if s.peerIncarnation != 0 && frame.Sender.IsEstablished {
+			s.sendFrame(&storagepb.Frame{}, &storagepb.Endpoint{Incarnation: frame.Sender.Incarnation, IsSuperseded: true})
+			return false
+		}
 		// What Raft produced from its knowledge of the old incarnation must not reach the new one.
 		inc.processReplicas()
 		s.flushFrame()
@@ -106,6 +117,7 @@ func (s *session) acceptFrame(frame *storagepb.Frame) bool {
 		s.sendFrame(&storagepb.Frame{}, frame.Sender)
 		return false
 	}
+	s.isEstablished = s.isEstablished || len(frame.Reports)+len(frame.RaftMessages) > 0
 	return true
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
 
@@ -52,5 +53,43 @@ func TestSessionNeverReturnsToAnEarlierIncarnation(t *testing.T) {
 		}
 		require.Equal(t, sessions[0].incarnation.id, sessions[1].peerIncarnation, "seed %d", seed)
 		require.Equal(t, sessions[1].incarnation.id, sessions[0].peerIncarnation, "seed %d", seed)
+	}
+}
+
+// Two processes run as node 0. The first has recovered, and must not return once node 1 has accepted the second.
+func TestSessionStopsASupersededIncarnation(t *testing.T) {
+	for _, restartsPeer := range []bool{false, true} {
+		network := &recordingNetwork{}
+		var incarnationCount uint64
+		startNode := func(id NodeID) *session {
+			incarnationCount++
+			inc := &incarnation{id: incarnationCount, config: &Config{Network: network}}
+			inc.lifetime, inc.stop = context.WithCancelCause(t.Context())
+			return &session{incarnation: inc, peer: 1 - id}
+		}
+		exchangeReports := func(sessions ...*session) {
+			network.frames = [2][]*storagepb.Frame{}
+			for step := range 10 {
+				s := sessions[step%2]
+				for _, frame := range network.frames[step%2] {
+					s.acceptFrame(frame)
+				}
+				network.frames[step%2] = nil
+				s.getFrame(0).Reports = []*storagepb.StateReport{{}}
+				s.flushFrame()
+			}
+		}
+		first, second, peer := startNode(0), startNode(0), startNode(1)
+		exchangeReports(first, peer)
+		if restartsPeer {
+			peer = startNode(1)
+		}
+		exchangeReports(second, peer)
+		exchangeReports(first, peer)
+		require.Equal(t, second.incarnation.id, peer.peerIncarnation)
+		require.ErrorContains(t, context.Cause(first.incarnation.lifetime), "running twice")
+		require.NoError(t, second.incarnation.lifetime.Err())
+		// After its restart, the peer appears to the first process as a duplicate too, and recovers again.
+		require.Equal(t, restartsPeer, peer.incarnation.lifetime.Err() != nil)
 	}
 }

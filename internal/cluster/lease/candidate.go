@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// doubles whenever it loses the lease, and starts over after it has held it for maxFailbackPolls.
 	minFailbackPolls = 50
 	maxFailbackPolls = 1600
+	// minDuplicateRenewals exceeds the renewals of an ended process that can still be in progress.
+	minDuplicateRenewals = 4
 	// releaseTimeout bounds the handover at shutdown.
 	releaseTimeout = time.Second
 )
@@ -40,7 +43,9 @@ type Config struct {
 	Rank int
 	// OnChange reports the holder, which is 0 if it is unknown, and whether this process is the holder.
 	OnChange func(holder topology.NodeID, isHolder bool)
-	Logger   *slog.Logger
+	// OnDuplicate reports that another process renews the lease as NodeID.
+	OnDuplicate func(cause error)
+	Logger      *slog.Logger
 }
 
 // Status is a Candidate's view of its lease.
@@ -63,7 +68,9 @@ type Candidate struct {
 	unchangedPolls, heldPolls int
 	// healthyPolls counts the consecutive reads since the last failure or loss of the lease.
 	healthyPolls, failbackPolls int
-	renewedAt                   time.Time
+	// duplicateRenewals counts the renewals by another incarnation of this node in the current term.
+	duplicateRenewals int
+	renewedAt         time.Time
 }
 
 // NewCandidate returns a Candidate that does nothing until Run.
@@ -141,6 +148,13 @@ func (c *Candidate) readLease(ctx context.Context) error {
 	}
 	if c.unchangedPolls++; version != c.version {
 		c.unchangedPolls = 0
+	}
+	if current.Term != c.record.Term || current.Holder != c.config.NodeID || current.Incarnation == c.config.Incarnation {
+		c.duplicateRenewals = 0
+	} else if c.version != 0 && version != c.version {
+		if c.duplicateRenewals++; c.duplicateRenewals == minDuplicateRenewals {
+			c.config.OnDuplicate(fmt.Errorf("agent node %d is running twice: another process renews its lease of shard %d; a copy of a cluster needs its own store", c.config.NodeID, c.config.Shard))
+		}
 	}
 	wasHolder := c.isHolder()
 	c.record, c.version = current, version

@@ -164,3 +164,14 @@ func FuzzDecodeRecord(f *testing.F) {
 		require.ErrorIs(t, err, ErrWrongStore, "no input has the random cluster ID")
 	})
 }
+
+func TestSecondProcessOfTheHolderIsReportedBeforeItTakesTheLease(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		config := nodes[0].candidate.config
+		ctx, stop := context.WithCancelCause(t.Context())
+		config.Incarnation, config.OnDuplicate = rand.Uint64(), stop
+		go NewCandidate(config).Run(ctx)
+		requireHolders(t, nodes, 15*time.Second, 1)
+		require.ErrorContains(t, context.Cause(ctx), "agent node 1 is running twice")
+	})
+}

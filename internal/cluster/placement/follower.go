@@ -342,7 +342,14 @@ func (f *Follower) fetchFromAddress(ctx context.Context, address string) error {
 	select {
 	case reply := <-replies:
 		if len(reply.Table) > 0 {
-			return f.InstallEncoded(reply.Table)
+			next, err := topology.DecodePlacement(reply.Table)
+			if err == nil {
+				err = f.config.Transport.VerifySeed(ctx, connection, address, next)
+			}
+			if err != nil {
+				return err
+			}
+			return f.Install(next)
 		} else if reply.Version == 0 || reply.Version > f.GetPlacement().GetVersion() {
 			return errors.New("the node sent no table")
 		}

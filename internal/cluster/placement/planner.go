@@ -333,7 +333,8 @@ func (p *planner) redirectMoves() {
 func (p *planner) removeEmptyNodes() {
 	for _, node := range p.nodes {
 		if node.State == topologypb.Node_LEAVING && node.holdingCount == 0 {
-			node.State, node.Address, node.ListenAddress, node.IsDead, node.Successor = topologypb.Node_REMOVED, "", "", false, 0
+			// The address stays, because topology.DeploymentID may depend on it.
+			node.State, node.ListenAddress, node.IsDead, node.Successor = topologypb.Node_REMOVED, "", false, 0
 		}
 	}
 }

@@ -131,11 +131,18 @@ func (p *Placement) ListDialAddresses(config *Config) map[NodeID]string {
 		addresses[node.ID] = node.Address
 	}
 	for _, node := range config.StorageNodes {
-		if addresses[node.ID] != "" && !slices.Contains(FindNode(p.table, node.ID).FormerAddresses, node.Address) {
-			addresses[node.ID] = node.Address
+		if addresses[node.ID] != "" {
+			addresses[node.ID] = selectAddress(FindNode(p.table, node.ID), node.Address)
 		}
 	}
 	return addresses
+}
+
+func selectAddress(node *topologypb.Node, configuredAddress string) string {
+	if configuredAddress == "" || slices.Contains(node.FormerAddresses, configuredAddress) {
+		return node.Address
+	}
+	return configuredAddress
 }
 
 // GetNode returns the storage node with the given ID, unless it is unknown or removed.

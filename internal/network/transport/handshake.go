@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -16,12 +17,25 @@ import (
 // WireVersion is the version of the frames and of the messages in them. Peers must have the same.
 const WireVersion = 3
 
-// hello is the first thing that each side sends after the TLS handshake. Its layout is the same in
-// every wire version.
+// hello follows the TLS handshake. The side that dialled sends it first.
 type hello struct {
+	Header helloHeader
+	Body   helloBody
+}
+
+// helloHeader has the same layout in every wire version.
+type helloHeader struct {
 	WireVersion          uint16
 	Lane                 lane   // Chosen by the side that dialled.
 	PlacementFingerprint uint64 // 0 if the process started with only seeds.
+}
+
+// helloBody holds the inputs and the result of the checks in identity.go.
+type helloBody struct {
+	Purpose purpose // Of the side that dialled.
+	Verdict verdict // Of the side that accepted.
+	// Process is the sender, or with purposeClient the sender's last peer.
+	Process nodeProcess
 }
 
 // session is an authenticated stream.
@@ -30,6 +44,8 @@ type session struct {
 	stream *tls.Conn
 	peer   credentials.Identity
 	lane   lane
+	// peerProcess is zero unless the peer acts as a storage node.
+	peerProcess nodeProcess
 	// material is at most as new as the credentials of the handshake. checkCredentials advances it.
 	material        *credentials.Material
 	peerCertificate *x509.Certificate
@@ -41,18 +57,30 @@ func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*s
 	if destination == nil {
 		return nil, fmt.Errorf("the placement table has no node with id %d", node)
 	}
-	return t.dialAddress(ctx, *destination.address.Load(), lane, t.config.Credentials.NewClientConfig(node))
+	purpose := purposeClient
+	if t.config.Credentials.Identity.Role == credentials.RoleStorage {
+		purpose = purposeNode
+	}
+	dial := func() (*session, error) {
+		return t.dialAddress(ctx, *destination.address.Load(), lane, purpose, t.config.Credentials.NewClientConfig(node))
+	}
+	reference := t.getReferenceProcess(purpose)
+	opened, err := dial()
+	if errors.Is(err, ErrOtherDeployment) && t.getReferenceProcess(purpose) != reference {
+		return dial() // The peer has not verified the result of a concurrent dial.
+	}
+	return opened, err
 }
 
-func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, tlsConfig *tls.Config) (*session, error) {
+func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, purpose purpose, tlsConfig *tls.Config) (*session, error) {
 	dialer := net.Dialer{Timeout: t.config.DeadPeerTimeout, KeepAlive: tcpKeepaliveInterval}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return t.openSession(ctx, connection, lane, func(socket net.Conn) *tls.Conn {
-		return tls.Client(socket, withFullRecords(tlsConfig))
-	})
+	return t.openSession(ctx, connection,
+		func(socket net.Conn) *tls.Conn { return tls.Client(socket, withFullRecords(tlsConfig)) },
+		func(_ context.Context, s *session) error { return t.greetServer(s, address, lane, purpose) })
 }
 
 // withFullRecords disables the small initial TLS records, each of which would be a separate batch.
@@ -61,15 +89,18 @@ func withFullRecords(config *tls.Config) *tls.Config {
 	return config
 }
 
-// openSession authenticates the peer within HandshakeTimeout, or else closes connection.
-func (t *Transport) openSession(ctx context.Context, connection net.Conn, lane lane, newStream func(net.Conn) *tls.Conn) (*session, error) {
+// openSession completes the TLS handshake of stream and then greet within HandshakeTimeout, or else closes connection.
+func (t *Transport) openSession(ctx context.Context, connection net.Conn, newStream func(net.Conn) *tls.Conn, greet func(context.Context, *session) error) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.config.HandshakeTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, func() { connection.Close() })
 	socket, err := newSocket(connection)
-	opened := &session{socket: socket, stream: newStream(socket), lane: lane, material: t.config.Credentials.GetCurrent()}
+	opened := &session{socket: socket, stream: newStream(socket), material: t.config.Credentials.GetCurrent()}
 	if err == nil {
-		err = opened.exchangeHello(hello{WireVersion: t.wireVersion, Lane: lane, PlacementFingerprint: t.placementFingerprint})
+		err = opened.authenticatePeer()
+	}
+	if err == nil {
+		err = greet(ctx, opened)
 	}
 	if !keepOpen() {
 		err = ctx.Err()
@@ -82,7 +113,7 @@ func (t *Transport) openSession(ctx context.Context, connection net.Conn, lane l
 	return opened, nil
 }
 
-func (s *session) exchangeHello(local hello) (err error) {
+func (s *session) authenticatePeer() (err error) {
 	if err := s.stream.Handshake(); err != nil {
 		return err
 	}
@@ -90,22 +121,82 @@ func (s *session) exchangeHello(local hello) (err error) {
 		return err
 	}
 	s.peerCertificate = s.stream.ConnectionState().PeerCertificates[0]
+	return nil
+}
+
+// greetServer exchanges the hellos on the side that has dialled address.
+func (t *Transport) greetServer(s *session, address string, lane lane, purpose purpose) error {
+	local := hello{t.newHelloHeader(lane), helloBody{Purpose: purpose, Process: t.getReferenceProcess(purpose)}}
 	// If the peer refused this side's certificate, the read returns the reason, so its error comes first.
-	var remote hello
 	writeErr := binary.Write(s.stream, binary.BigEndian, local)
-	switch err := binary.Read(s.stream, binary.BigEndian, &remote); {
-	case errors.Is(err, io.EOF):
-		return errors.New("the peer closed the connection")
-	case err != nil:
+	remote, readErr := s.readHello(local.Header)
+	if err := cmp.Or(readErr, writeErr); err != nil {
 		return err
+	}
+	s.lane, s.peerProcess = lane, remote.Body.Process
+	switch purpose {
+	case purposeClient:
+		return t.acceptDeployment(s.peerProcess, address, local.Body.Process, remote.Body.Verdict)
+	case purposeNode:
+		if err := remote.Body.Verdict.getError(local.Body.Process.Node); err != nil {
+			if remote.Body.Verdict == verdictDuplicateNode && t.config.OnDuplicate != nil {
+				t.config.OnDuplicate(fmt.Errorf("storage node %d at %s has refused this process: %w", s.peer.NodeID, address, err))
+			}
+			return err
+		}
+		t.acceptNodeProcess(s.peerProcess)
+	}
+	return nil
+}
+
+// greetClient exchanges the hellos on the side that has accepted the connection.
+func (t *Transport) greetClient(ctx context.Context, s *session) error {
+	local := hello{t.newHelloHeader(laneProtocol), helloBody{Process: t.getOwnProcess()}}
+	remote, err := s.readHello(local.Header)
+	claimed, purpose := remote.Body.Process, remote.Body.Purpose
+	if err == nil && purpose == purposeNode && (s.peer.Role != credentials.RoleStorage || claimed.Node != s.peer.NodeID) {
+		err = fmt.Errorf("peer %s claims to be storage node %d", s.peer, claimed.Node)
+	}
+	if err == nil {
+		local.Body.Verdict = t.verifyProcess(ctx, claimed, purpose)
+	}
+	// After an error, the peer needs the header to report the same cause.
+	if err := cmp.Or(err, binary.Write(s.stream, binary.BigEndian, local)); err != nil {
+		return err
+	}
+	s.lane = remote.Header.Lane
+	if purpose == purposeNode {
+		if err := local.Body.Verdict.getError(claimed.Node); err != nil {
+			return err
+		}
+		s.peerProcess = claimed
+		t.acceptNodeProcess(claimed)
+	} else if s.peer.Role == credentials.RoleStorage {
+		s.peer = credentials.Identity{Role: credentials.RoleClient}
+	}
+	return nil
+}
+
+func (t *Transport) newHelloHeader(lane lane) helloHeader {
+	return helloHeader{WireVersion: t.wireVersion, Lane: lane, PlacementFingerprint: t.placementFingerprint}
+}
+
+// readHello reads the body only if the header is compatible with local.
+func (s *session) readHello(local helloHeader) (received hello, err error) {
+	remote := &received.Header
+	switch err = binary.Read(s.stream, binary.BigEndian, remote); {
+	case errors.Is(err, io.EOF):
+		err = errors.New("the peer closed the connection")
+	case err != nil:
 	case remote.WireVersion != local.WireVersion:
-		return fmt.Errorf("peer %s has wire version %d, but this process has version %d", s.peer, remote.WireVersion, local.WireVersion)
+		err = fmt.Errorf("peer %s has wire version %d, but this process has version %d", s.peer, remote.WireVersion, local.WireVersion)
 	case remote.PlacementFingerprint != local.PlacementFingerprint && min(remote.PlacementFingerprint, local.PlacementFingerprint) != 0:
-		return fmt.Errorf("peer %s has placement fingerprint %016x, but this process has %016x: shard_count or storage_nodes differ between their configurations",
+		err = fmt.Errorf("peer %s has placement fingerprint %016x, but this process has %016x: shard_count or storage_nodes differ between their configurations",
 			s.peer, remote.PlacementFingerprint, local.PlacementFingerprint)
 	case remote.Lane >= laneCount:
-		return fmt.Errorf("peer %s requests lane %d, expected less than %d", s.peer, remote.Lane, laneCount)
+		err = fmt.Errorf("peer %s requests lane %d, expected less than %d", s.peer, remote.Lane, laneCount)
+	default:
+		err = binary.Read(s.stream, binary.BigEndian, &received.Body)
 	}
-	s.lane = max(s.lane, remote.Lane) // The side that accepted sends 0.
-	return writeErr
+	return received, err
 }

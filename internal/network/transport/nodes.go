@@ -8,7 +8,10 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-var errUnknownNode = errors.New("the node is not in the placement table")
+var (
+	errUnknownNode    = errors.New("the node is not in the placement table")
+	errAddressChanged = errors.New("the address of the node has changed")
+)
 
 // destination is one storage node.
 type destination struct {
@@ -33,8 +36,8 @@ func (t *Transport) Connect(node NodeID) (isConnected bool) {
 	return connection != nil && connection.session.Load() != nil
 }
 
-// SetNodes replaces the storage nodes to which the Transport sends. A new address applies to the
-// next dial. Calls must be sequential.
+// SetNodes replaces the storage nodes to which the Transport sends. It disconnects from a node whose address
+// has changed, since another process may answer there. Calls must be sequential.
 func (t *Transport) SetNodes(placement *topology.Placement) {
 	var previous map[NodeID]*destination
 	if loaded := t.nodes.Load(); loaded != nil {
@@ -50,15 +53,22 @@ func (t *Transport) SetNodes(placement *topology.Placement) {
 				entry.links[lane] = link{transport: t, node: node, lane: lane}
 			}
 		}
-		entry.address.Store(&address)
+		if replaced := entry.address.Swap(&address); replaced != nil && *replaced != address {
+			for _, connection := range t.listConnections(func(peer nodeProcess) bool { return peer.Node == node }) {
+				if connection.link != nil {
+					connection.cancel(errAddressChanged)
+				}
+			}
+		}
 		next[node] = entry
 	}
+	t.identity.deployment.Store(new(placement.GetDeployment(t.config.Cluster)))
 	t.nodes.Store(&next)
 }
 
 // DialSeed is Dial for whichever storage node of the cluster has address.
 func (t *Transport) DialSeed(ctx context.Context, address string, handler Handler) (*Connection, error) {
-	session, err := t.dialAddress(ctx, address, laneProtocol, t.config.Credentials.NewSeedConfig())
+	session, err := t.dialAddress(ctx, address, laneProtocol, purposeClient, t.config.Credentials.NewSeedConfig())
 	if err != nil {
 		return nil, err
 	}

@@ -47,6 +47,9 @@ type Config struct {
 	// OnNodeUnreachable, if set, is called when GetFailure(node) changes from nil to an error. It
 	// must not block.
 	OnNodeUnreachable func(node NodeID)
+	// OnDuplicate, if set, is called when a peer reports that another process answers at the address of this
+	// storage node. It must not block.
+	OnDuplicate func(cause error)
 	// MaxQueueBytes is the size of a connection's send queue at which further frames are dropped.
 	// The default is 64 MiB.
 	MaxQueueBytes int
@@ -71,6 +74,7 @@ type Transport struct {
 	config               Config
 	wireVersion          uint16
 	placementFingerprint uint64
+	identity             *identity
 	nodes                atomic.Pointer[map[NodeID]*destination] // Copied on write.
 	connections          sync.Map                                // From ID to *Connection.
 	connectionCount      atomic.Int64
@@ -98,7 +102,7 @@ func New(config Config) *Transport {
 	if config.Placement == nil {
 		config.Placement = topology.NewPlacement(config.Cluster)
 	}
-	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint()}
+	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint(), identity: newIdentity()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.SetNodes(config.Placement)
 	t.goroutines.Go(t.monitorLiveness)
@@ -188,6 +192,7 @@ func (t *Transport) Dial(ctx context.Context, node NodeID, handler Handler) (*Co
 
 func (t *Transport) startConnection(session *session, handler Handler) (*Connection, error) {
 	connection := t.newConnection(session.peer, handler)
+	connection.session.Store(session)
 	if !t.startGoroutine(func() { connection.runSession(session) }) {
 		session.socket.Close()
 		return nil, ErrClosed
@@ -221,7 +226,7 @@ func (t *Transport) Serve(listener net.Listener) {
 			}
 			pendingHandshakes <- struct{}{}
 			t.goroutines.Go(func() {
-				session, err := t.openSession(t.ctx, socket, laneProtocol, func(socket net.Conn) *tls.Conn { return tls.Server(socket, tlsConfig) })
+				session, err := t.openSession(t.ctx, socket, func(socket net.Conn) *tls.Conn { return tls.Server(socket, tlsConfig) }, t.greetClient)
 				<-pendingHandshakes
 				if err != nil {
 					t.logRefusal(err)

@@ -275,7 +275,10 @@ func TestNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
 	}
 	socket, err := net.Dial("tcp", cluster.StorageNodes[0].Address)
 	require.NoError(t, err)
-	_, err = client.openSession(t.Context(), socket, laneProtocol, func(socket net.Conn) *tls.Conn { return tls.Client(socket, tlsConfig) })
+	_, err = client.openSession(t.Context(), socket, func(socket net.Conn) *tls.Conn { return tls.Client(socket, tlsConfig) },
+		func(_ context.Context, s *session) error {
+			return client.greetServer(s, "", laneProtocol, purposeClient)
+		})
 	require.Error(t, err)
 	require.Zero(t, node.GetStatistics().ConnectionCount)
 }

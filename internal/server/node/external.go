@@ -81,7 +81,7 @@ func (n *Node) openExternalStore() error {
 		candidates := placement.GetReplicas(shard)
 		n.candidates = append(n.candidates, shardCandidate{shard, lease.NewCandidate(lease.Config{
 			Store: config.External.Store, Cluster: config.Cluster, Shard: shard, NodeID: config.NodeID, Incarnation: incarnation,
-			Rank: slices.Index(candidates[:], config.NodeID), Logger: config.Logger,
+			Rank: slices.Index(candidates[:], config.NodeID), OnDuplicate: n.handleDuplicate, Logger: config.Logger,
 			OnChange: func(holder topology.NodeID, isHolder bool) {
 				n.handleLeaderChange(shard, storage.NodeID(holder), isHolder || config.External.IgnoreLeases)
 			},

@@ -72,3 +72,21 @@ func fetchPlacement(config Config, nodeCredentials *credentials.Credentials, kno
 		}
 	}
 }
+
+// WaitForFatalError returns nil when ctx ends. It returns an error if the caller must close the node, because
+// another process runs under its ID. Such a node holds no lease, and no other node accepts it.
+func (n *Node) WaitForFatalError(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-n.workerContext.Done():
+		return context.Cause(n.workerContext)
+	}
+}
+
+func (n *Node) handleDuplicate(cause error) {
+	if n.workerContext.Err() == nil {
+		n.config.Logger.Error("this node is out of service", "error", cause)
+	}
+	n.stopWorkers(fmt.Errorf("%w: %w", ErrInvalidConfig, cause))
+}

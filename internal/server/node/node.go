@@ -86,8 +86,9 @@ type Node struct {
 	cutOffShards []atomic.Bool   // By shard.
 	faultsMutex  sync.Mutex      // Serializes SetFaults.
 
-	stopWorkers context.CancelFunc
-	workers     sync.WaitGroup
+	workerContext context.Context
+	stopWorkers   context.CancelCauseFunc
+	workers       sync.WaitGroup
 }
 
 // Start opens the data directory and serves until Close. It waits for other nodes only if neither the
@@ -120,8 +121,7 @@ func Start(config Config) (*Node, error) {
 		}
 	}
 	n.transport.Serve(listener)
-	var ctx context.Context
-	ctx, n.stopWorkers = context.WithCancel(context.Background())
+	ctx := n.workerContext
 	n.workers.Go(func() { n.gossiper.Run(ctx) })
 	n.startMembership(ctx)
 	for _, candidate := range n.candidates {
@@ -170,11 +170,11 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		clusterTime:  clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
 		leaders:      make([]atomic.Uint32, cluster.ShardCount),
 		cutOffShards: make([]atomic.Bool, cluster.ShardCount),
-		stopWorkers:  func() {},
 	}
+	n.workerContext, n.stopWorkers = context.WithCancelCause(context.Background())
 	n.transport = transport.New(transport.Config{
 		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
-		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, Logger: config.Logger,
+		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, OnDuplicate: n.handleDuplicate, Logger: config.Logger,
 	})
 	n.relays = relay.NewServer(relay.Config{Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
 	n.routes = router.NewTable(placement, n.relays)
@@ -248,7 +248,7 @@ func (n *Node) Close() (err error) {
 	if store := n.store.Load(); store != nil {
 		err = store.Close()
 	}
-	n.stopWorkers()
+	n.stopWorkers(nil)
 	n.workers.Wait()
 	n.membership.follower.Close()
 	n.transport.Close()

@@ -636,7 +636,11 @@ type Endpoint struct {
 	// Drawn at random each time that the node opens its disk.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The number of incarnations of the other node that this incarnation has accepted.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Of the sender: it has received a report or a Raft message from some incarnation of the recipient.
+	IsEstablished bool `protobuf:"varint,3,opt,name=is_established,json=isEstablished,proto3" json:"is_established,omitempty"`
+	// Of the recipient: the sender has accepted another incarnation in its place, and never accepts this one again.
+	IsSuperseded  bool `protobuf:"varint,4,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +687,20 @@ func (x *Endpoint) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Endpoint) GetIsEstablished() bool {
+	if x != nil {
+		return x.IsEstablished
+	}
+	return false
+}
+
+func (x *Endpoint) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 // RaftMessage has the fields of raftpb.Message that travel between nodes.
@@ -1344,10 +1362,12 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"B\n" +
+	"isComplete\"\x8e\x01\n" +
 	"\bEndpoint\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc0\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0eis_established\x18\x03 \x01(\bR\risEstablished\x12#\n" +
+	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\"\xc0\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+)
+
+// copyCluster returns cluster with new addresses for movedNodes.
+func copyCluster(t *testing.T, cluster *transporttest.Cluster, movedNodes ...NodeID) *transporttest.Cluster {
+	config := *cluster.Config
+	config.StorageNodes = slices.Clone(config.StorageNodes)
+	for _, node := range movedNodes {
+		config.StorageNodes[node-1].Address = transporttest.ReserveAddress(t)
+	}
+	copied := *cluster
+	copied.Config = &config
+	return &copied
+}
+
+func (e *endpoint) dialNode(t *testing.T, node NodeID) error {
+	_, err := e.Dial(t.Context(), node, func(*Connection, []Frame) {})
+	return err
+}
+
+func TestMovedNodeIsAcceptedUntilAProcessAnswersAtItsAddress(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	require.NoError(t, cluster.TakeListener(t, 1).Close())
+	causes := make(chan error, 1024)
+	peer := startNode(t, cluster, 2)
+	moved := startNode(t, copyCluster(t, cluster, 1), 1, func(config *Config) { config.OnDuplicate = func(cause error) { causes <- cause } })
+	moved.Send(2, ChannelRaft, Bytes("from the new address"), nil)
+	movedConnection := peer.expectPayload(t, "from the new address").connection
+
+	original := startNode(t, cluster, 1)
+	require.NoError(t, original.dialNode(t, 2))
+	transporttest.Receive(t, movedConnection.GetContext().Done())
+	require.ErrorIs(t, moved.dialNode(t, 2), ErrDuplicateNode)
+	require.ErrorIs(t, transporttest.Receive(t, causes), ErrDuplicateNode)
+}
+
+func TestCopyIsRefusedWhileItsOriginalIsDown(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 4, 4)
+	require.NoError(t, cluster.TakeListener(t, 1).Close())
+	startNode(t, cluster, 4)
+	copied := copyCluster(t, cluster, 1, 2, 3)
+	node, client := startNode(t, copied, 1), startClient(t, copied)
+	require.ErrorIs(t, node.dialNode(t, 4), ErrOtherDeployment)
+	require.NoError(t, client.dialNode(t, 1))
+	require.ErrorIs(t, client.dialNode(t, 4), ErrOtherDeployment)
+
+	// This client has the address of node 4 only from the table, which outlasts the copy.
+	withoutNode := copyCluster(t, copied)
+	withoutNode.StorageNodes = withoutNode.StorageNodes[:3]
+	client = startClient(t, withoutNode, func(config *Config) { config.Placement = topology.NewPlacement(copied.Config) })
+	require.NoError(t, client.dialNode(t, 1))
+	node.Close()
+	transporttest.WaitUntil(t, "the client is disconnected", func() bool { return client.GetStatistics().ConnectionCount == 0 })
+	require.ErrorIs(t, client.dialNode(t, 4), ErrOtherDeployment)
+}
+
+func TestAliasesOfAllAddressesAreOneDeployment(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	aliased := copyCluster(t, cluster)
+	for index, node := range aliased.StorageNodes {
+		aliased.StorageNodes[index].Address = strings.Replace(node.Address, "127.0.0.1", "localhost", 1)
+	}
+	first, second, client := startNode(t, aliased, 1), startNode(t, cluster, 2), startClient(t, cluster)
+	require.NoError(t, first.dialNode(t, 2))
+	require.NoError(t, second.dialNode(t, 1))
+	results := make(chan error)
+	for node := range NodeID(2) {
+		go func() { results <- client.dialNode(t, node+1) }()
+	}
+	require.NoError(t, <-results)
+	require.NoError(t, <-results)
+}
