@@ -38,6 +38,7 @@ type nodeCommands struct {
 	WaitStoppable nodeWaitStoppableCommand `cmd:"" help:"Wait until the nodes can stop together with no loss of service."`
 	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start the shards of which no replica has data as empty ones. Their former keys are then absent."`
 	Purge         nodePurgeCommand         `cmd:"" help:"Remove deleted and overwritten data from the files of all nodes now."`
+	AcceptLoss    nodeAcceptLossCommand    `cmd:"" help:"Resume the shards that wait for lost nodes or disks. Writes that only those held are lost."`
 	PrintConfig   nodePrintConfigCommand   `cmd:"" help:"Print a cluster.yaml with a few current seeds instead of storage_nodes."`
 }
 
@@ -239,6 +240,21 @@ func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error 
 			return fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
 		}
 		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were started empty, and all shards serve", len(shards)))
+	})
+}
+
+type nodeAcceptLossCommand struct {
+	waitFlags
+	IDs []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them."`
+}
+
+func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error {
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		shards, err := client.AcceptLoss(ctx, c.IDs)
+		if err != nil {
+			return fmt.Errorf("accept the loss of nodes %v, after resuming %d shards: %w", c.IDs, len(shards), err)
+		}
+		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were resumed without the data of nodes %v", len(shards), c.IDs))
 	})
 }
 

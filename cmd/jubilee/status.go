@@ -23,6 +23,7 @@ type statusCommand struct {
 	configFlag
 	StatusRecords bool          `default:"true" negatable:"" help:"Count the status records, which scans all of them."`
 	Key           *string       `help:"Show the shard of this key, and the transactions that block it."`
+	Check         bool          `help:"After printing the status, exit with code 1 unless every shard serves."`
 	Verbose       bool          `help:"List every shard, not only the degraded ones. With --json, add how often each protocol path ran."`
 	Timeout       time.Duration `default:"30s" help:"Longest time to wait for the nodes."`
 }
@@ -38,7 +39,10 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 		if status.ReachableNodeCount == 0 {
 			return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
 		}
-		return env.printResult(status, status.Format(c.Verbose))
+		if err := env.printResult(status, status.Format(c.Verbose)); err != nil || !c.Check || len(status.UnavailableShards) == 0 {
+			return err
+		}
+		return fmt.Errorf("%d of %d shards are serving", status.ServingShardCount, len(status.Shards))
 	})
 }
 

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +32,16 @@ func TestStatusAndProfileCommands(t *testing.T) {
 	text := up.runClient(t, exitSuccess, "", "status").stdout
 	require.Contains(t, text, "2 of 3 reachable")
 	require.Contains(t, text, "connection refused")
+	transporttest.WaitUntil(t, "every shard serves", func() bool {
+		return exec.Command(up.StorageNodes[0].Command[0], "status", "--check", "--config", up.Config).Run() == nil
+	})
 	killUpNode(t, up.StorageNodes[1])
+	transporttest.WaitUntil(t, "no shard has a leader", func() bool {
+		return strings.Contains(up.runClient(t, exitSuccess, "", "status").stdout, "Shards [0 1 2] wait: nodes [1 2] are down.")
+	})
+	output := up.runClient(t, exitFailure, "", "status", "--check")
+	require.Contains(t, output.stdout, "1 of 3 reachable")
+	require.Contains(t, output.stderr, "0 of 3 shards are serving")
 	killUpNode(t, up.StorageNodes[2])
 	require.Contains(t, up.runClient(t, exitFailure, "", "status").stderr, "none of the 3 storage nodes answered")
 }
@@ -46,9 +57,8 @@ func TestSetFaultsReportsEachNodeThatRefuses(t *testing.T) {
 func TestStorageRefusesInvalidNodeIDs(t *testing.T) {
 	configPath, dataDirectory := transporttest.NewCluster(t, 3, 3).ConfigPath, filepath.Join(t.TempDir(), "data")
 	for expected, flags := range map[string][]string{
-		"storage_nodes has no node with id 4":       {"--node-id=4"},
-		"lost nodes: the cluster has no node":       {"--node-id=1", "--lost-nodes=2,9"},
-		"lost nodes [1] include this node's id 1\n": {"--node-id=1", "--lost-nodes=1"},
+		"storage_nodes has no node with id 4": {"--node-id=4"},
+		"run `jubilee node accept-loss ID`":   {"--node-id=1", "--lost-nodes=2"},
 	} {
 		arguments := append([]string{"storage", "--config", configPath, "--data-dir", dataDirectory}, flags...)
 		require.Contains(t, runInProcess(t, exitUsage, arguments...).stderr, expected)

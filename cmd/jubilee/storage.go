@@ -21,7 +21,7 @@ type storageCommand struct {
 	serverFlags
 	NodeID              topology.NodeID   `name:"node-id" required:"" placeholder:"ID" help:"ID of this node, in storage_nodes or from 'node add'."`
 	DataDirectory       string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
-	LostNodes           []topology.NodeID `placeholder:"ID" help:"Declare that the data of these nodes is permanently lost, so that recovering replicas stop waiting for them. Writes that only they held are lost."`
+	LostNodes           []topology.NodeID `hidden:""` // Removed. It is parsed so that the error can name its replacement.
 	CacheMiB            int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or half of the memory budget if that is less)."`
 	LeaseReads          bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
 	RebuildMiBPerSecond int64             `name:"rebuild-mib-per-second" default:"128" help:"Limit on the replica data that the node sends, and on what it receives, to move or rebuild shards."`
@@ -31,6 +31,9 @@ type storageCommand struct {
 }
 
 func (c *storageCommand) Run(ctx context.Context, env *environment) error {
+	if len(c.LostNodes) > 0 {
+		return withExitCode(exitUsage, errors.New("--lost-nodes was removed: start the node without it, and run `jubilee node accept-loss ID`"))
+	}
 	if err := errors.Join(
 		checkFlagRange("cache-mib", c.CacheMiB, 0, maxCacheMiB), checkFlagRange("rebuild-mib-per-second", c.RebuildMiBPerSecond, 1, maxRebuildMiBPerSecond),
 		checkFlagRange("purge-interval", c.PurgeInterval, time.Minute, maxPurgeInterval),
@@ -40,8 +43,8 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	return c.runNode(ctx, env, "storage", c.NodeID, func(config *node.Config) (func(), error) {
 		config.DataDirectory, config.ListenAddress = c.DataDirectory, c.ListenAddress
 		config.CacheBytes, config.RebuildBytesPerSecond = c.CacheMiB<<20, c.RebuildMiBPerSecond<<20
-		config.LeaseReads, config.LostNodes = c.LeaseReads, c.LostNodes
 		config.PurgeInterval = c.PurgeInterval
+		config.LeaseReads = c.LeaseReads
 		config.External.ServesRawStore = c.ExternalAgents
 		return func() {}, nil
 	})

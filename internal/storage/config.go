@@ -68,11 +68,6 @@ type Config struct {
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
 
-	// LostNodes is the operator's declaration that the data of these nodes is permanently lost. A
-	// restarted replica then stops waiting for them. Writes that only they held are lost. It ignores
-	// such a node from then on, until that has an empty directory.
-	LostNodes []NodeID
-
 	// LeaseReads lets a leader serve Get without a quorum for 3 ticks after a quorum has
 	// confirmed it. Get is then linearizable only if the monotonic clocks of the nodes run at nearly
 	// the same rate and never stop, as they can when a machine is suspended. All nodes must have the same
@@ -150,8 +145,6 @@ func (c *Config) validateFields() error {
 		return fmt.Errorf("parameter SnapshotChunkBytes is %d, limit %d", c.SnapshotChunkBytes, maxSnapshotChunkBytes)
 	case c.LargeValueBytes < minLargeValueBytes || c.LargeValueBytes > maxLargeValueBytes:
 		return fmt.Errorf("parameter LargeValueBytes is %d, expected %d to %d", c.LargeValueBytes, minLargeValueBytes, maxLargeValueBytes)
-	case slices.Contains(c.LostNodes, c.NodeID):
-		return fmt.Errorf("parameter LostNodes %v contains this node's ID %d", c.LostNodes, c.NodeID)
 	}
 	for name, value := range map[string]int64{
 		"TickInterval": int64(c.TickInterval), "RequestTimeout": int64(c.RequestTimeout),

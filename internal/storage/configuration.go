@@ -50,9 +50,17 @@ func findMember(c *configuration, id NodeID) *storagepb.Member {
 
 func isJoint(c *configuration) bool { return len(c.OutgoingVoters) > 0 }
 
+// hasTwoVoters reports whether every quorum of c consists of the same two nodes.
+func hasTwoVoters(c *configuration) bool { return len(c.Voters) == 2 && !isJoint(c) }
+
 // isVoter includes both sides of a joint configuration.
 func isVoter(c *configuration, id NodeID) bool {
 	return slices.Contains(c.Voters, id) || slices.Contains(c.OutgoingVoters, id)
+}
+
+// isFullVoter excludes a voter that is on only one side of a joint configuration. It cannot stand in for another one.
+func isFullVoter(c *configuration, id NodeID) bool {
+	return slices.Contains(c.Voters, id) && (!isJoint(c) || slices.Contains(c.OutgoingVoters, id))
 }
 
 // splitMembers returns the members for which isVoter is true, and the others.

@@ -72,6 +72,8 @@ type incarnation struct {
 	firstKeptSegment uint64
 	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
 	hasDamagedState bool
+	// shouldRetainDamagedState means that a replica has recovered without the data of some peer.
+	shouldRetainDamagedState bool
 	// transferCount numbers the outgoing snapshots, of which activeTransferCount are in progress.
 	transferCount, activeTransferCount uint64
 	// closeDeadlineTick is zero until the node is being closed.
@@ -257,7 +259,7 @@ func (inc *incarnation) releaseDamagedState() {
 		return
 	}
 	inc.hasDamagedState = false
-	shouldRetain := slices.ContainsFunc(replicas, func(r *replica) bool { return r.recovery.hasIncompletePeer })
+	shouldRetain := inc.shouldRetainDamagedState
 	if shouldRetain {
 		inc.config.Logger.Warn("rebuilt while another replica had also lost data; the corrupt state is retained", "directory", inc.node.directory.getPath(retainedPrefix+"*"))
 	}

@@ -63,7 +63,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if err != nil {
 		return nil, nil, err
 	}
-	r.configuration, r.proposed = metadata.Committed, metadata.Proposed
+	r.configuration, r.proposed, r.recovery.rebuildFloor = metadata.Committed, metadata.Proposed, decodePosition(metadata.RebuildFloor)
 	latest = selectLatest(known, selectLatest(metadata.Committed, state.Configuration))
 	initial := newInitialConfiguration(inc.config.Replicas[r.shard])
 	switch {

@@ -6,10 +6,9 @@ import (
 	"slices"
 )
 
-// A replica that joins Raft without the report of a lost node may reuse terms and log indexes of which
-// that node holds other entries. Raft would not notice the difference. So the replica ignores that
-// node, which therefore cannot complete its recovery, until it reports an empty log. An empty file in
-// the data directory keeps this state across restarts.
+// Earlier releases had a setting that let a replica join Raft without the report of a lost node, and recorded
+// that in an empty file. Such a replica may have reused terms and log indexes of which that node holds other
+// entries. So it still ignores the node until that reports an empty log. No such file is created any more.
 
 func formatLostMarker(peer NodeID) string { return fmt.Sprintf("lost-node-%d", peer) }
 
@@ -31,21 +30,6 @@ func (inc *incarnation) hasLostReplica(id NodeID) bool {
 		}
 	}
 	return false
-}
-
-// markExcusedPeers blocks the Raft loop for one file creation per lost node.
-func (r *replica) markExcusedPeers() error {
-	for _, peer := range r.peers {
-		if id := peer.session.peer; r.isExcused(peer) {
-			if !r.incarnation.hasLostReplica(id) {
-				if err := r.incarnation.node.directory.createEmptyFile(formatLostMarker(id)); err != nil {
-					return err
-				}
-			}
-			peer.isLost = true
-		}
-	}
-	return nil
 }
 
 // readmitLostPeer handles the end of the log that a lost peer reports.

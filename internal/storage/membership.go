@@ -104,7 +104,7 @@ func (r *replica) recordProposedConfiguration(update *raftlog.Update) {
 }
 
 func (r *replica) encodeMetadata() []byte {
-	return encodeMessage(&storagepb.ReplicaMetadata{Committed: r.configuration, Proposed: r.proposed})
+	return encodeMessage(&storagepb.ReplicaMetadata{Committed: r.configuration, Proposed: r.proposed, RebuildFloor: encodePosition(r.recovery.rebuildFloor)})
 }
 
 // adoptProposedConfiguration runs after Raft has handed out committed entries.
@@ -127,6 +127,7 @@ func (r *replica) switchConfiguration(next *configuration) {
 		r.reconfigureRaft(previous, next)
 	}
 	r.setConfiguration(next)
+	r.recovery.isQuorumIncomplete = false
 	r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
 	if r.leadership != nil {
 		r.incarnation.config.Logger.Info("shard configuration changed", "shard_id", r.shard, "generation", next.Generation,

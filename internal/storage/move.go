@@ -29,7 +29,7 @@ func (r *replica) advanceMove() {
 
 // planConfiguration returns the next configuration, or nil if there is nothing to do yet.
 func (r *replica) planConfiguration() *configuration {
-	c, table := r.configuration, r.incarnation.placement
+	c, version := r.configuration, r.incarnation.placement.getVersion()
 	switch {
 	case isJoint(c) && slices.Contains(c.Voters, r.incarnation.config.NodeID):
 		return newSuccessor(c)
@@ -38,7 +38,7 @@ func (r *replica) planConfiguration() *configuration {
 			r.startHandover(r.findSuccessor())
 		}
 		return nil
-	case table == nil || table.Version < c.PlacementVersion:
+	case version < c.PlacementVersion:
 		return nil
 	}
 	assigned := r.getAssignedNodes()
@@ -47,7 +47,7 @@ func (r *replica) planConfiguration() *configuration {
 	}
 	next := cmp.Or(r.planVoterChange(assigned), r.planLearnerChange(assigned))
 	if next != nil {
-		next.PlacementVersion = table.Version
+		next.PlacementVersion = version
 	}
 	return next
 }
@@ -101,7 +101,8 @@ func (r *replica) planLearnerChange(assigned []NodeID) *configuration {
 
 // areCurrent reports whether all nodes are live, near the end of the log, and have synced the current configuration.
 func (r *replica) areCurrent(nodes []NodeID) bool {
-	index := max(r.configuration.Position.GetIndex(), 1)
+	// The position of a forced configuration may be beyond the log of the leader that was elected under it.
+	index := max(min(r.configuration.Position.GetIndex(), r.log.applied.Index), 1)
 	return !slices.ContainsFunc(nodes, func(id NodeID) bool {
 		if peer := r.findPeer(id); peer != nil {
 			return r.getSuccessorMatch(peer) < index

@@ -98,9 +98,6 @@ func Open(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
 	}
 	n.directory = directory
-	if len(config.LostNodes) > 0 {
-		config.Logger.Warn("recovery will not wait for lost nodes; remove the setting once they are replaced", "lost_nodes", config.LostNodes)
-	}
 	first, err := openIncarnation(n)
 	if errors.Is(err, errIncompatible) || errors.Is(err, raftlog.ErrUnsupportedFormat) || (isCorruption(err) && !n.canRebuild()) {
 		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", config.DataDirectory, err), directory.lock.Close())

@@ -61,17 +61,16 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 		return directory
 	}
 	for expected, adjust := range map[string]func(*Config){
-		`belongs to cluster "cluster%2Fa"`:  func(c *Config) { c.ClusterID = "b" },
-		"belongs to node 1":                 func(c *Config) { c.NodeID = 2 },
-		`contains "notes.txt"`:              func(c *Config) { c.DataDirectory = createDirectory("notes.txt") },
-		"format version 1":                  func(c *Config) { c.DataDirectory = createDirectory("jubilee-storage-v1-other") },
-		"holds shard 1":                     func(c *Config) { c.Replicas = [][]NodeID{{1}} },
-		"shard 1 has replicas [1]":          func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, testNetwork{} },
-		"expected 1 or 3 distinct":          func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
-		"parameter Network is nil":          func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 3}} },
-		"parameter KeyCacheBytes is -1":     func(c *Config) { c.KeyCacheBytes = -1 },
-		"parameter LogSegmentBytes is -1":   func(c *Config) { c.LogSegmentBytes = -1 },
-		"LostNodes [1] contains this node'": func(c *Config) { c.LostNodes = []NodeID{1} },
+		`belongs to cluster "cluster%2Fa"`: func(c *Config) { c.ClusterID = "b" },
+		"belongs to node 1":                func(c *Config) { c.NodeID = 2 },
+		`contains "notes.txt"`:             func(c *Config) { c.DataDirectory = createDirectory("notes.txt") },
+		"format version 1":                 func(c *Config) { c.DataDirectory = createDirectory("jubilee-storage-v1-other") },
+		"holds shard 1":                    func(c *Config) { c.Replicas = [][]NodeID{{1}} },
+		"shard 1 has replicas [1]":         func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, testNetwork{} },
+		"expected 1 or 3 distinct":         func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
+		"parameter Network is nil":         func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 3}} },
+		"parameter KeyCacheBytes is -1":    func(c *Config) { c.KeyCacheBytes = -1 },
+		"parameter LogSegmentBytes is -1":  func(c *Config) { c.LogSegmentBytes = -1 },
 	} {
 		adjusted := config
 		adjust(&adjusted)

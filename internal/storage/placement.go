@@ -25,7 +25,7 @@ type Assignment struct {
 
 // Configuration is a committed membership of a shard's Raft group. Its slices must not be modified.
 type Configuration struct {
-	// Generation counts the changes. Generation 0 is the shard's entry in Config.Replicas.
+	// Generation increases with each change. Generation 0 is the shard's entry in Config.Replicas.
 	Generation uint64
 	// Voters and Learners are in ascending order.
 	Voters, Learners []NodeID
@@ -52,6 +52,14 @@ type placementTable struct {
 	Placement
 	// configurations holds each decoded Assignment.Configuration, or nil.
 	configurations []*configuration
+}
+
+// getVersion returns 0 for nil, which stands for Config.Replicas.
+func (t *placementTable) getVersion() uint64 {
+	if t == nil {
+		return 0
+	}
+	return t.Version
 }
 
 // SetPlacement replaces the node's table, unless that has a higher Version. It does not block. The

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -8,10 +9,6 @@ import (
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
-
-// lostNodeGraceTicks is how long a replica still waits for a node in Config.LostNodes, so that a
-// setting that was left behind does not bypass a healthy replacement.
-const lostNodeGraceTicks = 4 * electionTicks
 
 // recovery is the state of the procedure that makes a replica safe whatever its disk holds. The
 // disk may lack votes and acknowledgments of earlier incarnations, but each of them involved another
@@ -32,11 +29,15 @@ type recovery struct {
 	joinTick uint64
 	// isCaughtUp means that the log on disk has reached the floor.
 	isCaughtUp bool
-	// hasIncompletePeer means that the floor was set without the data of some peer.
-	hasIncompletePeer bool
-	isBlockLogged     bool
+	// blockTick is the first tick at which the reports called for an operator, or zero.
+	blockTick     uint64
+	isBlockLogged bool
 	// isAwaitingBootstrap means that the latest reports show no data, and that Config.MayStartEmpty is false.
 	isAwaitingBootstrap bool
+	// isQuorumIncomplete means that the latest reports show data, but that a majority of the voters has lost its own.
+	isQuorumIncomplete bool
+	// rebuildFloor is the floor of a replica that had lost its data. It is stored, unlike all other fields.
+	rebuildFloor position
 	// consultedNodes lists the non-members that have reported to know no later configuration.
 	consultedNodes []NodeID
 }
@@ -88,7 +89,7 @@ func (r *replica) sendReport(peer *replicaPeer, requesterIncarnations []uint64) 
 	frame := peer.session.getFrame(messageOverheadBytes)
 	frame.Reports = append(frame.Reports, &storagepb.StateReport{
 		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
-		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
+		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(), IsIncomplete: r.isIncomplete(),
 	})
 }
 
@@ -113,44 +114,55 @@ func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
 	r.evaluateReports()
 }
 
+// getReport returns nil unless peer has reported in the current generation.
+func (r *replica) getReport(peer *replicaPeer) *storagepb.StateReport {
+	if peer.report.GetGeneration() != r.configuration.Generation {
+		return nil
+	}
+	return peer.report
+}
+
 // isWitness reports whether recovery needs the report of peer. A learner whose promotion is in another log
 // may already be a candidate or a leader.
 func (r *replica) isWitness(peer *replicaPeer) bool {
 	id := peer.session.peer
 	return peer.isVoter || slices.ContainsFunc(r.peers, func(other *replicaPeer) bool {
-		return other.report.GetGeneration() == r.configuration.Generation && slices.Contains(other.report.GetProposedVoters(), id)
+		return slices.Contains(r.getReport(other).GetProposedVoters(), id)
 	})
 }
 
 // hasUsableReport requires that the peer had the same configuration, and had accepted the same incarnations,
 // as this replica when it reported. It can then receive nothing from an earlier incarnation of another witness.
 func (r *replica) hasUsableReport(peer *replicaPeer) bool {
-	if peer.report.GetGeneration() != r.configuration.Generation || len(peer.report.GetIncarnations()) != len(r.configuration.Members) {
+	if len(r.getReport(peer).GetIncarnations()) != len(r.configuration.Members) {
 		return false
 	}
 	for index, incarnation := range r.listIncarnations() {
 		other := r.findPeer(r.configuration.Members[index].Node)
-		if peer.report.Incarnations[index] != incarnation && (other == nil || (r.isWitness(other) && !r.isExcused(other))) {
+		if peer.report.Incarnations[index] != incarnation && (other == nil || r.isWitness(other)) {
 			return false
 		}
 	}
 	return true
 }
 
-// isExcused reports whether the operator has declared peer lost and it has not answered.
-func (r *replica) isExcused(peer *replicaPeer) bool {
-	inc := r.incarnation
-	return peer.report == nil && inc.tickCount > peer.startTick+lostNodeGraceTicks && slices.Contains(inc.config.LostNodes, peer.session.peer) && r.isWitness(peer)
-}
-
+// listMissingReports returns the nodes that have not answered. Only if there are none does it return those
+// whose reports are unusable, because a node that is down makes the reports of all others so.
 func (r *replica) listMissingReports() []NodeID {
-	var missing []NodeID
+	var absent, unusable []NodeID
 	for _, peer := range r.peers {
-		if r.isWitness(peer) && !r.hasUsableReport(peer) && !r.isExcused(peer) {
-			missing = append(missing, peer.session.peer)
+		switch {
+		case !r.isWitness(peer) || r.hasUsableReport(peer):
+		case r.getReport(peer) == nil:
+			absent = append(absent, peer.session.peer)
+		default:
+			unusable = append(unusable, peer.session.peer)
 		}
 	}
-	return missing
+	if absent == nil {
+		return unusable
+	}
+	return absent
 }
 
 // advanceRecovery requests reports. It runs on every tick until the replica has caught up.
@@ -187,8 +199,8 @@ func (r *replica) mayHaveMovedAway() bool {
 // A later set replaces an earlier one, whose floor may be an entry that a peer had not yet synced and
 // lost in a crash.
 func (r *replica) evaluateReports() {
-	r.recovery.isAwaitingBootstrap = false
-	if len(r.listMissingReports()) > 0 || r.mayHaveMovedAway() {
+	r.recovery.isAwaitingBootstrap, r.recovery.isQuorumIncomplete = false, false
+	if len(r.listMissingReports()) > 0 {
 		return
 	}
 	term, floor := r.log.term, decodePosition(r.configuration.Position)
@@ -205,20 +217,32 @@ func (r *replica) evaluateReports() {
 		isAnyDamaged = isAnyDamaged || peer.report.GetIsDamaged()
 		hasIncompletePeer = hasIncompletePeer || peer.report.GetIsDamaged() || last.Index == 0
 	}
-	if floor.Index == 0 && r.log.last.Index == 0 {
+	if hasIncompletePeer || hasTwoVoters(r.configuration) {
+		r.incarnation.shouldRetainDamagedState = true
+	}
+	hasData := floor.Index > 0 || r.log.last.Index > 0
+	if hasData && r.hasIncompleteQuorum() {
+		// A replica that has joined keeps its floor. It requests no further reports, so its result would go stale.
+		r.recovery.isQuorumIncomplete = r.raft == nil
+		r.logBlock("a majority of the replicas has lost its data; restore a data directory, or run `jubilee node accept-loss` to continue without it")
+		return
+	}
+	if r.mayHaveMovedAway() {
+		return
+	}
+	if !hasData {
 		if isAnyDamaged {
-			r.blockEmptyRestart()
+			r.logBlock("no replica has intact data; restore a data directory, or delete the damaged-* directories and bootstrap the shard to start it empty")
 			return
 		}
 		if r.recovery.isAwaitingBootstrap = !r.incarnation.config.MayStartEmpty(); r.recovery.isAwaitingBootstrap {
 			return
 		}
 	}
-	if err := r.markExcusedPeers(); err != nil {
-		r.incarnation.stop(err)
-		return
+	if r.isIncomplete() {
+		r.setRebuildFloor(floor)
 	}
-	r.recovery.floor, r.recovery.hasIncompletePeer = floor, hasIncompletePeer
+	r.recovery.floor = floor
 	if r.raft == nil {
 		state := &raftpb.HardState{Term: &term}
 		if term > 0 {
@@ -232,11 +256,14 @@ func (r *replica) evaluateReports() {
 	r.markDirty()
 }
 
-// blockEmptyRestart keeps a shard whose every copy is corrupt or missing from starting anew as empty.
-func (r *replica) blockEmptyRestart() {
-	if !r.recovery.isBlockLogged {
+// logBlock reports once why the replica stays out of Raft until an operator acts. It allows for reports that are
+// out of date by a few ticks, as during the first election.
+func (r *replica) logBlock(message string) {
+	tick := r.incarnation.tickCount
+	r.recovery.blockTick = cmp.Or(r.recovery.blockTick, tick)
+	if !r.recovery.isBlockLogged && r.raft == nil && tick >= r.recovery.blockTick+electionTicks {
 		r.recovery.isBlockLogged = true
-		r.incarnation.config.Logger.Error("no replica has intact data; restore a data directory, or delete the damaged-* directories and bootstrap the shard to start it empty", "shard_id", r.shard)
+		r.incarnation.config.Logger.Error(message, "shard_id", r.shard)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
-	"jubilee.example/jubilee/kv"
 )
 
 func TestWipedFollowerRebuildsFromSnapshot(t *testing.T) {
@@ -160,55 +159,22 @@ func TestReplayedMessagesOfOldIncarnationsAreIgnored(t *testing.T) {
 	c.requireKeys(0, "first", 30)
 }
 
-func TestLostNodesOverridesTheWait(t *testing.T) {
-	c := startCluster(t, 1)
-	c.createKeys(0, "key", 5)
-	c.crashNode(3)
-	c.startNode(2, c.crashNode(2))
-	c.requireUnavailable(1, 2)
-	c.config.LostNodes = []NodeID{3}
-	c.startNode(2, c.crashNode(2))
-	c.requireKeys(0, "key", 5)
-	c.createKeys(0, "later", 5)
-	c.config.LostNodes = nil
-	c.startNode(3, newDisk())
-	c.waitUntilCaughtUp(3)
-	c.waitUntilIdentical()
-}
-
-// Nodes 1 and 2 reuse the log indexes of writes that only node 3 still holds. If it joined, it would
-// acknowledge those indexes, and the leader would commit new entries that are on one disk only.
-func TestLostNodeIsRefusedUntilItsDirectoryIsEmpty(t *testing.T) {
+// An earlier release has recorded that nodes 1 and 2 joined without the report of node 3.
+func TestLostNodeMarkerRefusesTheNodeUntilItsDirectoryIsEmpty(t *testing.T) {
 	c := startCluster(t, 1)
 	c.createKeys(0, "key", 5)
 	c.waitUntilIdentical()
-	oldDisk, laggingDisk := c.copyDisk(1), c.crashNode(2)
-	c.createKeys(0, "abandoned", 20)
-	lostDisk := c.disks[3]
-	require.NoError(t, c.nodes[3].Load().Close()) // It flushes what it has applied.
-	c.crashNode(1)
-	c.config.LostNodes = []NodeID{3}
-	c.startNode(1, oldDisk)
-	c.startNode(2, laggingDisk)
-	c.createKeys(0, "later", 5)
-
-	// The refusal outlives the setting and the processes.
-	c.config.LostNodes = nil
-	c.startNode(3, lostDisk)
-	time.Sleep(quietPeriod)
-	c.waitUntil("node 1 leads", func() bool { return c.getStatus(1).Shards[0].IsReadyLeader })
-	c.isIsolated[2].Store(true)
-	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "unreplicated"})
-	require.ErrorIs(t, err, kv.ErrUnavailable)
-	c.startNode(1, c.crashNode(1))
-	c.startNode(2, c.crashNode(2))
+	for _, id := range []NodeID{1, 2} {
+		require.NoError(t, c.nodes[id].Load().directory.createEmptyFile(formatLostMarker(3)))
+		c.startNode(id, c.crashNode(id))
+	}
 	c.requireUnavailable(testNodeIDs...)
 
 	c.crashNode(3)
 	c.startNode(3, newDisk())
 	c.waitUntilBalanced()
 	c.waitUntilIdentical()
-	c.requireKeys(0, "later", 5)
+	c.requireKeys(0, "key", 5)
 	for _, id := range testNodeIDs { // The replacement is an ordinary replica.
 		c.startNode(id, c.crashNode(id))
 		c.waitUntilBalanced()
@@ -284,6 +250,8 @@ func TestCorruptStateIsRetainedIfAnotherReplicaLostData(t *testing.T) {
 		return to != 3 || len(frame.RaftMessages) == 0
 	}))
 	c.startNode(3, newDisk())
+	c.waitUntil("node 2 has detected the loss", func() bool { return c.getStatus(2).Shards[0].IsQuorumIncomplete })
+	require.NoError(t, c.nodes[1].Load().ForceConfiguration(t.Context(), ForcedConfiguration{SecondVoter: 2}))
 	c.waitUntil("the corrupt state is retained", func() bool { return len(listDirectories(t, c.disks[2], retainedPrefix)) == 1 })
 	c.requireKeys(0, "key", 5)
 }

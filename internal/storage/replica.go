@@ -334,7 +334,7 @@ func (r *replica) publishStatus() {
 	status := ShardStatus{
 		Shard: int(r.shard), Role: RoleFollower, Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
 		CommitIndex: r.dispatchedIndex, AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
-		Configuration: r.description,
+		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.isIncomplete(),
 	}
 	if r.raft != nil {
 		status.CommitIndex = r.raft.BasicStatus().GetCommit()
@@ -344,10 +344,11 @@ func (r *replica) publishStatus() {
 		status.Role, status.Progress = RoleLeader, r.leadership.progress
 	case !r.recovery.isCaughtUp:
 		status.Role, status.WaitingFor, status.IsAwaitingBootstrap = RoleRecovering, r.listMissingReports(), r.recovery.isAwaitingBootstrap
+		status.IsQuorumIncomplete = r.recovery.isQuorumIncomplete
 		if !r.isVoter {
 			status.Role = RoleLearner
 		}
-	case !r.isVoter:
+	case !isFullVoter(r.configuration, r.incarnation.config.NodeID):
 		status.Role = RoleLearner
 	}
 	r.hosted.publishStatus(status, r.incarnation.config)

@@ -19,7 +19,7 @@ const (
 	RoleRecovering Role = "recovering"
 	// RoleFollower is a voting replica that is not the leader.
 	RoleFollower Role = "follower"
-	// RoleLearner is a replica that receives the log but does not vote: it is being added or removed.
+	// RoleLearner is a replica that receives the log but does not have a full vote: it is being added or removed.
 	RoleLearner Role = "learner"
 	// RoleLeader is the Raft leader.
 	RoleLeader Role = "leader"
@@ -37,6 +37,13 @@ type ShardStatus struct {
 	AppliedIndex  uint64
 	// FirstIndex is the index of the oldest entry that the Raft log retains.
 	FirstIndex uint64
+	// LastTerm and LastIndex identify the last entry of the Raft log.
+	LastTerm, LastIndex uint64
+	// IsIncomplete means that the replica has lost its data, and has not been rebuilt yet.
+	IsIncomplete bool
+	// IsQuorumIncomplete means that a majority of the voters is incomplete, so acknowledged writes may be lost.
+	// The shard waits until one of them has its data again, or for Node.ForceConfiguration.
+	IsQuorumIncomplete bool
 	// WaitingFor lists the nodes whose answer a recovering replica lacks.
 	WaitingFor []NodeID
 	// IsAwaitingBootstrap means that no voter has data, and that the replica waits for Config.MayStartEmpty.

@@ -34,6 +34,7 @@ type Request struct {
 	//	*Request_Purge
 	//	*Request_ChangeMembership
 	//	*Request_Bootstrap
+	//	*Request_ForceConfiguration
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// The version of the administrator's placement table.
 	PlacementVersion uint64 `protobuf:"varint,21,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
@@ -132,6 +133,15 @@ func (x *Request) GetBootstrap() *BootstrapOptions {
 	return nil
 }
 
+func (x *Request) GetForceConfiguration() *ForcedConfiguration {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ForceConfiguration); ok {
+			return x.ForceConfiguration
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
@@ -168,6 +178,10 @@ type Request_Bootstrap struct {
 	Bootstrap *BootstrapOptions `protobuf:"bytes,22,opt,name=bootstrap,proto3,oneof"`
 }
 
+type Request_ForceConfiguration struct {
+	ForceConfiguration *ForcedConfiguration `protobuf:"bytes,23,opt,name=force_configuration,json=forceConfiguration,proto3,oneof"`
+}
+
 func (*Request_GetStatus) isRequest_Body() {}
 
 func (*Request_SetFaults) isRequest_Body() {}
@@ -179,6 +193,8 @@ func (*Request_Purge) isRequest_Body() {}
 func (*Request_ChangeMembership) isRequest_Body() {}
 
 func (*Request_Bootstrap) isRequest_Body() {}
+
+func (*Request_ForceConfiguration) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -297,6 +313,77 @@ func (*BootstrapOptions) Descriptor() ([]byte, []int) {
 	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
+// ForcedConfiguration makes the node and one other the only replicas of a shard that has no leader.
+type ForcedConfiguration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The request fails unless the node's replica has this generation.
+	ExpectedGeneration uint64 `protobuf:"varint,2,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	SecondVoter        uint32 `protobuf:"varint,3,opt,name=second_voter,json=secondVoter,proto3" json:"second_voter,omitempty"`
+	// The administrator's clock, which orders requests that were made without knowledge of each other.
+	UnixTimeUs    int64 `protobuf:"varint,4,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForcedConfiguration) Reset() {
+	*x = ForcedConfiguration{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedConfiguration) ProtoMessage() {}
+
+func (x *ForcedConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedConfiguration.ProtoReflect.Descriptor instead.
+func (*ForcedConfiguration) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForcedConfiguration) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ForcedConfiguration) GetExpectedGeneration() uint64 {
+	if x != nil {
+		return x.ExpectedGeneration
+	}
+	return 0
+}
+
+func (x *ForcedConfiguration) GetSecondVoter() uint32 {
+	if x != nil {
+		return x.SecondVoter
+	}
+	return 0
+}
+
+func (x *ForcedConfiguration) GetUnixTimeUs() int64 {
+	if x != nil {
+		return x.UnixTimeUs
+	}
+	return 0
+}
+
 type StatusOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Scans the status records of every shard that the node serves, which is costly.
@@ -311,7 +398,7 @@ type StatusOptions struct {
 
 func (x *StatusOptions) Reset() {
 	*x = StatusOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +410,7 @@ func (x *StatusOptions) String() string {
 func (*StatusOptions) ProtoMessage() {}
 
 func (x *StatusOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +423,7 @@ func (x *StatusOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusOptions.ProtoReflect.Descriptor instead.
 func (*StatusOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatusOptions) GetCountStatusRecords() bool {
@@ -386,7 +473,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +485,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +498,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Faults) GetDropProbability() float64 {
@@ -500,7 +587,7 @@ type PurgeOptions struct {
 
 func (x *PurgeOptions) Reset() {
 	*x = PurgeOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +599,7 @@ func (x *PurgeOptions) String() string {
 func (*PurgeOptions) ProtoMessage() {}
 
 func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +612,7 @@ func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
 func (*PurgeOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type ProfileOptions struct {
@@ -540,7 +627,7 @@ type ProfileOptions struct {
 
 func (x *ProfileOptions) Reset() {
 	*x = ProfileOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +639,7 @@ func (x *ProfileOptions) String() string {
 func (*ProfileOptions) ProtoMessage() {}
 
 func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +652,7 @@ func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileOptions.ProtoReflect.Descriptor instead.
 func (*ProfileOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProfileOptions) GetKind() string {
@@ -624,7 +711,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +723,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +736,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetProcessId() uint32 {
@@ -842,7 +929,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +941,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +954,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertificateStatus) GetIssuer() string {
@@ -904,7 +991,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1003,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1016,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyStatus) GetBlockers() []*KeyBlocker {
@@ -977,7 +1064,7 @@ type KeyBlocker struct {
 
 func (x *KeyBlocker) Reset() {
 	*x = KeyBlocker{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1076,7 @@ func (x *KeyBlocker) String() string {
 func (*KeyBlocker) ProtoMessage() {}
 
 func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1089,7 @@ func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
 func (*KeyBlocker) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyBlocker) GetTransactionId() string {
@@ -1050,7 +1137,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1149,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1162,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -1107,13 +1194,24 @@ type ReplicaStatus struct {
 	SnapshotBytes uint64 `protobuf:"varint,21,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// No replica of the shard has data, and the node has no permit to start it empty.
 	IsAwaitingBootstrap bool `protobuf:"varint,22,opt,name=is_awaiting_bootstrap,json=isAwaitingBootstrap,proto3" json:"is_awaiting_bootstrap,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The replica has lost its data, and has not been rebuilt yet.
+	IsIncomplete bool `protobuf:"varint,23,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// A majority of the voters is incomplete, so the shard may have lost acknowledged writes.
+	IsQuorumIncomplete bool `protobuf:"varint,24,opt,name=is_quorum_incomplete,json=isQuorumIncomplete,proto3" json:"is_quorum_incomplete,omitempty"`
+	// The latest Raft configuration that the replica knows.
+	Generation uint64   `protobuf:"varint,25,opt,name=generation,proto3" json:"generation,omitempty"`
+	Voters     []uint32 `protobuf:"varint,26,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners   []uint32 `protobuf:"varint,27,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The last entry of its log.
+	LastTerm      uint64 `protobuf:"varint,28,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,29,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1223,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1236,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1225,6 +1323,55 @@ func (x *ReplicaStatus) GetIsAwaitingBootstrap() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsQuorumIncomplete() bool {
+	if x != nil {
+		return x.IsQuorumIncomplete
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetVoters() []uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLearners() []uint32 {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type AgentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1254,7 +1401,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1413,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1426,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -1404,7 +1551,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1563,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1576,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1450,7 +1597,7 @@ var File_jubilee_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xc8\x03\n" +
+	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xa2\x04\n" +
 	"\aRequest\x12@\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1f.jubilee.admin.v1.StatusOptionsH\x00R\tgetStatus\x129\n" +
@@ -1460,7 +1607,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"getProfile\x126\n" +
 	"\x05purge\x18\x1e \x01(\v2\x1e.jubilee.admin.v1.PurgeOptionsH\x00R\x05purge\x12J\n" +
 	"\x11change_membership\x18\x14 \x01(\v2\x1b.jubilee.topology.v1.ChangeH\x00R\x10changeMembership\x12B\n" +
-	"\tbootstrap\x18\x16 \x01(\v2\".jubilee.admin.v1.BootstrapOptionsH\x00R\tbootstrap\x12+\n" +
+	"\tbootstrap\x18\x16 \x01(\v2\".jubilee.admin.v1.BootstrapOptionsH\x00R\tbootstrap\x12X\n" +
+	"\x13force_configuration\x18\x17 \x01(\v2%.jubilee.admin.v1.ForcedConfigurationH\x00R\x12forceConfiguration\x12+\n" +
 	"\x11placement_version\x18\x15 \x01(\x04R\x10placementVersionB\x06\n" +
 	"\x04body\"\xb9\x01\n" +
 	"\x05Reply\x12\x14\n" +
@@ -1469,7 +1617,13 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
 	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x12\n" +
-	"\x10BootstrapOptions\"\x83\x01\n" +
+	"\x10BootstrapOptions\"\xa1\x01\n" +
+	"\x13ForcedConfiguration\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
+	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12!\n" +
+	"\fsecond_voter\x18\x03 \x01(\rR\vsecondVoter\x12 \n" +
+	"\funix_time_us\x18\x04 \x01(\x03R\n" +
+	"unixTimeUs\"\x83\x01\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
 	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\x12\x10\n" +
@@ -1549,7 +1703,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xa2\x03\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\x89\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1564,7 +1718,17 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x05agent\x18\t \x01(\v2\x1d.jubilee.admin.v1.AgentStatusR\x05agent\x12#\n" +
 	"\rlagging_nodes\x18\x14 \x03(\rR\flaggingNodes\x12%\n" +
 	"\x0esnapshot_bytes\x18\x15 \x01(\x04R\rsnapshotBytes\x122\n" +
-	"\x15is_awaiting_bootstrap\x18\x16 \x01(\bR\x13isAwaitingBootstrap\"\x91\x06\n" +
+	"\x15is_awaiting_bootstrap\x18\x16 \x01(\bR\x13isAwaitingBootstrap\x12#\n" +
+	"\ris_incomplete\x18\x17 \x01(\bR\fisIncomplete\x120\n" +
+	"\x14is_quorum_incomplete\x18\x18 \x01(\bR\x12isQuorumIncomplete\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x19 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06voters\x18\x1a \x03(\rR\x06voters\x12\x1a\n" +
+	"\blearners\x18\x1b \x03(\rR\blearners\x12\x1b\n" +
+	"\tlast_term\x18\x1c \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x1d \x01(\x04R\tlastIndex\"\x91\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1609,49 +1773,51 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
-	(*Request)(nil),           // 0: jubilee.admin.v1.Request
-	(*Reply)(nil),             // 1: jubilee.admin.v1.Reply
-	(*BootstrapOptions)(nil),  // 2: jubilee.admin.v1.BootstrapOptions
-	(*StatusOptions)(nil),     // 3: jubilee.admin.v1.StatusOptions
-	(*Faults)(nil),            // 4: jubilee.admin.v1.Faults
-	(*PurgeOptions)(nil),      // 5: jubilee.admin.v1.PurgeOptions
-	(*ProfileOptions)(nil),    // 6: jubilee.admin.v1.ProfileOptions
-	(*NodeStatus)(nil),        // 7: jubilee.admin.v1.NodeStatus
-	(*CertificateStatus)(nil), // 8: jubilee.admin.v1.CertificateStatus
-	(*KeyStatus)(nil),         // 9: jubilee.admin.v1.KeyStatus
-	(*KeyBlocker)(nil),        // 10: jubilee.admin.v1.KeyBlocker
-	(*ControllerStatus)(nil),  // 11: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),     // 12: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),       // 13: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),            // 14: jubilee.admin.v1.HotKey
-	nil,                       // 15: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                       // 16: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil), // 17: jubilee.topology.v1.Change
+	(*Request)(nil),             // 0: jubilee.admin.v1.Request
+	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
+	(*BootstrapOptions)(nil),    // 2: jubilee.admin.v1.BootstrapOptions
+	(*ForcedConfiguration)(nil), // 3: jubilee.admin.v1.ForcedConfiguration
+	(*StatusOptions)(nil),       // 4: jubilee.admin.v1.StatusOptions
+	(*Faults)(nil),              // 5: jubilee.admin.v1.Faults
+	(*PurgeOptions)(nil),        // 6: jubilee.admin.v1.PurgeOptions
+	(*ProfileOptions)(nil),      // 7: jubilee.admin.v1.ProfileOptions
+	(*NodeStatus)(nil),          // 8: jubilee.admin.v1.NodeStatus
+	(*CertificateStatus)(nil),   // 9: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),           // 10: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),          // 11: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),    // 12: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),       // 13: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),         // 14: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),              // 15: jubilee.admin.v1.HotKey
+	nil,                         // 16: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 17: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 18: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
-	3,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
-	4,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
-	6,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
-	5,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
-	17, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	4,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
+	5,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
+	7,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
+	6,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
+	18, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	2,  // 5: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
-	7,  // 6: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	12, // 7: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	11, // 8: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	8,  // 9: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	9,  // 10: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	15, // 11: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	10, // 12: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	13, // 13: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	14, // 14: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	16, // 15: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 6: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
+	8,  // 7: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
+	13, // 8: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	12, // 9: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	9,  // 10: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	10, // 11: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	16, // 12: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	11, // 13: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	14, // 14: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	15, // 15: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	17, // 16: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -1666,15 +1832,16 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_Purge)(nil),
 		(*Request_ChangeMembership)(nil),
 		(*Request_Bootstrap)(nil),
+		(*Request_ForceConfiguration)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,6 +79,8 @@ type ShardReport struct {
 	IsServing bool            `json:"is_serving"`
 	// VotingReplicaCount counts the reachable replicas that are neither failed nor recovering.
 	VotingReplicaCount int `json:"voting_replica_count"`
+	// Outage is set if the shard has no leader because nodes are down or have lost their data.
+	Outage *ShardOutage `json:"outage,omitempty"`
 }
 
 // MarshalJSON prints every field, with the names of the proto file.
@@ -216,6 +218,7 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 		status.addAgent(shard, leader.GetAgent())
 	}
 	status.addMembership(placement.GetTable(), leaders)
+	status.addOutages(placement)
 	status.addDiagnosis(options.GetKey())
 	slices.SortStableFunc(status.HotKeys, func(a, b *HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
 	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxHotKeys)]

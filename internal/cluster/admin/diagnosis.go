@@ -47,11 +47,16 @@ func (s *ClusterStatus) addDiagnosis(key string) {
 }
 
 func (s *ClusterStatus) writeUnavailableShards(table io.Writer) {
-	if count := len(s.UnavailableShards); count > maxListedShards {
-		fmt.Fprintf(table, "unavailable shards\t%v and %d more\n", s.UnavailableShards[:maxListedShards], count-maxListedShards)
-	} else if count > 0 {
-		fmt.Fprintf(table, "unavailable shards\t%v\n", s.UnavailableShards)
+	if len(s.UnavailableShards) > 0 {
+		fmt.Fprintf(table, "unavailable shards\t%s\n", formatShards(s.UnavailableShards))
 	}
+}
+
+func formatShards(shards []int) string {
+	if len(shards) > maxListedShards {
+		return fmt.Sprintf("%v and %d more", shards[:maxListedShards], len(shards)-maxListedShards)
+	}
+	return fmt.Sprint(shards)
 }
 
 func (r *KeyReport) writeReport(table io.Writer) {

@@ -24,6 +24,7 @@ func (s *ClusterStatus) Format(includesAllShards bool) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	s.writeSummary(table)
+	s.writeOutages(table)
 
 	fmt.Fprint(table, "\nNODE\tADDRESS\tZONE\tMEMBERSHIP\tSERVING\tVOTING\tUPTIME\tCPU\tMEMORY\tDISK\tSTATE\n")
 	for _, node := range s.Nodes {
@@ -108,6 +109,8 @@ func describeState(status *NodeStatus) string {
 	}
 	for _, replica := range status.Replicas {
 		switch {
+		case replica.IsQuorumIncomplete:
+			return fmt.Sprintf("shard %d may have lost acknowledged writes", replica.Shard)
 		case len(replica.WaitingFor) > 0:
 			return fmt.Sprintf("shard %d is %s, waiting for nodes %v", replica.Shard, replica.Role, replica.WaitingFor)
 		case !replica.IsVoting():

@@ -33,6 +33,7 @@ type Member interface {
 	GetPlacement() *topology.Placement
 	ChangeMembership(ctx context.Context, change *topologypb.Change) error
 	Bootstrap() error
+	ForceConfiguration(ctx context.Context, request *ForcedConfiguration) error
 }
 
 // Server answers the requests on transport.ChannelAdmin, which the transport accepts only from
@@ -101,6 +102,11 @@ func (s *Server) executeRequest(ctx context.Context, request *Request) (reply *R
 		err = errors.New("the node does not support a bootstrap")
 		if member, isMember := s.node.(Member); isMember {
 			err = member.Bootstrap()
+		}
+	case *Request_ForceConfiguration:
+		err = errors.New("the node does not support forced configurations")
+		if member, isMember := s.node.(Member); isMember {
+			err = member.ForceConfiguration(ctx, body.ForceConfiguration)
 		}
 	default:
 		err = errors.New("admin request has no known body")

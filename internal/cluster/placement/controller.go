@@ -245,7 +245,7 @@ func (c *Controller) updateTable(ctx context.Context, edit func(*topology.Placem
 		return nil, err
 	}
 	if next == current && storedVersion < knownVersion {
-		// The shard has lost writes, as it can with --lost-nodes. The nodes have acted on the newer table.
+		// The shard has lost writes, as it can after `node accept-loss`. The nodes have acted on the newer table.
 		table := proto.CloneOf(current.GetTable())
 		table.Version++
 		if next, err = topology.NewPlacementFromTable(table); err != nil {

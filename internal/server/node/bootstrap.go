@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"time"
 
+	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/storage"
 )
 
 func (n *Node) newBootstrapParticipant() *bootstrap.Participant {
@@ -43,4 +47,19 @@ func (n *Node) Bootstrap() error {
 		return errors.New("a cluster with an outside store needs no bootstrap")
 	}
 	return n.membership.bootstrap.GrantPermit()
+}
+
+// ForceConfiguration implements admin.Member.
+func (n *Node) ForceConfiguration(ctx context.Context, request *admin.ForcedConfiguration) error {
+	store := n.store.Load()
+	if store == nil {
+		return errors.New("a cluster with an outside store has no Raft configurations")
+	}
+	if err := checkNodeIDs(n.GetPlacement(), []topology.NodeID{request.SecondVoter}); err != nil {
+		return err
+	}
+	return store.ForceConfiguration(ctx, storage.ForcedConfiguration{
+		Shard: int(request.Shard), ExpectedGeneration: request.ExpectedGeneration,
+		SecondVoter: storage.NodeID(request.SecondVoter), RequestTime: time.UnixMicro(request.UnixTimeUs),
+	})
 }

@@ -42,9 +42,6 @@ func loadPlacement(config Config, nodeCredentials *credentials.Credentials) (cur
 	if self, err = config.Cluster.GetStorageNode(config.NodeID); err != nil {
 		self, err = current.GetNode(config.NodeID)
 	}
-	if lostErr := checkNodeIDs(current, config.LostNodes); lostErr != nil {
-		err = fmt.Errorf("lost nodes: %w", lostErr)
-	}
 	if err != nil {
 		return nil, self, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}

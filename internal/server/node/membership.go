@@ -170,7 +170,7 @@ func (n *Node) recordComparison(peer topology.NodeID) {
 	m.comparedNodes[peer] = true
 	comparedCount := 0
 	for _, neighbor := range neighbors {
-		if m.comparedNodes[neighbor] || slices.Contains(n.config.LostNodes, neighbor) {
+		if m.comparedNodes[neighbor] {
 			comparedCount++
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,8 +41,6 @@ type Config struct {
 	DataDirectory string
 	// EnableFaultHooks lets administrators inject network faults.
 	EnableFaultHooks bool
-	// LostNodes is storage.Config.LostNodes.
-	LostNodes []topology.NodeID
 	// CacheBytes is the total size of the caches of the store and the agents. GetCacheSizes has the default.
 	CacheBytes int64
 	// LeaseReads is storage.Config.LeaseReads.
@@ -133,16 +130,13 @@ func Start(config Config) (*Node, error) {
 	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
 		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,
 		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
-		"fault_hooks", config.EnableFaultHooks, "lost_nodes", config.LostNodes)
+		"fault_hooks", config.EnableFaultHooks)
 	return n, nil
 }
 
 func loadCredentials(config Config) (*credentials.Credentials, error) {
 	if err := checkStoreKind(config); err != nil {
 		return nil, err
-	}
-	if slices.Contains(config.LostNodes, config.NodeID) {
-		return nil, fmt.Errorf("lost nodes %v include this node's id %d", config.LostNodes, config.NodeID)
 	}
 	nodeCredentials, err := credentials.Load(config.Cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: config.NodeID})
 	if _, lookupErr := config.Cluster.GetStorageNode(config.NodeID); err != nil && lookupErr != nil {
@@ -222,7 +216,6 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		TakeRequestCount:      n.agents.TakeMessageCount,
 		MinBalancedRate:       float64(minBalancedRatePerCore * runtime.GOMAXPROCS(0)),
 		Logger:                n.config.Logger,
-		LostNodes:             convertNodeIDs[storage.NodeID](n.config.LostNodes),
 	}
 }
 

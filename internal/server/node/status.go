@@ -60,6 +60,9 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 			Shard: uint32(shard.Shard), Role: string(shard.Role), Leader: uint32(shard.Leader),
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
+			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
+			Generation: shard.Configuration.Generation, Voters: convertNodeIDs[topology.NodeID](shard.Configuration.Voters),
+			Learners: convertNodeIDs[topology.NodeID](shard.Configuration.Learners),
 		}
 		for _, progress := range shard.Progress {
 			if replica.SnapshotBytes += uint64(progress.SnapshotBytes); !progress.IsCurrent {

@@ -142,9 +142,9 @@ func (x *ShardState) GetConfiguration() *Configuration {
 // Configuration is the membership of a shard's Raft group. All lists are in ascending order of node ID.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of earlier configurations.
+	// One more than that of the previous configuration. A forced configuration skips many.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The log entry that holds this configuration.
+	// The log entry that holds this configuration. For a forced one, the end of its creator's log.
 	Position *LogPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The version of the latest placement table that a leader has acted on.
 	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
@@ -282,7 +282,7 @@ func (x *Member) GetJoinGeneration() uint64 {
 	return 0
 }
 
-// ReplicaMetadata is stored with the Raft log of a shard, once its configuration has changed.
+// ReplicaMetadata is stored with the Raft log of a shard, once its configuration has changed or it was rebuilt.
 type ReplicaMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest committed configuration that the node knows.
@@ -290,7 +290,9 @@ type ReplicaMetadata struct {
 	// The last configuration that was appended to the log. It may have been overwritten since.
 	Proposed *Configuration `protobuf:"bytes,2,opt,name=proposed,proto3" json:"proposed,omitempty"`
 	// The node has no replica. Keys that remain in the engine are deleted at the next start.
-	IsDeleted     bool `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	IsDeleted bool `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// The replica has lost its data, and is incomplete while its log ends before this position.
+	RebuildFloor  *LogPosition `protobuf:"bytes,4,opt,name=rebuild_floor,json=rebuildFloor,proto3" json:"rebuild_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *ReplicaMetadata) GetIsDeleted() bool {
 		return x.IsDeleted
 	}
 	return false
+}
+
+func (x *ReplicaMetadata) GetRebuildFloor() *LogPosition {
+	if x != nil {
+		return x.RebuildFloor
+	}
+	return nil
 }
 
 // Frame is one message between nodes, after one format version byte and a CRC-32C.
@@ -977,8 +986,10 @@ type StateReport struct {
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The voters of the next configuration, if the sender's log holds one.
 	ProposedVoters []uint64 `protobuf:"varint,7,rep,packed,name=proposed_voters,json=proposedVoters,proto3" json:"proposed_voters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender knows that its log may lack entries that it has acknowledged.
+	IsIncomplete  bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
@@ -1058,6 +1069,13 @@ func (x *StateReport) GetProposedVoters() []uint64 {
 		return x.ProposedVoters
 	}
 	return nil
+}
+
+func (x *StateReport) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
@@ -1328,12 +1346,13 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x06 \x03(\x04R\x0eoutgoingVoters\"E\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
-	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xb0\x01\n" +
+	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xf6\x01\n" +
 	"\x0fReplicaMetadata\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xfc\x05\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12D\n" +
+	"\rrebuild_floor\x18\x04 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\frebuildFloor\"\xfc\x05\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1392,7 +1411,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11is_report_request\x18\x03 \x01(\bR\x0fisReportRequest\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\"\xf8\x01\n" +
+	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\"\x9d\x02\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1403,7 +1422,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0fproposed_voters\x18\a \x03(\x04R\x0eproposedVoters\"\xb8\x02\n" +
+	"\x0fproposed_voters\x18\a \x03(\x04R\x0eproposedVoters\x12#\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\"\xb8\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1466,25 +1486,26 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	3,  // 3: jubilee.storage.v1.Configuration.members:type_name -> jubilee.storage.v1.Member
 	2,  // 4: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
 	2,  // 5: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
-	8,  // 6: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	8,  // 7: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	9,  // 8: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	11, // 9: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	12, // 10: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	13, // 11: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	15, // 12: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	6,  // 13: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
-	7,  // 14: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
-	10, // 15: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	2,  // 16: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	0,  // 17: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 18: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	14, // 19: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	0,  // 6: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
+	8,  // 7: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	8,  // 8: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	9,  // 9: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	11, // 10: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	12, // 11: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	13, // 12: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	15, // 13: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	6,  // 14: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
+	7,  // 15: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
+	10, // 16: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	2,  // 17: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	0,  // 18: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 19: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	14, // 20: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }

@@ -137,18 +137,16 @@ func TestDeadLeaderIsReplaced(t *testing.T) {
 	c.requireValue("old", nodeD)
 }
 
-func TestLostNodesUnblocksTheReplacementAfterASecondRestart(t *testing.T) {
+func TestForcedConfigurationUnblocksTheReplacementAfterASecondRestart(t *testing.T) {
 	c := startMoveCluster(t, 4)
 	c.crashNodes(faultfs.DropUnsynced, nodeC)
 	c.restartNode(nodeB)
 	c.startMove(nodeA, nodeB, nodeD)
 	c.requireNoService(nodeA, nodeB)
-	c.options.adjustConfig = func(config *storage.Config) { config.LostNodes = []nodeID{nodeC} }
-	c.restartNode(nodeB)
-	c.options.adjustConfig = nil
+	c.forceConfiguration(nodeA, nodeB)
 	c.moveShard(nodeA, nodeB, nodeD)
 
-	// It is no longer ignored once it has been removed, and its old replica is not reused.
+	// The lost node can return, and its old replica is not reused.
 	c.startMove(nodeA, nodeB, nodeC)
 	c.waitForMembers(nodeB, []nodeID{nodeA, nodeB, nodeD}, []nodeID{nodeC})
 	c.startNodes(nodeC)

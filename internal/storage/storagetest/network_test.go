@@ -142,3 +142,9 @@ func (n *network) checkSingleLeader(sent message) {
 		n.leaders[key] = sent.from
 	}
 }
+
+func (n *network) forgetLeaders() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.leaders)
+}

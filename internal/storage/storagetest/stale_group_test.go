@@ -113,6 +113,9 @@ func TestMovedShardContinuesFromItsLastCopy(t *testing.T) {
 	c.crashNodes(faultfs.DropUnsynced, nodeA, nodeD)
 	c.machines[nodeA].disk.Wipe()
 	c.machines[nodeD].disk.Wipe()
+	c.removeFaults()
+	c.requireNoService(c.ids...)
+	c.forceConfiguration(nodeE, nodeA)
 	c.requireRecovery("old")
 }
 

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// AcceptLoss resumes each shard whose outage is due to lostNodes alone, from its two most recent running replicas.
+// It returns those shards once they serve. It refuses a shard that also waits for another node.
+func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (shards []int, err error) {
+	if c.cluster.Store != nil {
+		return nil, fmt.Errorf("%w: the nodes of a cluster with an outside store hold no data", ErrRefused)
+	}
+	shards = []int{}
+	err = repeatUntilSuccess(ctx, func() error {
+		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		status := c.GetClusterStatus(statusContext, nil)
+		if status.ReachableNodeCount == 0 {
+			return fmt.Errorf("%w: no storage node answers: %s", ErrRefused, status.Nodes[0].Error)
+		}
+		var affectedShards []int
+		for _, node := range lostNodes {
+			if topology.FindNode(c.GetPlacement().GetTable(), node) == nil {
+				return fmt.Errorf("%w: the cluster has no node with id %d", ErrRefused, node)
+			}
+			affectedShards = append(affectedShards, c.GetPlacement().GetShards(node)...)
+		}
+		var pendingErr, refusalErr error
+		for _, report := range status.Shards {
+			shard, outage := report.Shard, report.Outage
+			isAffected := slices.Contains(affectedShards, shard) || slices.Contains(shards, shard) || outage.countNamedNodes(lostNodes) > 0
+			switch {
+			case report.IsServing || !isAffected:
+			case outage == nil || !outage.isConverged:
+				pendingErr = fmt.Errorf("shard %d is not serving", shard)
+			case !outage.isResumable() || outage.countNamedNodes(lostNodes) < len(outage.listLostNodes()):
+				refusalErr = cmp.Or(refusalErr, fmt.Errorf("%w: shard %d waits: %s", ErrRefused, shard, outage.describeOutage()))
+			default:
+				if err := c.forceConfiguration(ctx, shard, outage); err != nil {
+					return err
+				}
+				shards, pendingErr = append(shards, shard), fmt.Errorf("shard %d is not serving", shard)
+			}
+		}
+		return cmp.Or(pendingErr, refusalErr)
+	})
+	slices.Sort(shards)
+	return slices.Compact(shards), err
+}
+
+// countNamedNodes returns how many of the nodes that cause the outage are in namedNodes. It accepts a nil outage.
+func (o *ShardOutage) countNamedNodes(namedNodes []topology.NodeID) int {
+	if o == nil {
+		return 0
+	}
+	return len(slices.DeleteFunc(o.listLostNodes(), func(node topology.NodeID) bool { return !slices.Contains(namedNodes, node) }))
+}
+
+func (c *Client) forceConfiguration(ctx context.Context, shard int, outage *ShardOutage) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	_, err := c.sendRequest(ctx, outage.survivors[0], &Request{Body: &Request_ForceConfiguration{ForceConfiguration: &ForcedConfiguration{
+		Shard: uint32(shard), ExpectedGeneration: outage.generation, SecondVoter: outage.survivors[1], UnixTimeUs: time.Now().UnixMicro(),
+	}}})
+	return err
+}

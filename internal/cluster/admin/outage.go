@@ -1,0 +1,141 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// ShardOutage names the nodes for which a shard without a leader waits.
+type ShardOutage struct {
+	// DownNodes have a replica, and do not answer or have a failed disk.
+	DownNodes []topology.NodeID `json:"down_nodes"`
+	// IncompleteNodes are voters that run, but have lost their data.
+	IncompleteNodes []topology.NodeID `json:"incomplete_nodes"`
+
+	// survivors lists the running nodes that have a replica or should have one, with the most recent log first.
+	survivors []topology.NodeID
+	// hasData means that the log of the first survivor is not empty.
+	hasData bool
+	// generation is the highest among the survivors. isConverged means that all their replicas have it.
+	generation  uint64
+	isConverged bool
+}
+
+type nodeReplica struct {
+	node topology.NodeID
+	*ReplicaStatus
+}
+
+// addOutages sets ShardReport.Outage.
+func (s *ClusterStatus) addOutages(placement *topology.Placement) {
+	isRunning, replicas := map[topology.NodeID]bool{}, make([][]nodeReplica, len(s.Shards))
+	for _, node := range s.Nodes {
+		if isRunning[node.ID] = node.Status != nil && node.Status.DiskError == ""; !isRunning[node.ID] {
+			continue
+		}
+		for _, replica := range node.Status.Replicas {
+			if len(replica.Voters) > 0 { // An agent node has no Raft configuration.
+				replicas[replica.Shard] = append(replicas[replica.Shard], nodeReplica{node.ID, replica})
+			}
+		}
+	}
+	for shard := range s.Shards {
+		switch report, holders := &s.Shards[shard], placement.GetHolders(shard); {
+		case report.Leader != 0:
+		case len(replicas[shard]) > 0:
+			report.Outage = findOutage(replicas[shard], holders, isRunning)
+		case !slices.ContainsFunc(holders, func(node topology.NodeID) bool { return isRunning[node] }):
+			report.Outage = &ShardOutage{DownNodes: mergeNodes(holders), IncompleteNodes: []topology.NodeID{}, isConverged: true}
+		}
+	}
+}
+
+// findOutage returns nil if the running replicas can elect a leader by themselves. It reorders replicas.
+func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map[topology.NodeID]bool) *ShardOutage {
+	slices.SortStableFunc(replicas, func(a, b nodeReplica) int {
+		return cmp.Or(cmp.Compare(b.Generation, a.Generation), cmp.Compare(b.LastTerm, a.LastTerm), cmp.Compare(b.LastIndex, a.LastIndex))
+	})
+	latest, isDown := replicas[0], func(node topology.NodeID) bool { return !isRunning[node] }
+	outage := &ShardOutage{
+		DownNodes: []topology.NodeID{}, IncompleteNodes: []topology.NodeID{},
+		hasData: latest.LastIndex > 0, generation: latest.Generation, isConverged: replicas[len(replicas)-1].Generation == latest.Generation,
+	}
+	isBlocked := slices.ContainsFunc(latest.Voters, isDown)
+	for _, replica := range replicas {
+		outage.survivors = append(outage.survivors, replica.node)
+		if replica.Generation != latest.Generation || !slices.Contains(latest.Voters, replica.node) {
+			continue
+		}
+		isBlocked = isBlocked || replica.IsQuorumIncomplete || slices.ContainsFunc(replica.WaitingFor, isDown)
+		if replica.IsIncomplete {
+			outage.IncompleteNodes = append(outage.IncompleteNodes, replica.node)
+		}
+	}
+	if !isBlocked {
+		return nil
+	}
+	slices.Sort(outage.IncompleteNodes)
+	for _, node := range mergeNodes(latest.Voters, latest.Learners, holders) {
+		if isDown(node) {
+			outage.DownNodes = append(outage.DownNodes, node)
+		} else if !slices.Contains(outage.survivors, node) {
+			outage.survivors = append(outage.survivors, node)
+		}
+	}
+	return outage
+}
+
+// mergeNodes returns the union of lists in ascending order.
+func mergeNodes(lists ...[]topology.NodeID) []topology.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+func (o *ShardOutage) listLostNodes() []topology.NodeID {
+	return mergeNodes(o.DownNodes, o.IncompleteNodes)
+}
+
+// isResumable reports whether the survivors can continue without the lost nodes.
+func (o *ShardOutage) isResumable() bool { return o.hasData && len(o.survivors) >= 2 }
+
+// describeOutage states the cause and the remedies.
+func (o *ShardOutage) describeOutage() string {
+	var causes []string
+	if len(o.DownNodes) > 0 {
+		causes = append(causes, fmt.Sprintf("nodes %v are down", o.DownNodes))
+	}
+	if len(o.IncompleteNodes) > 0 && o.hasData {
+		causes = append(causes, fmt.Sprintf("nodes %v have lost their data", o.IncompleteNodes))
+	}
+	if !o.hasData {
+		return strings.Join(append(causes, "no running node has data"), ", and ")
+	}
+	precondition := ""
+	if !o.isResumable() {
+		precondition = "start one with an empty data directory and "
+	}
+	return fmt.Sprintf("%s. Start them with their data. If that is impossible, %srun `jubilee node accept-loss %s`, which gives up the writes that only they held",
+		strings.Join(causes, ", and "), precondition, strings.Trim(fmt.Sprint(o.listLostNodes()), "[]"))
+}
+
+// writeOutages writes one line for all shards with the same outage.
+func (s *ClusterStatus) writeOutages(output io.Writer) {
+	var descriptions []string
+	shards := map[string][]int{}
+	for _, shard := range s.Shards {
+		if shard.Outage == nil {
+			continue
+		}
+		description := shard.Outage.describeOutage()
+		if shards[description] = append(shards[description], shard.Shard); len(shards[description]) == 1 {
+			descriptions = append(descriptions, description)
+		}
+	}
+	for _, description := range descriptions {
+		fmt.Fprintf(output, "\nShards %s wait: %s.\n", formatShards(shards[description]), description)
+	}
+}

@@ -1,0 +1,65 @@
+package placementtest
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+func TestErasedMajorityStaysDownUntilTheLossIsAccepted(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	c.runNodeCommand("wait-stoppable", 1)
+	require.NoError(t, c.getNode(3).Stop())
+	c.addMarkers()
+	c.restartEmpty(c.StorageNodes[:2], false)
+	require.NoError(t, c.getNode(3).Start())
+	status := c.waitForStatus("the nodes have decided", func(status *admin.ClusterStatus) bool {
+		return status.ServingShardCount > 0 || strings.Contains(status.Format(false), "Shards [0 1 2] wait: nodes [1 2] have lost their data.")
+	})
+	require.Contains(t, status.Format(false), "run `jubilee node accept-loss 1 2`")
+	key, _ := getMarker(c.markerCount - 1)
+	request := jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}}
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_, err := c.client.NewSession().Read(ctx, request)
+	require.Error(t, err, "read of a key that only the erased replicas held")
+
+	for expected, lostNodes := range map[string][]topology.NodeID{"nodes [1 2] have lost their data": {1}, "no node with id 9": {1, 2, 9}} {
+		shards, err := c.admin.AcceptLoss(c.ctx, lostNodes)
+		require.ErrorIs(t, err, admin.ErrRefused)
+		require.ErrorContains(t, err, expected)
+		require.Empty(t, shards)
+	}
+	require.Contains(t, c.runNodeCommand("accept-loss", 1, 2), "3 shards were resumed")
+	result, err := c.client.NewSession().Read(c.ctx, request)
+	require.NoError(t, err)
+	require.Empty(t, result.Items[0].Value)
+	require.Contains(t, c.runNodeCommand("accept-loss", 1, 2), "0 shards were resumed")
+	c.runNodeCommand("wait-balanced")
+}
+
+func TestNodeThatMissesAFullRestartIsFencedAndRejoins(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	for _, node := range c.StorageNodes {
+		require.NoError(t, node.Kill())
+	}
+	for _, node := range c.StorageNodes[:2] {
+		require.NoError(t, node.Start())
+	}
+	c.waitForStatus("the shards wait for node 3", func(status *admin.ClusterStatus) bool {
+		return strings.Contains(status.Format(false), "Shards [0 1 2] wait: nodes [3] are down.")
+	})
+	require.Contains(t, c.runNodeCommand("accept-loss", 3), "3 shards were resumed")
+	c.addMarkers()
+	require.NoError(t, c.getNode(3).Start())
+	c.runNodeCommand("wait-stoppable", 1)
+	require.NoError(t, c.getNode(1).Kill())
+	c.checkMarkers(c.client)
+}
