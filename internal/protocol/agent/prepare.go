@@ -262,6 +262,7 @@ func (r *prepareRequest) confirmReply() {
 		return
 	}
 	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4
+	reply.OriginTs = r.originTs
 	for index := range r.keys {
 		key := &r.keys[index]
 		key.guard = nil // It outlives the request.
