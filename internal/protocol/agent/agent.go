@@ -41,6 +41,8 @@ type Agent struct {
 	collector
 	preImageCollector
 	reservations map[record.ID][]*reservation
+	// watermarkHistory is in ascending order (V7).
+	watermarkHistory []timedWatermark
 	// wideWaiters are the wide reads that have reserved nothing yet.
 	wideWaiters []*readRequest
 	// chunkRunCount is the serial number of the newest chunk run of this epoch.
@@ -101,6 +103,7 @@ func (a *Agent) Flush() time.Duration {
 	}
 	a.flushTs = a.clock.Tick()
 	a.runTasks()
+	a.recordWatermark()
 	deadline := min(a.expireRequests(), a.reviewAttempts(), a.evictStatuses(), a.trimHistories(), a.maintainCeiling(), a.queueRewrites())
 	if a.err != nil {
 		return never

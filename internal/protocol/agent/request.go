@@ -144,6 +144,7 @@ func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
 func (r *request) finishWithReply(reply *message.Message) {
 	a := r.agent
 	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
+	reply.OriginAgeUs = a.getOriginAgeUs(reply)
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true
 	delete(a.requests, r.requestKey)
@@ -166,6 +167,6 @@ func (a *Agent) sendFailure(key requestKey, failure *message.Failure) {
 
 func (a *Agent) sendReply(key requestKey, reply *message.Message) {
 	reply.Shard, reply.RequestId, reply.Clock = uint32(a.config.Shard), key.id, a.clock.Read()
-	reply.WatermarkTs = a.getWatermark()
+	reply.WatermarkTs, reply.MonotonicNs = a.getWatermark(), a.config.Owner+uint64(a.now)
 	a.environment.SendReply(key.from, reply)
 }

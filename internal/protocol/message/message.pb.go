@@ -373,6 +373,10 @@ type Message struct {
 	// In a reply: the agent's clock, within its ceiling. Every write to the shard with an originTs at or
 	// below it has its origin before this reply (V1).
 	WatermarkTs uint64 `protobuf:"fixed64,42,opt,name=watermark_ts,json=watermarkTs,proto3" json:"watermark_ts,omitempty"`
+	// In a reply: the agent's monotonic time in nanoseconds, from a random origin and modulo 2^64 (V7).
+	MonotonicNs uint64 `protobuf:"fixed64,43,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
+	// In a reply with an origin_ts: how long ago the watermark had reached it, at least (V7).
+	OriginAgeUs uint32 `protobuf:"varint,44,opt,name=origin_age_us,json=originAgeUs,proto3" json:"origin_age_us,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -468,6 +472,20 @@ func (x *Message) GetHasForegroundLoad() bool {
 func (x *Message) GetWatermarkTs() uint64 {
 	if x != nil {
 		return x.WatermarkTs
+	}
+	return 0
+}
+
+func (x *Message) GetMonotonicNs() uint64 {
+	if x != nil {
+		return x.MonotonicNs
+	}
+	return 0
+}
+
+func (x *Message) GetOriginAgeUs() uint32 {
+	if x != nil {
+		return x.OriginAgeUs
 	}
 	return 0
 }
@@ -2039,7 +2057,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xc9\b\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x90\t\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2049,7 +2067,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"has_waited\x18\x0f \x01(\bR\thasWaited\x12E\n" +
 	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12.\n" +
 	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12!\n" +
-	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x125\n" +
+	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x12!\n" +
+	"\fmonotonic_ns\x18+ \x01(\x06R\vmonotonicNs\x12\"\n" +
+	"\rorigin_age_us\x18, \x01(\rR\voriginAgeUs\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +

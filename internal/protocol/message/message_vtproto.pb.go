@@ -60,6 +60,21 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.OriginAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginAgeUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.MonotonicNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MonotonicNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd9
+	}
 	if m.WatermarkTs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WatermarkTs))
@@ -1855,6 +1870,12 @@ func (m *Message) SizeVT() (n int) {
 	if m.WatermarkTs != 0 {
 		n += 10
 	}
+	if m.MonotonicNs != 0 {
+		n += 10
+	}
+	if m.OriginAgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OriginAgeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3280,6 +3301,35 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WatermarkTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 43:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicNs", wireType)
+			}
+			m.MonotonicNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MonotonicNs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginAgeUs", wireType)
+			}
+			m.OriginAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginAgeUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,7 +76,7 @@ func (c *Commit) startAttempt() {
 
 // sendPrepares sends a Prepare to each shard whose view is not retained.
 func (c *Commit) sendPrepares(isValidation bool) {
-	c.views.startRound(c.writer.config.Watermarks)
+	c.views.startRound(c.writer)
 	calls := make([]prepareCall, len(c.plan.parts))
 	for index, part := range c.plan.parts {
 		call := &calls[index]
@@ -84,7 +84,7 @@ func (c *Commit) sendPrepares(isValidation bool) {
 			if c.views[index].isRetained {
 				continue
 			}
-			call.prepare.KnownTs, call.prepare.IsValidation = c.views[index].knownTs, isValidation
+			call.prepare.KnownTs, call.prepare.IsValidation = c.views[index].known.watermarkTs, isValidation
 		} else if c.plan.hasConditions {
 			call.prepare.KnownTs = hlc.Infinity
 		}
@@ -110,8 +110,8 @@ func (c *Commit) probeShards() {
 	}
 }
 
-func (c *Commit) handlePrepareReply(partIndex int, reply *message.PrepareReply) {
-	w := c.writer
+func (c *Commit) handlePrepareReply(partIndex int, m *message.Message) {
+	w, reply := c.writer, m.GetPrepareReply()
 	for _, keyIndex := range reply.HotKeyIndexes {
 		w.hotKeys.addReport(c.plan.parts[partIndex].keys[keyIndex].Key, hotReportWeight, w.now)
 	}
@@ -132,7 +132,7 @@ func (c *Commit) handlePrepareReply(partIndex int, reply *message.PrepareReply) 
 		return
 	}
 	if c.views != nil {
-		c.views[partIndex].originTs = reply.OriginTs
+		w.recordOrigin(&c.views[partIndex], reply.OriginTs, m)
 	}
 	c.minCommitTs = max(c.minCommitTs, reply.MinCommitTs)
 	if reply.MaxCommitTs != 0 && (c.maxCommitTs == 0 || reply.MaxCommitTs < c.maxCommitTs) {

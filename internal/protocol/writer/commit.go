@@ -140,7 +140,7 @@ func (c *Commit) handleReply(r *request, reply *message.Message) {
 	case c.phase == phaseSettling:
 		c.handlePredecessor(r.index, getOutcome(reply))
 	case reply.GetPrepareReply() != nil:
-		c.handlePrepareReply(r.index, reply.GetPrepareReply())
+		c.handlePrepareReply(r.index, reply)
 	case r.index == probeIndex || !c.handleFinalOutcome(getOutcome(reply)):
 		c.handleOpenOutcome(getOutcome(reply))
 	}

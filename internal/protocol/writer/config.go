@@ -28,8 +28,11 @@ type Config struct {
 	FirstRequestID, RequestIDStride uint64
 	// IDClock supplies the time in new IDs. Writers with one origin of elapsed time may share it.
 	IDClock *IDClock
-	// Watermarks may be shared by the Writers of one cluster.
-	Watermarks Watermarks
+	// ShardClocks may be shared by Writers with one origin of elapsed time.
+	ShardClocks ShardClocks
+	// IgnoresDurations disables V7, so that real-time order holds under any clock faults. It is off because a client of
+	// many shards then validates half of its reads (journal/real-time-order.md). The simulator sets it with such faults.
+	IgnoresDurations bool
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
 	FindPeer PeerFinder
 	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
@@ -51,7 +54,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		FirstRequestID:    firstRequestID,
 		RequestIDStride:   1,
 		IDClock:           idClock,
-		Watermarks:        make(Watermarks, shardCount),
+		ShardClocks:       make(ShardClocks, shardCount),
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,

@@ -185,8 +185,8 @@ func (r *Read) sendValidation() {
 }
 
 func (r *Read) sendReads() {
-	if retainedCount := r.snapshot.views.startRound(r.writer.config.Watermarks); retainedCount == 0 && r.transaction != nil {
-		r.snapshot.watermarks = r.writer.copyWatermarks()
+	if retainedCount := r.snapshot.views.startRound(r.writer); retainedCount == 0 && r.transaction != nil {
+		r.snapshot.clockSamples = r.writer.sampleAllClocks()
 	}
 	r.sendRound(0)
 }
@@ -256,7 +256,8 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	replyBytes, isFirstRead := r.replyBytes, snapshotTs == 0 && !r.isValidating
 	validUntilTs := cmp.Or(snapshotTs, result.ValidUntilTs)
 	view := &s.views[s.slots[r.roundSlots[request.index]].viewIndex]
-	view.originTs, r.roundDuration = max(view.originTs, result.OriginTs), r.writer.now-r.roundStartedAt
+	r.writer.recordOrigin(view, result.OriginTs, reply)
+	r.roundDuration = r.writer.now - r.roundStartedAt
 	if snapshotTs == 0 {
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
 	}

@@ -5,36 +5,68 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// This file holds the client's side of real-time order (V1 to V5). journal/real-time-order.md has the safety argument.
+// This file holds the client's side of real-time order (V1 to V7). journal/real-time-order.md has the safety argument.
 
 const (
-	// watermarkCopyAgePerShard, times the shard count, is how long closures share one copy of the watermarks.
-	watermarkCopyAgePerShard = 2 * time.Microsecond
+	// sampleAgePerShard, times the shard count, is how long closures share one sample of all shards.
+	sampleAgePerShard = 4 * time.Microsecond
+	// driftDivisor sets the difference in rate that each test of V7 tolerates by itself, 0.4%.
+	driftDivisor = 256
 	// writeDelayValidationCount is the number of the first validation of a read that delays writes (V5).
-	writeDelayValidationCount = 5
+	writeDelayValidationCount = 6
 )
 
-// Watermarks holds the highest watermark received from each shard (V1).
-type Watermarks []atomic.Uint64
+// ShardClocks holds what the latest replies have shown of each shard's clocks.
+type ShardClocks []struct{ watermarkTs, offsetNs atomic.Uint64 }
 
-// raiseWatermark may lose an update to a concurrent one, which is safe.
-func (w Watermarks) raiseWatermark(shard int, timestamp hlc.Timestamp) {
-	if timestamp > w[shard].Load() {
-		w[shard].Store(timestamp)
+// clockSample is what a client knew of one shard at sampledAt.
+type clockSample struct {
+	watermarkTs hlc.Timestamp
+	// offsetNs, plus discountDrift of a later time of the client, is at most the agent's monotonic time then (V7).
+	offsetNs  uint64
+	sampledAt time.Duration
+}
+
+func discountDrift(duration time.Duration) uint64 { return uint64(duration - duration/driftDivisor) }
+
+// recordClocks may lose an update to that of another Writer, which is safe.
+func (w *Writer) recordClocks(reply *message.Message) {
+	if clocks := &w.config.ShardClocks[reply.Shard]; reply.WatermarkTs > clocks.watermarkTs.Load() {
+		clocks.watermarkTs.Store(reply.WatermarkTs)
+		clocks.offsetNs.Store(reply.MonotonicNs - discountDrift(w.now))
 	}
 }
 
-// copyWatermarks returns a recent watermark of each shard. The caller must not modify the result.
-func (w *Writer) copyWatermarks() []hlc.Timestamp {
-	if w.watermarkCopy == nil || w.now-w.watermarksCopiedAt > time.Duration(w.config.ShardCount)*watermarkCopyAgePerShard {
-		w.watermarkCopy, w.watermarksCopiedAt = make([]hlc.Timestamp, w.config.ShardCount), w.now
-		for shard := range w.watermarkCopy {
-			w.watermarkCopy[shard] = w.config.Watermarks[shard].Load()
+func (w *Writer) sampleClocks(shard int) clockSample {
+	clocks := &w.config.ShardClocks[shard]
+	return clockSample{clocks.watermarkTs.Load(), clocks.offsetNs.Load(), w.now}
+}
+
+// sampleAllClocks returns a recent sample of each shard. The caller must not modify the result.
+func (w *Writer) sampleAllClocks() []clockSample {
+	if w.clockSamples == nil || w.now-w.clockSamples[0].sampledAt > time.Duration(w.config.ShardCount)*sampleAgePerShard {
+		w.clockSamples = make([]clockSample, w.config.ShardCount)
+		for shard := range w.clockSamples {
+			w.clockSamples[shard] = w.sampleClocks(shard)
 		}
 	}
-	return w.watermarkCopy
+	return w.clockSamples
+}
+
+// recordOrigin adds the originTs of reply to view. It counts as known if its age exceeds the time since
+// the sample, both by the client's clock and by the agent's (V7). The origin of another agent's clock fails that.
+func (w *Writer) recordOrigin(view *shardView, originTs hlc.Timestamp, reply *message.Message) {
+	view.originTs = max(view.originTs, originTs)
+	known, age := &view.known, time.Duration(reply.OriginAgeUs)*time.Microsecond
+	isOldForClient := discountDrift(age) > uint64(w.now-known.sampledAt)
+	isOldForAgent := uint64(age) > reply.MonotonicNs-known.offsetNs-discountDrift(known.sampledAt)
+	if originTs > known.watermarkTs && isOldForClient && isOldForAgent && !w.config.IgnoresDurations {
+		w.countPath("V7 origin known by its age")
+		known.watermarkTs = originTs
+	}
 }
 
 // shardView is what a snapshot, or the conditions of an attempt, have seen of one shard.
@@ -42,9 +74,10 @@ type shardView struct {
 	shard int
 	// originTs is the largest in the shard's replies.
 	originTs hlc.Timestamp
-	// knownTs is a watermark that the shard issued before the latest requests for all keys on other shards
-	// were sent. readTs is the least readTs of the latest replies for its own keys.
-	knownTs, readTs hlc.Timestamp
+	// known dates from before the latest requests for all keys on other shards were sent.
+	known clockSample
+	// readTs is the least readTs of the latest replies for the shard's own keys.
+	readTs hlc.Timestamp
 	// isRetained means that the next round does not request all keys on the shard.
 	isRetained bool
 }
@@ -56,13 +89,13 @@ type shardViews []shardView
 func (views shardViews) selectStale() (hasStaleView bool) {
 	recentCount := 0
 	for index := range views {
-		if views[index].originTs > views[index].knownTs {
+		if views[index].originTs > views[index].known.watermarkTs {
 			recentCount++
 		}
 	}
 	for index := range views {
 		view := &views[index]
-		isOtherRecent := recentCount > 1 || recentCount == 1 && view.originTs <= view.knownTs
+		isOtherRecent := recentCount > 1 || recentCount == 1 && view.originTs <= view.known.watermarkTs
 		view.isRetained = !isOtherRecent && view.originTs <= view.readTs
 		hasStaleView = hasStaleView || !view.isRetained
 	}
@@ -70,8 +103,8 @@ func (views shardViews) selectStale() (hasStaleView bool) {
 }
 
 // startRound must precede a round of requests for all keys of the views that are not retained. It returns
-// the number of the others.
-func (views shardViews) startRound(watermarks Watermarks) (retainedCount int) {
+// the number of the others. If that round fails, the views must not be used again: Transaction.err ensures that.
+func (views shardViews) startRound(w *Writer) (retainedCount int) {
 	for index := range views {
 		if views[index].isRetained {
 			retainedCount++
@@ -80,7 +113,8 @@ func (views shardViews) startRound(watermarks Watermarks) (retainedCount int) {
 	for index := range views {
 		view := &views[index]
 		if retainedCount == 0 || retainedCount == 1 && view.isRetained {
-			view.knownTs = max(watermarks[view.shard].Load(), view.originTs)
+			view.known = w.sampleClocks(view.shard)
+			view.known.watermarkTs = max(view.known.watermarkTs, view.originTs)
 		}
 		if !view.isRetained {
 			view.readTs = hlc.Infinity

@@ -15,8 +15,8 @@ type snapshot struct {
 	slots     []slot
 	timestamp uint64
 	views     shardViews
-	// watermarks holds a watermark of every shard from before the oldest Read of a closure's slots (V3).
-	watermarks []uint64
+	// clockSamples holds a sample of every shard from before the oldest Read of a closure's slots (V3).
+	clockSamples []clockSample
 }
 
 // slot is one selection of one key.
@@ -74,8 +74,8 @@ func (s *snapshot) assignViews() {
 		added.hasView, added.viewIndex = true, slices.IndexFunc(s.views, func(view shardView) bool { return view.shard == added.shard })
 		if added.viewIndex < 0 {
 			view := shardView{shard: added.shard}
-			if s.watermarks != nil {
-				view.knownTs = s.watermarks[added.shard] // V3
+			if s.clockSamples != nil {
+				view.known = s.clockSamples[added.shard] // V3
 			}
 			added.viewIndex, s.views = len(s.views), append(s.views, view)
 		}

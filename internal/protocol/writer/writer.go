@@ -43,10 +43,9 @@ type Writer struct {
 	parkedCount int
 	latency     latencyEstimator
 	hotKeys     hotKeyCache
-	// watermarkCopy is an immutable copy of the Watermarks, made at watermarksCopiedAt.
-	watermarkCopy      []hlc.Timestamp
-	watermarksCopiedAt time.Duration
-	pathCounts         map[string]uint64
+	// clockSamples is the last result of sampleAllClocks.
+	clockSamples []clockSample
+	pathCounts   map[string]uint64
 }
 
 // New returns an idle Writer.
@@ -130,7 +129,7 @@ func (w *Writer) Receive(reply *message.Message) {
 		r.task.leastLatency = min(cmp.Or(r.task.leastLatency, latency), latency)
 	}
 	w.clock = max(w.clock, reply.Clock)
-	w.config.Watermarks.raiseWatermark(r.getShard(), reply.WatermarkTs)
+	w.recordClocks(reply)
 	if failure := reply.GetFailure(); failure != nil {
 		r.handleFailure(failure)
 		return

@@ -95,7 +95,7 @@ func checkMutations(ctx context.Context) error {
 }
 
 var (
-	violationPattern   = regexp.MustCompile(`seed (\d+), profile (\w+): [\w-]+`)
+	violationPattern   = regexp.MustCompile(`seed (\d+), profile ([\w-]+): [\w-]+`)
 	testFailurePattern = regexp.MustCompile(`--- FAIL: \S+`)
 )
 

@@ -19,9 +19,12 @@ import (
 const modelCallTimeout = 5 * time.Second
 
 var (
-	modelRateFlag     = flag.Float64("model-rate", 70_000, "transactions per second of BenchmarkBoardsModel")
-	modelShardsFlag   = flag.Int("model-shards", 2000, "shards of BenchmarkBoardsModel")
-	modelDurationFlag = flag.Duration("model-duration", time.Second, "simulated duration of the load of BenchmarkBoardsModel")
+	modelRateFlag             = flag.Float64("model-rate", 70_000, "transactions per second of BenchmarkBoardsModel")
+	modelWritersFlag          = flag.Int("model-writers", 70, "clients of BenchmarkBoardsModel")
+	modelWarmUpFlag           = flag.Duration("model-warm-up", time.Second, "simulated duration of the load before BenchmarkBoardsModel measures")
+	modelIgnoresDurationsFlag = flag.Bool("model-ignores-durations", false, "disable rule V7 in the latency model")
+	modelShardsFlag           = flag.Int("model-shards", 2000, "shards of BenchmarkBoardsModel")
+	modelDurationFlag         = flag.Duration("model-duration", time.Second, "simulated duration of the load of BenchmarkBoardsModel")
 )
 
 // modelLoad holds the results of the transactions that one call of offerLoad started.
@@ -29,6 +32,8 @@ type modelLoad struct {
 	*latencyModel
 	commitLatencies, readLatencies                []time.Duration
 	runningCount, oneRoundReadCount, failureCount int
+	// roundCounts counts the reads with 1, 2, ... rounds. The last element includes those with more.
+	roundCounts [10]int
 }
 
 // offerLoad runs the transactions of generate at rate for duration, and waits for their results. It skips nil.
@@ -89,7 +94,7 @@ func (l *modelLoad) startRead(session *writer.Session, selectors []workload.Sele
 	l.runOperation(read, err, &l.readLatencies, func() {
 		if read.Err != nil {
 			l.failureCount++
-		} else if read.Result.RoundCount == 1 {
+		} else if l.roundCounts[min(read.Result.RoundCount, len(l.roundCounts))-1]++; read.Result.RoundCount == 1 {
 			l.oneRoundReadCount++
 		}
 	})
@@ -99,7 +104,7 @@ func (l *modelLoad) runOperation(operation writer.Operation, constructionErr err
 	if constructionErr != nil {
 		panic(constructionErr)
 	}
-	host, startTime := choose(l.scheduler, l.writers...), l.now
+	host, startTime := choose(l.scheduler, l.writers[l.idleWriterCount:]...), l.now
 	l.runningCount++
 	host.writer.Start(operation, writer.Call{Deadline: l.now + modelCallTimeout, Done: func() {
 		*latencies = append(*latencies, l.now-startTime)
@@ -132,7 +137,9 @@ func newBoardsGenerator(t testing.TB, shardCount int) *workload.Generator {
 // BenchmarkBoardsModel reports the latencies and the requests of the workload boards in the latency model.
 func BenchmarkBoardsModel(b *testing.B) {
 	for b.Loop() {
-		m := newLatencyModel(*modelShardsFlag, 70)
+		m := newLatencyModel(*modelShardsFlag, *modelWritersFlag)
+		generate := newBoardsGenerator(b, len(m.agents)).GenerateTransaction
+		m.offerLoad(*modelRateFlag, *modelWarmUpFlag, generate)
 		kindCounts, shardCounts := map[string]float64{}, make([]float64, len(m.agents)) // A shard's count includes its own queries.
 		m.countRequest = func(sender *modelProcess, request *message.Message) {
 			body := request.ProtoReflect()
@@ -145,7 +152,7 @@ func BenchmarkBoardsModel(b *testing.B) {
 				shardCounts[sender.address]++
 			}
 		}
-		load := m.offerLoad(*modelRateFlag, *modelDurationFlag, newBoardsGenerator(b, len(m.agents)).GenerateTransaction)
+		load := m.offerLoad(*modelRateFlag, *modelDurationFlag, generate)
 		for kind, count := range kindCounts {
 			b.ReportMetric(count/float64(len(load.readLatencies)+len(load.commitLatencies)), kind+"/transaction")
 		}
@@ -153,6 +160,8 @@ func BenchmarkBoardsModel(b *testing.B) {
 		b.ReportMetric(slices.Max(shardCounts)/modelDurationFlag.Seconds(), "busiest-shard-requests/s")
 		b.ReportMetric(shardCounts[len(shardCounts)/2]/modelDurationFlag.Seconds(), "median-shard-requests/s")
 		b.ReportMetric(float64(load.oneRoundReadCount)/float64(len(load.readLatencies)), "one-round-reads")
+		b.ReportMetric(float64(m.countAgentPath("V5 write delayed for a read"))/float64(len(load.commitLatencies)), "write-delays/commit")
+		b.Logf("reads by round count: %v", load.roundCounts)
 		b.ReportMetric(float64(load.failureCount), "failures")
 		b.ReportMetric(float64(m.countAgentPath("R3 write waited for the validUntilTs of a read"))/float64(len(load.commitLatencies)), "validity-waits/commit")
 		for name, latencies := range map[string][]time.Duration{"commit": load.commitLatencies, "read": load.readLatencies} {

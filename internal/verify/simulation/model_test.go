@@ -24,6 +24,8 @@ const (
 type latencyModel struct {
 	*scheduler
 	agents, writers []*modelProcess
+	// idleWriterCount is the number of writers, from the first on, that offerLoad does not use.
+	idleWriterCount int
 	// countRequest sees every request that is sent.
 	countRequest func(sender *modelProcess, request *message.Message)
 }
@@ -54,7 +56,9 @@ func newLatencyModel(shardCount, writerCount int, adjustments ...func(*agent.Con
 			p.agent, p.records = agent.New(config, p), map[string]kv.Result{}
 			m.agents = append(m.agents, p)
 		} else {
-			p.writer = writer.New(writer.NewConfig(shardCount, m.random.Uint64(), writer.NewIDClock(startTimeMs, 0)), p)
+			config := writer.NewConfig(shardCount, m.random.Uint64(), writer.NewIDClock(startTimeMs, 0))
+			config.IgnoresDurations = *modelIgnoresDurationsFlag
+			p.writer = writer.New(config, p)
 			m.writers = append(m.writers, p)
 		}
 		p.flushMachine()

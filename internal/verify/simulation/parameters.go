@@ -28,6 +28,8 @@ type workloadMix struct {
 	// newWriterRate: a call goes through a new writer, which has received no clock. In half of
 	// these cases the session is new too.
 	newWriterRate float64
+	// singleShardRate: a new session writes one key, under an ID on the same shard. That synchronizes no clocks.
+	singleShardRate float64
 	// nameCount is the number of entryNames in use.
 	nameCount int
 	// stepInterval is the mean pause between two steps of a session.
@@ -61,6 +63,9 @@ type parameters struct {
 	maxClockJump, maxClusterTimeError          time.Duration
 	takeoverInterval                           time.Duration
 	hasTemporaryPartition, hasLastingPartition bool
+	clockErrors                                clockErrors
+	// ignoresDurations is that field of writer.Config.
+	ignoresDurations bool
 	// snapshotReaderCount is the number of processes that read pinned snapshots.
 	snapshotReaderCount int
 }
@@ -97,7 +102,8 @@ func drawParameters(s *scheduler) parameters {
 		minWriterTimeout: chooseMilliseconds(s, 3, 6), downTimeout: chooseMilliseconds(s, 15, 100),
 		hasTemporaryPartition: s.drawChance(0.2), hasLastingPartition: s.drawChance(0.1),
 	}
-	p.agentConfig = drawAgentConfig(s)
+	p.agentConfig, p.clockErrors = drawAgentConfig(s), choose(s, anyClockErrors, anyClockErrors, writersGainTime, agentsGainTime)
+	p.ignoresDurations = p.clockErrors == anyClockErrors
 	return p
 }
 

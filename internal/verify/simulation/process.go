@@ -44,7 +44,7 @@ func (s *simulation) newProcess(name string, zone int) *process {
 	p := &process{simulation: s, name: name, address: agent.Address(len(s.processes)), zone: zone}
 	p.clockBase, p.clockBaseTime, p.clockRate = s.drawDuration(0, time.Hour), s.now, 1
 	if s.areFaultsEnabled {
-		p.clockRate = choose(s.scheduler, 1, 1, s.maxClockRate, 1/min(s.maxClockRate, 2))
+		_, p.clockRate = p.limitClockError(0, choose(s.scheduler, 1, 1, s.maxClockRate, 1/min(s.maxClockRate, 2)))
 	}
 	p.nextFlushTime, p.flushCallback = never, p.runFlush
 	s.processes = append(s.processes, p)
@@ -56,8 +56,28 @@ func (p *process) GetElapsed() time.Duration {
 	return p.clockBase + time.Duration(float64(p.now-p.clockBaseTime)*p.clockRate)
 }
 
+// clockErrors limits the errors of the monotonic clocks of a seed. V7 tolerates any in one direction.
+type clockErrors int
+
+const (
+	anyClockErrors clockErrors = iota
+	writersGainTime
+	agentsGainTime
+)
+
+func (p *process) limitClockError(jump time.Duration, rate float64) (time.Duration, float64) {
+	switch isAgent := p.zone < p.shardCount; {
+	case p.clockErrors == anyClockErrors:
+		return jump, rate
+	case isAgent == (p.clockErrors == agentsGainTime):
+		return jump, max(rate, 1)
+	}
+	return 0, min(rate, 1)
+}
+
 // adjustClock moves the clock forward by jump and sets its rate.
 func (p *process) adjustClock(jump time.Duration, rate float64) {
+	jump, rate = p.limitClockError(jump, rate)
 	p.clockBase, p.clockBaseTime, p.clockRate = p.GetElapsed()+jump, p.now, rate
 	p.requestFlush(0)
 }

@@ -163,6 +163,7 @@ func favorInversions(s *scheduler, p *parameters) {
 	p.handOffRate, p.newWriterRate, p.secondWriterRate, p.shortDeadlineRate, p.largeDeltaRate = 0, choose(s, 0.1, 0.5), 0, 0, 0
 	p.slowKeyRequestRate, p.maxDelay, p.minWriterTimeout, p.downTimeout = choose(s, 0.1, 0.2), 20*time.Millisecond, 25*time.Millisecond, time.Second
 	p.takeoverInterval, p.faultDuration = chooseMilliseconds(s, 30, 1000, 1000), 150*time.Millisecond
+	p.singleShardRate, p.writerFaultRate, p.maxClockRate = 0.7, choose(s, 0, 0.01), choose(s, 1, 3.0)
 	config := &p.agentConfig
 	config.MinBlockerTimeout, config.OrphanTimeout, config.MaxKeyVersions = chooseMilliseconds(s, 2, 15), 60*time.Millisecond, unlimited
 	config.IDRetention, config.ValidityLeadPercent = 200*time.Millisecond, choose(s, 0, 100)

@@ -68,9 +68,13 @@ func (c *client) runRandomCall() {
 
 func (c *client) moveToNewWriter() {
 	if c.host = c.startReplaceableWriter(); c.drawChance(0.5) {
-		c.session, c.dependencyTs, c.unknownTransactions = &writer.Session{}, 0, nil
+		c.resetSession()
 	}
 	c.host.runStep(c.startRandomCall)
+}
+
+func (c *client) resetSession() {
+	c.session, c.dependencyTs, c.unknownTransactions = &writer.Session{}, 0, nil
 }
 
 func (c *client) startRandomCall() {
@@ -80,6 +84,11 @@ func (c *client) startRandomCall() {
 	}
 	c.drawTimeout()
 	switch {
+	case c.drawChance(c.singleShardRate):
+		key := choose(c.scheduler, c.keys...)
+		c.resetSession()
+		request := writer.CommitRequest{ID: c.host.writer.NewID(key), Writes: c.appendRandomWrites(nil, key)}
+		c.commitRequest(request, func(*writer.Commit) { c.scheduleCall() })
 	case c.drawChance(c.settleRate) && len(c.knownIDs) > 0:
 		c.queryOutcome(c.drawKnownID(), c.drawChance(0.5), func(*writer.OutcomeQuery) { c.scheduleCall() })
 	case c.drawChance(c.readRate):
