@@ -1,69 +1,85 @@
 #!/usr/bin/env bash
-# Runs the cases of docs/performance.md once each, and prints their rows for journal/measurements.md.
-# Usage: benchmarks/measure.sh JUBILEE_BINARY CASE... It needs Linux and jq.
-# BENCH_FLAGS overrides the flags of every case.
-set -uo pipefail
-binary=$1
-shift
+# Measures this checkout, and prints the tables of docs/performance.md as Markdown. Progress goes to standard error.
+# Usage: benchmarks/measure.sh OUTPUT_DIRECTORY [SECTION...]
+# It needs Linux, Go, jq and, for the section peers, PostgreSQL's executables in PATH. OUTPUT_DIRECTORY keeps the result and
+# the log of each run. Given sections, it repeats only those, and still prints every table. The section none only prints.
+# The default rates suit 32 cores and 64 GiB of memory; the variables below change them.
+set -euo pipefail
+: "${STEADY_RATE:=60000}" "${STEADY_SECONDS:=300}" "${STEADY_KEYS:=1200000}" "${KEYS:=200000}" "${LOAD_RATES:=1000 10000 30000}"
+: "${PEAK_CALLERS:=1000}" "${HOT_RATES:=5000 20000}" "${FAULT_RATE:=40000}" "${OVERLOAD_RATE:=$STEADY_RATE}"
+: "${PEER_CORES:=12}" "${PEER_CALLERS:=1,32,2048}"
 
-saturation="--rate 100000 --max-outstanding 1000"
-hot="--coordinators 0 --keys 100000 --warmup 2s --duration 5s --workload"
-scenario="--coordinators 0 --keys 400000 --warmup 3s --duration 30s --workload"
-
-# get_flags prints the flags of a case, whose name is a kind and its parameters, joined by colons.
-get_flags() {
-  IFS=: read -r kind first second <<<"$1"
-  case $kind in
-    boards) echo "--workload boards --coordinators 0 --warmup 3s --duration 30s --rate $first" ;;
-    saturation) echo "--workload boards --coordinators 0 --warmup 3s --duration 10s $saturation" ;;
-    via) echo "--workload boards --keys 200000 --warmup 2s --duration 5s $saturation --via $first" ;;
-    hot-list | hot-put) echo "$hot $kind --rate $first --ids $second" ;;
-    members) echo "$hot hot-list --members $first --rate 90000 --max-outstanding 600" ;;
-    hot-update) echo "$hot hot-update --rate 3000 --timeout 20s --max-outstanding $first" ;;
-    orphans) echo "$scenario $first --scenario orphans --rate $second --slow-writer-delay 2s" ;;
-    cut-shard) echo "$scenario boards --scenario cut-shard --shards 102 --rate 20000 --ids $first" ;;
-    client-crash | overload | kill | pause) echo "$scenario $first --scenario $kind --rate $second" ;;
-    wipe) echo "$scenario boards --scenario wipe --keys 1200000 --rate $first --storage-flag=--rebuild-mib-per-second=$second" ;;
-    *) echo "unknown case $1" >&2 && return 1 ;;
-  esac
-}
-
-# shellcheck disable=SC2016
-row_filter='
-def format: if type == "array" then map(format) | join("/")
-  elif type == "number" then (if . >= 100 then round elif . >= 2 then . * 10 | round / 10 else . * 100 | round / 100 end | tostring)
-  else tostring end;
-def list_scenario_cells: .phases as $phases | $phases[1] as $during | [$phases[].unaffected] as $unaffected | [
-  ($unaffected | map(.transactions_per_second), map(.commit_p99_ms), map(.read_p99_ms), map(.failed)),
-  $during.max_undecided_seconds, ($phases | map(.max_node_resident_mib)),
-  if .name == "overload" then [$during.unaffected | .refusal_p50_ms, .refusal_p99_ms, .failures.overloaded]
-  elif .name == "client-crash" then .commits_in_flight_at_kills | [min, max]
-  elif .catch_up then [.outage_seconds, ([$phases[].affected.failed] | add), $phases[2].affected.commit_p99_ms],
-    (.catch_up | [if .is_complete then .duration_seconds else "incomplete" end, .commit_p99_ms, .read_p99_ms])
-  elif .name == "orphans" then $during.unaffected.abandoned
-  else [.outage_seconds, ([$phases[].affected.failed] | add), .unnamed_errors, .max_deadline_overrun_ms, $during.max_blocked_keys, $during.last_blocked_keys] end];
-def list_load_cells: [.transactions_per_second, .commits_per_second, .transactions_per_core_second,
-  [.commit_p50_ms, .commit_p99_ms, .commit_max_ms], [.read_p50_ms, .read_p99_ms], 100 * .one_round_read_fraction,
-  [.failed - (.failures.shed // 0), .failures.shed // 0], if .meets_limits then "yes" else "no" end];
-(if .scenario then .scenario | list_scenario_cells else list_load_cells end) + [.checked_transactions] | map(format) | join("|")'
+all_sections=(steady load interfaces hot faults peers)
+[ $# -ge 1 ] || { echo "usage: $0 OUTPUT_DIRECTORY [SECTION...], with sections among: ${all_sections[*]} none" >&2; exit 2; }
+sections=("${@:2}")
+[ ${#sections[@]} -gt 0 ] || sections=("${all_sections[@]}")
+for section in "${sections[@]}"; do
+  [[ " ${all_sections[*]} none " == *" $section "* ]] || { echo "section $section is not among: ${all_sections[*]} none" >&2; exit 2; }
+  [ "$section" != peers ] || command -v postgres >/dev/null || { echo "the section peers needs postgres in PATH" >&2; exit 2; }
+done
+mkdir -p "$1"
+output_directory=$(realpath "$1") exit_code=0
+binary=$output_directory/jubilee
+cd "$(dirname "$0")/.."
 
 # read_cpu_ticks prints the steal time and the total time of all CPUs.
 read_cpu_ticks() { awk '/^cpu / { print $9, $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9 }' /proc/stat; }
 
-log_path=$(mktemp)
-trap 'rm "$log_path"' EXIT
-exit_code=0
-for case in "$@"; do
-  flags=$(get_flags "$case") || exit 2
-  sync # No case inherits the dirty pages of its predecessor.
+# record_run LABEL COMMAND... appends the JSON output of COMMAND, and its exit code, to the results of $section.
+record_run() {
+  local label=$1 result status=0 start_seconds=$SECONDS start_steal start_total end_steal end_total
+  sync # No run inherits the dirty pages of its predecessor.
   read -r start_steal start_total < <(read_cpu_ticks)
-  # shellcheck disable=SC2086
-  if result=$("$binary" bench --json $flags ${BENCH_FLAGS:-} 2>"$log_path"); then
-    read -r end_steal end_total < <(read_cpu_ticks)
-    echo "|$case|$(jq -r "$row_filter" <<<"$result")|$((100 * (end_steal - start_steal) / (end_total - start_total)))|"
-  else
-    echo "|$case|no result, exit code $?: $(tail -n 1 "$log_path" | cut -c 1-400)|"
-    exit_code=1
-  fi
-done
+  result=$("${@:2}" 2>>"$output_directory/$section.log") || { status=$? exit_code=1; }
+  read -r end_steal end_total < <(read_cpu_ticks)
+  jq -cs --arg section "$section" --arg name "$label" --arg commit "$commit" --argjson status $status \
+    --argjson steal $((100 * (end_steal - start_steal) / (end_total - start_total + 1))) \
+    '{$section, $name, $commit, exit_code: $status, steal_percent: $steal, result: .[0]}' <<<"$result" >>"$output_directory/$section.jsonl"
+  echo "$section, $label: exit code $status after $((SECONDS - start_seconds)) s" >&2
+}
+
+# run_bench LABEL FLAG... runs boards for 4 s, unless the flags say otherwise.
+run_bench() { record_run "$1" "$binary" bench --json --workload boards --coordinators 0 --keys "$KEYS" --warmup 1s --duration 4s "${@:2}"; }
+
+measure_steady() {
+  run_bench "$STEADY_RATE" --keys "$STEADY_KEYS" --id-retention 1m --warmup 3s --duration "${STEADY_SECONDS}s" --rate "$STEADY_RATE" --progress
+}
+
+measure_load() { for rate in $LOAD_RATES; do run_bench "$rate" --rate "$rate"; done; }
+
+measure_interfaces() {
+  for via in library grpc grpc-unary json; do # The open loop is the warm-up of the closed loop.
+    run_bench $via --via $via --coordinators 2 --warmup 0s --duration 3s --rate $((FAULT_RATE / 4)) --closed-loop "$PEAK_CALLERS"
+  done
+}
+
+measure_hot() {
+  for rate in $HOT_RATES; do run_bench hot-list --workload hot-list --rate $((2 * rate)); done
+  run_bench hot-put --workload hot-put --rate "$rate"
+}
+
+measure_faults() {
+  for scenario in kill pause wipe cut-shard orphans; do run_bench $scenario --scenario $scenario --duration 12s --rate "$FAULT_RATE"; done
+  run_bench overload --scenario overload --duration 12s --rate "$OVERLOAD_RATE"
+}
+
+compare_systems() {
+  rm -f "$output_directory/compare.json"
+  go -C benchmarks run ./compare --jubilee-binary "$binary" --json-output "$output_directory/compare.json" --workloads boards --systems "$1" \
+    --keys "$KEYS" --server-cores "$PEER_CORES" --rate 1000 --duration 400ms --closed-loop-duration 2s --concurrencies "$PEER_CALLERS" >&2 &&
+    cat "$output_directory/compare.json"
+}
+
+measure_peers() { for system in jubilee postgres etcd classic; do record_run $system compare_systems $system; done; }
+
+if [ "${sections[*]}" != none ]; then
+  commit=${COMMIT:-$(git describe --always --dirty --exclude '*' 2>/dev/null || echo unknown)}
+  go build -o "$binary" ./cmd/jubilee
+  for section in "${sections[@]}"; do
+    rm -f "$output_directory/$section".{jsonl,log}
+    [ "$section" = none ] || "measure_$section"
+  done
+fi
+machine="$(nproc) cores ($(awk -F ': ' '/^model name/ { print $2; exit }' /proc/cpuinfo)) and $(awk '/^MemTotal/ { printf "%d", $2 / 2^20 }' /proc/meminfo) GiB"
+jq -rs --arg machine "$machine" -f benchmarks/tables.jq "$output_directory"/*.jsonl
 exit $exit_code
