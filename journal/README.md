@@ -160,6 +160,6 @@ Each link has the command, the commit and the worse runs. Unless stated, the har
 | | Peak per node 80% of that at 50 | 30% | **Missed** |
 | | Power loss and a cut: p99 within 2 times | 1.36 and 0.77 times, at 50,000/s | Met |
 | | Highest rate of `commits` | 30,019/s with no failure; 44,760/s with 0.17% | Reported |
-| [Test cluster](../docs/library.md) | Starts within 1 s | 2 ms | Met |
+| [Test cluster](../docs/testing.md) | Starts within 1 s | 2 ms | Met |
 | [Import and export](backup.md#published-figures) | 5 times commits per key | 7.4 and 14.5 times one-key commits; import 2.6 to 3 times five-key commits | Met against one-key commits |
 | | Foreground p99 within 2 times | At most 1.7 times | Met |

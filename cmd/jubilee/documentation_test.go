@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 // readShellBlocks returns the blocks of a page under docs that are marked as sh.
@@ -65,4 +67,14 @@ read -r -u "${cluster[0]}"
 	require.Contains(t, output, "carl has access: true\ncarl has access: false\ncarl has access: false\n")
 	require.Contains(t, output, "confidential")
 	require.Regexp(t, `jubilee\.git v0\.0\.0-\d{14}-`, runScript(t, directory, "cat app/go.mod"))
+}
+
+func TestDocumentedQuickStart(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	startUp(t, filepath.Join(directory, "data"), "--shards=4")
+	script := `jubilee() { "$binary" "$@"; }` + "\n" + strings.Join(readShellBlocks(t, "quick-start.md"), "\n")
+	output := runScript(t, directory, script, "binary="+testbinary.GetPath(t), "XDG_CACHE_HOME="+directory)
+	require.Contains(t, output, "Plan the launch")
+	require.Regexp(t, `"removals": ?"1"`, output)
 }
