@@ -60,7 +60,7 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 		Logger:            logger,
 	})
 	client.coalescer = transport.NewCoalescer(client.transport)
-	client.relays = relay.NewSender(relay.Config{Transport: client.transport, Placement: initial})
+	client.relays = relay.NewSender(relay.Config{Transport: client.transport, Placement: initial, OnDetour: client.handleDetour})
 	client.table = NewTable(initial, client.relays)
 	client.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, Logger: logger,
@@ -150,6 +150,12 @@ func (c *Client) handleUnreachableNode(node topology.NodeID) {
 		shards = append(shards, c.table.GetRoutedShards(relayed)...)
 	}
 	if len(shards) > 0 {
+		c.receiver.HandleConnectionLoss(shards)
+	}
+}
+
+func (c *Client) handleDetour(node topology.NodeID) {
+	if shards := c.table.restoreRoutes(node); len(shards) > 0 {
 		c.receiver.HandleConnectionLoss(shards)
 	}
 }

@@ -10,10 +10,11 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// Network is the part of transport.Transport that a Table uses.
+// Network is the part of relay.Sender that a Table uses.
 type Network interface {
 	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
 	GetFailure(node topology.NodeID) error
+	CheckPath(node topology.NodeID)
 }
 
 // route is the immutable routing state of one shard.
@@ -98,6 +99,7 @@ func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Ba
 	if t.network.GetFailure(current.target) != nil {
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.suspect)
 	} else if isRetry && t.isSilent(current) {
+		t.network.CheckPath(current.target)
 		// A target that answers anything would say NOT_OWNER if it were not the leader.
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.target)
 	}
@@ -198,4 +200,14 @@ func (t *Table) GetRoutedShards(node topology.NodeID) []int {
 	return slices.DeleteFunc(t.view.Load().GetShards(node), func(shard int) bool {
 		return t.shards[shard].route.Load().target != node
 	})
+}
+
+// restoreRoutes makes node, which is reachable again, the target of the shards that it served last, and returns its shards.
+func (t *Table) restoreRoutes(node topology.NodeID) []int {
+	for _, shard := range t.view.Load().GetShards(node) {
+		if state := &t.shards[shard]; state.leader.Load().node == node {
+			t.replaceRoute(shard, state.route.Load(), node, 0)
+		}
+	}
+	return t.GetRoutedShards(node)
 }

@@ -46,6 +46,8 @@ func (n fakeNetwork) Send(node topology.NodeID, _ transport.Channel, _ transport
 
 func (n fakeNetwork) GetFailure(node topology.NodeID) error { return n.fixture.failures[node] }
 
+func (fakeNetwork) CheckPath(topology.NodeID) {}
+
 const (
 	firstCopy, afterTimeout = false, true
 	denseThreshold          = minSilenceThreshold + time.Microsecond

@@ -194,6 +194,8 @@ func (p *process) Send(node topology.NodeID, _ transport.Channel, payload transp
 	return true
 }
 
+func (*process) CheckPath(topology.NodeID) {}
+
 func (p *process) GetFailure(topology.NodeID) error { return nil }
 
 func (p *process) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {

@@ -37,6 +37,8 @@ type Config struct {
 	Placement *topology.Placement
 	// Self is the ID of this storage node, or zero in a client.
 	Self topology.NodeID
+	// OnDetour, if set, is called when requests to node start to use a detour. It must not block.
+	OnDetour func(node topology.NodeID)
 
 	// minNodeCount replaces the constant of that name, in tests.
 	minNodeCount int
@@ -49,6 +51,7 @@ type Sender struct {
 	pacer      *transport.Pacer
 	grid       atomic.Pointer[grid]
 	isActive   atomic.Bool
+	detours    detourTable
 	getElapsed func() time.Duration
 }
 
@@ -66,6 +69,7 @@ func NewSender(config Config) *Sender {
 	config.minNodeCount = cmp.Or(config.minNodeCount, minNodeCount)
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	s := &Sender{config: config, pacer: transport.NewPacer(minInterval), getElapsed: func() time.Duration { return time.Since(origin) }}
+	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
 	s.isActive.Store(config.Self != 0)
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)
@@ -74,6 +78,7 @@ func NewSender(config Config) *Sender {
 
 // SetPlacement replaces the set of nodes. Calls must be sequential.
 func (s *Sender) SetPlacement(placement *topology.Placement) {
+	s.detours.placement.Store(placement)
 	next := &grid{members: map[topology.NodeID]*member{}}
 	if nodes := placement.GetNodes(); len(nodes) >= s.config.minNodeCount {
 		next.division = divideNodes(nodes)
@@ -135,10 +140,13 @@ func limitInterval(interval time.Duration) time.Duration {
 // Send is transport.Transport.Send, except that it may relay a request.
 func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool {
 	network, g := s.config.Transport, s.grid.Load()
+	request, _ := payload.(*message.Message)
+	if relay := s.detours.getRelay(node); relay != 0 && isRelayable(request) {
+		return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, batch)
+	}
 	if !s.isActive.Load() || g.members[node] == nil {
 		return network.Send(node, channel, payload, batch)
 	}
-	request, _ := payload.(*message.Message)
 	if !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
 		return network.Send(node, channel, payload, batch)
 	}
@@ -157,8 +165,16 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	return connection != nil && s.pacer.Send(connection, transport.ChannelRelay, sent, batch) || isSent
 }
 
-// GetFailure is transport.Transport.GetFailure.
-func (s *Sender) GetFailure(node topology.NodeID) error { return s.config.Transport.GetFailure(node) }
+// GetFailure is transport.Transport.GetFailure, except that it returns nil for a node with a detour.
+func (s *Sender) GetFailure(node topology.NodeID) error {
+	err := s.config.Transport.GetFailure(node)
+	if err != nil {
+		if s.CheckPath(node); s.detours.getRelay(node) != 0 {
+			return nil
+		}
+	}
+	return err
+}
 
 // ListRelayedNodes returns the other nodes whose requests pass through relay.
 func (s *Sender) ListRelayedNodes(relay topology.NodeID) (nodes []topology.NodeID) {
@@ -183,6 +199,12 @@ func (s *Sender) ReceiveReplies(connection *transport.Connection, frames []trans
 
 func (s *Sender) receiveReply(connection *transport.Connection, received *envelope, consume func(topology.NodeID, *message.Message)) {
 	if received.hop != hopReply && received.hop != hopRefusal {
+		return
+	}
+	if received.isPing() {
+		if received.hop == hopReply && s.detours.handleAnswer(connection.GetPeer().NodeID, received.address) && s.config.OnDetour != nil {
+			s.config.OnDetour(received.address)
+		}
 		return
 	}
 	if m := s.grid.Load().members[received.address]; m != nil {

@@ -46,6 +46,8 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 			s.pacer.SetInterval(limitInterval(time.Duration(received.intervalUnits) * intervalUnit))
 		}
 		switch {
+		case received.isPing() && (received.hop == hopForward || received.hop == hopRequest && received.address == s.config.Self):
+			answerPing(connection, received, &batch)
 		case received.hop == hopForward:
 			work += executionWork
 			executeRequest(connection, received.address, received, handler)
@@ -79,7 +81,7 @@ func executeRequest(connection *transport.Connection, originID uint32, received 
 func (s *Server) forwardRequest(origin *transport.Connection, received *envelope, batch *transport.Batch) {
 	network, node := s.config.Transport, received.address
 	received.hop, received.address = hopForward, uint32(origin.GetID())
-	if origin.GetID() <= maxConnectionID && len(received.encoded) <= maxRelayedBytes && network.GetFailure(node) == nil {
+	if origin.GetID() <= maxConnectionID && network.GetFailure(node) == nil {
 		if destination := network.GetNodeConnection(node); destination != nil && s.pacer.Send(destination, transport.ChannelRelay, received, batch) {
 			return
 		}

@@ -118,6 +118,9 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
+// IsClosed reports whether Close has been called.
+func (t *Transport) IsClosed() bool { return t.ctx.Err() != nil }
+
 // hasManyConnections reports whether most reads and writes would carry a single frame.
 func (t *Transport) hasManyConnections() bool {
 	return t.connectionCount.Load() >= cmp.Or(t.config.minManyConnections, minManyConnections)
