@@ -13,7 +13,8 @@ import (
 //  2. resolveOutcomes decides, per ID, whether it committed, with which version and which writes.
 //  3. checkKeys replays each key in version order, and narrows each event's admissible positions.
 //  4. propagateFloors carries the lowest admissible position forward through the sessions.
-//  5. judgeEvents requires an admissible position of each event.
+//  5. propagateCauses carries submission times forward through the reads and conditions of commits.
+//  6. judgeEvents requires of each event an admissible position, and real-time order.
 type checker struct {
 	workerCount, partitionCount int
 
@@ -33,6 +34,8 @@ type checker struct {
 	orderedProgress []*sessionProgress
 	// importedFloors has the floors of the tokens that come from the files of other peers.
 	importedFloors map[Mark]uint64
+	// inheritedCauseKeys maps an event that violates P7 through a chain to the key on which it saw that chain.
+	inheritedCauseKeys sync.Map
 
 	// mutex guards the rest, which few events touch.
 	mutex sync.Mutex
@@ -76,7 +79,7 @@ func Check(ctx context.Context, files ...File) (*Report, error) {
 }
 
 func (c *checker) checkEvents(ctx context.Context) (*Report, error) {
-	if err := runStages(ctx, c.loadEvents, c.resolveOutcomes, c.checkKeys, c.groupSessions, c.propagateFloors, c.judgeEvents); err != nil {
+	if err := runStages(ctx, c.loadEvents, c.resolveOutcomes, c.checkKeys, c.groupSessions, c.propagateFloors, c.propagateLocalCauses, c.judgeEvents); err != nil {
 		return nil, err
 	}
 	return mergeReports([]partialReport{c.buildPartialReport()}), nil
@@ -115,6 +118,8 @@ func (c *checker) judgeSnapshot(event eventIndex, counts *workerCounts) {
 	}
 	if c.getPositions(event).findFirst(row.floor) == infinity {
 		c.addFinding(event, func() Violation { return c.explainSnapshot(event) })
+	} else if row.violatesRealTimeOrder() {
+		c.addFinding(event, func() Violation { return c.explainRealTimeOrder(event) })
 	}
 }
 
@@ -130,6 +135,8 @@ func (c *checker) judgeCommit(event eventIndex, counts *workerCounts) {
 	}
 	if !c.getPositions(event).containsPosition(row.version-1) || floor >= row.version {
 		c.addFinding(event, func() Violation { return c.explainCommit(event) })
+	} else if row.violatesRealTimeOrder() {
+		c.addFinding(event, func() Violation { return c.explainRealTimeOrder(event) })
 	} else if row.hasAfter && len(c.resubmissions[event]) == 0 {
 		c.checkPredecessors(event)
 	}

@@ -76,7 +76,7 @@ func checkInPasses(ctx context.Context, peers Peers, accessesPerPass int, files 
 	}
 	d.hasRemoteKeys = true
 	err = runStages(ctx, d.loadEvents, d.resolveOutcomes, d.requireLocalIDs, d.shuffleVersions, d.shuffleKeys,
-		d.groupSessions, d.exchangeFloors, d.judgeEvents, d.importEvidence)
+		d.groupSessions, d.exchangeFloors, d.exchangeCauses, d.judgeEvents, d.importEvidence)
 	if err != nil {
 		return nil, err
 	}
@@ -232,6 +232,14 @@ func (d *distributedChecker) importFloors(ctx context.Context, requests [][]Mark
 	}
 	changes, err := gatherValues(ctx, d.peers, hasChanged)
 	return slices.Contains(changes, true), err
+}
+
+// exchangeCauses is propagateCauses with the dependent commits of every peer.
+func (d *distributedChecker) exchangeCauses(ctx context.Context) error {
+	return d.propagateCauses(ctx, func(commits []dependentCommit) ([]dependentCommit, error) {
+		commitsByPeer, err := gatherValues(ctx, d.peers, commits)
+		return slices.Concat(commitsByPeer...), err
+	})
 }
 
 // importEvidence keeps the earliest findings of the whole history, and fetches every write of their

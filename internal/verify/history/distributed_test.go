@@ -133,7 +133,7 @@ func TestPeersFindEveryPlantedViolation(t *testing.T) {
 			promises[test.promise] = true
 		}
 	}
-	require.Len(t, promises, 6)
+	require.Len(t, promises, 7)
 }
 
 func countSharedVersions(report *Report) int {

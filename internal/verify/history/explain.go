@@ -26,15 +26,7 @@ func (c *checker) buildConstraints(index eventIndex) (constraints []*constraint)
 		if !isEvaluated(row, kind) {
 			return
 		}
-		current := &constraint{key: key, observation: observation{kind: kind}}
-		switch kind {
-		case accessWrite:
-			current.write = event.Writes[element-len(event.Conditions)]
-		case accessRead:
-			current.read = event.Reads[element-len(event.Conditions)-len(event.Writes)]
-		default:
-			current.condition = event.Conditions[element]
-		}
+		current := &constraint{key: key, observation: newObservation(event, kind, element)}
 		if replayed[key] == nil {
 			replay := &keyReplay{}
 			replayed[key] = &constraint{accesses: c.findAccesses(key), timeline: &replay.timeline}

@@ -153,6 +153,9 @@ func (c *checker) evaluateAccesses(accesses []access, t *timeline, o *observatio
 		e.set.interval = e.findWindow(o)
 		e.matchValues(o)
 		c.narrowPositions(a.event, e.set)
+		if a.kind != accessWrite {
+			row.realTime.raiseTo(e.findRealTimeBounds(o))
+		}
 		if e.isSkipped {
 			counts.skippedCount++
 		} else if a.kind == accessRead && o.read.Selection == SelectAll && row.start > t.lastEnd {
@@ -166,7 +169,11 @@ func isEvaluated(row *eventRow, kind accessKind) bool {
 }
 
 func newEvaluation(t *timeline, row *eventRow) evaluation {
-	return evaluation{timeline: t, start: row.start, end: row.end, isCommit: row.role == roleCommitted}
+	e := evaluation{timeline: t, start: row.start, end: row.end}
+	if row.role == roleCommitted {
+		e.commitVersion = row.version
+	}
+	return e
 }
 
 // narrowPositions intersects the positions of event with set. Its other keys do the same concurrently.

@@ -33,7 +33,7 @@ const (
 	roleUncertain
 )
 
-// eventRow is what the checker keeps of an event, in 64 bytes. The rest is decoded on demand.
+// eventRow is what the checker keeps of an event, in 88 bytes. The rest is decoded on demand.
 type eventRow struct {
 	// start and end bound the call in true time. With roleCommitted they are the first submission
 	// and the first acknowledgement of the transaction.
@@ -42,6 +42,7 @@ type eventRow struct {
 	version uint64
 	// low and high bound the positions that the event's keys admit.
 	low, high atomic.Uint64
+	realTime  atomicRealTimeBounds
 	// floor is the position that the session had reached at Invoke, through the event floorSource.
 	floor       uint64
 	floorSource eventIndex
@@ -51,6 +52,8 @@ type eventRow struct {
 	outcome           Outcome
 	role              role
 	hasGaps, hasAfter bool
+	// hasObservations is set if the event has reads or conditions.
+	hasObservations bool
 }
 
 // loadedFrame is an event frame, with the index of its first event.
@@ -142,6 +145,7 @@ func (c *checker) loadEvents(ctx context.Context) error {
 		return frame.decodeEvents(func(index eventIndex, offset int, event *Event, elementOffsets []int) {
 			row := &c.rows[index]
 			row.copyFromEvent(event, offset)
+			row.hasObservations = len(elementOffsets) > len(event.Writes)
 			row.start, _ = frame.file.clock.getBounds(event.Invoke)
 			_, row.end = frame.file.clock.getBounds(event.Return)
 			if event.Outcome == OutcomeOK {

@@ -24,11 +24,24 @@ type observation struct {
 	read      Read
 }
 
+// newObservation returns an element of event, as visitElements numbers them.
+func newObservation(event *Event, kind accessKind, element int) observation {
+	switch kind {
+	case accessWrite:
+		return observation{kind: kind, write: event.Writes[element-len(event.Conditions)]}
+	case accessRead:
+		return observation{kind: kind, read: event.Reads[element-len(event.Conditions)-len(event.Writes)]}
+	default:
+		return observation{kind: kind, condition: event.Conditions[element]}
+	}
+}
+
 // evaluation relates the elements of one event to the timeline of their key.
 type evaluation struct {
 	*timeline
 	start, end time.Duration
-	isCommit   bool
+	// commitVersion is 0 unless the event has roleCommitted.
+	commitVersion uint64
 	// set is narrowed by matchValues.
 	set positions
 	// isSkipped is set when an uncertain write prevents a part of the comparison.
@@ -37,30 +50,31 @@ type evaluation struct {
 
 // findWindow returns the positions that real time permits, given the writes that o overlaps.
 func (e *evaluation) findWindow(o *observation) interval {
-	switch {
-	case o.kind == accessWrite:
-		// Of two writes that are ordered against real time, only the later one reports it.
-		if o.write.isReset() {
-			return e.writes.findWindow(e.start, never)
-		}
-		return interval{e.findNameWindow(o.write.Name).low, infinity}
-	case o.kind != accessRead && o.condition.Kind >= FieldEquals:
-		return e.findNameWindow(o.condition.Name)
-	case o.kind == accessRead && o.read.Selection == SelectNames:
-		window := e.resets.findWindow(e.start, e.end)
-		for index := range o.read.Entries {
-			window.restrictTo(e.getName(o.read.Entries[index].Name).writes.findWindow(e.start, e.end))
-		}
-		return window
-	default:
-		return e.writes.findWindow(e.start, e.end)
+	window := allPositions
+	e.visitOverlappingWrites(o, func(writes writeOrder) { window.restrictTo(writes.findWindow(e.start, e.end)) })
+	if o.kind == accessWrite { // Of two writes that are ordered against real time, only the later one reports it.
+		window.high = infinity
 	}
+	return window
 }
 
-func (e *evaluation) findNameWindow(name string) interval {
-	window := e.resets.findWindow(e.start, e.end)
-	window.restrictTo(e.getName(name).writes.findWindow(e.start, e.end))
-	return window
+// visitOverlappingWrites visits lists whose union is the writes that o overlaps.
+func (t *timeline) visitOverlappingWrites(o *observation, visit func(writeOrder)) {
+	switch {
+	case o.kind == accessWrite && !o.write.isReset():
+		visit(t.resets)
+		visit(t.getName(o.write.Name).writes)
+	case o.kind == accessRead && o.read.Selection == SelectNames:
+		visit(t.resets)
+		for index := range o.read.Entries {
+			visit(t.getName(o.read.Entries[index].Name).writes)
+		}
+	case o.kind != accessWrite && o.kind != accessRead && o.condition.Kind >= FieldEquals:
+		visit(t.resets)
+		visit(t.getName(o.condition.Name).writes)
+	default:
+		visit(t.writes)
+	}
 }
 
 // matchValues removes from e.set the positions whose state contradicts o.
@@ -142,7 +156,7 @@ func (e *evaluation) matchNames(r *Read) {
 		e.matchEntry(&r.Entries[index])
 	}
 	switch {
-	case e.isCommit:
+	case e.commitVersion != 0:
 	case r.Version != 0:
 		e.requireVersion(r.Version)
 		e.set.restrictTo(interval{r.Version, e.resets.findNextVersion(r.Version)})

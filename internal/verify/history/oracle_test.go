@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 )
 
 // oracle states the promises pairwise, on full copies of the store, and tries every position for
@@ -17,6 +18,9 @@ type oracle struct {
 	positions []int
 	// follows[a][b] is true if event b is in the causal past of event a.
 	follows [][]bool
+	// causeStarts holds, per element of commits, the latest invocation of it and of all that it saw.
+	causeStarts         []time.Duration
+	checksRealTimeOrder bool
 }
 
 // region is a name of a key, or the whole item if name is empty.
@@ -25,8 +29,8 @@ type region struct{ key, name string }
 // resetsOnly is a name that no write uses, so that only puts and deletes overlap it.
 const resetsOnly = "\x00"
 
-func isValidByBruteForce(events []Event) bool {
-	o := &oracle{events: events, states: []modelStore{{}}, positions: slices.Repeat([]int{-1}, len(events))}
+func isValidByBruteForce(events []Event, checksRealTimeOrder bool) bool {
+	o := &oracle{events: events, states: []modelStore{{}}, positions: slices.Repeat([]int{-1}, len(events)), checksRealTimeOrder: checksRealTimeOrder}
 	for index, event := range events {
 		if event.Kind == KindCommit && event.Outcome == OutcomeOK {
 			o.commits = append(o.commits, index)
@@ -114,6 +118,19 @@ func (o *oracle) isAdmissible(index, position int) bool {
 		if regions = append(regions, listRegions(read)...); !o.isReadCorrect(read, position, isCommitted) {
 			return false
 		}
+	}
+	causeStart := event.Invoke
+	for count, other := range o.commits {
+		switch {
+		case !o.isOverlapping(count, regions):
+		case count < position:
+			causeStart = max(causeStart, o.causeStarts[count])
+		case o.checksRealTimeOrder && o.events[other].Return < min(causeStart, event.Return):
+			return false
+		}
+	}
+	if isCommitted {
+		o.causeStarts = append(o.causeStarts, causeStart)
 	}
 	for _, write := range event.Writes {
 		regions = append(regions, region{write.Key, write.Name})

@@ -94,7 +94,7 @@ func (p *projector) addProjection(index eventIndex, event *Event, elements []rou
 	block.eventCount++
 	block.rows = binary.AppendVarint(append(block.rows, byte(row.role)), int64(row.start))
 	block.rows = binary.AppendVarint(block.rows, int64(row.end-row.start))
-	for _, value := range [...]uint64{row.version, floor, resubmissionCount} {
+	for _, value := range [...]uint64{row.version, floor, uint64(len(event.Conditions) + len(event.Reads)), resubmissionCount} {
 		block.rows = binary.AppendUvarint(block.rows, value)
 	}
 	p.sources[peer] = append(p.sources[peer], index)
@@ -182,6 +182,7 @@ func (c *checker) importBlock(input *decoder, file *parsedFile) {
 		row := &c.rows[index]
 		row.end = row.start + time.Duration(input.readVarint())
 		row.version, row.floor = input.readUvarint(), input.readUvarint()
+		row.hasObservations = input.readUvarint() > 0
 		if input.readUvarint() > 0 {
 			c.resubmissions[index] = []eventIndex{noEvent}
 		}
@@ -234,6 +235,7 @@ func (d *distributedChecker) runKeyPass(ctx context.Context, route routeElement)
 	for peer, rowCount := range rowCounts {
 		for ; index < rowCount; index++ {
 			answers[peer] = appendPositions(answers[peer], owner.getPositions(eventIndex(index)))
+			answers[peer] = appendRealTimeBounds(answers[peer], owner.rows[index].realTime.loadBounds())
 		}
 	}
 	if answers, err = d.peers.Exchange(ctx, answers); err != nil {
@@ -243,6 +245,7 @@ func (d *distributedChecker) runKeyPass(ctx context.Context, route routeElement)
 		input := decoder{data: answers[peer]}
 		for _, event := range sources[peer] {
 			d.narrowPositions(event, input.readPositions())
+			d.rows[event].realTime.raiseTo(input.readRealTimeBounds())
 		}
 		if input.err != nil {
 			return fmt.Errorf("decode the positions from peer %d: %w", peer, input.err)
@@ -268,4 +271,13 @@ func (d *decoder) readPositions() positions {
 		set.gaps = append(set.gaps, d.readInterval())
 	}
 	return set
+}
+
+func appendRealTimeBounds(buffer []byte, bounds realTimeBounds) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(bounds.causeAfterStart)), uint64(bounds.missedBeforeEnd))
+	return append(buffer, packFlags(bounds.mayInheritCause, false))
+}
+
+func (d *decoder) readRealTimeBounds() realTimeBounds {
+	return realTimeBounds{time.Duration(d.readUvarint()), time.Duration(d.readUvarint()), d.readByte() != 0}
 }

@@ -80,6 +80,7 @@ func (e Event) withAfter(id int, isRequired bool) Event {
 var (
 	preload  = Event{Kind: KindPreload, Outcome: OutcomeOK, Version: 1, Writes: []Write{putValue("x", "x0"), putValue("y", "y0"), setMember("carl", "guest")}}
 	isMember = Condition{Kind: FieldExists, Key: "acl", Name: "carl"}
+	hasCard  = Condition{Kind: KeyExists, Key: "card"}
 	addView  = Write{Kind: AddCounter, Key: "card", Name: "views", Delta: 1}
 )
 
@@ -119,8 +120,7 @@ var violatingHistories = []struct {
 		makeCommit(1, 10, 20, 10, carlRemoval), makeCommit(1, 30, 40, 20, putValue("card", "secret")),
 		makeRead(2, 5, 50, makeCarlRead("guest"), makeValueRead("card", "secret"))}},
 	{"versions agree with the contractor's leak", Causality, "ordered before something that its session had already", []Event{
-		makeCommit(1, 10, 20, 20, carlRemoval), makeHandOff(1, 3, 25), makeCommit(3, 30, 40, 10, putValue("card", "secret")),
-		makeRead(2, 5, 50, makeCarlRead("guest"), makeValueRead("card", "secret"))}},
+		makeCommit(1, 10, 20, 20, carlRemoval), makeHandOff(1, 3, 25), makeCommit(3, 30, 40, 10, putValue("card", "secret"))}},
 	{"reads go backward across two hand-offs", Causality, "older than what the session had already seen", []Event{
 		makeCommit(1, 10, 90, 10, putValue("x", "x1")), makeRead(4, 20, 30, makeValueRead("x", "x1")),
 		makeHandOff(4, 3, 35), makeHandOff(3, 2, 37), makeRead(2, 40, 50, makeValueRead("x", "x0"))}},
@@ -162,6 +162,28 @@ var violatingHistories = []struct {
 		makeRead(0, 20, 30, makeValueRead("x", "x1"), makeValueRead("y", "y0")), makeRead(0, 20, 30, makeValueRead("x", "x0"), makeValueRead("y", "y1"))}},
 	{"failure of a condition that was never false", Serializability, `the condition that "z" is absent failed`, []Event{
 		makeCommit(1, 10, 20, 10, putValue("x", "x1")).withConditions(Condition{Kind: KeyAbsent, Key: "z"}).withOutcome(OutcomeFailedCondition)}},
+
+	{"contractor case without a token", RealTimeOrder, `before one that it saw was submitted: "card"`, listAfterInversion(
+		makeRead(3, 5, 50, makeCarlRead("guest"), makeValueRead("card", "secret")))},
+	{"later commit is a deletion", RealTimeOrder, "item absent", []Event{
+		makeCommit(1, 10, 20, 90, carlRemoval), makeCommit(2, 30, 40, 10, Write{Kind: Delete, Key: "x"}),
+		makeRead(3, 5, 50, makeCarlRead("guest"), makeValueRead("x", ""))}},
+	{"later commit is overwritten by an older one", RealTimeOrder, "before one that it saw was submitted", listAfterInversion(
+		makeCommit(3, 2, 45, 20, putValue("card", "other")), makeRead(4, 5, 50, makeCarlRead("guest"), makeValueRead("card", "other")))},
+	{"both commits write one key", RealTimeOrder, "before one that it saw was submitted", []Event{
+		makeCommit(1, 10, 20, 90, carlRemoval), makeCommit(2, 30, 40, 10, setMember("bo", "admin")),
+		makeRead(3, 5, 50, makeCarlRead("guest")).withConditions(Condition{Kind: FieldExists, Key: "acl", Name: "bo"})}},
+	{"conditions of a commit see only the later commit", RealTimeOrder, `the condition that "card" exists held`, listAfterInversion(
+		makeCommit(3, 5, 50, 20, putValue("x", "x1")).withConditions(isMember, hasCard))},
+	{"chain through a condition and a closure", RealTimeOrder, `a dependency of one that it saw was submitted: "y"`, listAfterInversion(
+		makeCommit(3, 2, 45, 20, putValue("x", "x1")).withConditions(hasCard),
+		makeCommit(4, 3, 47, 30, putValue("y", "y1")).withReads(makeValueRead("x", "x1")),
+		makeRead(5, 5, 50, makeCarlRead("guest"), makeValueRead("y", "y1")))},
+}
+
+// listAfterInversion prepends a removal, and a card with a lower version that was submitted after its acknowledgement.
+func listAfterInversion(events ...Event) []Event {
+	return append([]Event{makeCommit(1, 10, 20, 90, carlRemoval), makeCommit(2, 30, 40, 10, putValue("card", "secret"))}, events...)
 }
 
 func TestViolationNamesPromiseAndCause(t *testing.T) {
@@ -194,6 +216,11 @@ func TestPermittedHistoriesPass(t *testing.T) {
 	for name, events := range map[string][]Event{
 		"disjoint writes of two sessions against real time": {
 			makeCommit(1, 10, 20, 20, setMember("ana", "admin")), makeCommit(2, 30, 40, 10, setMember("bo", "admin"))},
+		"read sees a commit between two inverted ones, but neither of them": listAfterInversion(
+			makeCommit(3, 2, 45, 20, putValue("x", "x1")), makeRead(4, 5, 50, makeCarlRead("guest"), makeValueRead("x", "x1"))),
+		"read sees one of two concurrent commits": {
+			makeCommit(1, 10, 30, 90, carlRemoval), makeCommit(2, 30, 40, 10, putValue("card", "secret")),
+			makeRead(3, 5, 50, makeCarlRead("guest"), makeValueRead("card", "secret"))},
 		"version of a named read trails another name": {
 			makeCommit(1, 10, 20, 10, setMember("ana", "admin")), makeRead(1, 30, 40, trailing)},
 		"unknown transaction is seen": {
@@ -270,6 +297,17 @@ func TestRealTimeAcrossProcessesAllowsForClockError(t *testing.T) {
 	report, err := checkProcesses(t, time.Hour, writer, append(reader, handOff))
 	require.NoError(t, err)
 	require.Equal(t, Causality, report.Violations[0].Promise, "a hand-off needs no clock")
+}
+
+func TestRealTimeOrderAcrossProcessesAllowsForClockError(t *testing.T) {
+	// The card is submitted 90 ns after the acknowledgement of the removal, by the two clocks.
+	first := []Event{preload, makeCommit(1, 10, 20, 90, carlRemoval), makeRead(2, 5, 500, makeCarlRead("guest"), makeValueRead("card", "secret"))}
+	second := []Event{makeCommit(1, 10, 20, 10, putValue("card", "secret"))}
+	for clockError, expected := range map[time.Duration][]Promise{44: {RealTimeOrder}, 45: nil} {
+		report, err := checkProcesses(t, clockError, first, second)
+		require.NoError(t, err)
+		require.Equal(t, expected, listPromises(report))
+	}
 }
 
 func TestCyclicHandOffsAreAnError(t *testing.T) {

@@ -22,6 +22,7 @@ const (
 	AtMostOnce      Promise = "P4 at most once"
 	NoWrongResult   Promise = "P5 no wrong result"
 	Serializability Promise = "P6 serializability"
+	RealTimeOrder   Promise = "P7 real-time order"
 )
 
 // Violation is a counterexample to one promise. It names keys and fields, and shows values as hashes.

@@ -19,15 +19,23 @@ type writeTimes struct {
 	// After computeBounds, start is the latest of this write and those before it, and end is the
 	// earliest of this write and those after it. Both then ascend, and can be searched.
 	start, end time.Duration
+	// observerEnd is then the latest end of a transaction with reads or conditions, among this write and
+	// those before it, or -never.
+	observerEnd time.Duration
 }
 
 func (o *writeOrder) addWrite(event eventIndex, row *eventRow) {
-	(*series[writeTimes])(o).setValue(row.version, writeTimes{event, row.start, row.end})
+	times := writeTimes{event, row.start, row.end, -never}
+	if row.hasObservations {
+		times.observerEnd = row.end
+	}
+	(*series[writeTimes])(o).setValue(row.version, times)
 }
 
 func (o writeOrder) computeBounds() {
 	for index := 1; index < len(o); index++ {
 		o[index].value.start = max(o[index].value.start, o[index-1].value.start)
+		o[index].value.observerEnd = max(o[index].value.observerEnd, o[index-1].value.observerEnd)
 		mirrored := len(o) - 1 - index
 		o[mirrored].value.end = min(o[mirrored].value.end, o[mirrored+1].value.end)
 	}
