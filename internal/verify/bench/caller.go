@@ -89,7 +89,16 @@ func (c *caller) exchangeSession() *caller {
 
 func (c *caller) read(ctx context.Context, transaction *workload.Transaction) reply {
 	c.startEvent(history.KindRead)
-	result := c.session.read(ctx, transaction.Reads)
+	return c.recordRead(transaction, c.session.read(ctx, transaction.Reads))
+}
+
+// readInClosure is read with librarySession.readInClosure, for a caller from newLibraryCaller.
+func (c *caller) readInClosure(ctx context.Context, transaction *workload.Transaction, runBetweenReads func()) {
+	c.startEvent(history.KindRead)
+	c.recordRead(transaction, c.session.(librarySession).readInClosure(ctx, transaction.Reads, runBetweenReads))
+}
+
+func (c *caller) recordRead(transaction *workload.Transaction, result reply) reply {
 	if result.err != nil || !c.recordEvent(transaction, &result) || !transaction.IsContractorRead {
 		return result
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/google/uuid"
 
@@ -47,6 +48,31 @@ func (s librarySession) read(ctx context.Context, selectors []workload.Selector)
 		return newRefusal(classifyLibraryError(err), err)
 	}
 	return reply{outcome: history.OutcomeOK, items: result.Items, roundCount: result.RoundCount}
+}
+
+// readInClosure runs a read-only closure that calls runBetweenReads before it reads the last selector.
+func (s librarySession) readInClosure(ctx context.Context, selectors []workload.Selector, runBetweenReads func()) reply {
+	reads, lastIndex := convertSelectors(selectors), len(selectors)-1
+	var items []jubilee.Item
+	_, err := s.session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+		first, err := snapshot.GetItems(ctx, reads[:lastIndex]...)
+		if err != nil {
+			return err
+		}
+		runBetweenReads()
+		second, err := snapshot.GetItems(ctx, reads[lastIndex])
+		items = slices.Concat(first, second)
+		return err
+	})
+	if err != nil {
+		return newRefusal(classifyLibraryError(err), err)
+	}
+	for index := range items {
+		if selectors[index].Field != "" {
+			items[index].Version = 0 // A later read of the closure validates only the values of named fields.
+		}
+	}
+	return reply{outcome: history.OutcomeOK, items: items}
 }
 
 func (s librarySession) commit(ctx context.Context, id uuid.UUID, transaction *workload.Transaction) reply {

@@ -175,6 +175,9 @@ func (l *load) runWorker(workerIndex int, jobs chan job) {
 func (l *load) executeChain(current *caller, scheduled job) *caller {
 	for {
 		transaction := scheduled.transaction
+		if transaction.EnclosingRead != nil && len(l.runner.libraries) > 0 {
+			return l.executeChainInClosure(current, transaction)
+		}
 		result := l.executeJob(current, scheduled)
 		endTime := time.Now()
 		l.meter.addReply(transaction, &result, scheduled.scheduledTime, endTime)
@@ -184,6 +187,8 @@ func (l *load) executeChain(current *caller, scheduled job) *caller {
 		// Moving after a failure avoids a dead coordinator, and leaves an unknown commit to the settler.
 		if scheduled.shouldHandOff && transaction.Next == nil && l.runner.outgoingTokens != nil {
 			current = current.exchangeSession()
+		} else if transaction.Next != nil && transaction.Next.StartsNewSession {
+			current = current.resumeToken(MovedToken{})
 		} else if transaction.Next != nil || scheduled.shouldHandOff || (result.err != nil && !transaction.IsAbandoned) {
 			current = current.handOff()
 		}
@@ -196,6 +201,17 @@ func (l *load) executeChain(current *caller, scheduled job) *caller {
 		}
 		scheduled = job{transaction: transaction.Next, scheduledTime: endTime}
 	}
+}
+
+// executeChainInClosure executes the chain of first between the reads of its EnclosingRead. That read
+// uses the library whatever Options.Via is. It is checked, but counts neither as a success nor as a failure.
+func (l *load) executeChainInClosure(current *caller, first *workload.Transaction) *caller {
+	read := first.EnclosingRead
+	first.EnclosingRead = nil
+	executeOnce := sync.OnceFunc(func() { current = l.executeChain(current, job{transaction: first, scheduledTime: time.Now()}) })
+	l.runner.newLibraryCaller().readInClosure(l.deadlines.getContext(time.Now().Add(l.runner.options.Timeout)), read, executeOnce)
+	executeOnce() // The closure may have failed at its first read.
+	return current
 }
 
 func (l *load) executeJob(current *caller, scheduled job) reply {

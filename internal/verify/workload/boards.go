@@ -7,10 +7,6 @@ const (
 	conditionalFraction = 0.2 // Of commits.
 	updateFraction      = 0.1 // Of commits.
 	plainFraction       = 1 - conditionalFraction - updateFraction
-
-	// contractorFraction is the share of the contractor case among reads, among plain writes and
-	// among conditional commits.
-	contractorFraction = 0.01
 )
 
 // boardsTraffic is the traffic of a shared workspace. Card c belongs to board c / cardsPerBoard, and
@@ -57,7 +53,7 @@ func (b boardsTraffic) generatePreload(yield func(Write) bool) {
 }
 
 func (b boardsTraffic) generateRead() *Transaction {
-	if b.drawBoolean(contractorFraction) {
+	if b.drawBoolean(b.definition.contractorFraction) {
 		return b.generateContractorRead()
 	}
 	return b.buildRead(b.drawPopularCards(0))
@@ -66,8 +62,8 @@ func (b boardsTraffic) generateRead() *Transaction {
 func (b boardsTraffic) generateCommit() *Transaction {
 	// A contractor case is several plain writes from one draw. The other kinds of commit are drawn
 	// more often, so that their fractions hold for transactions and not for draws.
-	const caseWeight = plainFraction * contractorFraction / contractorStepCount
-	const totalWeight = 1 - plainFraction*contractorFraction + caseWeight
+	caseWeight := plainFraction * b.definition.contractorFraction / contractorStepCount
+	totalWeight := 1 - plainFraction*b.definition.contractorFraction + caseWeight
 	switch draw := b.random.Float64() * totalWeight; {
 	case draw < caseWeight:
 		return b.generateContractorCase()
@@ -88,7 +84,7 @@ func (b boardsTraffic) generateOrphan() *Transaction {
 }
 
 func (b boardsTraffic) generatePlainCommit() *Transaction {
-	shareOfTransactions := (1 - b.definition.readFraction) * plainFraction * (1 - contractorFraction)
+	shareOfTransactions := (1 - b.definition.readFraction) * plainFraction * (1 - b.definition.contractorFraction)
 	if b.drawBoolean(b.definition.maxKeyShare / shareOfTransactions) {
 		return b.buildCommit(b.drawPopularCards(1), b.list.generateChange())
 	}
@@ -101,7 +97,7 @@ func (b boardsTraffic) generateConditionalCommit() *Transaction {
 	cards := b.drawCards(max(1, b.drawKeyCount()-1), b.popularity)
 	commit := b.buildCommit(cards)
 	board, member := cards[0]/cardsPerBoard, b.formatMember(b.random.IntN(membersPerBoard))
-	if b.drawBoolean(contractorFraction) {
+	if b.drawBoolean(b.definition.contractorFraction) {
 		board, member = b.random.IntN(contractorBoardCount), contractorName
 	}
 	commit.Conditions = []Condition{{Key: b.formatAccessListKey(board), Field: member}}

@@ -21,7 +21,8 @@ const (
 	maxStream             = 1<<12 - 1
 	minKeysPerProcess     = 100
 
-	boardsKeyShare = 1.0 / 60
+	boardsContractorFraction = 0.01
+	boardsKeyShare           = 1.0 / 60
 	// With lowSkewKeyShare, the hot keys of 400 nodes are as busy as those of "boards" on 50, at equal rates per node.
 	lowSkewKeyShare = boardsKeyShare / 8
 
@@ -59,14 +60,17 @@ type definition struct {
 	zipfExponent float64 // Zero selects uniform keys.
 	// maxKeyShare, if positive, is the largest fraction of transactions that one key is in, and that of the hot list.
 	maxKeyShare float64
-	isPeer      bool // Values of fixedValueBytes, peerKeyCount keys, and no abandoned commits.
-	newTraffic  func(*Generator) traffic
+	// contractorFraction is the share of the contractor case among reads, among plain writes and among conditional commits.
+	contractorFraction float64
+	isPeer             bool // Values of fixedValueBytes, peerKeyCount keys, and no abandoned commits.
+	newTraffic         func(*Generator) traffic
 }
 
 var definitions = map[string]definition{
-	"boards":          {readFraction: 0.5, zipfExponent: 0.8, maxKeyShare: boardsKeyShare, newTraffic: newBoardsTraffic},
-	"boards-low-skew": {readFraction: 0.5, zipfExponent: 0.8, maxKeyShare: lowSkewKeyShare, newTraffic: newBoardsTraffic},
-	"commits":         {zipfExponent: 0.8, maxKeyShare: boardsKeyShare, newTraffic: newBoardsTraffic},
+	"boards":          {readFraction: 0.5, zipfExponent: 0.8, maxKeyShare: boardsKeyShare, contractorFraction: boardsContractorFraction, newTraffic: newBoardsTraffic},
+	"boards-low-skew": {readFraction: 0.5, zipfExponent: 0.8, maxKeyShare: lowSkewKeyShare, contractorFraction: boardsContractorFraction, newTraffic: newBoardsTraffic},
+	"commits":         {zipfExponent: 0.8, maxKeyShare: boardsKeyShare, contractorFraction: boardsContractorFraction, newTraffic: newBoardsTraffic},
+	"contractor":      {readFraction: 0.5, contractorFraction: 0.9, newTraffic: newBoardsTraffic},
 	"reads":           {readFraction: 0.95, zipfExponent: 0.99, newTraffic: newPlainTraffic},
 	"hot-list":        {readFraction: 0.5, newTraffic: newHotListTraffic},
 	"hot-put":         {newTraffic: newHotPutTraffic},

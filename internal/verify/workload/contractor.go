@@ -5,11 +5,14 @@ import (
 	"fmt"
 )
 
-// The contractor case is three commits of one session, each sent by another client:
+// The contractor case is three commits, each sent by another client:
 //
 //  1. The grant adds the contractor to a board's access list, and the board to the contractor's list.
 //  2. The removal deletes both entries.
 //  3. The post writes the board's confidential card.
+//
+// Half of the cases use one session. In the others the post starts a new session, and the contractor's
+// closure reads the lists before the removal and the card after the post.
 //
 // Both entries and the card carry the ID of the grant, so a single read suffices to detect a leak or
 // half a change, even if cases overlap on one board or a commit with an unknown outcome applies late.
@@ -27,7 +30,8 @@ func (b boardsTraffic) formatContractorKeys(board int) (accessListKey, boardList
 }
 
 func (b boardsTraffic) generateContractorCase() *Transaction {
-	accessListKey, boardListKey, cardKey := b.formatContractorKeys(b.random.IntN(contractorBoardCount))
+	board := b.random.IntN(contractorBoardCount)
+	accessListKey, boardListKey, cardKey := b.formatContractorKeys(board)
 	grantID := b.generateFieldValue()
 	generateTaggedValue := func() []byte { return append(b.generateFieldValue(), grantID...) }
 
@@ -39,12 +43,19 @@ func (b boardsTraffic) generateContractorCase() *Transaction {
 		Write{Operation: DeleteField, Key: boardListKey, Field: boardFieldName})
 	grant.Next.Next = b.buildCommit(b.drawPopularCards(1),
 		Write{Operation: Put, Key: cardKey, Value: generateTaggedValue()})
+	if b.drawBoolean(0.5) {
+		grant.Next.EnclosingRead, grant.Next.Next.StartsNewSession = b.buildContractorRead(board, nil), true
+	}
 	return grant
 }
 
 func (b boardsTraffic) generateContractorRead() *Transaction {
-	accessListKey, boardListKey, cardKey := b.formatContractorKeys(b.random.IntN(contractorBoardCount))
-	read := b.buildRead(b.drawPopularCards(3),
+	return b.buildContractorRead(b.random.IntN(contractorBoardCount), b.drawPopularCards(3))
+}
+
+func (b boardsTraffic) buildContractorRead(board int, cards []int) *Transaction {
+	accessListKey, boardListKey, cardKey := b.formatContractorKeys(board)
+	read := b.buildRead(cards,
 		Selector{Key: accessListKey, Field: contractorName},
 		Selector{Key: boardListKey, Field: boardFieldName},
 		Selector{Key: cardKey})
@@ -63,7 +74,7 @@ func CheckContractorRead(read *Transaction, items []Item) error {
 			accessListGrant, read.Reads[0].Key, boardListGrant, read.Reads[1].Key)
 	}
 	if accessListGrant != nil && bytes.Equal(accessListGrant, getGrantID(items[2].Value)) {
-		return fmt.Errorf("P3 causality: one read shows grant [%x] in %q and the card %q that was posted after its removal",
+		return fmt.Errorf("P3 causality or P7 real-time order: one read shows grant [%x] in %q and the card %q that was posted after its removal",
 			accessListGrant, read.Reads[0].Key, read.Reads[2].Key)
 	}
 	return nil

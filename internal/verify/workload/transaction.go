@@ -33,6 +33,11 @@ type Transaction struct {
 	// Next, if set, is executed once this transaction has committed: in the same session, but by
 	// another client, which receives the session token.
 	Next *Transaction
+	// StartsNewSession marks a Next that receives no token, so that only real time orders it.
+	StartsNewSession bool
+	// EnclosingRead, if set, is a Read for a read-only closure. The closure fetches the last key after this
+	// transaction and its successors have ended, and the others before they start.
+	EnclosingRead *Transaction
 }
 
 // CountSteps returns the number of transactions in the chain that starts at t.

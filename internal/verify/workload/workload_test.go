@@ -93,7 +93,7 @@ func preloadModel(generators ...*Generator) modelStore {
 func TestReadAndAbandonedFractions(t *testing.T) {
 	expectedReadFractions := map[string]float64{
 		"boards": 0.5, "commits": 0, "reads": 0.95, "hot-list": 0.5, "hot-put": 0, "hot-update": 0,
-		"boards-low-skew": 0.5, "churn": 0.25, "peer-mix": 0.7, "peer-write": 0, "peer-uniform": 0.7,
+		"contractor": 0.5, "boards-low-skew": 0.5, "churn": 0.25, "peer-mix": 0.7, "peer-write": 0, "peer-uniform": 0.7,
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Keys(expectedReadFractions)), ListNames())
 	for name, expectedReadFraction := range expectedReadFractions {
