@@ -21,7 +21,7 @@ func newBoard(index int, guestNumber int32) board {
 
 func (b board) newAuthorizedRead() request {
 	return request{
-		Conditions: []condition{{Key: b.accessListKey, FieldExists: &field{Field: b.guest, Exists: true}}},
+		Conditions: []condition{requireField(b.accessListKey, b.guest)},
 		Keys:       []keySelector{{Key: b.linksKey, Fields: []string{b.guest}}, {Key: b.cardKey}},
 	}
 }
@@ -37,12 +37,12 @@ func (c *client) manageBoard(ctx context.Context, index int) {
 	removal.body.Writes = []write{{Key: b.accessListKey, DeleteField: name}, {Key: b.linksKey, DeleteField: name}}
 	_, output := c.recordCommit(ctx, c.selectEndpoint(), c.selectTimeout(), removal)
 
-	// The poster learns of the removal in exactly one of five ways.
+	// The poster learns of the removal in exactly one of six ways.
 	c.session = session{}
 	post := c.newSubmission(ctx, b.cardKey)
-	post.body.Writes = []write{{Key: b.cardKey, Put: &put{Value: formatValue(b.guest)}}}
+	post.body.Writes = []write{{Key: b.cardKey, Put: &put{formatValue(b.guest), map[string][]byte{b.guest: role.Value}}}}
 	var isRemoved bool
-	switch c.random.IntN(5) {
+	switch c.random.IntN(6) {
 	case 0:
 		isRemoved = output.result == resultCommitted
 	case 1:
@@ -56,6 +56,8 @@ func (c *client) manageBoard(ctx context.Context, index int) {
 	case 4:
 		_, output = c.sendInSession(ctx, c.selectEndpoint(), methodRead, b.newAuthorizedRead())
 		isRemoved = output.result == resultConditionFailed
+	case 5:
+		isRemoved, output = output.result == resultCommitted, reply{}
 	}
 	if isRemoved {
 		post.body.SessionToken = output.SessionToken
@@ -67,6 +69,10 @@ func (c *client) manageBoard(ctx context.Context, index int) {
 func (c *client) readBoard(ctx context.Context) {
 	index := c.random.IntN(boardCount)
 	b := newBoard(index, c.boardGuests[index].Load())
+	if c.drawPercent(20) {
+		c.requireMembershipAndCard(ctx, b)
+		return
+	}
 	target, body := c.selectEndpoint(), b.newAuthorizedRead()
 	isClosure := c.drawPercent(50)
 	if isClosure {
@@ -80,6 +86,19 @@ func (c *client) readBoard(ctx context.Context) {
 	recorded.Board = &boardRead{
 		IsMember: !isClosure || len(output.Items[0].Fields) > 0, HasBoardLink: len(links.Fields) > 0,
 		SeesConfidentialCard: string(card.Value) == string(formatValue(b.guest)),
+	}
+}
+
+// requireMembershipAndCard sends a read or a commit whose two conditions are never true together.
+func (c *client) requireMembershipAndCard(ctx context.Context, b board) {
+	method, body := methodRead, request{Keys: []keySelector{{Key: b.linksKey, Fields: []string{b.guest}}}}
+	if c.drawPercent(50) {
+		method, body = methodCommit, c.newSubmission(ctx, b.cardKey).body
+		body.Writes = []write{{Key: b.cardKey + "/comment", Put: &put{Value: formatValue(b.guest)}}}
+	}
+	body.Conditions = []condition{requireField(b.accessListKey, b.guest), requireField(b.cardKey, b.guest)}
+	if recorded, output := c.recordCall(ctx, c.selectEndpoint(), c.timeout, method, body, nil); output.result == getSuccessResult(method) {
+		recorded.Board = &boardRead{IsMember: true, SeesConfidentialCard: true}
 	}
 }
 

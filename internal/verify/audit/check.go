@@ -19,16 +19,21 @@ type checker struct {
 	violations   []violation
 	transactions map[sequence]*transaction
 	// knownCommitted has, for each committed transaction, the end of the first call that showed it.
-	knownCommitted  map[sequence]sequence
-	versionsByID    map[string]string
-	graph           graph
-	lacksFinalReads bool
+	knownCommitted map[sequence]sequence
+	// submissionStarts has the start of the first call that submitted each transaction.
+	submissionStarts map[sequence]sequence
+	// latestDependencies caches findLatestDependency.
+	latestDependencies map[sequence]sequence
+	versionsByID       map[string]string
+	graph              graph
+	lacksFinalReads    bool
 }
 
 // checkHistory returns the violations of a history. It finds every lost write only if final reads cover every set.
 func checkHistory(h *history, idRetention time.Duration) []violation {
 	k := &checker{
 		transactions: map[sequence]*transaction{}, knownCommitted: map[sequence]sequence{},
+		submissionStarts: map[sequence]sequence{}, latestDependencies: map[sequence]sequence{},
 		versionsByID: map[string]string{}, graph: graph{successors: map[sequence][]sequence{}}, lacksFinalReads: h.lacksFinalReads,
 	}
 	bodiesByID, callsByID := map[string][]*transaction{}, map[string][]*call{}

@@ -64,6 +64,7 @@ func (k *checker) checkSets(h *history) {
 			k.addWriteEdges(set, states)
 		}
 	}
+	k.checkRealTimeOrder(h.calls, sets)
 }
 
 func containsMember(members []sequence, member sequence) bool {

@@ -23,6 +23,13 @@ func (b *historyBuilder) addReply(t *transaction, outcome result) *call {
 	return b.addCall(&call{Method: methodCommit, ID: t.ID, Transaction: t.Number, Result: outcome, Version: "1"})
 }
 
+func (b *historyBuilder) addSequentialCommits(writers ...*transaction) {
+	for _, t := range writers {
+		start := b.getNextSequence()
+		b.addReply(t, resultCommitted).Start = start
+	}
+}
+
 func (b *historyBuilder) addRead(sets ...setRead) *call {
 	return b.addCall(&call{Method: methodRead, Result: resultRead, Sets: sets})
 }
@@ -64,6 +71,17 @@ var anomalies = []struct {
 		y.Predecessor = x.Number
 		b.addReply(x, resultCommitted)
 		b.addRead(newSetRead("a"), newSetRead("b", y))
+	}},
+	{"later commit without a token", "real-time-order", func(b *historyBuilder, x, y *transaction) {
+		b.addSequentialCommits(x, y)
+		b.addRead(newSetRead("a"), newSetRead("b", y))
+	}},
+	{"chain from a later commit without a token", "real-time-order", func(b *historyBuilder, x, y *transaction) {
+		conditional, closure := b.addWriter("c"), b.addWriter("d")
+		b.addSequentialCommits(x, y)
+		conditional.Predecessor, conditional.RequiresPredecessor = y.Number, true
+		closure.Reads = b.addRead(newSetRead("c", conditional)).Sets
+		b.addRead(newSetRead("a"), newSetRead("d", closure))
 	}},
 	{"write skew", "cycle", func(b *historyBuilder, x, y *transaction) {
 		x.Reads, y.Reads = b.addRead(newSetRead("b")).Sets, b.addRead(newSetRead("a")).Sets
@@ -152,7 +170,7 @@ func TestCheckerReportsAnomalies(t *testing.T) {
 	}
 }
 
-// Without a token, a concurrent read may see the later of two commits and not the earlier.
+// A read may see either of two concurrent commits without the other.
 func TestCheckerAcceptsUnorderedCommits(t *testing.T) {
 	b := &historyBuilder{}
 	x := b.addWriter("a")

@@ -16,6 +16,8 @@ const (
 	methodCommit     = "Commit"
 	methodSettle     = "Settle"
 	methodGetOutcome = "GetOutcome"
+	// methodClosureRun records the reads of one run of a read-write closure.
+	methodClosureRun = "ClosureRun"
 )
 
 // result classifies a reply by what it claims.

@@ -149,6 +149,13 @@ func (i *injector) runFault(ctx context.Context, name string) error {
 	return nil
 }
 
+// runWhileTerminated calls run just after a storage node has transferred its leaderships and exited.
+func (i *injector) runWhileTerminated(run func() error) error {
+	i.restartNodes(syscall.SIGTERM, i.shuffleNodes()[:1], func(*node) error { return run() })
+	i.waitForRecovery()
+	return i.err
+}
+
 func (i *injector) applyToNodes(nodes []*node, step func(*node) error) {
 	for _, n := range nodes {
 		if i.err == nil {

@@ -33,7 +33,7 @@ type transaction struct {
 	Parents []sequence `json:",omitempty"`
 	// Predecessor, if it commits, is ordered before this transaction.
 	Predecessor sequence `json:",omitempty"`
-	// RequiresPredecessor is set if the predecessor is in afterTransactionIds.
+	// RequiresPredecessor is set if the predecessor is in afterTransactionIds, or if a condition requires its write.
 	RequiresPredecessor bool `json:",omitempty"`
 }
 

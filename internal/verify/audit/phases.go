@@ -10,7 +10,11 @@ import (
 	"jubilee.example/jubilee/internal/base/wait"
 )
 
-const progressInterval = 5 * time.Second
+const (
+	progressInterval = 5 * time.Second
+	// takeoverDelay is more than a snapshot needs to pin its timestamp, and less than the clocks need to reach it.
+	takeoverDelay = 200 * time.Millisecond
+)
 
 type auditRun struct {
 	flags      options
@@ -18,7 +22,10 @@ type auditRun struct {
 	load       *traffic
 	injector   *injector
 	faultNames []string
-	backups    []backup
+	// backups holds the newest backups that have succeeded.
+	backups       []backup
+	hasExport     bool
+	snapshotCount int
 }
 
 // runPhases runs the traffic under faults, then the idle trials, and reads every key.
@@ -46,9 +53,8 @@ func (r *auditRun) runPhases(ctx context.Context) error {
 
 // checkCoverage refuses a run in which an operation that a flag requests never succeeded, since it could not fail.
 func (r *auditRun) checkCoverage() error {
-	hasExport := slices.ContainsFunc(r.load.history.calls, func(c *call) bool { return c.Method == methodExport && c.Result == resultRead })
 	switch {
-	case r.flags.Snapshots && (!hasExport || len(r.backups) == 0):
+	case r.flags.Snapshots && (!r.hasExport || len(r.backups) == 0):
 		return errors.New("--snapshots completed no export or no backup")
 	case r.flags.Rotate && r.injector.cluster.rotationStepCount == 0:
 		return errors.New("--rotate completed no step; increase --duration")
@@ -65,7 +71,7 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 		workers.Go(func() { r.load.runClient(trafficContext, index) })
 	}
 	if r.flags.Snapshots {
-		workers.Go(func() { r.backups = r.load.runSnapshots(ctx, trafficContext, cluster, r.directory) })
+		workers.Go(func() { r.runSnapshots(ctx, trafficContext) })
 	}
 	var faultErr, rotationErr error
 	if r.flags.Rotate {
@@ -93,20 +99,35 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 // runIdleTrials runs them after restarts of one and of all nodes, if the audit has started the cluster.
 func (r *auditRun) runIdleTrials(ctx context.Context) error {
 	idleClient := r.load.newClient(r.flags.Clients)
+	runTrials := func() (err error) {
+		for index := 0; index < idleTrialCount && err == nil; index++ {
+			err = idleClient.runIdleTrial(ctx, r.injector.cluster.ConfigPath)
+		}
+		return err
+	}
+	if r.flags.Config != "" {
+		return runTrials()
+	}
 	for _, name := range append(slices.Repeat([]string{"kill"}, int(r.flags.Duration/idleRoundPeriod)), "kill-all") {
-		if r.flags.Config == "" {
-			if err := r.injector.runFault(ctx, name); err != nil {
-				return err
-			}
-		}
-		for range idleTrialCount {
-			if err := idleClient.runIdleTrial(ctx, r.injector.cluster.ConfigPath); err != nil {
-				return err
-			}
-		}
-		if r.flags.Config != "" {
-			break
+		if err := errors.Join(r.injector.runWhileTerminated(runTrials), r.injector.runFault(ctx, name), runTrials()); err != nil {
+			return err
 		}
 	}
-	return nil
+	if !r.flags.Snapshots {
+		return nil
+	}
+	return errors.Join(r.runIdleSnapshot(ctx, idleClient), r.runIdleSnapshot(ctx, idleClient))
+}
+
+// runIdleSnapshot takes a snapshot during commits without tokens, while a change of leaders moves some clocks past it.
+func (r *auditRun) runIdleSnapshot(ctx context.Context, idleClient *client) error {
+	snapshotContext, endSnapshot := context.WithCancel(ctx)
+	var snapshot sync.WaitGroup
+	defer snapshot.Wait()
+	snapshot.Go(func() {
+		defer endSnapshot()
+		r.recordSnapshot(ctx)
+	})
+	time.Sleep(takeoverDelay)
+	return r.injector.runWhileTerminated(func() error { return idleClient.commitWithoutTokens(snapshotContext, r.injector.cluster.ConfigPath) })
 }

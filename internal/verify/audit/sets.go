@@ -248,13 +248,15 @@ func (c *client) writeSets(ctx context.Context, keys []string) {
 		c.submitConcurrently(ctx, s, s)
 	case draw < 55:
 		c.submitConcurrently(ctx, s, c.addSetWrites(c.newSubmissionWithID(s.transaction.ID), keys))
-	case draw < 62:
-		// The ID of another client, which is probably still in progress.
+	case draw < 68:
+		// The commit of another client, which is probably still in progress.
 		if other := c.sharedCommit.Load(); other != nil {
-			s.body.AfterTransactionIDs = []string{other.transaction.ID}
-			s.transaction.Predecessor, s.transaction.RequiresPredecessor = other.transaction.Number, true
+			s = requirePredecessor(s, other.transaction, c.drawPercent(50))
 		}
 		c.submitCommit(ctx, s)
+	case draw < 72:
+		// The dependent commit succeeds only if its condition is evaluated after the other has written.
+		c.submitConcurrently(ctx, requirePredecessor(c.addSetWrites(c.newSubmission(ctx, ""), keys), s.transaction, true), s)
 	default:
 		c.sharedCommit.Store(&s)
 		c.submitCommit(ctx, s)
@@ -264,6 +266,21 @@ func (c *client) writeSets(ctx context.Context, keys []string) {
 	} else if c.drawPercent(30) {
 		c.oldCommits[c.random.IntN(len(c.oldCommits))] = s
 	}
+}
+
+// requirePredecessor makes s commit only after predecessor, with a condition on one of its writes or with afterTransactionIds.
+func requirePredecessor(s submission, predecessor *transaction, usesCondition bool) submission {
+	s.transaction.Predecessor, s.transaction.RequiresPredecessor = predecessor.Number, true
+	if usesCondition {
+		s.body.Conditions = []condition{requireField(predecessor.SetKeys[0], formatMember(predecessor.Number))}
+	} else {
+		s.body.AfterTransactionIDs = []string{predecessor.ID}
+	}
+	return s
+}
+
+func requireField(key, name string) condition {
+	return condition{Key: key, FieldExists: &field{Field: name, Exists: true}}
 }
 
 func (c *client) submitConcurrently(ctx context.Context, submissions ...submission) {

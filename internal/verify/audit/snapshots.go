@@ -35,41 +35,46 @@ type exportedItem struct {
 	Fields, Counters map[string]string
 }
 
-// runSnapshots alternates exports and backups until trafficContext ends, and returns the newest backups.
-// Faults may make either fail, so it continues for up to recoveryTimeout until one of each has succeeded.
-func (t *traffic) runSnapshots(ctx, trafficContext context.Context, c *cluster, directory string) (backups []backup) {
+// runSnapshots alternates exports and backups until trafficContext ends. Faults may make either fail, so it
+// continues for up to recoveryTimeout until one of each has succeeded.
+func (r *auditRun) runSnapshots(ctx, trafficContext context.Context) {
 	deadline, _ := trafficContext.Deadline()
 	extendedContext, cancel := context.WithDeadline(ctx, deadline.Add(recoveryTimeout))
 	defer cancel()
-	hasExport := false
-	for index := 0; ; index++ {
+	for {
 		waitContext := extendedContext
-		if hasExport && len(backups) > 0 {
+		if r.hasExport && len(r.backups) > 0 {
 			waitContext = trafficContext
 		}
 		if wait.ForDuration(waitContext, snapshotInterval) != nil {
-			return backups
+			return
 		}
-		recorded := &call{Start: t.history.getNextSequence(), Method: methodExport, Result: resultRead}
-		path := filepath.Join(directory, fmt.Sprint("backup-", index))
-		arguments := []string{"export", "-"}
-		if index%2 == 1 {
-			recorded.Method, arguments = methodBackup, []string{"backup", path}
-		}
-		// Small pages make a snapshot overlap many commits and faults.
-		output, err := c.runCommand(ctx, append(arguments, "--rate-per-shard=0", "--batch-size=10", "--concurrency=4", "--lease=20s", "--timeout=20s")...)
-		switch t.history.addCall(recorded); {
-		case err != nil:
-			recorded.Result, recorded.Message = resultUnknown, err.Error()
-			_ = os.RemoveAll(path) // The whole directory is deleted at the end.
-		case index%2 == 0:
-			hasExport = true
-			t.observeExport(recorded, output)
-		default:
-			if backups = append(backups, backup{path, recorded}); len(backups) > maxBackupCount {
-				_ = os.RemoveAll(backups[0].directory)
-				backups[0].call.Result, backups = resultDiscarded, backups[1:]
-			}
+		r.recordSnapshot(ctx)
+	}
+}
+
+// recordSnapshot takes an export or a backup, whichever the previous call did not.
+func (r *auditRun) recordSnapshot(ctx context.Context) {
+	r.snapshotCount++
+	recorded := &call{Start: r.load.history.getNextSequence(), Method: methodExport, Result: resultRead}
+	path := filepath.Join(r.directory, fmt.Sprint("backup-", r.snapshotCount))
+	arguments := []string{"export", "-"}
+	if r.snapshotCount%2 == 0 {
+		recorded.Method, arguments = methodBackup, []string{"backup", path}
+	}
+	// Small pages make a snapshot overlap many commits and faults.
+	output, err := r.injector.cluster.runCommand(ctx, append(arguments, "--rate-per-shard=0", "--batch-size=10", "--concurrency=4", "--lease=20s", "--timeout=20s")...)
+	switch r.load.history.addCall(recorded); {
+	case err != nil:
+		recorded.Result, recorded.Message = resultUnknown, err.Error()
+		_ = os.RemoveAll(path) // The whole directory is deleted at the end.
+	case recorded.Method == methodExport:
+		r.hasExport = true
+		r.load.observeExport(recorded, output)
+	default:
+		if r.backups = append(r.backups, backup{path, recorded}); len(r.backups) > maxBackupCount {
+			_ = os.RemoveAll(r.backups[0].directory)
+			r.backups[0].call.Result, r.backups = resultDiscarded, r.backups[1:]
 		}
 	}
 }

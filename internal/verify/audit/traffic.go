@@ -220,7 +220,7 @@ func (c *client) runReadModifyWrite(ctx context.Context, s submission, keys []ke
 		s.body.Keys = keys
 		start := c.history.getNextSequence()
 		target := closureEndpoint{selectElement(c.random, c.libraries), func(items []item) []write {
-			recorded := c.history.addCall(&call{Start: start, Method: "ClosureRun", Parents: s.transaction.Parents, Result: resultRead})
+			recorded := c.history.addCall(&call{Start: start, Method: methodClosureRun, Parents: s.transaction.Parents, Result: resultRead})
 			if c.drawPercent(30) { // Other commits then fall between the reads and the commit.
 				time.Sleep(5 * maxAbandonTime)
 			}
