@@ -185,11 +185,12 @@ func (l *load) executeChain(current *caller, scheduled job) *caller {
 			l.runner.repeater.enqueueWrites(transaction.Writes)
 		}
 		// Moving after a failure avoids a dead coordinator, and leaves an unknown commit to the settler.
-		if scheduled.shouldHandOff && transaction.Next == nil && l.runner.outgoingTokens != nil {
+		switch {
+		case scheduled.shouldHandOff && transaction.Next == nil && l.runner.outgoingTokens != nil:
 			current = current.exchangeSession()
-		} else if transaction.Next != nil && transaction.Next.StartsNewSession {
+		case transaction.Next != nil && transaction.Next.StartsNewSession:
 			current = current.resumeToken(MovedToken{})
-		} else if transaction.Next != nil || scheduled.shouldHandOff || (result.err != nil && !transaction.IsAbandoned) {
+		case transaction.Next != nil || scheduled.shouldHandOff || (result.err != nil && !transaction.IsAbandoned):
 			current = current.handOff()
 		}
 		if transaction.Next == nil {

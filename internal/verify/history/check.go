@@ -14,7 +14,7 @@ import (
 //  3. checkKeys replays each key in version order, and narrows each event's admissible positions.
 //  4. propagateFloors carries the lowest admissible position forward through the sessions.
 //  5. propagateCauses carries submission times forward through the reads and conditions of commits.
-//  6. judgeEvents requires of each event an admissible position, and real-time order.
+//  6. validateEvents requires of each event an admissible position, and real-time order.
 type checker struct {
 	workerCount, partitionCount int
 
@@ -79,7 +79,7 @@ func Check(ctx context.Context, files ...File) (*Report, error) {
 }
 
 func (c *checker) checkEvents(ctx context.Context) (*Report, error) {
-	if err := runStages(ctx, c.loadEvents, c.resolveOutcomes, c.checkKeys, c.groupSessions, c.propagateFloors, c.propagateLocalCauses, c.judgeEvents); err != nil {
+	if err := runStages(ctx, c.loadEvents, c.resolveOutcomes, c.checkKeys, c.groupSessions, c.propagateFloors, c.propagateLocalCauses, c.validateEvents); err != nil {
 		return nil, err
 	}
 	return mergeReports([]partialReport{c.buildPartialReport()}), nil
@@ -94,22 +94,22 @@ func runStages(ctx context.Context, stages ...func(context.Context) error) error
 	return nil
 }
 
-func (c *checker) judgeEvents(ctx context.Context) error {
+func (c *checker) validateEvents(ctx context.Context) error {
 	return runParallel(ctx, c.workerCount, len(c.frames), func(worker, frameIndex int) error {
 		frame, counts := &c.frames[frameIndex], &c.counts[worker]
 		for offset := range frame.getEventCount() {
 			switch event := frame.firstEvent + eventIndex(offset); c.rows[event].role {
 			case roleSnapshot:
-				c.judgeSnapshot(event, counts)
+				c.validateSnapshot(event, counts)
 			case roleCommitted:
-				c.judgeCommit(event, counts)
+				c.validateCommit(event, counts)
 			}
 		}
 		return nil
 	})
 }
 
-func (c *checker) judgeSnapshot(event eventIndex, counts *workerCounts) {
+func (c *checker) validateSnapshot(event eventIndex, counts *workerCounts) {
 	row := &c.rows[event]
 	if row.outcome == OutcomeOK {
 		counts.ReadCount++
@@ -123,7 +123,7 @@ func (c *checker) judgeSnapshot(event eventIndex, counts *workerCounts) {
 	}
 }
 
-func (c *checker) judgeCommit(event eventIndex, counts *workerCounts) {
+func (c *checker) validateCommit(event eventIndex, counts *workerCounts) {
 	row := &c.rows[event]
 	if row.kind == KindCommit {
 		counts.CommitCount++
@@ -133,11 +133,12 @@ func (c *checker) judgeCommit(event eventIndex, counts *workerCounts) {
 	for _, other := range c.resubmissions[event] {
 		floor = min(floor, c.rows[other].floor)
 	}
-	if !c.getPositions(event).containsPosition(row.version-1) || floor >= row.version {
+	switch {
+	case !c.getPositions(event).containsPosition(row.version-1) || floor >= row.version:
 		c.addFinding(event, func() Violation { return c.explainCommit(event) })
-	} else if row.violatesRealTimeOrder() {
+	case row.violatesRealTimeOrder():
 		c.addFinding(event, func() Violation { return c.explainRealTimeOrder(event) })
-	} else if row.hasAfter && len(c.resubmissions[event]) == 0 {
+	case row.hasAfter && len(c.resubmissions[event]) == 0:
 		c.checkPredecessors(event)
 	}
 }

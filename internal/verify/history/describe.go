@@ -12,8 +12,8 @@ import (
 const maxDescribedElements = 4
 
 // buildViolation describes events, with only their elements on keys unless that is nil.
-func (c *checker) buildViolation(promise Promise, summary string, keys []string, events ...eventIndex) Violation {
-	violation := Violation{Promise: promise, Summary: summary}
+func (c *checker) buildViolation(guarantee Guarantee, summary string, keys []string, events ...eventIndex) Violation {
+	violation := Violation{Guarantee: guarantee, Summary: summary}
 	for index, event := range events {
 		if event != noEvent && !slices.Contains(events[:index], event) {
 			violation.Evidence = append(violation.Evidence, c.describeEvent(event, keys...))
@@ -22,8 +22,8 @@ func (c *checker) buildViolation(promise Promise, summary string, keys []string,
 	return violation
 }
 
-func (c *checker) deferViolation(promise Promise, summary string, events ...eventIndex) func() Violation {
-	return func() Violation { return c.buildViolation(promise, summary, nil, events...) }
+func (c *checker) deferViolation(guarantee Guarantee, summary string, events ...eventIndex) func() Violation {
+	return func() Violation { return c.buildViolation(guarantee, summary, nil, events...) }
 }
 
 var (

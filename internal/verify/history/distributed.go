@@ -76,7 +76,7 @@ func checkInPasses(ctx context.Context, peers Peers, accessesPerPass int, files 
 	}
 	d.hasRemoteKeys = true
 	err = runStages(ctx, d.loadEvents, d.resolveOutcomes, d.requireLocalIDs, d.shuffleVersions, d.shuffleKeys,
-		d.groupSessions, d.exchangeFloors, d.exchangeCauses, d.judgeEvents, d.importEvidence)
+		d.groupSessions, d.exchangeFloors, d.exchangeCauses, d.validateEvents, d.importEvidence)
 	if err != nil {
 		return nil, err
 	}

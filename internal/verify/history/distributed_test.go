@@ -122,29 +122,29 @@ func encodeWithClock(process uint32, events []Event, samples ...ClockSample) Fil
 }
 
 func TestPeersFindEveryPlantedViolation(t *testing.T) {
-	promises := map[Promise]bool{}
+	guarantees := map[Guarantee]bool{}
 	for _, test := range violatingHistories {
 		for peerCount := 2; peerCount <= 5; peerCount++ {
 			report, err := checkOnPeers(t, 2, spreadEvents(append(slices.Clone(test.events), preload), peerCount))
 			require.NoError(t, err, test.name)
 			require.Equal(t, 1, report.ViolationCount, "%s: %v", test.name, report)
-			require.Equal(t, test.promise, report.Violations[0].Promise, "%s: %v", test.name, report)
+			require.Equal(t, test.guarantee, report.Violations[0].Guarantee, "%s: %v", test.name, report)
 			require.Contains(t, report.Violations[0].Summary, test.text, test.name)
-			promises[test.promise] = true
+			guarantees[test.guarantee] = true
 		}
 	}
-	require.Len(t, promises, 7)
+	require.Len(t, guarantees, 7)
 }
 
 func countSharedVersions(report *Report) int {
 	return strings.Count(report.String(), sharedVersionSummary)
 }
 
-func listPromises(report *Report) (promises []Promise) {
+func listGuarantees(report *Report) (guarantees []Guarantee) {
 	for _, violation := range report.Violations {
-		promises = append(promises, violation.Promise)
+		guarantees = append(guarantees, violation.Guarantee)
 	}
-	return promises
+	return guarantees
 }
 
 func TestPeersAgreeWithOneProcess(t *testing.T) {
@@ -167,7 +167,7 @@ func TestPeersAgreeWithOneProcess(t *testing.T) {
 			sharedVersionCount++
 			actual.ViolationCount, actual.SkippedCount = expected.ViolationCount, expected.SkippedCount
 		} else {
-			require.ElementsMatch(t, listPromises(expected), listPromises(actual), "seed %d", seed)
+			require.ElementsMatch(t, listGuarantees(expected), listGuarantees(actual), "seed %d", seed)
 			violatingCount += min(1, actual.ViolationCount)
 		}
 		actual.Violations, actual.MovedSessionCount = expected.Violations, 0
@@ -185,7 +185,7 @@ func TestFloorFollowsASessionThroughEveryPeer(t *testing.T) {
 		makeHandOff(2, 3, 40), makeHandOff(3, 4, 50), makeHandOff(4, 5, 60), makeRead(5, 70, 80, makeValueRead("x", "x0"))}, 6))
 	require.NoError(t, err)
 	require.Equal(t, 1, report.ViolationCount)
-	require.Equal(t, Causality, report.Violations[0].Promise)
+	require.Equal(t, Causality, report.Violations[0].Guarantee)
 	require.Equal(t, 3, report.MovedSessionCount)
 }
 

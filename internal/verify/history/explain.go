@@ -108,13 +108,13 @@ func findConflict(constraints []*constraint, floor uint64) (newer, older *constr
 
 func (c *checker) explainTornSnapshot(event eventIndex, newer, older *constraint, position uint64) Violation {
 	seen, missed := newer.findWriter(position), older.findWriter(older.combined.findEnd())
-	promise, relation := Serializability, "a transaction, but not one that is ordered before it"
+	guarantee, relation := Serializability, "a transaction, but not one that is ordered before it"
 	if seen == missed {
-		promise, relation = Atomicity, "part of one transaction"
+		guarantee, relation = Atomicity, "part of one transaction"
 	} else if seen != noEvent && c.rows[seen].floor >= older.combined.findEnd() {
-		promise, relation = Causality, "a transaction, but not one that its session had already seen or written"
+		guarantee, relation = Causality, "a transaction, but not one that its session had already seen or written"
 	}
-	return c.buildViolation(promise, fmt.Sprintf("a read saw %s: %s, but %s", relation, newer, older),
+	return c.buildViolation(guarantee, fmt.Sprintf("a read saw %s: %s, but %s", relation, newer, older),
 		[]string{newer.key, older.key}, missed, seen, event)
 }
 
@@ -134,11 +134,11 @@ func (c *checker) explainImpossibleValue(event eventIndex, k *constraint) Violat
 			return c.buildViolation(AtMostOnce, fmt.Sprintf("%s, which counts a resubmitted transaction twice", k), keys, a.event, others[0], event)
 		}
 	}
-	promise := NoWrongResult
+	guarantee := NoWrongResult
 	if k.kind != accessRead {
-		promise = Serializability
+		guarantee = Serializability
 	}
-	return c.buildViolation(promise, fmt.Sprintf("%s, which matches no committed state of that key", k),
+	return c.buildViolation(guarantee, fmt.Sprintf("%s, which matches no committed state of that key", k),
 		keys, k.findWriter(max(k.window.low, k.read.Version)), event)
 }
 

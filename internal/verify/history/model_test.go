@@ -99,7 +99,7 @@ func (s modelStore) isSatisfied(c Condition) bool {
 type modelOptions struct {
 	callCount, keyCount, sessionCount int
 	// staleFraction of the calls observe a recent state instead of the current one, which may or
-	// may not break a promise.
+	// may not break a guarantee.
 	staleFraction float64
 	// hasFaults adds lost replies, lost requests, resubmissions and settlements.
 	hasFaults bool

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// oracle states the promises pairwise, on full copies of the store, and tries every position for
+// oracle states the guarantees pairwise, on full copies of the store, and tries every position for
 // every snapshot. It takes histories of one process with one submission per ID and known outcomes.
 type oracle struct {
 	events []Event

@@ -70,8 +70,8 @@ type outcomeResolver struct {
 	candidates []eventIndex
 }
 
-func (r *outcomeResolver) reportViolation(promise Promise, summary string, events ...eventIndex) {
-	r.findings = append(r.findings, finding{events[0], r.deferViolation(promise, summary, events...)})
+func (r *outcomeResolver) reportViolation(guarantee Guarantee, summary string, events ...eventIndex) {
+	r.findings = append(r.findings, finding{events[0], r.deferViolation(guarantee, summary, events...)})
 }
 
 // verdicts holds, for one ID, the first event with each kind of final answer, or noEvent.

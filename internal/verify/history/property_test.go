@@ -118,7 +118,7 @@ func corruptRead(random *rand.Rand, read *Read) {
 
 func TestVerdictEqualsBruteForce(t *testing.T) {
 	const seedCount = 15_000
-	validCount, promiseCounts := 0, map[Promise]int{}
+	validCount, guaranteeCounts := 0, map[Guarantee]int{}
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		events := generateHistory(random, modelOptions{callCount: 9, keyCount: 1 + random.IntN(3), sessionCount: 2, staleFraction: 0.3})
@@ -133,14 +133,14 @@ func TestVerdictEqualsBruteForce(t *testing.T) {
 			validCount++
 		}
 		for _, violation := range report.Violations {
-			promiseCounts[violation.Promise]++
+			guaranteeCounts[violation.Guarantee]++
 			require.NotEmpty(t, violation.Evidence)
 			require.NotContains(t, violation.Summary, "nil")
 		}
 	}
-	t.Logf("%d of %d histories are valid; violations: %v", validCount, seedCount, promiseCounts)
+	t.Logf("%d of %d histories are valid; violations: %v", validCount, seedCount, guaranteeCounts)
 	require.Greater(t, validCount, seedCount/5)
-	for _, promise := range []Promise{Durability, Atomicity, Causality, NoWrongResult, Serializability} {
-		require.Greater(t, promiseCounts[promise], 20, promise)
+	for _, guarantee := range []Guarantee{Durability, Atomicity, Causality, NoWrongResult, Serializability} {
+		require.Greater(t, guaranteeCounts[guarantee], 20, guarantee)
 	}
 }

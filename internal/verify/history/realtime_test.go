@@ -54,7 +54,7 @@ func TestRealTimeVerdictEqualsBruteForce(t *testing.T) {
 		distributed, err := checkOnPeers(t, 100, spreadEvents(events, 4))
 		require.NoError(t, err)
 		require.Equal(t, report.ViolationCount, distributed.ViolationCount, "seed %d", seed)
-		require.Equal(t, RealTimeOrder, distributed.Violations[0].Promise)
+		require.Equal(t, RealTimeOrder, distributed.Violations[0].Guarantee)
 		require.Contains(t, distributed.Violations[0].Summary, ", but ")
 		if strings.Contains(report.Violations[0].Summary, "dependency") {
 			chainCount++

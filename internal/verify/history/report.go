@@ -11,30 +11,30 @@ import (
 // MaxExplainedViolations bounds Report.Violations.
 const MaxExplainedViolations = 20
 
-// Promise names one guarantee of Jubilee.
-type Promise string
+// Guarantee names one guarantee of Jubilee.
+type Guarantee string
 
-// The promises that the checker decides.
+// The guarantees that the checker decides.
 const (
-	Durability      Promise = "P1 durability and recency"
-	Atomicity       Promise = "P2 atomicity"
-	Causality       Promise = "P3 causality"
-	AtMostOnce      Promise = "P4 at most once"
-	NoWrongResult   Promise = "P5 no wrong result"
-	Serializability Promise = "P6 serializability"
-	RealTimeOrder   Promise = "P7 real-time order"
+	Durability      Guarantee = "P1 durability and recency"
+	Atomicity       Guarantee = "P2 atomicity"
+	Causality       Guarantee = "P3 causality"
+	AtMostOnce      Guarantee = "P4 at most once"
+	NoWrongResult   Guarantee = "P5 no wrong result"
+	Serializability Guarantee = "P6 serializability"
+	RealTimeOrder   Guarantee = "P7 real-time order"
 )
 
-// Violation is a counterexample to one promise. It names keys and fields, and shows values as hashes.
+// Violation is a counterexample to one guarantee. It names keys and fields, and shows values as hashes.
 type Violation struct {
-	Promise Promise `json:"promise"`
-	Summary string  `json:"summary"`
+	Guarantee Guarantee `json:"promise"`
+	Summary   string    `json:"summary"`
 	// Evidence has one line per event involved.
 	Evidence []string `json:"evidence"`
 }
 
 func (v Violation) String() string {
-	return strings.Join(append([]string{fmt.Sprintf("%s: %s", v.Promise, v.Summary)}, v.Evidence...), "\n  ")
+	return strings.Join(append([]string{fmt.Sprintf("%s: %s", v.Guarantee, v.Summary)}, v.Evidence...), "\n  ")
 }
 
 // Report is the result of a check.
@@ -66,7 +66,7 @@ type Report struct {
 	// The clock errors bound how far a recorded time may be from true time. They are 0 for one file.
 	MedianClockErrorMs float64 `json:"clock_error_median_ms"`
 	MaxClockErrorMs    float64 `json:"clock_error_max_ms"`
-	// ViolationCount counts the events that break a promise.
+	// ViolationCount counts the events that break a guarantee.
 	ViolationCount int `json:"violations"`
 	// Violations explains the earliest of them.
 	Violations []Violation `json:"counterexamples"`

@@ -42,8 +42,8 @@ func TestWritesOfACrashedProcessAreChecked(t *testing.T) {
 		require.Equal(t, []int{0, 1, 2}, []int{unsettled.ViolationCount, unsettled.UnknownCount, unsettled.SkippedCount})
 		settled := checkWith(whole, makeSettle(100, OutcomeOK, 10))
 		require.Equal(t, []int{0, 0, 0}, []int{settled.ViolationCount, settled.UnknownCount, settled.SkippedCount})
-		require.Equal(t, Atomicity, checkWith(torn, makeSettle(100, OutcomeOK, 10)).Violations[0].Promise)
-		require.Equal(t, Atomicity, checkWith(whole, makeSettle(100, OutcomeAborted, 0)).Violations[0].Promise)
+		require.Equal(t, Atomicity, checkWith(torn, makeSettle(100, OutcomeOK, 10)).Violations[0].Guarantee)
+		require.Equal(t, Atomicity, checkWith(whole, makeSettle(100, OutcomeAborted, 0)).Violations[0].Guarantee)
 	}
 }
 

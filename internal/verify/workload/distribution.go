@@ -42,7 +42,7 @@ type zipf struct {
 	exponent    float64
 	cumulative  []float64 // Cumulative weights of the first ranks.
 	totalWeight float64
-	tailStart   float64 // integrate(len(cumulative) + 0.5).
+	tailStart   float64 // integrateWeights(len(cumulative) + 0.5).
 	// Rank r maps to index (r*multiplier + offset) mod count, which is a permutation.
 	multiplier, offset uint64
 }
@@ -52,8 +52,8 @@ type zipf struct {
 func newZipf(count int, exponent, maxProbability float64, seed uint64) *zipf {
 	z := &zipf{count: count, exponent: exponent}
 	weights := make([]float64, min(count, zipfHeadLength))
-	z.tailStart = z.integrate(float64(len(weights)) + 0.5)
-	tailWeight := z.integrate(float64(count)+0.5) - z.tailStart
+	z.tailStart = z.integrateWeights(float64(len(weights)) + 0.5)
+	tailWeight := z.integrateWeights(float64(count)+0.5) - z.tailStart
 	unclippedWeight := tailWeight
 	for index := range weights {
 		weights[index] = math.Pow(float64(index+1), -exponent)
@@ -87,8 +87,8 @@ func areCoprime(a, b uint64) bool {
 	return new(big.Int).GCD(nil, nil, big.NewInt(int64(a)), big.NewInt(int64(b))).Int64() == 1
 }
 
-// integrate returns the antiderivative of x^-exponent.
-func (z *zipf) integrate(x float64) float64 {
+// integrateWeights returns the antiderivative of x^-exponent.
+func (z *zipf) integrateWeights(x float64) float64 {
 	return math.Pow(x, 1-z.exponent) / (1 - z.exponent)
 }
 

@@ -90,10 +90,10 @@ func makeViewsRead(count int64) Read {
 
 // Each history follows preload, and has exactly one violation.
 var violatingHistories = []struct {
-	name    string
-	promise Promise
-	text    string
-	events  []Event
+	name      string
+	guarantee Guarantee
+	text      string
+	events    []Event
 }{
 	{"lost write", Durability, "misses a write acknowledged before the call began", []Event{
 		makeCommit(1, 10, 20, 10, putValue("x", "x1")), makeRead(0, 30, 40, makeValueRead("x", "x0"))}},
@@ -186,12 +186,12 @@ func listAfterInversion(events ...Event) []Event {
 	return append([]Event{makeCommit(1, 10, 20, 90, carlRemoval), makeCommit(2, 30, 40, 10, putValue("card", "secret"))}, events...)
 }
 
-func TestViolationNamesPromiseAndCause(t *testing.T) {
+func TestViolationNamesGuaranteeAndCause(t *testing.T) {
 	for _, test := range violatingHistories {
 		t.Run(test.name, func(t *testing.T) {
 			report := checkEvents(t, append(slices.Clone(test.events), preload)...)
 			require.Equal(t, 1, report.ViolationCount, report)
-			require.Equal(t, test.promise, report.Violations[0].Promise, report)
+			require.Equal(t, test.guarantee, report.Violations[0].Guarantee, report)
 			require.Contains(t, report.Violations[0].Summary, test.text)
 			t.Log(report.Violations[0])
 		})
@@ -296,17 +296,17 @@ func TestRealTimeAcrossProcessesAllowsForClockError(t *testing.T) {
 	handOff := Event{Kind: KindHandOff, Session: 1, Invoke: 5, Return: 5, Source: Mark{Process: 0, Session: 1, Time: 21}}
 	report, err := checkProcesses(t, time.Hour, writer, append(reader, handOff))
 	require.NoError(t, err)
-	require.Equal(t, Causality, report.Violations[0].Promise, "a hand-off needs no clock")
+	require.Equal(t, Causality, report.Violations[0].Guarantee, "a hand-off needs no clock")
 }
 
 func TestRealTimeOrderAcrossProcessesAllowsForClockError(t *testing.T) {
 	// The card is submitted 90 ns after the acknowledgement of the removal, by the two clocks.
 	first := []Event{preload, makeCommit(1, 10, 20, 90, carlRemoval), makeRead(2, 5, 500, makeCarlRead("guest"), makeValueRead("card", "secret"))}
 	second := []Event{makeCommit(1, 10, 20, 10, putValue("card", "secret"))}
-	for clockError, expected := range map[time.Duration][]Promise{44: {RealTimeOrder}, 45: nil} {
+	for clockError, expected := range map[time.Duration][]Guarantee{44: {RealTimeOrder}, 45: nil} {
 		report, err := checkProcesses(t, clockError, first, second)
 		require.NoError(t, err)
-		require.Equal(t, expected, listPromises(report))
+		require.Equal(t, expected, listGuarantees(report))
 	}
 }
 
