@@ -143,7 +143,7 @@ linters:
             - "!$test"
             - "!${config-path}/{benchmarks,cmd}/**"
             - "!**/kv/{etcd,postgres}/*"
-            - "!**/internal/{server/externalstore,verify/storeserver}/*"
+            - "!**/internal/{server/externalstore,verify/audit,verify/storeserver}/*"
           deny:
             - pkg: github.com/jackc/pgx
             - pkg: go.etcd.io/etcd

@@ -40,6 +40,11 @@ func (c *Cluster) AddStorageNode(ctx context.Context, zone string, replacedID to
 	if err != nil {
 		return nil, err
 	}
+	return c.StartStorageNode(entry)
+}
+
+// StartStorageNode is the second half of AddStorageNode, for an entry that is already a member.
+func (c *Cluster) StartStorageNode(entry topology.Node) (*Node, error) {
 	node := c.newStorageNode(entry)
 	if err := node.Start(); err != nil {
 		return nil, err

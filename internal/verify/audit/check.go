@@ -10,8 +10,8 @@ import (
 	"github.com/google/uuid"
 )
 
-// expirySlack covers the difference between the cluster's time and this process's clock.
-const expirySlack = time.Second
+// expiryTolerance covers the difference between the cluster's time and this process's clock.
+const expiryTolerance = time.Second
 
 type violation struct{ Kind, Detail string }
 
@@ -84,7 +84,7 @@ func (k *checker) checkCall(c *call, idRetention time.Duration) {
 		k.addViolation("disclosure", "the error of call %d contains a stored value", c.Number)
 	}
 	if c.Result == resultExpired {
-		if age := c.EndTime.Sub(time.Unix(uuid.MustParse(c.ID).Time().UnixTime())); age < idRetention-expirySlack {
+		if age := c.EndTime.Sub(time.Unix(uuid.MustParse(c.ID).Time().UnixTime())); age < idRetention-expiryTolerance {
 			k.addViolation("early-expiry", "the ID is %s old: %s", age, formatJSON(c))
 		}
 	}

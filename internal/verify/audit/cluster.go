@@ -11,37 +11,29 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"syscall"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/server/externalstore"
+	"jubilee.example/jubilee/internal/tools/localcluster"
 )
 
-// recoveryTimeout bounds the return to full service after a fault has ended.
-const recoveryTimeout = 2 * time.Minute
+const (
+	// recoveryTimeout bounds the return to full service after a fault has ended.
+	recoveryTimeout  = 2 * time.Minute
+	coordinatorCount = 2
+	storePrefix      = "jubilee"
+)
 
-// node is an entry of the JSON line of `jubilee up`.
-type node struct {
-	ID            uint32   `json:"id"`
-	URL           string   `json:"url"`
-	PID           int      `json:"pid"`
-	DataDirectory string   `json:"data_dir"`
-	LogPath       string   `json:"log"`
-	Command       []string `json:"command"`
-	// IsAdded is set for a node that cluster.yaml does not list.
-	IsAdded bool `json:"-"`
-	process *os.Process
-}
+type node = localcluster.Node
 
 type cluster struct {
-	ConfigPath   string  `json:"config"`
-	APIToken     string  `json:"api_token"`
-	Coordinators []*node `json:"coordinators"`
-	StorageNodes []*node `json:"storage_nodes"`
-	// retiredNodes are dead or removed.
-	retiredNodes []*node
-	// up is nil for a cluster that the audit did not start.
-	up                *exec.Cmd
+	configPath   string
+	coordinators []*node
+	// storageNodes are the members. retiredNodes are dead or removed.
+	storageNodes, retiredNodes []*node
+	// local is nil for a cluster that the audit did not start.
+	local             *localcluster.Cluster
 	binary            string
 	coordinatorURLs   []string
 	shardCount        int
@@ -62,38 +54,35 @@ type shardStatus struct {
 	VotingReplicaCount int  `json:"voting_replica_count"`
 }
 
-func startCluster(flags options, directory string) (*cluster, error) {
-	c := &cluster{shardCount: flags.Shards, binary: flags.Binary}
-	c.up = exec.Command(flags.Binary, "up", "--json", "--log-level=error", "--enable-fault-hooks", "--base-port=0", "--data-dir", directory,
-		fmt.Sprint("--storage-nodes=", flags.StorageNodes), fmt.Sprint("--shards=", flags.Shards), fmt.Sprint("--id-retention=", flags.IDRetention))
-	if flags.Store != "" {
-		c.up.Args = append(c.up.Args, "--store", flags.Store)
+func startCluster(ctx context.Context, flags options, directory string) (*cluster, error) {
+	localOptions := localcluster.Options{
+		BinaryPath: flags.Binary, Directory: directory, KillWithParent: true, EnableFaultHooks: true,
+		StorageNodeCount: flags.StorageNodes, CoordinatorCount: coordinatorCount, ShardCount: flags.Shards, IDRetention: flags.IDRetention,
 	}
-	var stderr bytes.Buffer
-	c.up.Stderr = &stderr
-	stdout, err := c.up.StdoutPipe()
+	if flags.Store != "" {
+		definition, err := externalstore.ParseDefinition([]string{flags.Store}, storePrefix)
+		if err != nil {
+			return nil, fmt.Errorf("--store: %w", err)
+		}
+		localOptions.Initialize = definition.CreateCluster
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	local, err := localcluster.Start(ctx, localOptions)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.up.Start(); err != nil {
-		return nil, err
-	}
-	if err := json.NewDecoder(stdout).Decode(c); err != nil {
-		c.stopProcesses()
-		return nil, fmt.Errorf("decode the output of jubilee up: %w: %s", err, &stderr)
-	}
-	for _, n := range c.getNodes() {
-		n.process, _ = os.FindProcess(n.PID) // It always succeeds on Unix.
-	}
-	c.coordinatorURLs = convertSlice(c.Coordinators, func(n *node) string { return n.URL })
-	return c, nil
+	return &cluster{
+		configPath: local.ConfigPath, coordinators: local.Coordinators, storageNodes: slices.Clone(local.StorageNodes),
+		local: local, binary: flags.Binary, coordinatorURLs: local.GetCoordinatorURLs(), shardCount: flags.Shards,
+	}, nil
 }
 
-func (c *cluster) getNodes() []*node { return slices.Concat(c.StorageNodes, c.Coordinators) }
+func (c *cluster) getNodes() []*node { return slices.Concat(c.storageNodes, c.coordinators) }
 
 // runCommand runs jubilee on this cluster, and returns its standard output.
 func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, c.binary, append(slices.Clip(arguments), "--log-level=error", "--config", c.ConfigPath)...)
+	command := exec.CommandContext(ctx, c.binary, append(slices.Clip(arguments), "--log-level=error", "--config", c.configPath)...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
@@ -112,18 +101,17 @@ func getExitCode(err error) int {
 }
 
 func (c *cluster) readCredential(name string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(filepath.Dir(c.ConfigPath), "credentials", name))
+	return os.ReadFile(filepath.Join(filepath.Dir(c.configPath), "credentials", name))
 }
 
 func (c *cluster) stopProcesses() {
-	if c.up == nil {
+	if c.local == nil {
 		return
 	}
-	for _, n := range slices.Concat(c.getNodes(), c.retiredNodes) {
-		_ = n.process.Kill()
+	for _, n := range c.local.GetNodes() {
+		_ = n.Kill() // A graceful shutdown would change the files that a violation leaves for inspection.
 	}
-	_ = c.up.Process.Signal(syscall.SIGTERM)
-	_ = c.up.Wait()
+	_ = c.local.Close()
 }
 
 // waitUntil repeats check until it returns nil, for at most recoveryTimeout.
@@ -150,7 +138,7 @@ func (c *cluster) waitForStatus(ctx context.Context, flag string, isExpected fun
 // waitForRecovery waits until every shard serves with three voting replicas.
 func (c *cluster) waitForRecovery(ctx context.Context) error {
 	for _, n := range c.getNodes() {
-		if !n.isRunning() {
+		if !n.IsRunning() {
 			return fmt.Errorf("a node exited by itself; see %s", n.LogPath)
 		}
 	}
@@ -180,7 +168,7 @@ func (c *cluster) checkLogs() ([]violation, error) {
 		if err != nil {
 			return violations, err
 		}
-		if containsStoredValue(string(text)) || bytes.Contains(text, []byte(c.APIToken)) {
+		if containsStoredValue(string(text)) || bytes.Contains(text, []byte(c.local.APIToken)) {
 			violations = append(violations, violation{"disclosure", n.LogPath + " contains a stored value or the API token"})
 		}
 		if crashPattern.Match(text) {
@@ -188,29 +176,4 @@ func (c *cluster) checkLogs() ([]violation, error) {
 		}
 	}
 	return violations, nil
-}
-
-func (n *node) isRunning() bool { return n.process.Signal(syscall.Signal(0)) == nil }
-
-func (n *node) sendSignal(signal syscall.Signal) error {
-	if err := n.process.Signal(signal); err != nil {
-		return fmt.Errorf("send signal %q to the node of %s: %w", signal, n.LogPath, err)
-	}
-	return nil
-}
-
-func (n *node) startProcess() error {
-	logFile, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	command := exec.Command(n.Command[0], n.Command[1:]...)
-	command.Stdout, command.Stderr = logFile, logFile
-	if err := command.Start(); err != nil {
-		return err
-	}
-	n.process = command.Process
-	go func() { _ = command.Wait() }()
-	return nil
 }

@@ -109,11 +109,31 @@ type reply struct {
 	Version      string
 	Items        []item
 	Outcome      string
-	Code         string
+	Details      []errorDetail
 	Message      string
 	result       result
 	// isRefused is set if the reply states that this call executed nothing.
 	isRefused bool
+}
+
+type errorDetail struct {
+	Type  string
+	Debug rejection
+}
+
+type rejection struct {
+	Code    string
+	IsFinal bool
+}
+
+// findRejection returns the detail that states the outcome of a failed call, or the zero value.
+func (r *reply) findRejection() rejection {
+	for _, detail := range r.Details {
+		if detail.Type == "jubilee.v1.Rejection" {
+			return detail.Debug
+		}
+	}
+	return rejection{}
 }
 
 // endpoint is a coordinator or a library client.
@@ -157,8 +177,8 @@ func (e *httpEndpoint) sendRequest(ctx context.Context, method string, body requ
 	if err := json.Unmarshal(content, &decoded); err != nil {
 		return reply{result: resultInvalid, Message: err.Error()}
 	}
-	headerToken := response.Header.Get("Jubilee-Session-Token")
-	switch known, isKnown := resultsByCode[decoded.Outcome+decoded.Code]; {
+	headerToken, rejected := response.Header.Get("Jubilee-Session-Token"), decoded.findRejection()
+	switch known, isKnown := resultsByCode[decoded.Outcome+rejected.Code]; {
 	case response.StatusCode == http.StatusOK && headerToken != decoded.SessionToken:
 		return reply{result: resultInvalid, Message: "the tokens of the header and the body differ"}
 	case isKnown:
@@ -166,7 +186,7 @@ func (e *httpEndpoint) sendRequest(ctx context.Context, method string, body requ
 	case response.StatusCode == http.StatusOK:
 		decoded.result = getSuccessResult(method)
 	}
-	decoded.SessionToken, decoded.isRefused = headerToken, decoded.Code == "resource_exhausted" || decoded.Code == "out_of_range"
+	decoded.SessionToken, decoded.isRefused = headerToken, rejected.Code != "" && !rejected.IsFinal
 	return decoded
 }
 

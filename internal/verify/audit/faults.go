@@ -15,8 +15,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/verify/faults"
 )
 
 // faultDefinitions get the storage nodes in random order. Each ends with every node running. All but
@@ -108,12 +111,12 @@ func selectFaults(names []string) ([]string, error) {
 
 // injector applies faults one at a time. After the first error its steps do nothing.
 type injector struct {
-	cluster     *cluster
-	random      *rand.Rand
-	maxStepTime time.Duration
-	logger      *log.Logger
-	faultCtx    context.Context
-	err         error
+	cluster      *cluster
+	random       *rand.Rand
+	maxStepTime  time.Duration
+	logger       *log.Logger
+	faultContext context.Context
+	err          error
 	// memberIDs are the storage nodes at the start of a round.
 	memberIDs []uint32
 }
@@ -131,7 +134,7 @@ func (i *injector) injectFaults(ctx, trafficContext context.Context, names []str
 }
 
 func (i *injector) shuffleNodes() []*node {
-	nodes := slices.Clone(i.cluster.StorageNodes)
+	nodes := slices.Clone(i.cluster.storageNodes)
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	return nodes
 }
@@ -139,7 +142,7 @@ func (i *injector) shuffleNodes() []*node {
 func (i *injector) runFault(ctx context.Context, name string) error {
 	nodes := i.shuffleNodes()
 	i.logger.Printf("fault %s, first storage node %d", name, nodes[0].ID)
-	i.faultCtx = ctx
+	i.faultContext = ctx
 	faultDefinitions[name](i, nodes)
 	endTime := time.Now()
 	if i.waitForRecovery(); i.err != nil {
@@ -166,7 +169,7 @@ func (i *injector) applyToNodes(nodes []*node, step func(*node) error) {
 
 func (i *injector) waitForRecovery() {
 	if i.err == nil {
-		i.err = i.cluster.waitForRecovery(i.faultCtx)
+		i.err = i.cluster.waitForRecovery(i.faultContext)
 	}
 }
 
@@ -175,34 +178,24 @@ func (i *injector) sleepOneStep() {
 }
 
 func (i *injector) selectCoordinator() []*node {
-	return []*node{selectElement(i.random, i.cluster.Coordinators)}
+	return []*node{selectElement(i.random, i.cluster.coordinators)}
 }
 
 func (i *injector) selectFirstOrAll(nodes []*node) []*node {
 	return selectElement(i.random, [][]*node{nodes[:1], nodes})
 }
 
-func (i *injector) sendSignals(signal syscall.Signal, nodes []*node) {
-	i.applyToNodes(nodes, func(n *node) error { return n.sendSignal(signal) })
-}
-
+// stopNodes ends nodes concurrently with SIGKILL or SIGTERM, and waits until they have exited.
 func (i *injector) stopNodes(signal syscall.Signal, nodes []*node) {
-	i.sendSignals(signal, nodes)
-	i.waitForExit(nodes)
-}
-
-func (i *injector) waitForExit(nodes []*node) {
+	var group errgroup.Group
 	i.applyToNodes(nodes, func(n *node) error {
-		return waitUntil(i.faultCtx, func(context.Context) error {
-			if n.isRunning() {
-				return fmt.Errorf("the node of %s is still running", n.LogPath)
-			}
-			return nil
-		})
+		group.Go(map[syscall.Signal]func() error{syscall.SIGKILL: n.Kill, syscall.SIGTERM: n.Stop}[signal])
+		return nil
 	})
+	i.err = errors.Join(i.err, group.Wait())
 }
 
-func (i *injector) startNodes(nodes []*node) { i.applyToNodes(nodes, (*node).startProcess) }
+func (i *injector) startNodes(nodes []*node) { i.applyToNodes(nodes, (*node).Start) }
 
 // restartNodes calls changeDirectory, if it is not nil, on each node while it is stopped.
 func (i *injector) restartNodes(signal syscall.Signal, nodes []*node, changeDirectory func(*node) error) {
@@ -215,10 +208,10 @@ func (i *injector) restartNodes(signal syscall.Signal, nodes []*node, changeDire
 }
 
 func (i *injector) pauseNodes(nodes []*node) {
-	i.sendSignals(syscall.SIGSTOP, nodes)
+	i.applyToNodes(nodes, (*node).Pause)
 	i.sleepOneStep()
 	i.sleepOneStep()
-	i.sendSignals(syscall.SIGCONT, nodes)
+	i.applyToNodes(nodes, (*node).Resume)
 }
 
 func (i *injector) restoreOldCopies(nodes []*node) {
@@ -228,13 +221,9 @@ func (i *injector) restoreOldCopies(nodes []*node) {
 	i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
 }
 
-func saveCopy(n *node) error {
-	return errors.Join(os.RemoveAll(n.DataDirectory+".copy"), os.CopyFS(n.DataDirectory+".copy", os.DirFS(n.DataDirectory)))
-}
+func saveCopy(n *node) error { return faults.SaveDiskCopy(n.DataDirectory) }
 
-func restoreCopy(n *node) error {
-	return errors.Join(os.RemoveAll(n.DataDirectory), os.Rename(n.DataDirectory+".copy", n.DataDirectory))
-}
+func restoreCopy(n *node) error { return faults.RestoreDiskCopy(n.DataDirectory) }
 
 // corruptFile deletes or truncates one of the node's files, or inverts one of its bytes.
 func (i *injector) corruptFile(n *node) error {
@@ -272,8 +261,8 @@ func (i *injector) newLossyFaults() *admin.Faults {
 	}
 }
 
-func (i *injector) holdMessageFaults(nodes []*node, faults *admin.Faults) {
-	i.runWithMessageFaults(nodes, faults, func() {
+func (i *injector) holdMessageFaults(nodes []*node, messageFaults *admin.Faults) {
+	i.runWithMessageFaults(nodes, messageFaults, func() {
 		for range 3 {
 			i.sleepOneStep()
 		}
@@ -281,8 +270,8 @@ func (i *injector) holdMessageFaults(nodes []*node, faults *admin.Faults) {
 }
 
 // runWithMessageFaults sets and removes faults through one client, which still knows a node that is removed in between.
-func (i *injector) runWithMessageFaults(nodes []*node, faults *admin.Faults, run func()) {
-	config, err := topology.Load(i.cluster.ConfigPath)
+func (i *injector) runWithMessageFaults(nodes []*node, messageFaults *admin.Faults, run func()) {
+	config, err := topology.Load(i.cluster.configPath)
 	if i.err = errors.Join(i.err, err); i.err != nil {
 		return
 	}
@@ -291,21 +280,24 @@ func (i *injector) runWithMessageFaults(nodes []*node, faults *admin.Faults, run
 		return
 	}
 	defer client.Close()
+	settings := map[topology.NodeID]*admin.Faults{}
 	for _, n := range nodes {
-		// Setting fails if the node or a blocked peer has just been removed.
-		ctx, cancel := context.WithTimeout(i.faultCtx, messageFaultTimeout)
-		err := waitUntil(ctx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, faults) })
-		cancel()
-		if err != nil && strings.Contains(err.Error(), "has no node with id") && len(nodes) == 1 {
-			i.logger.Printf("skipped: %v", err)
-			return
-		}
-		i.err = errors.Join(i.err, err)
+		settings[n.ID] = messageFaults
 	}
+	setContext, cancelSet := context.WithTimeout(i.faultContext, messageFaultTimeout)
+	defer cancelSet()
+	// Setting fails if the node or a blocked peer has just been removed.
+	if err = faults.SetNetworkFaults(setContext, client, settings); err != nil && strings.Contains(err.Error(), "has no node with id") && len(nodes) == 1 {
+		i.logger.Printf("skipped: %v", err)
+		return
+	}
+	i.err = err
 	run()
-	i.applyToNodes(nodes, func(n *node) error {
-		return waitUntil(i.faultCtx, func(ctx context.Context) error { return client.SetFaults(ctx, n.ID, nil) })
-	})
+	clearContext, cancelClear := context.WithTimeout(i.faultContext, recoveryTimeout)
+	defer cancelClear()
+	if i.err == nil {
+		i.err = faults.ClearNetworkFaults(clearContext, client, settings)
+	}
 }
 
 func selectElement[T any](random *rand.Rand, elements []T) T {

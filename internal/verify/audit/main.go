@@ -1,5 +1,5 @@
-// Command audit checks the guarantees of docs/guarantees.md from outside. It starts a cluster with
-// `jubilee up`, records the calls of concurrent clients while nodes fail, and checks that history.
+// Command audit checks the guarantees of docs/guarantees.md from outside. It starts a local
+// cluster, records the calls of concurrent clients while nodes fail, and checks that history.
 // With --config it uses a running cluster, whose faults the caller injects.
 //
 // It shares no code with the benchmark or with `jubilee check`, and it compares no timestamps or
@@ -92,7 +92,7 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 			return nil, fmt.Errorf("build jubilee: %w: %s", err, text)
 		}
 	}
-	cluster, err := openCluster(flags, filepath.Join(directory, "cluster"))
+	cluster, err := openCluster(ctx, flags, filepath.Join(directory, "cluster"))
 	if err != nil {
 		return nil, err
 	}
@@ -123,12 +123,12 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 }
 
 // openCluster starts a cluster in directory, unless --config names one.
-func openCluster(flags options, directory string) (*cluster, error) {
+func openCluster(ctx context.Context, flags options, directory string) (*cluster, error) {
 	if flags.Config == "" {
-		return startCluster(flags, directory)
+		return startCluster(ctx, flags, directory)
 	}
 	if len(flags.CoordinatorURLs) == 0 {
 		return nil, errors.New("--config needs at least one --coordinator-url")
 	}
-	return &cluster{ConfigPath: flags.Config, coordinatorURLs: flags.CoordinatorURLs, binary: flags.Binary, shardCount: flags.Shards}, nil
+	return &cluster{configPath: flags.Config, coordinatorURLs: flags.CoordinatorURLs, binary: flags.Binary, shardCount: flags.Shards}, nil
 }

@@ -8,7 +8,6 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -17,6 +16,8 @@ import (
 
 	"jubilee.example/jubilee/internal/base/freeport"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/verify/faults"
 )
 
 // A round runs membership changes, several node faults and at most one disk fault concurrently. The
@@ -33,27 +34,27 @@ const (
 type nodeFault struct {
 	name        string
 	hasRestart  bool
-	applyToNode func(i *injector, victim []*node)
+	applyToNode func(i *injector, target []*node)
 }
 
 var nodeFaults = []nodeFault{
-	{"kill", true, func(i *injector, victim []*node) { i.restartNodes(syscall.SIGKILL, victim, nil) }},
-	{"terminate", true, func(i *injector, victim []*node) { i.restartNodes(syscall.SIGTERM, victim, nil) }},
-	{"kill-and-copy", true, func(i *injector, victim []*node) { i.restartNodes(syscall.SIGKILL, victim, saveCopy) }},
-	{"outage", true, func(i *injector, victim []*node) {
-		i.restartNodes(syscall.SIGKILL, victim, func(*node) error { time.Sleep(deadNodeTimeout); return nil })
+	{"kill", true, func(i *injector, target []*node) { i.restartNodes(syscall.SIGKILL, target, nil) }},
+	{"terminate", true, func(i *injector, target []*node) { i.restartNodes(syscall.SIGTERM, target, nil) }},
+	{"kill-and-copy", true, func(i *injector, target []*node) { i.restartNodes(syscall.SIGKILL, target, saveCopy) }},
+	{"outage", true, func(i *injector, target []*node) {
+		i.restartNodes(syscall.SIGKILL, target, func(*node) error { time.Sleep(deadNodeTimeout); return nil })
 	}},
 	{"pause", false, (*injector).pauseNodes},
-	{"messages", false, func(i *injector, victim []*node) { i.holdMessageFaults(victim, i.newLossyFaults()) }},
-	{"partition", false, func(i *injector, victim []*node) {
+	{"messages", false, func(i *injector, target []*node) { i.holdMessageFaults(target, i.newLossyFaults()) }},
+	{"partition", false, func(i *injector, target []*node) {
 		var peers []uint32
 		share := selectElement(i.random, []float64{0.5, 1})
 		for _, id := range i.memberIDs {
-			if id != victim[0].ID && i.random.Float64() < share {
+			if id != target[0].ID && i.random.Float64() < share {
 				peers = append(peers, id)
 			}
 		}
-		i.holdMessageFaults(victim, selectElement(i.random, []*admin.Faults{
+		i.holdMessageFaults(target, selectElement(i.random, []*admin.Faults{
 			{BlockedSources: peers, BlockedDestinations: peers}, {BlockedSources: peers}, {BlockedDestinations: peers},
 		}))
 	}},
@@ -82,10 +83,10 @@ func (r *round) startStep(name string, run func(*injector)) {
 
 // injectOverlappingFaults runs rounds until trafficContext ends.
 func (i *injector) injectOverlappingFaults(ctx, trafficContext context.Context) error {
-	i.faultCtx = ctx
+	i.faultContext = ctx
 	i.runCommand("node", "configure", fmt.Sprint("--dead-node-timeout=", deadNodeTimeout))
 	for index := 0; i.err == nil && trafficContext.Err() == nil; index++ {
-		i.memberIDs = convertSlice(i.cluster.StorageNodes, func(n *node) uint32 { return n.ID })
+		i.memberIDs = convertSlice(i.cluster.storageNodes, func(n *node) uint32 { return n.ID })
 		i.logger.Printf("round %d, members %v", index, i.memberIDs)
 		if i.runRound(); i.err != nil {
 			return fmt.Errorf("round %d: %w", index, i.err)
@@ -96,33 +97,33 @@ func (i *injector) injectOverlappingFaults(ctx, trafficContext context.Context) 
 
 func (i *injector) runRound() {
 	nodes := i.shuffleNodes()
-	diskVictim, diskFault := nodes[0], selectElement(i.random, []string{"", "wipe", "old-copy", "old-copy", "death"})
+	diskTarget, diskFault := nodes[0], selectElement(i.random, []string{"", "wipe", "old-copy", "old-copy", "permanent-failure"})
 	// Two other current replicas make the loss of this disk a tolerated fault.
-	if i.runCommand("node", "wait-stoppable", fmt.Sprint(diskVictim.ID)); i.err != nil {
+	if i.runCommand("node", "wait-stoppable", fmt.Sprint(diskTarget.ID)); i.err != nil {
 		return
 	}
-	if diskFault == "death" && !i.cluster.isRemovable(diskVictim, nil) {
+	if diskFault == "permanent-failure" && !i.cluster.isRemovable(diskTarget, nil) {
 		diskFault = "old-copy"
 	}
-	isDeath := diskFault == "death"
+	isPermanentFailure := diskFault == "permanent-failure"
 	r := &round{parent: i}
 	var deadNode *node
-	if isDeath {
-		deadNode = diskVictim
-		r.startStep(fmt.Sprint("death of ", diskVictim.ID), func(i *injector) { i.stopNodes(syscall.SIGKILL, nodes[:1]) })
+	if isPermanentFailure {
+		deadNode = diskTarget
+		r.startStep(fmt.Sprint("permanent-failure of ", diskTarget.ID), func(i *injector) { i.stopNodes(syscall.SIGKILL, nodes[:1]) })
 	} else if diskFault != "" {
 		if diskFault == "wipe" {
-			i.err = os.RemoveAll(diskVictim.DataDirectory + ".copy")
+			i.err = faults.DeleteDiskCopy(diskTarget.DataDirectory)
 		}
-		r.startStep(fmt.Sprint(diskFault, " of ", diskVictim.ID), func(i *injector) { i.restartNodes(syscall.SIGKILL, nodes[:1], loseDisk) })
+		r.startStep(fmt.Sprint(diskFault, " of ", diskTarget.ID), func(i *injector) { i.restartNodes(syscall.SIGKILL, nodes[:1], rollBackDisk) })
 	}
 	for index := range selectElement(i.random, []int{1, 2, 2, 3, 3, len(nodes) - 1}) {
-		victim, fault := nodes[1+index:2+index], selectElement(i.random, nodeFaults)
+		target, fault := nodes[1+index:2+index], selectElement(i.random, nodeFaults)
 		// A replica that restarts before the move from a dead node has started waits for that node, as documented.
-		for isDeath && fault.hasRestart {
+		for isPermanentFailure && fault.hasRestart {
 			fault = selectElement(i.random, nodeFaults)
 		}
-		r.startStep(fmt.Sprint(fault.name, " of ", victim[0].ID), func(i *injector) { fault.applyToNode(i, victim) })
+		r.startStep(fmt.Sprint(fault.name, " of ", target[0].ID), func(i *injector) { fault.applyToNode(i, target) })
 	}
 	r.startStep("retired nodes", (*injector).restartRetiredNodes)
 	var drainedNode, removedNode *node
@@ -147,8 +148,8 @@ func (i *injector) runRound() {
 	}
 }
 
-// loseDisk replaces the node's directory by its copy from an earlier round, or by nothing.
-func loseDisk(n *node) error {
+// rollBackDisk replaces the node's directory by its copy from an earlier round, or by nothing.
+func rollBackDisk(n *node) error {
 	if err := restoreCopy(n); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -160,7 +161,7 @@ func (i *injector) changeMembership(deadNode *node) (drainedNode, removedNode *n
 	target := selectElement(i.random, slices.DeleteFunc(i.shuffleNodes(), func(n *node) bool { return n == deadNode }))
 	id := fmt.Sprint(target.ID)
 	switch draw := i.random.IntN(100); {
-	case draw < 25 && len(i.cluster.StorageNodes) < maxMemberCount, len(i.cluster.StorageNodes) <= minMemberCount:
+	case draw < 25 && len(i.cluster.storageNodes) < maxMemberCount, len(i.cluster.storageNodes) <= minMemberCount:
 		i.addNode(deadNode == nil, "add")
 	case draw < 45 && i.cluster.isRemovable(target, deadNode):
 		i.addNode(deadNode == nil, "replace", id)
@@ -186,35 +187,35 @@ func (i *injector) addNode(allowsRestart bool, arguments ...string) {
 		return
 	}
 	output := i.runCommand(slices.Concat([]string{"node"}, arguments, []string{address, "--json"})...)
-	var added struct{ Nodes []*node }
+	var added struct {
+		Nodes []struct{ ID topology.NodeID }
+	}
 	if i.err = errors.Join(i.err, json.Unmarshal(output, &added)); i.err != nil {
 		return
 	}
-	n, directory := added.Nodes[0], filepath.Dir(i.cluster.ConfigPath)
-	name := fmt.Sprint("storage-", n.ID)
-	n.IsAdded, n.DataDirectory, n.LogPath = true, filepath.Join(directory, name), filepath.Join(directory, "logs", name+".log")
-	n.Command = []string{i.cluster.binary, "storage", "--config", i.cluster.ConfigPath, "--enable-fault-hooks", fmt.Sprint("--node-id=", n.ID), "--data-dir", n.DataDirectory}
-	if i.startNodes(added.Nodes); i.err != nil {
+	n, err := i.cluster.local.StartStorageNode(topology.Node{ID: added.Nodes[0].ID, Address: address})
+	if i.err = err; err != nil {
 		return
 	}
-	i.cluster.StorageNodes = append(i.cluster.StorageNodes, n)
+	i.cluster.storageNodes = append(i.cluster.storageNodes, n)
 	if allowsRestart && i.random.IntN(2) == 0 {
 		time.Sleep(time.Duration(i.random.IntN(1500)) * time.Millisecond)
 		i.logger.Printf("kill new node %d", n.ID)
-		i.restartNodes(syscall.SIGKILL, added.Nodes, nil)
+		i.restartNodes(syscall.SIGKILL, []*node{n}, nil)
 	}
 }
 
 // isRemovable reports whether enough members, and three of the nodes in cluster.yaml, remain without n and deadNode.
 func (c *cluster) isRemovable(n, deadNode *node) bool {
-	remaining := slices.DeleteFunc(slices.Clone(c.StorageNodes), func(other *node) bool { return other == n || other == deadNode })
-	return len(remaining) >= minMemberCount && len(slices.DeleteFunc(remaining, func(other *node) bool { return other.IsAdded })) >= 3
+	remaining := slices.DeleteFunc(slices.Clone(c.storageNodes), func(other *node) bool { return other == n || other == deadNode })
+	isAdded := func(other *node) bool { return int(other.ID) > len(c.local.Config.StorageNodes) }
+	return len(remaining) >= minMemberCount && len(slices.DeleteFunc(remaining, isAdded)) >= 3
 }
 
 func (c *cluster) retireNodes(nodes ...*node) {
 	for _, n := range nodes {
-		if index := slices.Index(c.StorageNodes, n); index >= 0 {
-			c.StorageNodes, c.retiredNodes = slices.Delete(c.StorageNodes, index, index+1), append(c.retiredNodes, n)
+		if index := slices.Index(c.storageNodes, n); index >= 0 {
+			c.storageNodes, c.retiredNodes = slices.Delete(c.storageNodes, index, index+1), append(c.retiredNodes, n)
 		}
 	}
 }
@@ -223,11 +224,8 @@ func (c *cluster) retireNodes(nodes ...*node) {
 // They can be the former replicas of one shard.
 func (i *injector) restartRetiredNodes() {
 	retired := i.cluster.retiredNodes
-	for _, n := range retired {
-		_ = n.process.Kill() // A removed node may have exited.
-	}
-	i.waitForExit(retired)
-	i.applyToNodes(retired, loseDisk)
+	i.stopNodes(syscall.SIGKILL, retired)
+	i.applyToNodes(retired, rollBackDisk)
 	i.startNodes(retired[max(0, len(retired)-3):])
 }
 
@@ -235,7 +233,7 @@ func (i *injector) restartRetiredNodes() {
 func (i *injector) runCommand(arguments ...string) (output []byte) {
 	if i.err == nil {
 		i.logger.Print(arguments)
-		i.err = waitUntil(i.faultCtx, func(ctx context.Context) (err error) {
+		i.err = waitUntil(i.faultContext, func(ctx context.Context) (err error) {
 			output, err = i.cluster.runCommand(ctx, arguments...)
 			return err
 		})

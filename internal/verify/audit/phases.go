@@ -101,7 +101,7 @@ func (r *auditRun) runIdleTrials(ctx context.Context) error {
 	idleClient := r.load.newClient(r.flags.Clients)
 	runTrials := func() (err error) {
 		for index := 0; index < idleTrialCount && err == nil; index++ {
-			err = idleClient.runIdleTrial(ctx, r.injector.cluster.ConfigPath)
+			err = idleClient.runIdleTrial(ctx, r.injector.cluster.configPath)
 		}
 		return err
 	}
@@ -129,5 +129,5 @@ func (r *auditRun) runIdleSnapshot(ctx context.Context, idleClient *client) erro
 		r.recordSnapshot(ctx)
 	})
 	time.Sleep(takeoverDelay)
-	return r.injector.runWhileTerminated(func() error { return idleClient.commitWithoutTokens(snapshotContext, r.injector.cluster.ConfigPath) })
+	return r.injector.runWhileTerminated(func() error { return idleClient.commitWithoutTokens(snapshotContext, r.injector.cluster.configPath) })
 }

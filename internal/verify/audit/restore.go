@@ -31,12 +31,12 @@ type probe struct {
 func (t *traffic) observeBackup(ctx context.Context, parent *injector, b backup) error {
 	directory := b.directory + "-restored"
 	defer os.RemoveAll(directory)
-	target, err := startCluster(options{Binary: parent.cluster.binary, StorageNodes: 3, Shards: restoreShardCount, IDRetention: time.Minute}, directory)
+	target, err := startCluster(ctx, options{Binary: parent.cluster.binary, StorageNodes: 3, Shards: restoreShardCount, IDRetention: time.Minute}, directory)
 	if err != nil {
 		return err
 	}
 	defer target.stopProcesses()
-	library, err := jubilee.Open(target.ConfigPath, jubilee.Options{})
+	library, err := jubilee.Open(target.configPath, jubilee.Options{})
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (t *traffic) observeBackup(ctx context.Context, parent *injector, b backup)
 	defer stopAttempt()
 	probeResults := make(chan []probe, 1)
 	go func() { probeResults <- t.runProbes(probeContext, library, stopAttempt) }()
-	i := &injector{cluster: target, random: parent.random, maxStepTime: parent.maxStepTime, logger: parent.logger, faultCtx: ctx}
+	i := &injector{cluster: target, random: parent.random, maxStepTime: parent.maxStepTime, logger: parent.logger, faultContext: ctx}
 	if err := i.restoreWithCrash(attemptContext, b.directory); err != nil {
 		return err
 	}
@@ -72,14 +72,14 @@ func (i *injector) restoreWithCrash(attemptContext context.Context, directory st
 		return err
 	}
 	i.logger.Printf("interrupted the restore of %s", directory)
-	i.restartNodes(syscall.SIGKILL, i.cluster.StorageNodes, nil)
+	i.restartNodes(syscall.SIGKILL, i.cluster.storageNodes, nil)
 	i.waitForRecovery()
 	if i.sleepOneStep(); i.err != nil {
 		return i.err
 	}
 	// Both are refused if the first attempt had just finished. The export shows whether it had.
 	for _, flag := range []string{"--resume", "--resume=false"} {
-		if _, err = i.cluster.runCommand(i.faultCtx, "restore", directory, flag, "--rate-per-shard=0"); getExitCode(err) != 2 {
+		if _, err = i.cluster.runCommand(i.faultContext, "restore", directory, flag, "--rate-per-shard=0"); getExitCode(err) != 2 {
 			return err
 		}
 	}

@@ -52,8 +52,8 @@ func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
 }
 
 func (c *cluster) readCoordinatorLogs() ([][]byte, error) {
-	logs := make([][]byte, len(c.Coordinators))
-	for index, coordinator := range c.Coordinators {
+	logs := make([][]byte, len(c.coordinators))
+	for index, coordinator := range c.coordinators {
 		var err error
 		if logs[index], err = os.ReadFile(coordinator.LogPath); err != nil {
 			return nil, err
@@ -70,7 +70,7 @@ func (c *cluster) waitForReload(ctx context.Context, kind string, previousLogs [
 		logs, err := c.readCoordinatorLogs()
 		for index, text := range logs {
 			if !pattern.Match(text[len(previousLogs[index]):]) {
-				return fmt.Errorf("%s shows no reload of %s", c.Coordinators[index].LogPath, kind)
+				return fmt.Errorf("%s shows no reload of %s", c.coordinators[index].LogPath, kind)
 			}
 		}
 		return err

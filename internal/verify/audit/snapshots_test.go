@@ -51,11 +51,10 @@ func TestExportIsCheckedAsOneRead(t *testing.T) {
 }
 
 func TestRunWithoutASuccessfulSnapshotOrRotationIsIncomplete(t *testing.T) {
-	run := &auditRun{flags: options{Snapshots: true, Rotate: true}, load: &traffic{history: &history{}}, injector: &injector{cluster: &cluster{}}}
-	export := run.load.history.addCall(&call{Method: methodExport, Result: resultUnknown})
+	run := &auditRun{flags: options{Snapshots: true, Rotate: true}, injector: &injector{cluster: &cluster{}}}
 	run.backups = []backup{{}}
 	require.ErrorContains(t, run.checkCoverage(), "--snapshots")
-	export.Result = resultRead
+	run.hasExport = true
 	require.ErrorContains(t, run.checkCoverage(), "--rotate")
 	run.injector.cluster.rotationStepCount++
 	require.NoError(t, run.checkCoverage())

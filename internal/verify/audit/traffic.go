@@ -70,7 +70,7 @@ func newTraffic(ctx context.Context, cluster *cluster, flags options) (*traffic,
 	t.transport = &http.Transport{MaxIdleConnsPerHost: 256, DialTLSContext: cluster.dialCoordinator}
 	t.sharedSession.Store(&session{})
 	for _, url := range cluster.coordinatorURLs {
-		library, err := jubilee.Open(cluster.ConfigPath, jubilee.Options{})
+		library, err := jubilee.Open(cluster.configPath, jubilee.Options{})
 		if err != nil {
 			t.closeEndpoints()
 			return nil, err

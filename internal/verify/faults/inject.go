@@ -118,7 +118,7 @@ func (in *injector) runTrack(ctx context.Context, stream uint64, trackKinds []Ki
 	random := rand.New(rand.NewPCG(in.options.Seed, stream<<32))
 	for len(kinds) > 0 {
 		for _, index := range random.Perm(len(kinds)) {
-			if in.sleep(in.drawDuration(random) / 2); in.scheduleContext.Err() != nil {
+			if in.waitForDuration(in.drawDuration(random) / 2); in.scheduleContext.Err() != nil {
 				return nil
 			}
 			if err := in.injectFault(ctx, kinds[index], drawFault(kinds[index], random), in.drawDuration(random)); err != nil {
@@ -134,7 +134,7 @@ func (in *injector) injectFault(ctx context.Context, kind Kind, drawn fault, hol
 	defer cancel()
 	event := Event{Kind: kind, Description: drawn.description, StartSeconds: time.Since(in.startTime).Seconds()}
 	in.options.Logf("%6.1f s  fault %s starts: %s", event.StartSeconds, kind, drawn.description)
-	if err := drawn.inject(ctx, func() { in.sleep(holdDuration) }); err != nil {
+	if err := drawn.inject(ctx, func() { in.waitForDuration(holdDuration) }); err != nil {
 		return fmt.Errorf("fault %s (%s): %w", kind, drawn.description, err)
 	}
 	event.EndSeconds = time.Since(in.startTime).Seconds()
@@ -158,7 +158,7 @@ func retryCall(ctx context.Context, call func(context.Context) error) error {
 	})
 }
 
-// sleep waits for duration, or until the schedule ends.
-func (in *injector) sleep(duration time.Duration) {
+// waitForDuration waits for duration, or until the schedule ends.
+func (in *injector) waitForDuration(duration time.Duration) {
 	_ = wait.ForDuration(in.scheduleContext, duration)
 }

@@ -70,26 +70,34 @@ func (in *injector) drawPartition(kind Kind, random *rand.Rand) fault {
 
 func (in *injector) newNetworkFault(description string, settings map[topology.NodeID]*admin.Faults) fault {
 	return fault{description: description, inject: func(ctx context.Context, hold func()) error {
-		if err := in.applySettings(ctx, settings); err != nil {
+		if err := SetNetworkFaults(ctx, in.cluster, settings); err != nil {
 			return err
 		}
 		hold()
-		return in.applySettings(ctx, nil)
+		return ClearNetworkFaults(ctx, in.cluster, settings)
 	}}
 }
 
-// applySettings sets the faults of every storage node. It retries each node until it answers, because
-// the process track may have killed or paused it.
-func (in *injector) applySettings(ctx context.Context, settings map[topology.NodeID]*admin.Faults) error {
+// SetNetworkFaults sets the faults of each node in settings. It retries each node until it answers or ctx
+// ends, because a concurrent fault may have killed or paused it.
+func SetNetworkFaults(ctx context.Context, administrator Administrator, settings map[topology.NodeID]*admin.Faults) error {
 	var group errgroup.Group
-	for _, node := range in.cluster.StorageNodes {
+	for id, faults := range settings {
 		group.Go(func() error {
-			err := retryCall(ctx, func(ctx context.Context) error { return in.cluster.SetFaults(ctx, node.ID, settings[node.ID]) })
-			if err != nil {
-				return fmt.Errorf("set the network faults of %s: %w", node.Name, err)
+			if err := retryCall(ctx, func(ctx context.Context) error { return administrator.SetFaults(ctx, id, faults) }); err != nil {
+				return fmt.Errorf("set the network faults of storage node %d: %w", id, err)
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// ClearNetworkFaults undoes SetNetworkFaults.
+func ClearNetworkFaults(ctx context.Context, administrator Administrator, settings map[topology.NodeID]*admin.Faults) error {
+	cleared := map[topology.NodeID]*admin.Faults{}
+	for id := range settings {
+		cleared[id] = nil
+	}
+	return SetNetworkFaults(ctx, administrator, cleared)
 }

@@ -82,19 +82,13 @@ func runWhileKilled(action func() error, nodes ...Node) error {
 // restoreOldDisk copies the disk of node, lets the node vote and acknowledge writes, and then
 // restarts it with the copy.
 func (in *injector) restoreOldDisk(ctx context.Context, node Node, hold func()) error {
-	copyDirectory := node.DataDirectory + ".old"
-	defer os.RemoveAll(copyDirectory)
-	if err := runWhileKilled(func() error { return os.CopyFS(copyDirectory, os.DirFS(node.DataDirectory)) }, node); err != nil {
+	defer func() { _ = DeleteDiskCopy(node.DataDirectory) }() // It remains only after an error.
+	if err := runWhileKilled(func() error { return SaveDiskCopy(node.DataDirectory) }, node); err != nil {
 		return err
 	}
 	if err := in.waitUntilHealthy(ctx); err != nil {
 		return err
 	}
 	hold()
-	return runWhileKilled(func() error {
-		if err := os.RemoveAll(node.DataDirectory); err != nil {
-			return err
-		}
-		return os.Rename(copyDirectory, node.DataDirectory)
-	}, node)
+	return runWhileKilled(func() error { return RestoreDiskCopy(node.DataDirectory) }, node)
 }
