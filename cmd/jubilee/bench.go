@@ -22,7 +22,7 @@ func init() {
 
 // benchCommand's flags stay valid across releases, so that releases can be compared.
 type benchCommand struct {
-	Workload           string  `required:"" group:"Workload" placeholder:"NAME" help:"One of boards, boards-low-skew, commits, reads, hot-list, hot-put, hot-update, churn, peer-mix, peer-write, peer-uniform."`
+	Workload           string  `required:"" group:"Workload" placeholder:"NAME" help:"One of boards, boards-low-skew, commits, contractor, reads, hot-list, hot-put, hot-update, churn, peer-mix, peer-write, peer-uniform."`
 	Seed               uint64  `group:"Workload" placeholder:"N" help:"Seed of the data, the traffic and the faults (default: random)."`
 	Keys               int     `group:"Workload" placeholder:"N" help:"Number of keys (default: 200,000 per storage node, 50,000 above 100 nodes, 500,000 in all for peer workloads)."`
 	Members            int     `group:"Workload" default:"1500" help:"Size of the hot list."`
