@@ -118,8 +118,8 @@ func readBoardList(ctx context.Context, session *jubilee.Session, user string) (
 	return boards, err
 }
 
-// observeAccessList orders the session's next commit after every removal that is acknowledged. The token
-// cookie misses one that came from another browser, or whose HTTP reply was lost.
+// observeAccessList orders the session's next commit after every removal that is committed. Jubilee does that
+// by itself for an acknowledged one. This covers one whose outcome stayed unknown in another browser.
 func observeAccessList(ctx context.Context, session *jubilee.Session, boardID string) error {
 	page := jubilee.KeyRead{Key: getAccessListKey(boardID), FieldRange: &jubilee.FieldRange{Limit: 1}}
 	_, err := session.Read(ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{page}})

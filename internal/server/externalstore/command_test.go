@@ -188,3 +188,25 @@ func TestDefinitionKeepsPasswordsOutOfServersAndErrors(t *testing.T) {
 		require.Equal(t, []string{expected}, definition.Servers)
 	}
 }
+
+func TestAgentThatStartsWithoutAWritablePrimaryServesLater(t *testing.T) {
+	t.Parallel()
+	server := storeserver.StartPostgres(t)
+	cluster := startCluster(t, localcluster.Options{}, server.URL+"&password="+server.Password)
+	setReadOnly := func(value string) {
+		server.ExecuteSQL("ALTER SYSTEM SET default_transaction_read_only = "+value, "SELECT pg_reload_conf()")
+	}
+	for _, agent := range cluster.StorageNodes {
+		require.NoError(t, agent.Kill())
+	}
+	setReadOnly("on")
+	for _, agent := range cluster.StorageNodes {
+		require.NoError(t, agent.Start())
+	}
+	require.Eventually(t, func() bool {
+		output, _ := exec.CommandContext(t.Context(), testbinary.GetPath(t), "status", "--config", cluster.ConfigPath).CombinedOutput()
+		return strings.Contains(string(output), "the server is read-only")
+	}, waitTimeout, 100*time.Millisecond)
+	setReadOnly("off")
+	runCommand(t, 0, "put", "--config", cluster.ConfigPath, "--timeout=1m", "card/1", "hello")
+}
