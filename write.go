@@ -35,6 +35,14 @@ func AddCounter(key, counter string, delta int64) Write {
 	return Write{Key: key, Kind: record.Operation_ADD_COUNTER, Name: counter, Delta: delta}
 }
 
+// AddCounterWithin is AddCounter, but the commit fails with [ErrConditionFailed] unless the sum is at least
+// minimum and at most maximum. It waits for concurrent additions only if their outcomes decide that.
+func AddCounterWithin(key, counter string, delta, minimum, maximum int64) Write {
+	write := AddCounter(key, counter, delta)
+	write.Bounds = &writer.CounterBounds{Min: minimum, Max: maximum}
+	return write
+}
+
 // Condition is a predicate on one key. A condition on a field or counter is not affected by
 // concurrent writes to other names.
 type Condition writer.Condition

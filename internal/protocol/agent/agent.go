@@ -43,8 +43,6 @@ type Agent struct {
 	reservations map[record.ID][]*reservation
 	// watermarkHistory is in ascending order (V7).
 	watermarkHistory []timedWatermark
-	// wideWaiters are the wide reads that have reserved nothing yet.
-	wideWaiters []*readRequest
 	// chunkRunCount is the serial number of the newest chunk run of this epoch.
 	chunkRunCount uint64
 }
@@ -81,7 +79,7 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 		a.acceptRequest(from, m)
 	case *message.Message_Resolve:
 		if a.IsReady() && body.Resolve.GetCommitTs() <= hlc.MaxValid {
-			a.learnOutcome(body.Resolve.GetAttempt().Decode(), body.Resolve.GetCommitTs())
+			a.handleResolve(body.Resolve)
 		}
 	case *message.Message_StatusReply:
 		a.handleStatusReply(m.RequestId, body.StatusReply)
@@ -93,6 +91,9 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 // Flush runs due timers and runnable requests, and submits store batches and queries. It returns
 // the elapsed time at which it must be called again.
 func (a *Agent) Flush() time.Duration {
+	if checksInvariants {
+		defer a.assertInvariants()
+	}
 	if a.err != nil {
 		return never
 	}

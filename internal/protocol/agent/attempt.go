@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
-	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -30,6 +30,11 @@ type attemptState struct {
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
 	repliedAt  time.Duration
+	// startTimeUs and writer are those of the latest executed Prepare. Both are zero if the versions were loaded.
+	startTimeUs uint64
+	writer      requestKey
+	// isWounded reports that writer was told that an older transaction waits for the attempt (Q2).
+	isWounded bool
 
 	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
 	// and will commit above it (R2). requiredTs is the value that waiting requests need.
@@ -41,22 +46,10 @@ type attemptState struct {
 	queriedAt  time.Duration
 }
 
-// guard holds off the writes that overlap a condition (C3).
-type guard struct {
-	key       *keyState
-	attempt   *attemptState
-	request   *prepareRequest
-	footprint *item.Footprint
-	// maxCommitTs is Infinity until the condition has been evaluated.
-	maxCommitTs hlc.Timestamp
-}
-
-func (g *guard) isEvaluated() bool { return g.maxCommitTs != hlc.Infinity }
-
 type attemptTable struct {
 	attempts    map[record.Attempt]*attemptState
 	reviewQueue delayQueue[*attemptState]
-	// lastSequence numbers the Prepares in the order in which they queue (C3).
+	// lastSequence numbers the Prepares in the order in which they request locks (Q1).
 	lastSequence uint64
 	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.
 	commitLatency time.Duration
@@ -80,10 +73,17 @@ func (s *attemptState) markReplied(now time.Duration) {
 	}
 }
 
+func (a *Agent) handleResolve(resolve *message.Resolve) {
+	attempt := resolve.GetAttempt().Decode()
+	if a.learnOutcome(attempt, resolve.GetCommitTs()); !resolve.GetKeepsReservations() {
+		a.releaseReservations(attempt.ID)
+	}
+}
+
 // learnOutcome applies a final outcome. commitTs is 0 if the attempt aborted or was retracted.
 func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	a.clock.Observe(commitTs) // T1
-	if commitTs != 0 || !a.isReservedForLaterAttempt(target) {
+	if commitTs != 0 {
 		a.releaseReservations(target.ID)
 	}
 	attempt := a.attempts[target]
@@ -106,11 +106,9 @@ func (a *Agent) learnExpiry(attempt *attemptState) {
 		a.requestWrite(v.key)
 		a.markChanged(v.key)
 	}
-	for _, g := range attempt.guards {
-		if g.isEvaluated() { // C3
-			a.countPath(pathGuardOfExpiredAttempt)
-			a.clock.Observe(g.maxCommitTs)
-		}
+	for _, g := range attempt.guards { // C3
+		a.countPath(pathGuardOfExpiredAttempt)
+		a.clock.Observe(g.maxCommitTs)
 	}
 	a.endAttempt(attempt)
 }
@@ -120,25 +118,6 @@ func (a *Agent) endAttempt(attempt *attemptState) {
 	a.wakeTasks(&attempt.prepares)
 	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
 	delete(a.attempts, attempt.Attempt)
-}
-
-func (a *Agent) addGuard(g *guard) {
-	g.key.pinCount++
-	g.key.guards = append(g.key.guards, g)
-	g.attempt.guards = append(g.attempt.guards, g)
-}
-
-// removeGuards removes the guards of attempt that isRemoved selects.
-func (a *Agent) removeGuards(attempt *attemptState, isRemoved func(*guard) bool) {
-	attempt.guards = slices.DeleteFunc(attempt.guards, func(g *guard) bool {
-		if !isRemoved(g) {
-			return false
-		}
-		g.key.pinCount--
-		g.key.guards = removeElement(g.key.guards, g)
-		a.markChanged(g.key)
-		return true
-	})
 }
 
 // reviewAttempts aborts orphans (G1), which also learns the outcomes that no Resolve has brought (C7).
@@ -169,14 +148,9 @@ func (a *Agent) reviewAttempts() time.Duration {
 func (a *Agent) getOrphanTimeout(attempt *attemptState) time.Duration {
 	timeout := attempt.scaleOrphanTimeout(a.config.OrphanTimeout)
 	if attempt.Number == 1 && slices.ContainsFunc(attempt.versions, func(v *version) bool { return v.key.writeRate.isHot(a.now) }) {
-		return min(timeout, max(timeout/(2*reviewsPerTimeout), youngerWaiterTimeouts*a.getBlockerTimeout()))
+		return min(timeout, max(timeout/(2*reviewsPerTimeout), a.getStallTimeout()))
 	}
 	return timeout
-}
-
-// getBlockerTimeout returns a few typical commit latencies.
-func (a *Agent) getBlockerTimeout() time.Duration {
-	return max(a.config.MinBlockerTimeout, 4*a.commitLatency)
 }
 
 // scaleOrphanTimeout gives the first three attempts the same timeout, so that a crash in an ordinary

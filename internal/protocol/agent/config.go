@@ -27,8 +27,13 @@ type Config struct {
 	RequestTimeout time.Duration
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
 	RetryInterval time.Duration
-	// MinBlockerTimeout is the least time that a waiter gives a blocker before it aborts it (G1).
+	// MinBlockerTimeout is the least time that a waiter gives a blocker before it asks for its outcome (Q7).
 	MinBlockerTimeout time.Duration
+	// MaxHoldTime bounds the time that a reserver may add to its lease (Q4).
+	MaxHoldTime time.Duration
+	// QueueSampleInterval is the period in which the growth of a lock queue is measured. OverloadedLockWait is
+	// the longest expected wait that an overloaded key admits (Q6).
+	QueueSampleInterval, OverloadedLockWait time.Duration
 	// OrphanTimeout is how long an attempt may stay undecided with no waiter (G1).
 	OrphanTimeout time.Duration
 	// RewriteDelay is how long a resolved record waits for the key's next write (C7).
@@ -76,6 +81,9 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		RequestTimeout:      2 * time.Second,
 		RetryInterval:       100 * time.Millisecond,
 		MinBlockerTimeout:   10 * time.Millisecond,
+		MaxHoldTime:         5 * time.Second,
+		QueueSampleInterval: 100 * time.Millisecond,
+		OverloadedLockWait:  25 * time.Millisecond,
 		OrphanTimeout:       time.Second,
 		RewriteDelay:        500 * time.Millisecond,
 		HistoryRetention:    time.Second,

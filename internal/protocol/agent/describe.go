@@ -53,12 +53,14 @@ func (a *Agent) DescribeKey(key string) (description KeyDescription) {
 	for _, g := range k.guards {
 		addAttempt("condition", g.attempt)
 	}
-	for _, r := range k.reservations {
-		if r.hasTurn {
-			addBlocker(KeyBlocker{ID: r.id, Kind: "reservation"})
+	for _, l := range k.locks {
+		if l.isGranted() {
+			addBlocker(KeyBlocker{ID: l.id, Kind: "reservation"})
+		} else if l.reservation == nil {
+			description.WaitingWriteCount++
 		}
 	}
 	writeRate := k.writeRate
-	description.WaitingWriteCount, description.WritesPerSecond = len(k.waiters), writeRate.getRate(a.now)
+	description.WritesPerSecond = writeRate.getRate(a.now)
 	return description
 }

@@ -55,12 +55,9 @@ type keyState struct {
 	// writeDelayEndsAt is the time before which no Prepare that adds a version replies (V5).
 	writeDelayEndsAt time.Duration
 
-	guards  []*guard      // C3
-	waiters []*prepareKey // The Prepares that wait for blockers, in arrival order (C3).
-	// roomWaiterCount counts the waiters that await room in the record.
-	roomWaiterCount int
-	reservations    []*reservation
-	watchers        []*task // Woken at the next change.
+	guards []*guard // C3
+	lockQueue
+	watchers []*task // Woken at the next change.
 	// writeWatchers are woken when a CAS ends.
 	writeWatchers []*task
 	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
@@ -72,7 +69,6 @@ type keyState struct {
 	// These back the slices above while a key has one request at a time.
 	inlineVersions [3]*version
 	inlineMask     [1]item.Mask
-	inlineWaiter   [1]*prepareKey
 	inlineWatchers [2]*task
 	pinCount       int
 	writeRate      rateMeter
@@ -130,10 +126,10 @@ func (a *Agent) pinKey(key string) *keyState {
 
 // resetSlices points the empty slices of k to their inline arrays, and drops what those referred to.
 func (k *keyState) resetSlices() {
-	k.inlineVersions, k.inlineWaiter, k.inlineWatchers = [3]*version{}, [1]*prepareKey{}, [2]*task{}
+	k.inlineVersions, k.inlineWatchers = [3]*version{}, [2]*task{}
 	k.undecided, k.committed, k.unsettled = k.inlineVersions[0:0:1], k.inlineVersions[1:1:2], k.inlineVersions[2:2:3]
 	k.undecidedMasks = k.inlineMask[:0]
-	k.waiters, k.watchers, k.writeWatchers = k.inlineWaiter[:0], k.inlineWatchers[0:0:1], k.inlineWatchers[1:1:2]
+	k.watchers, k.writeWatchers = k.inlineWatchers[0:0:1], k.inlineWatchers[1:1:2]
 }
 
 // watchKey wakes t at the next change of k.
@@ -151,8 +147,8 @@ func (a *Agent) processChangedKeys() {
 	for _, k := range a.changedKeys {
 		a.foldVersions(k)
 		a.advanceRefreshes(k)
-		a.wakeConditions(k)
-		a.offerRoom(k)
+		a.reviewLocks(k)
+		a.offerCapacity(k)
 		a.wakeTasks(&k.watchers)
 		a.updateResidency(k)
 		k.isChanged = false
@@ -195,7 +191,7 @@ func (a *Agent) addIdleKey(k *keyState) {
 	} else {
 		k.idleList.pushBack(&k.node, k)
 	}
-	if len(k.waiters)+len(k.watchers)+len(k.writeWatchers) == 0 {
+	if len(k.watchers)+len(k.writeWatchers) == 0 {
 		k.resetSlices()
 	}
 }

@@ -61,7 +61,7 @@ func (r *keyRequest) waitForKey(k *keyState, blocker *attemptState) {
 }
 
 func (r *keyRequest) setBlocker(k *keyState, blocker *attemptState) {
-	r.blockingKey, r.blockingShard = k.key, r.agent.config.Shard
+	r.blockingKey, r.blockingShard, r.isLockWait = k.key, r.agent.config.Shard, false
 	if blocker != nil {
 		r.blockingShard = blocker.statusShard
 	}

@@ -17,9 +17,6 @@ const (
 	pathFutureIDRefused
 	pathPrepareRefresh
 	pathConditionWaitedForVersion
-	pathConditionWaitedForWaiter
-	pathWriteWaitedForWaiter
-	pathWaiterOvertaken
 	pathGuardBlockedWrite
 	pathGuardOfExpiredAttempt
 	pathConditionFailed
@@ -77,10 +74,14 @@ const (
 	pathPinYielded
 	pathPinExpired
 	pathPreImageDeleted
+	pathLockQueued
+	pathWaiterOvertaken
+	pathHolderWounded
+	pathEarlyConflict
 	pathReservationWait
-	pathReservationTimeout
-	pathWriteWaitedForTurn
-	pathTurnTooLate
+	pathLeaseExpired
+	pathContendedKeyLocked
+	pathLockQueueFull
 	pathRequestTimeout
 	pathOverloaded
 	pathKeyEvicted
@@ -101,16 +102,13 @@ var pathNames = [pathCount]string{
 	pathFutureIDRefused:           "C1 future ID refused",
 	pathPrepareRefresh:            "C2 Prepare refreshed a version",
 	pathConditionWaitedForVersion: "C3 condition waited for a version",
-	pathConditionWaitedForWaiter:  "C3 condition waited for an earlier waiter",
-	pathWriteWaitedForWaiter:      "C3 write waited for an earlier waiter",
-	pathWaiterOvertaken:           "C3 waiter overtaken",
 	pathGuardBlockedWrite:         "C3 guard blocked a write",
 	pathGuardOfExpiredAttempt:     "C3 guard of an expired attempt",
 	pathConditionFailed:           "C3 condition failed",
 	pathPrepareRepeated:           "C4 repeated Prepare",
 	pathPrepareOfDecidedAttempt:   "C4 attempt decided during Prepare",
 	pathLimitRefused:              "C4 write refused by a limit",
-	pathRecordFull:                "C4 Prepare waited for room",
+	pathRecordFull:                "C4 Prepare waited for version capacity",
 	pathCommit:                    "C5 commit CAS",
 	pathCommitAboveMax:            "C5 commitTs above max",
 	pathCommitRewrotePending:      "C6 PENDING rewritten before commit",
@@ -161,10 +159,14 @@ var pathNames = [pathCount]string{
 	pathPinYielded:                "S6 pin released for a blocked key",
 	pathPinExpired:                "S6 pin expired",
 	pathPreImageDeleted:           "S6 pre-image deleted",
-	pathReservationWait:           "progress: read waited for its turn",
-	pathReservationTimeout:        "progress: turn timed out",
-	pathWriteWaitedForTurn:        "progress: write waited for a turn",
-	pathTurnTooLate:               "progress: turn too late for the deadline",
+	pathLockQueued:                "Q1 lock waited for an older one",
+	pathWaiterOvertaken:           "Q1 waiter overtaken",
+	pathHolderWounded:             "Q2 younger holder wounded",
+	pathEarlyConflict:             "Q3 closure refused without waiting",
+	pathReservationWait:           "Q4 read waited for its locks",
+	pathLeaseExpired:              "Q4 lease expired",
+	pathContendedKeyLocked:        "Q5 contended key locked",
+	pathLockQueueFull:             "Q6 lock queue full",
 	pathRequestTimeout:            "progress: request timed out",
 	pathOverloaded:                "progress: request refused as overloaded",
 	pathKeyEvicted:                "progress: key evicted",

@@ -15,7 +15,6 @@ type preparePhase uint8
 const (
 	prepareLoading preparePhase = iota
 	prepareLoaded
-	prepareQueued
 	prepareWriting
 	prepareRefreshing
 	prepareConfirming
@@ -24,18 +23,11 @@ const (
 // prepareRequest implements C2 to C4. Its keys pass each phase together.
 type prepareRequest struct {
 	keyRequest
-	body      *message.PrepareRequest
-	phase     preparePhase
-	attempt   *attemptState
-	keys      []prepareKey
-	inlineKey [1]prepareKey
-	// sequence is the position of the request among the waiters. Those up to lastOvertakerSequence may
-	// execute before it; that is 0 until the first does (C3).
-	sequence, lastOvertakerSequence uint64
-	// otherTurn is the reservation that the request waits or waited for.
-	otherTurn *reservation
-	// isQueued reports that the keys are in their waiters lists.
-	isQueued    bool
+	body        *message.PrepareRequest
+	phase       preparePhase
+	attempt     *attemptState
+	keys        []prepareKey
+	inlineKey   [1]prepareKey
 	maxCommitTs hlc.Timestamp
 	// isCheckedByWrite reports that the ownership check of a CAS covers the request.
 	isCheckedByWrite bool
@@ -48,16 +40,18 @@ type prepareRequest struct {
 
 // prepareKey is one key of a Prepare.
 type prepareKey struct {
+	lock
 	request            *prepareRequest
-	key                *keyState
 	body               *message.KeyPrepare
 	write              item.Write
 	sizeBytes          int
 	conditionFootprint item.Footprint
-	guard              *guard
-	version            *version
-	requiredWrite      uint64
-	roomState          roomState
+	// escrow is set if a condition is a counter bound, and the conditions held at the latest examination (C10).
+	escrow        *escrow
+	guard         *guard
+	version       *version
+	requiredWrite uint64
+	capacityState capacityState
 }
 
 // newPrepareRequest tracks the attempt at once, so that a retraction before the next Flush ends it (C8).
@@ -77,7 +71,7 @@ func (r *prepareRequest) makeProgress() {
 		return
 	}
 	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {
-		r.leaveQueues()
+		r.dequeueLocks()
 		r.removeGuards()
 		r.phase = prepareLoading
 		for index := range r.keys {
@@ -89,12 +83,8 @@ func (r *prepareRequest) makeProgress() {
 			r.startRefresh() // The request will probably fail, and should not store its versions first.
 		}
 	}
-	if r.phase == prepareLoaded && r.waitForRefresh() && (r.body.IsValidation || r.waitForOtherTurn()) {
-		r.joinQueues()
-		r.phase = prepareQueued
-	}
-	if r.phase == prepareQueued && r.waitForBlockers() {
-		r.leaveQueues()
+	if r.phase == prepareLoaded && r.waitForRefresh() && r.waitForLocks() {
+		r.dequeueLocks()
 		r.executeKeys()
 	}
 	if r.phase == prepareWriting && r.waitForWrites() {
@@ -121,13 +111,13 @@ func (r *prepareRequest) pinKeys() bool {
 		r.pins[index].key = a.pinKey(body.Key)
 		r.keys[index] = prepareKey{
 			request:            r,
-			key:                r.pins[index].key,
 			body:               body,
 			write:              item.NewWrite(body.Operations),
 			sizeBytes:          body.SizeVT(),
 			conditionFootprint: item.NewConditionsFootprint(body.Conditions),
 		}
 	}
+	r.initializeLocks()
 	return true
 }
 
@@ -165,26 +155,29 @@ func (r *prepareRequest) startRefresh() {
 // executeKeys evaluates the conditions and adds the versions, in one step with the last guard check.
 func (r *prepareRequest) executeKeys() {
 	a := r.agent
-	if r.refusal = r.findRefusal(); r.refusal != nil {
-		r.removeGuards()
+	if r.refusal = r.findRefusal(); r.refusal.GetFailure().GetReason() == message.Failure_CONFLICT {
+		r.finishWithReply(r.refusal) // It reveals no state, so it needs no ownership check.
+		return
+	} else if r.refusal != nil {
 		r.phase, r.maxCommitTs, r.isCheckedByWrite = prepareConfirming, 0, false
 		return
 	}
 	r.phase, r.doubtfulStatusCount = prepareWriting, a.doubtfulStatusCount
+	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
 	for index := range r.keys {
 		key := &r.keys[index]
-		if key.guard != nil {
+		if !key.conditionFootprint.IsEmpty() {
 			r.maxCommitTs = a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, r.attempt.Number))
-			key.guard.maxCommitTs = r.maxCommitTs
-			r.originTs = key.key.findOriginTs(hlc.Infinity, key.conditionFootprint.GetMask(), max(r.originTs, r.body.KnownTs)) // V4
+			key.addGuard(r.maxCommitTs)
+			r.originTs = key.findOriginTs(max(r.originTs, r.body.KnownTs)) // V4
 		}
 		if len(key.write.Operations) == 0 {
 			continue
 		}
+		key.chargeEscrows()
 		if key.version == nil {
 			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
 			key.key.writeRate.countEvent(a.now)
-			key.markTurnWritten()
 			r.delayEndsAt = max(r.delayEndsAt, key.key.writeDelayEndsAt)
 		} else {
 			a.countPath(pathPrepareRepeated)
@@ -205,6 +198,9 @@ func (r *prepareRequest) findRefusal() *message.Message {
 		key.version = key.key.findVersion(r.attempt)
 		if failed := key.findFailedCondition(); failed != nil {
 			r.agent.countPath(pathConditionFailed)
+			if r.body.IsClosure && !isCounterBound(key.body.Conditions[failed.ConditionIndex]) {
+				return newConflictReply(key.key)
+			}
 			failed.KeyIndex = uint32(index)
 			return wrapPrepareReply(&message.PrepareReply{FailedCondition: failed})
 		}
@@ -229,7 +225,7 @@ func (p *prepareKey) findFailedCondition() *message.FailedCondition {
 	}
 	state := p.key.getStateAt(hlc.Infinity, &p.conditionFootprint)
 	for index, condition := range p.body.Conditions {
-		if !condition.IsSatisfied(state.Version, state.Item.GetEntry(condition.Name)) {
+		if isInEscrow := p.escrow != nil && isCounterBound(condition); !isInEscrow && !state.SatisfiesCondition(condition) {
 			return &message.FailedCondition{ConditionIndex: uint32(index), StateTs: state.Ts}
 		}
 	}
@@ -283,9 +279,9 @@ func (r *prepareRequest) confirmReply() {
 }
 
 // getKeyLoadPercent returns PrepareReply.key_load_percent. Latency does not show a full record, since the
-// Prepares that find room are fast.
+// Prepares that find capacity are fast.
 func (a *Agent) getKeyLoadPercent(k *keyState) uint32 {
-	if percent := 100 * (len(k.undecided) + len(k.committed) + len(k.waiters)) / a.config.MaxKeyVersions; percent >= 50 {
+	if percent := 100 * (len(k.undecided) + len(k.committed) + k.capacityWaiterCount) / a.config.MaxKeyVersions; percent >= 50 {
 		return uint32(percent)
 	}
 	return 0
@@ -309,12 +305,12 @@ func (r *prepareRequest) releaseResources() {
 	if r.pins == nil {
 		return
 	}
-	r.leaveQueues()
+	r.dequeueLocks()
 	r.removeGuards()
 	r.attempt.prepares = removeElement(r.attempt.prepares, &r.task)
 	r.attempt.markReplied(r.agent.now)
 	for _, pin := range r.pins {
-		if len(pin.key.waiters)+len(pin.key.reservations) > 0 {
+		if len(pin.key.locks) > 0 {
 			r.agent.markChanged(pin.key) // Their blocker timeout starts now.
 		}
 	}

@@ -35,20 +35,31 @@ type readRequest struct {
 	minSnapshotTs hlc.Timestamp
 	// readTs is the reading of the clock of R1, or 0 for a ReadAt.
 	readTs hlc.Timestamp
-	// isReservationEnded reports that the reader's transaction ended while the read was queued.
-	isReservationEnded bool
+	// reservation is set if the request has a reserver.
+	reservation *reservation
+	// arrivalCheckCount is the number of ownership checks that had started when the request arrived (O7).
+	arrivalCheckCount uint64
 	// isCheckOutdated reports that the reply depends on something that the started ownership check does not cover.
 	isCheckOutdated bool
 	reply           *message.Message
 }
 
-func newReadRequest(body *message.ReadRequest) *request {
-	r := &readRequest{body: body}
+// newReadRequest adds the reservation at once, so that a release before the next Flush ends it.
+func (a *Agent) newReadRequest(body *message.ReadRequest) *request {
+	r := &readRequest{body: body, arrivalCheckCount: a.startedCheckCount}
 	r.handler = r
+	if body.Reserver != nil {
+		r.reservation = a.addReservation(r)
+	}
 	return &r.request
 }
 
-func (r *readRequest) releaseResources() { r.unpinKeys() }
+func (r *readRequest) releaseResources() {
+	if r.reservation != nil && r.reservation.reader != nil {
+		r.agent.releaseReservation(r.reservation)
+	}
+	r.unpinKeys()
+}
 
 func (r *readRequest) makeProgress() {
 	if r.pins == nil {
@@ -58,7 +69,7 @@ func (r *readRequest) makeProgress() {
 		r.phase = readLoading
 	}
 	if r.phase == readLoading {
-		if !r.waitForLoads() || !r.waitForTurns() || !r.startRefresh() {
+		if !r.waitForLoads() || !r.waitForReservation() || !r.startRefresh() {
 			return
 		}
 		r.phase, r.isCheckOutdated = readRefreshing, r.isChecking
@@ -86,14 +97,16 @@ func (r *readRequest) makeProgress() {
 	}
 }
 
-// adoptPassedCheck lets a ReadAt use a check that has passed since its keys were loaded (O7). Only a Read
-// must show that the agent still owned the shard after the request arrived.
+// adoptPassedCheck lets the read use a check that has passed since its keys were loaded (O7). For a Read, that
+// must also have started after its arrival, as it has when the read waited for a lock.
 func (r *readRequest) adoptPassedCheck() {
 	check := r.agent.passedCheck
 	isUnchecked := func(pin keyPin) bool { return pin.key.loadCheckCount >= check.number }
-	if r.body.SnapshotTs != 0 && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
+	isRecent := r.body.SnapshotTs != 0 || check.number > r.arrivalCheckCount
+	if isRecent && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
 		r.agent.countPath(pathCheckAdopted)
 		r.isChecking, r.isPassed, r.doubtfulStatusCount = true, true, check.doubtfulStatusCount
+		r.readTs = min(r.readTs, check.clockTs) // V2: a later owner may have acknowledged writes since.
 	}
 }
 
@@ -255,13 +268,13 @@ func (r *readRequest) buildReply() *message.Message {
 		reply.MinSnapshotTs = r.minSnapshotTs // R3
 		reply.ReadTs = r.readTs
 	}
+	reply.IsReserved = r.reservation != nil && len(r.reservation.locks) > 0
 	sizeBytes := 0
 	for index, pin := range r.pins {
 		footprint := &r.footprints[index]
 		state := pin.key.getStateAt(r.refreshTs, footprint)
 		selected := &states[index]
 		selectState(selected, state, r.body.Keys[index], footprint)
-		selected.IsContended = !r.body.Keys[index].IsReserved && pin.key.isContended(footprint)
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
 		reply.OriginTs = pin.key.findOriginTs(r.refreshTs, item.WholeMask, reply.OriginTs) // The version reveals writes to any name.
 		if len(r.pins) <= maxUnmeasuredKeys {
@@ -289,6 +302,7 @@ func selectState(selected *message.KeyState, state item.State, read *message.Key
 			}
 		}
 	case message.KeyRead_RANGE:
-		selected.Entries, selected.HasMore = state.Item.ListRange(read.StartAfter, int(read.Limit))
+		selected.Entries, selected.NextName = state.Item.ListRange(read.StartAfter, int(read.Limit))
+		selected.HasMore = selected.NextName != ""
 	}
 }

@@ -32,6 +32,10 @@ type request struct {
 	// blockingKey and blockingShard say what the request last waited for.
 	blockingKey   string
 	blockingShard int
+	// isLockWait and waitsForOlder are those of message.Failure.
+	isLockWait, waitsForOlder bool
+	// lockDeadline is the deadline of a reserver's call. Until then a lock wait does not time out.
+	lockDeadline time.Duration
 	// hasWaited reports that the request waited for a conflicting transaction, or for another shard.
 	hasWaited    bool
 	isBackground bool
@@ -89,7 +93,7 @@ func (a *Agent) acceptRequest(from Address, m *message.Message) {
 }
 
 // checkCapacity refuses new work at the configured bounds. Commit and Status requests complete
-// work that was admitted, so they have twice the room.
+// work that was admitted, so they have twice the capacity.
 func (a *Agent) checkCapacity(m *message.Message, sizeBytes int) *message.Failure {
 	maxRequests, maxBytes := a.config.MaxPendingRequests, a.config.MaxPendingBytes
 	if m.GetCommit() != nil || m.GetStatus() != nil {
@@ -108,7 +112,7 @@ func (a *Agent) checkCapacity(m *message.Message, sizeBytes int) *message.Failur
 func (a *Agent) createRequest(m *message.Message) *request {
 	switch body := m.Body.(type) {
 	case *message.Message_Read:
-		return newReadRequest(body.Read)
+		return a.newReadRequest(body.Read)
 	case *message.Message_Prepare:
 		return a.newPrepareRequest(body.Prepare)
 	case *message.Message_Begin:
@@ -130,6 +134,12 @@ func (a *Agent) expireRequests() time.Duration {
 		if dueAt := oldest.arrivedAt + a.config.RequestTimeout; dueAt > a.now {
 			return dueAt
 		}
+		if oldest.isLockWait && a.now < oldest.lockDeadline {
+			oldest.arrivedAt = a.now
+			a.requestsByAge.removeNode(&oldest.node)
+			a.requestsByAge.pushBack(&oldest.node, oldest)
+			continue
+		}
 		a.countPath(pathRequestTimeout)
 		oldest.finishWithFailure(oldest.describeWait(message.Failure_BLOCKED))
 	}
@@ -137,7 +147,7 @@ func (a *Agent) expireRequests() time.Duration {
 }
 
 func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
-	return &message.Failure{Reason: reason, Key: r.blockingKey, BlockingShard: uint32(r.blockingShard)}
+	return &message.Failure{Reason: reason, Key: r.blockingKey, BlockingShard: uint32(r.blockingShard), IsLockWait: r.isLockWait, WaitsForOlder: r.waitsForOlder}
 }
 
 // finishWithReply sends reply, which has only its body set, and ends the request.

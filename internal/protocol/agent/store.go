@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -41,6 +42,7 @@ type storeQueue struct {
 type checkStart struct {
 	// number is startedCheckCount, including that check.
 	number, doubtfulStatusCount uint64
+	clockTs                     hlc.Timestamp
 }
 
 // readRecord queues a relaxed Get. That suffices: it reflects the takeover and every completed
@@ -136,7 +138,7 @@ func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done fu
 	if isChecked {
 		batch.Operations = append(batch.Operations, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
 		a.startedCheckCount++
-		check = checkStart{a.startedCheckCount, a.doubtfulStatusCount}
+		check = checkStart{a.startedCheckCount, a.doubtfulStatusCount, a.clock.Read()}
 	}
 	a.environment.Submit(batch, func(results []kv.Result, err error) {
 		if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(operations)])) {

@@ -41,6 +41,11 @@ func (a *Agent) validateRead(read *message.ReadRequest) error {
 			return err
 		}
 	}
+	if read.Reserver != nil {
+		if err := validateAttempt(read.Reserver.Attempt); err != nil {
+			return err
+		}
+	}
 	return validateTimestamp(read.SnapshotTs)
 }
 
@@ -66,7 +71,7 @@ func (a *Agent) validatePrepare(prepare *message.PrepareRequest) error {
 
 func validateKeyPrepare(key *message.KeyPrepare) error {
 	for _, condition := range key.Conditions {
-		if kind := condition.GetKind(); kind < record.Condition_VERSION_EQUALS || kind > record.Condition_COUNTER_ABSENT {
+		if kind := condition.GetKind(); kind < record.Condition_VERSION_EQUALS || kind > record.Condition_COUNTER_IN_RANGE {
 			return fmt.Errorf("condition kind %d is unknown", kind)
 		}
 	}

@@ -1,6 +1,7 @@
 package item
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -101,6 +102,15 @@ type State struct {
 	Version hlc.Timestamp
 	// Ts is a timestamp from which the state is known to hold.
 	Ts hlc.Timestamp
+}
+
+// SatisfiesCondition evaluates condition, whose footprint must be exact in s.
+func (s *State) SatisfiesCondition(condition *record.Condition) bool {
+	if condition.Kind == record.Condition_RANGE_EQUALS {
+		entries := s.Item.iterateRange(nameRange{startAfter: condition.Name, end: condition.EndName})
+		return bytes.Equal(record.HashEntries(entries), condition.Value)
+	}
+	return condition.IsSatisfied(s.Version, s.Item.GetEntry(condition.Name))
 }
 
 // GetStateAt returns the state at snapshotTs, which must be at least GetFloorTs. unfolded holds the

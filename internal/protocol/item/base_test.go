@@ -117,8 +117,8 @@ func TestListRangePagesInNameOrder(t *testing.T) {
 	}
 	var names []string
 	for startAfter, hasMore := "", true; hasMore; startAfter = names[len(names)-1] {
-		var entries []*record.Entry
-		entries, hasMore = state.ListRange(startAfter, 2)
+		entries, nextName := state.ListRange(startAfter, 2)
+		hasMore = nextName != ""
 		require.Len(t, entries, 2)
 		for _, entry := range entries {
 			names = append(names, entry.Name)

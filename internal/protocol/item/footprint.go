@@ -9,12 +9,25 @@ import (
 )
 
 // Footprint is the part of an item that an operation, condition or read touches: the whole item,
-// or a set of names. The zero value touches nothing.
+// or a set of names and ranges of names. The zero value touches nothing.
 type Footprint struct {
 	isWhole bool
 	names   []string // Sorted, without duplicates.
+	ranges  *nameRange
 	mask    Mask
 }
+
+// nameRange holds the names above startAfter and up to end. An empty end is no bound.
+type nameRange struct {
+	startAfter, end string
+	next            *nameRange
+}
+
+func (r *nameRange) containsName(name string) bool {
+	return name > r.startAfter && (r.end == "" || name <= r.end)
+}
+
+func (r *nameRange) endsAbove(name string) bool { return r.end == "" || r.end > name }
 
 // Mask summarizes a footprint. Each name sets one bit in each half.
 type Mask uint64
@@ -57,16 +70,31 @@ func NewOperationsFootprint(operations []*record.Operation) Footprint {
 	return NewNamesFootprint(names)
 }
 
-// NewConditionsFootprint returns the footprint of conditions.
-func NewConditionsFootprint(conditions []*record.Condition) Footprint {
-	names := make([]string, len(conditions))
-	for index, condition := range conditions {
-		if !condition.IsOnEntry() {
+// NewRangeFootprint returns the footprint of the names above startAfter and up to end, unless that is empty.
+func NewRangeFootprint(startAfter, end string) Footprint {
+	return Footprint{ranges: &nameRange{startAfter: startAfter, end: end}, mask: WholeMask}
+}
+
+// NewConditionsFootprint returns the footprint of conditions, without those of ignoredKinds.
+func NewConditionsFootprint(conditions []*record.Condition, ignoredKinds ...record.Condition_Kind) Footprint {
+	names := make([]string, 0, len(conditions))
+	var ranges *nameRange
+	for _, condition := range conditions {
+		switch {
+		case slices.Contains(ignoredKinds, condition.Kind):
+		case condition.Kind == record.Condition_RANGE_EQUALS:
+			ranges = &nameRange{condition.Name, condition.EndName, ranges}
+		case condition.IsOnEntry():
+			names = append(names, condition.Name)
+		default:
 			return NewWholeFootprint()
 		}
-		names[index] = condition.Name
 	}
-	return NewNamesFootprint(names)
+	footprint := NewNamesFootprint(names)
+	if ranges != nil {
+		footprint.ranges, footprint.mask = ranges, WholeMask
+	}
+	return footprint
 }
 
 // IsEmpty reports whether f touches nothing.
@@ -75,12 +103,15 @@ func (f *Footprint) IsEmpty() bool { return f.mask == 0 }
 // IsWhole reports whether f touches the whole item.
 func (f *Footprint) IsWhole() bool { return f.isWhole }
 
-// ListNames returns the sorted names of a footprint that is not whole.
+// ListNames returns the sorted names of a footprint that is not whole, without its ranges.
 func (f *Footprint) ListNames() []string { return f.names }
 
 // Contains reports whether f touches name.
 func (f *Footprint) Contains(name string) bool {
 	_, isFound := slices.BinarySearch(f.names, name)
+	for r := f.ranges; r != nil && !isFound; r = r.next {
+		isFound = r.containsName(name)
+	}
 	return isFound || f.isWhole
 }
 
@@ -95,5 +126,19 @@ func (f *Footprint) Overlaps(other *Footprint) bool {
 	if len(f.names) > len(other.names) {
 		f, other = other, f
 	}
+	for r := f.ranges; r != nil; r = r.next {
+		if other.overlapsRange(r) {
+			return true
+		}
+	}
 	return slices.ContainsFunc(f.names, other.Contains)
+}
+
+func (f *Footprint) overlapsRange(other *nameRange) bool {
+	for r := f.ranges; r != nil; r = r.next {
+		if r.endsAbove(other.startAfter) && other.endsAbove(r.startAfter) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(f.names, other.containsName)
 }

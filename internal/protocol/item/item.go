@@ -3,6 +3,7 @@
 package item
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -85,18 +86,25 @@ func (i *Item) ListEntries() []*record.Entry {
 	return i.entries.Values()
 }
 
-// ListRange returns the first limit entries whose names are above startAfter.
-func (i *Item) ListRange(startAfter string, limit int) (entries []*record.Entry, hasMore bool) {
-	if i.CountEntries() == 0 {
-		return nil, false
-	}
-	i.entries.Ascend(startAfter+"\x00", func(_ string, entry *record.Entry) bool {
-		if hasMore = len(entries) == limit; !hasMore {
-			entries = append(entries, entry)
+// ListRange returns the first limit entries whose names are above startAfter, and the name of the next, or "".
+func (i *Item) ListRange(startAfter string, limit int) (entries []*record.Entry, nextName string) {
+	for entry := range i.iterateRange(nameRange{startAfter: startAfter}) {
+		if len(entries) == limit {
+			return entries, entry.Name
 		}
-		return !hasMore
-	})
-	return entries, hasMore
+		entries = append(entries, entry)
+	}
+	return entries, ""
+}
+
+func (i *Item) iterateRange(names nameRange) iter.Seq[*record.Entry] {
+	return func(yield func(*record.Entry) bool) {
+		if i.CountEntries() > 0 {
+			i.entries.Ascend(names.startAfter+"\x00", func(name string, entry *record.Entry) bool {
+				return names.containsName(name) && yield(entry)
+			})
+		}
+	}
 }
 
 // SetEntry stores entry, or deletes its name if it has neither a field nor a counter.

@@ -133,6 +133,57 @@ func (KeyRead_Selection) EnumDescriptor() ([]byte, []int) {
 	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type KeyRead_LockMode int32
+
+const (
+	KeyRead_NO_LOCK KeyRead_LockMode = 0
+	// The transaction will depend on the selection.
+	KeyRead_SHARED KeyRead_LockMode = 1
+	// The transaction will also write the selection.
+	KeyRead_EXCLUSIVE KeyRead_LockMode = 2
+)
+
+// Enum value maps for KeyRead_LockMode.
+var (
+	KeyRead_LockMode_name = map[int32]string{
+		0: "NO_LOCK",
+		1: "SHARED",
+		2: "EXCLUSIVE",
+	}
+	KeyRead_LockMode_value = map[string]int32{
+		"NO_LOCK":   0,
+		"SHARED":    1,
+		"EXCLUSIVE": 2,
+	}
+)
+
+func (x KeyRead_LockMode) Enum() *KeyRead_LockMode {
+	p := new(KeyRead_LockMode)
+	*p = x
+	return p
+}
+
+func (x KeyRead_LockMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (KeyRead_LockMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
+}
+
+func (KeyRead_LockMode) Type() protoreflect.EnumType {
+	return &file_jubilee_message_v1_message_proto_enumTypes[2]
+}
+
+func (x KeyRead_LockMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use KeyRead_LockMode.Descriptor instead.
+func (KeyRead_LockMode) EnumDescriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{1, 1}
+}
+
 type Outcome_State int32
 
 const (
@@ -170,11 +221,11 @@ func (x Outcome_State) String() string {
 }
 
 func (Outcome_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[3].Descriptor()
 }
 
 func (Outcome_State) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[2]
+	return &file_jubilee_message_v1_message_proto_enumTypes[3]
 }
 
 func (x Outcome_State) Number() protoreflect.EnumNumber {
@@ -183,7 +234,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type SnapshotRequest_Action int32
@@ -253,11 +304,11 @@ func (x SnapshotRequest_Action) String() string {
 }
 
 func (SnapshotRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[3].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[4].Descriptor()
 }
 
 func (SnapshotRequest_Action) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[3]
+	return &file_jubilee_message_v1_message_proto_enumTypes[4]
 }
 
 func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
@@ -266,7 +317,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Failure_Reason int32
@@ -275,7 +326,8 @@ const (
 	Failure_REASON_UNSPECIFIED Failure_Reason = 0
 	// The receiver does not own the shard. Retransmit, to owner_node if that is not 0.
 	Failure_NOT_OWNER Failure_Reason = 1
-	// The agent is still working on an earlier copy, and will reply to it.
+	// The agent is still working on an earlier copy, and will reply to it. It also sends this unasked,
+	// to report is_lock_wait, waits_for_older or blocks_older; the last even after the result.
 	Failure_IN_PROGRESS Failure_Reason = 2
 	// A queue is full. Nothing was executed.
 	Failure_OVERLOADED Failure_Reason = 3
@@ -292,8 +344,10 @@ const (
 	Failure_ATTEMPT_DECIDED Failure_Reason = 8
 	// The shard is closed until a restore completes (S8). Nothing was executed.
 	Failure_RESTORING Failure_Reason = 9
-	// Read: the turn on `key` would come too late for timeout_ms. The reservations on the shard have ended.
-	Failure_TURN_TOO_LATE Failure_Reason = 10
+	// Read: too many transactions wait for a lock on `key` (Q6).
+	Failure_LOCK_QUEUE_FULL Failure_Reason = 10
+	// Prepare of a closure: what it read of `key` has changed, or an older transaction is changing it (Q3).
+	Failure_CONFLICT Failure_Reason = 11
 )
 
 // Enum value maps for Failure_Reason.
@@ -309,7 +363,8 @@ var (
 		7:  "ID_FROM_FUTURE",
 		8:  "ATTEMPT_DECIDED",
 		9:  "RESTORING",
-		10: "TURN_TOO_LATE",
+		10: "LOCK_QUEUE_FULL",
+		11: "CONFLICT",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -322,7 +377,8 @@ var (
 		"ID_FROM_FUTURE":     7,
 		"ATTEMPT_DECIDED":    8,
 		"RESTORING":          9,
-		"TURN_TOO_LATE":      10,
+		"LOCK_QUEUE_FULL":    10,
+		"CONFLICT":           11,
 	}
 )
 
@@ -337,11 +393,11 @@ func (x Failure_Reason) String() string {
 }
 
 func (Failure_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[4].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[5].Descriptor()
 }
 
 func (Failure_Reason) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[4]
+	return &file_jubilee_message_v1_message_proto_enumTypes[5]
 }
 
 func (x Failure_Reason) Number() protoreflect.EnumNumber {
@@ -350,7 +406,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -706,9 +762,8 @@ type KeyRead struct {
 	Names      []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
 	StartAfter string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	Limit      uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Set by a read-write transaction after a conflict on this key: the read waits for its turn. It
-	// affects only progress.
-	IsReserved    bool `protobuf:"varint,6,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	// With ReadRequest.reserver (Q4).
+	LockMode      KeyRead_LockMode `protobuf:"varint,6,opt,name=lock_mode,json=lockMode,proto3,enum=jubilee.message.v1.KeyRead_LockMode" json:"lock_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,9 +833,91 @@ func (x *KeyRead) GetLimit() uint32 {
 	return 0
 }
 
-func (x *KeyRead) GetIsReserved() bool {
+func (x *KeyRead) GetLockMode() KeyRead_LockMode {
 	if x != nil {
-		return x.IsReserved
+		return x.LockMode
+	}
+	return KeyRead_NO_LOCK
+}
+
+// Reserver is the transaction for which a Read takes locks (Q4). It affects only progress.
+type Reserver struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID that the transaction will commit under. Each number above 1 doubles the lease.
+	Attempt *record.AttemptRef `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The priority (Q1): the start of the call, in Unix microseconds.
+	StartTimeUs uint64 `protobuf:"fixed64,2,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	// The time from the first copy of this request to the call's deadline.
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Added to the lease: the time that the transaction expects to need until its Prepare.
+	HoldMs uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// A key with NO_LOCK is locked exclusively if other transactions are updating it (Q5).
+	LocksContendedKeys bool `protobuf:"varint,5,opt,name=locks_contended_keys,json=locksContendedKeys,proto3" json:"locks_contended_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Reserver) Reset() {
+	*x = Reserver{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserver) ProtoMessage() {}
+
+func (x *Reserver) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserver.ProtoReflect.Descriptor instead.
+func (*Reserver) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reserver) GetAttempt() *record.AttemptRef {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Reserver) GetStartTimeUs() uint64 {
+	if x != nil {
+		return x.StartTimeUs
+	}
+	return 0
+}
+
+func (x *Reserver) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Reserver) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+func (x *Reserver) GetLocksContendedKeys() bool {
+	if x != nil {
+		return x.LocksContendedKeys
 	}
 	return false
 }
@@ -790,11 +927,7 @@ type ReadRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Keys       []*KeyRead             `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	SnapshotTs uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
-	// Set with is_reserved keys: the ID that the transaction will commit under (number and nonce are
-	// ignored). Its reservations end when the agent learns an outcome of that ID, or after a timeout.
-	Reserver *record.AttemptRef `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
-	// With reserver: the milliseconds from the first copy of this request to the call's deadline, or 0 if unknown.
-	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Reserver   *Reserver              `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
 	// For this long, the replies to new writes of the keys are delayed (V5). It affects only progress.
 	WriteDelayMs  uint32 `protobuf:"varint,5,opt,name=write_delay_ms,json=writeDelayMs,proto3" json:"write_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -803,7 +936,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[2]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +948,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[2]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +961,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{2}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadRequest) GetKeys() []*KeyRead {
@@ -845,18 +978,11 @@ func (x *ReadRequest) GetSnapshotTs() uint64 {
 	return 0
 }
 
-func (x *ReadRequest) GetReserver() *record.AttemptRef {
+func (x *ReadRequest) GetReserver() *Reserver {
 	if x != nil {
 		return x.Reserver
 	}
 	return nil
-}
-
-func (x *ReadRequest) GetTimeoutMs() uint32 {
-	if x != nil {
-		return x.TimeoutMs
-	}
-	return 0
 }
 
 func (x *ReadRequest) GetWriteDelayMs() uint32 {
@@ -878,16 +1004,15 @@ type KeyState struct {
 	Entries []*record.Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// For RANGE: entries remain after the last one.
 	HasMore bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// For a key that is not reserved: other transactions are taking turns to update the selected part, so
-	// a commit on this state would fail. It affects only progress.
-	IsContended   bool `protobuf:"varint,6,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// With has_more: the name of the first of them.
+	NextName      string `protobuf:"bytes,6,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyState) Reset() {
 	*x = KeyState{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[3]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1024,7 @@ func (x *KeyState) String() string {
 func (*KeyState) ProtoMessage() {}
 
 func (x *KeyState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[3]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1037,7 @@ func (x *KeyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyState.ProtoReflect.Descriptor instead.
 func (*KeyState) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{3}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyState) GetExists() bool {
@@ -950,11 +1075,11 @@ func (x *KeyState) GetHasMore() bool {
 	return false
 }
 
-func (x *KeyState) GetIsContended() bool {
+func (x *KeyState) GetNextName() string {
 	if x != nil {
-		return x.IsContended
+		return x.NextName
 	}
-	return false
+	return ""
 }
 
 // ReadReply holds the states at valid_until_ts (R3), in request order.
@@ -968,14 +1093,16 @@ type ReadReply struct {
 	// At least the originTs of every write in the states (V1).
 	OriginTs uint64 `protobuf:"fixed64,4,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
 	// For Read: the clock reading of R1, before it was raised. The reply covers every write that was acknowledged by then.
-	ReadTs        uint64 `protobuf:"fixed64,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	ReadTs uint64 `protobuf:"fixed64,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	// The read took a lock, which the reserver should release.
+	IsReserved    bool `protobuf:"varint,10,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1114,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1127,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadReply) GetStates() []*KeyState {
@@ -1038,6 +1165,13 @@ func (x *ReadReply) GetReadTs() uint64 {
 	return 0
 }
 
+func (x *ReadReply) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
+}
+
 // KeyPrepare holds the conditions on one key, and its operations in the order to apply them.
 type KeyPrepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1050,7 +1184,7 @@ type KeyPrepare struct {
 
 func (x *KeyPrepare) Reset() {
 	*x = KeyPrepare{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1196,7 @@ func (x *KeyPrepare) String() string {
 func (*KeyPrepare) ProtoMessage() {}
 
 func (x *KeyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1209,7 @@ func (x *KeyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrepare.ProtoReflect.Descriptor instead.
 func (*KeyPrepare) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyPrepare) GetKey() string {
@@ -1107,14 +1241,18 @@ type PrepareRequest struct {
 	// The reply need not report an originTs at or below this watermark (V4).
 	KnownTs uint64 `protobuf:"fixed64,3,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
 	// The attempt has had a reply to an equal Prepare (V4). It affects only progress.
-	IsValidation  bool `protobuf:"varint,4,opt,name=is_validation,json=isValidation,proto3" json:"is_validation,omitempty"`
+	IsValidation bool `protobuf:"varint,4,opt,name=is_validation,json=isValidation,proto3" json:"is_validation,omitempty"`
+	// The priority (Q1): the start of the call, in Unix microseconds.
+	StartTimeUs uint64 `protobuf:"fixed64,10,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	// The conditions are the reads of a closure, so the request may fail with CONFLICT (Q3).
+	IsClosure     bool `protobuf:"varint,11,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1264,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1277,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareRequest) GetAttempt() *record.AttemptRef {
@@ -1170,6 +1308,20 @@ func (x *PrepareRequest) GetIsValidation() bool {
 	return false
 }
 
+func (x *PrepareRequest) GetStartTimeUs() uint64 {
+	if x != nil {
+		return x.StartTimeUs
+	}
+	return 0
+}
+
+func (x *PrepareRequest) GetIsClosure() bool {
+	if x != nil {
+		return x.IsClosure
+	}
+	return false
+}
+
 // FailedCondition identifies a false condition by its indexes in a PrepareRequest.
 type FailedCondition struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,7 +1335,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1347,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1360,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FailedCondition) GetKeyIndex() uint32 {
@@ -1254,7 +1406,7 @@ type PrepareReply struct {
 
 func (x *PrepareReply) Reset() {
 	*x = PrepareReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1418,7 @@ func (x *PrepareReply) String() string {
 func (*PrepareReply) ProtoMessage() {}
 
 func (x *PrepareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1431,7 @@ func (x *PrepareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareReply.ProtoReflect.Descriptor instead.
 func (*PrepareReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrepareReply) GetFailedCondition() *FailedCondition {
@@ -1344,7 +1496,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1508,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1521,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BeginRequest) GetAttempt() *record.AttemptRef {
@@ -1406,7 +1558,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1570,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1583,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitRequest) GetAttempt() *record.AttemptRef {
@@ -1467,7 +1619,7 @@ type StatusQuery struct {
 
 func (x *StatusQuery) Reset() {
 	*x = StatusQuery{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1631,7 @@ func (x *StatusQuery) String() string {
 func (*StatusQuery) ProtoMessage() {}
 
 func (x *StatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1644,7 @@ func (x *StatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusQuery.ProtoReflect.Descriptor instead.
 func (*StatusQuery) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatusQuery) GetAttempt() *record.AttemptRef {
@@ -1520,7 +1672,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1684,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1697,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusRequest) GetQueries() []*StatusQuery {
@@ -1584,7 +1736,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1748,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1761,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -1671,7 +1823,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1835,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1848,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusReply) GetOutcomes() []*Outcome {
@@ -1709,16 +1861,18 @@ func (x *StatusReply) GetOutcomes() []*Outcome {
 // Resolve tells a key's agent that an attempt committed (C7), or that it aborted or was retracted
 // (C8) if commit_ts is 0. It has no reply.
 type Resolve struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	CommitTs      uint64                 `protobuf:"fixed64,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attempt  *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	CommitTs uint64                 `protobuf:"fixed64,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// The transaction continues, so its reservations stay (Q4).
+	KeepsReservations bool `protobuf:"varint,3,opt,name=keeps_reservations,json=keepsReservations,proto3" json:"keeps_reservations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1884,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1897,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolve) GetAttempt() *record.AttemptRef {
@@ -1758,6 +1912,13 @@ func (x *Resolve) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+func (x *Resolve) GetKeepsReservations() bool {
+	if x != nil {
+		return x.KeepsReservations
+	}
+	return false
 }
 
 // SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it.
@@ -1778,7 +1939,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1951,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1964,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -1884,7 +2045,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2057,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2070,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -1977,13 +2138,19 @@ type Failure struct {
 	BlockingShard uint32                 `protobuf:"varint,4,opt,name=blocking_shard,json=blockingShard,proto3" json:"blocking_shard,omitempty"`
 	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	ClusterTimeMs int64                  `protobuf:"varint,6,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	// With IN_PROGRESS or BLOCKED: the request waits for a conflicting transaction, not for a slow shard.
+	IsLockWait bool `protobuf:"varint,10,opt,name=is_lock_wait,json=isLockWait,proto3" json:"is_lock_wait,omitempty"`
+	// With IN_PROGRESS: the request waits for an older transaction (Q2).
+	WaitsForOlder bool `protobuf:"varint,11,opt,name=waits_for_older,json=waitsForOlder,proto3" json:"waits_for_older,omitempty"`
+	// With IN_PROGRESS: an older transaction waits for the attempt of this Prepare (Q2).
+	BlocksOlder   bool `protobuf:"varint,12,opt,name=blocks_older,json=blocksOlder,proto3" json:"blocks_older,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2162,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2175,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2053,6 +2220,27 @@ func (x *Failure) GetClusterTimeMs() int64 {
 	return 0
 }
 
+func (x *Failure) GetIsLockWait() bool {
+	if x != nil {
+		return x.IsLockWait
+	}
+	return false
+}
+
+func (x *Failure) GetWaitsForOlder() bool {
+	if x != nil {
+		return x.WaitsForOlder
+	}
+	return false
+}
+
+func (x *Failure) GetBlocksOlder() bool {
+	if x != nil {
+		return x.BlocksOlder
+	}
+	return false
+}
+
 var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
@@ -2085,42 +2273,54 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\afailure\x18\x0e \x01(\v2\x1b.jubilee.message.v1.FailureH\x00R\afailure\x12A\n" +
 	"\bsnapshot\x18\x1e \x01(\v2#.jubilee.message.v1.SnapshotRequestH\x00R\bsnapshot\x12J\n" +
 	"\x0esnapshot_reply\x18\x1f \x01(\v2!.jubilee.message.v1.SnapshotReplyH\x00R\rsnapshotReplyB\x06\n" +
-	"\x04body\"\x88\x02\n" +
+	"\x04body\"\xde\x02\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
 	"\tselection\x18\x02 \x01(\x0e2%.jubilee.message.v1.KeyRead.SelectionR\tselection\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12\x1f\n" +
 	"\vstart_after\x18\x04 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
-	"\vis_reserved\x18\x06 \x01(\bR\n" +
-	"isReserved\"8\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12A\n" +
+	"\tlock_mode\x18\x06 \x01(\x0e2$.jubilee.message.v1.KeyRead.LockModeR\blockMode\"8\n" +
 	"\tSelection\x12\a\n" +
 	"\x03ALL\x10\x00\x12\t\n" +
 	"\x05NAMES\x10\x01\x12\t\n" +
 	"\x05RANGE\x10\x02\x12\f\n" +
-	"\bMETADATA\x10\x03\"\xdf\x01\n" +
+	"\bMETADATA\x10\x03\"2\n" +
+	"\bLockMode\x12\v\n" +
+	"\aNO_LOCK\x10\x00\x12\n" +
+	"\n" +
+	"\x06SHARED\x10\x01\x12\r\n" +
+	"\tEXCLUSIVE\x10\x02\"\xd1\x01\n" +
+	"\bReserver\x127\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
+	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x17\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x120\n" +
+	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\"\xbf\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
-	"snapshotTs\x129\n" +
-	"\breserver\x18\x03 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\breserver\x12\x1d\n" +
-	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12$\n" +
-	"\x0ewrite_delay_ms\x18\x05 \x01(\rR\fwriteDelayMs\"\xc4\x01\n" +
+	"snapshotTs\x128\n" +
+	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12$\n" +
+	"\x0ewrite_delay_ms\x18\x05 \x01(\rR\fwriteDelayMs\"\xbe\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
-	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12!\n" +
-	"\fis_contended\x18\x06 \x01(\bR\visContended\"\xc5\x01\n" +
+	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
+	"\tnext_name\x18\x06 \x01(\tR\bnextName\"\xe6\x01\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +
 	"\x0fmin_snapshot_ts\x18\x03 \x01(\x06R\rminSnapshotTs\x12\x1b\n" +
 	"\torigin_ts\x18\x04 \x01(\x06R\boriginTs\x12\x17\n" +
-	"\aread_ts\x18\x05 \x01(\x06R\x06readTs\"\x9a\x01\n" +
+	"\aread_ts\x18\x05 \x01(\x06R\x06readTs\x12\x1f\n" +
+	"\vis_reserved\x18\n" +
+	" \x01(\bR\n" +
+	"isReserved\"\x9a\x01\n" +
 	"\n" +
 	"KeyPrepare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
@@ -2129,12 +2329,16 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xbd\x01\n" +
+	"operations\"\x80\x02\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
 	"\bknown_ts\x18\x03 \x01(\x06R\aknownTs\x12#\n" +
-	"\ris_validation\x18\x04 \x01(\bR\fisValidation\"r\n" +
+	"\ris_validation\x18\x04 \x01(\bR\fisValidation\x12\"\n" +
+	"\rstart_time_us\x18\n" +
+	" \x01(\x06R\vstartTimeUs\x12\x1d\n" +
+	"\n" +
+	"is_closure\x18\v \x01(\bR\tisClosure\"r\n" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
@@ -2175,10 +2379,11 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aABORTED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\"F\n" +
 	"\vStatusReply\x127\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"_\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\x8e\x01\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\"\xfb\x03\n" +
+	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
+	"\x12keeps_reservations\x18\x03 \x01(\bR\x11keepsReservations\"\xfb\x03\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -2213,7 +2418,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vdecided_ids\x18\x06 \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
-	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\xab\x03\n" +
+	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\xa8\x04\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -2221,7 +2426,12 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"owner_node\x18\x03 \x01(\rR\townerNode\x12%\n" +
 	"\x0eblocking_shard\x18\x04 \x01(\rR\rblockingShard\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12&\n" +
-	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\"\xcb\x01\n" +
+	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\x12 \n" +
+	"\fis_lock_wait\x18\n" +
+	" \x01(\bR\n" +
+	"isLockWait\x12&\n" +
+	"\x0fwaits_for_older\x18\v \x01(\bR\rwaitsForOlder\x12!\n" +
+	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\"\xdb\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -2233,9 +2443,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aINVALID\x10\x06\x12\x12\n" +
 	"\x0eID_FROM_FUTURE\x10\a\x12\x13\n" +
 	"\x0fATTEMPT_DECIDED\x10\b\x12\r\n" +
-	"\tRESTORING\x10\t\x12\x11\n" +
-	"\rTURN_TOO_LATE\x10\n" +
-	"*;\n" +
+	"\tRESTORING\x10\t\x12\x13\n" +
+	"\x0fLOCK_QUEUE_FULL\x10\n" +
+	"\x12\f\n" +
+	"\bCONFLICT\x10\v*;\n" +
 	"\fTrafficClass\x12\x0e\n" +
 	"\n" +
 	"FOREGROUND\x10\x00\x12\x0e\n" +
@@ -2255,84 +2466,88 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 	return file_jubilee_message_v1_message_proto_rawDescData
 }
 
-var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(KeyRead_Selection)(0),      // 1: jubilee.message.v1.KeyRead.Selection
-	(Outcome_State)(0),          // 2: jubilee.message.v1.Outcome.State
-	(SnapshotRequest_Action)(0), // 3: jubilee.message.v1.SnapshotRequest.Action
-	(Failure_Reason)(0),         // 4: jubilee.message.v1.Failure.Reason
-	(*Message)(nil),             // 5: jubilee.message.v1.Message
-	(*KeyRead)(nil),             // 6: jubilee.message.v1.KeyRead
-	(*ReadRequest)(nil),         // 7: jubilee.message.v1.ReadRequest
-	(*KeyState)(nil),            // 8: jubilee.message.v1.KeyState
-	(*ReadReply)(nil),           // 9: jubilee.message.v1.ReadReply
-	(*KeyPrepare)(nil),          // 10: jubilee.message.v1.KeyPrepare
-	(*PrepareRequest)(nil),      // 11: jubilee.message.v1.PrepareRequest
-	(*FailedCondition)(nil),     // 12: jubilee.message.v1.FailedCondition
-	(*PrepareReply)(nil),        // 13: jubilee.message.v1.PrepareReply
-	(*BeginRequest)(nil),        // 14: jubilee.message.v1.BeginRequest
-	(*CommitRequest)(nil),       // 15: jubilee.message.v1.CommitRequest
-	(*StatusQuery)(nil),         // 16: jubilee.message.v1.StatusQuery
-	(*StatusRequest)(nil),       // 17: jubilee.message.v1.StatusRequest
-	(*Outcome)(nil),             // 18: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),         // 19: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),             // 20: jubilee.message.v1.Resolve
-	(*SnapshotRequest)(nil),     // 21: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 22: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 23: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 24: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 25: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 26: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 27: jubilee.record.v1.Operation
-	(*record.DecidedId)(nil),    // 28: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 29: jubilee.record.v1.Item
-	(*record.SnapshotPin)(nil),  // 30: jubilee.record.v1.SnapshotPin
+	(KeyRead_LockMode)(0),       // 2: jubilee.message.v1.KeyRead.LockMode
+	(Outcome_State)(0),          // 3: jubilee.message.v1.Outcome.State
+	(SnapshotRequest_Action)(0), // 4: jubilee.message.v1.SnapshotRequest.Action
+	(Failure_Reason)(0),         // 5: jubilee.message.v1.Failure.Reason
+	(*Message)(nil),             // 6: jubilee.message.v1.Message
+	(*KeyRead)(nil),             // 7: jubilee.message.v1.KeyRead
+	(*Reserver)(nil),            // 8: jubilee.message.v1.Reserver
+	(*ReadRequest)(nil),         // 9: jubilee.message.v1.ReadRequest
+	(*KeyState)(nil),            // 10: jubilee.message.v1.KeyState
+	(*ReadReply)(nil),           // 11: jubilee.message.v1.ReadReply
+	(*KeyPrepare)(nil),          // 12: jubilee.message.v1.KeyPrepare
+	(*PrepareRequest)(nil),      // 13: jubilee.message.v1.PrepareRequest
+	(*FailedCondition)(nil),     // 14: jubilee.message.v1.FailedCondition
+	(*PrepareReply)(nil),        // 15: jubilee.message.v1.PrepareReply
+	(*BeginRequest)(nil),        // 16: jubilee.message.v1.BeginRequest
+	(*CommitRequest)(nil),       // 17: jubilee.message.v1.CommitRequest
+	(*StatusQuery)(nil),         // 18: jubilee.message.v1.StatusQuery
+	(*StatusRequest)(nil),       // 19: jubilee.message.v1.StatusRequest
+	(*Outcome)(nil),             // 20: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),         // 21: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),             // 22: jubilee.message.v1.Resolve
+	(*SnapshotRequest)(nil),     // 23: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 24: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 25: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 26: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 27: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 28: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 29: jubilee.record.v1.Operation
+	(*record.DecidedId)(nil),    // 30: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 31: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 32: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
-	7,  // 1: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
-	11, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
-	14, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
-	15, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
-	17, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
-	20, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
-	9,  // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
-	13, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
-	18, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
-	19, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	23, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	21, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	22, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	9,  // 1: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
+	13, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
+	16, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
+	17, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
+	19, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
+	22, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
+	11, // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
+	15, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
+	20, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
+	21, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
+	25, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	23, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	24, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
 	1,  // 14: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	6,  // 15: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	24, // 16: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.record.v1.AttemptRef
-	25, // 17: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	8,  // 18: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	26, // 19: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	27, // 20: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	24, // 21: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	10, // 22: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	12, // 23: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	24, // 24: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	24, // 25: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	24, // 26: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 27: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	2,  // 28: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	18, // 29: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	24, // 30: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	3,  // 31: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	28, // 32: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	29, // 33: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	28, // 34: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	30, // 35: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	4,  // 36: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 15: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	26, // 16: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	7,  // 17: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	8,  // 18: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	27, // 19: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	10, // 20: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	28, // 21: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	29, // 22: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	26, // 23: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	12, // 24: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	14, // 25: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	26, // 26: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	26, // 27: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	26, // 28: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	18, // 29: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	3,  // 30: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	20, // 31: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	26, // 32: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	4,  // 33: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	30, // 34: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	31, // 35: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	30, // 36: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	32, // 37: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	5,  // 38: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -2360,8 +2575,8 @@ func file_jubilee_message_v1_message_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   19,
+			NumEnums:      6,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

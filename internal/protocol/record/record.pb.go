@@ -97,20 +97,29 @@ const (
 	Condition_FIELD_ABSENT   Condition_Kind = 6
 	Condition_COUNTER_EQUALS Condition_Kind = 7
 	Condition_COUNTER_ABSENT Condition_Kind = 8
+	// `name` has a field or a counter.
+	Condition_ENTRY_EXISTS Condition_Kind = 9
+	// The entries above `name` and up to end_name, unless that is empty, have the digest `value`.
+	Condition_RANGE_EQUALS Condition_Kind = 10
+	// The counter, or 0 if it is absent, is at least `counter` and at most max_counter (C10).
+	Condition_COUNTER_IN_RANGE Condition_Kind = 11
 )
 
 // Enum value maps for Condition_Kind.
 var (
 	Condition_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "VERSION_EQUALS",
-		2: "KEY_EXISTS",
-		3: "KEY_ABSENT",
-		4: "FIELD_EQUALS",
-		5: "FIELD_EXISTS",
-		6: "FIELD_ABSENT",
-		7: "COUNTER_EQUALS",
-		8: "COUNTER_ABSENT",
+		0:  "KIND_UNSPECIFIED",
+		1:  "VERSION_EQUALS",
+		2:  "KEY_EXISTS",
+		3:  "KEY_ABSENT",
+		4:  "FIELD_EQUALS",
+		5:  "FIELD_EXISTS",
+		6:  "FIELD_ABSENT",
+		7:  "COUNTER_EQUALS",
+		8:  "COUNTER_ABSENT",
+		9:  "ENTRY_EXISTS",
+		10: "RANGE_EQUALS",
+		11: "COUNTER_IN_RANGE",
 	}
 	Condition_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -122,6 +131,9 @@ var (
 		"FIELD_ABSENT":     6,
 		"COUNTER_EQUALS":   7,
 		"COUNTER_ABSENT":   8,
+		"ENTRY_EXISTS":     9,
+		"RANGE_EQUALS":     10,
+		"COUNTER_IN_RANGE": 11,
 	}
 )
 
@@ -350,6 +362,8 @@ type Condition struct {
 	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Counter       int64                  `protobuf:"zigzag64,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	Version       uint64                 `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
+	EndName       string                 `protobuf:"bytes,6,opt,name=end_name,json=endName,proto3" json:"end_name,omitempty"`
+	MaxCounter    int64                  `protobuf:"zigzag64,7,opt,name=max_counter,json=maxCounter,proto3" json:"max_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +429,20 @@ func (x *Condition) GetCounter() int64 {
 func (x *Condition) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Condition) GetEndName() string {
+	if x != nil {
+		return x.EndName
+	}
+	return ""
+}
+
+func (x *Condition) GetMaxCounter() int64 {
+	if x != nil {
+		return x.MaxCounter
 	}
 	return 0
 }
@@ -1370,13 +1398,16 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x06DELETE\x10\x02\x12\r\n" +
 	"\tSET_FIELD\x10\x03\x12\x10\n" +
 	"\fDELETE_FIELD\x10\x04\x12\x0f\n" +
-	"\vADD_COUNTER\x10\x05\"\xd1\x02\n" +
+	"\vADD_COUNTER\x10\x05\"\xc7\x03\n" +
 	"\tCondition\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.jubilee.record.v1.Condition.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x12R\acounter\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x06R\aversion\"\xae\x01\n" +
+	"\aversion\x18\x05 \x01(\x06R\aversion\x12\x19\n" +
+	"\bend_name\x18\x06 \x01(\tR\aendName\x12\x1f\n" +
+	"\vmax_counter\x18\a \x01(\x12R\n" +
+	"maxCounter\"\xe8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERSION_EQUALS\x10\x01\x12\x0e\n" +
@@ -1388,7 +1419,11 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\fFIELD_EXISTS\x10\x05\x12\x10\n" +
 	"\fFIELD_ABSENT\x10\x06\x12\x12\n" +
 	"\x0eCOUNTER_EQUALS\x10\a\x12\x12\n" +
-	"\x0eCOUNTER_ABSENT\x10\b\"\x89\x01\n" +
+	"\x0eCOUNTER_ABSENT\x10\b\x12\x10\n" +
+	"\fENTRY_EXISTS\x10\t\x12\x10\n" +
+	"\fRANGE_EQUALS\x10\n" +
+	"\x12\x14\n" +
+	"\x10COUNTER_IN_RANGE\x10\v\"\x89\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\thas_field\x18\x02 \x01(\bR\bhasField\x12\x14\n" +

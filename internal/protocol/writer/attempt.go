@@ -24,7 +24,7 @@ type prepareCall struct {
 }
 
 // assignID gives a generated ID its home shard, which is fixed from the first attempt on (T3). A
-// reservation fixes it too: under another ID, the write would wait for the transaction's own turn.
+// reservation fixes it too: under another ID, the write would wait for the transaction's own lock.
 func (c *Commit) assignID() {
 	hasReservation := c.transaction.hasReservations() && c.id != record.ID{}
 	if w := c.writer; c.isGenerated && c.attemptNumber == 0 && !hasReservation {
@@ -57,7 +57,7 @@ func (c *Commit) startAttempt() {
 	c.enterPhase(phasePreparing)
 	c.attemptNumber++
 	c.attempt = record.Attempt{ID: c.id, Number: c.attemptNumber, Nonce: w.environment.GetRandom()}.Encode()
-	c.attemptStartedAt, c.minCommitTs, c.maxCommitTs, c.isPrepared = w.now, 0, 0, true
+	c.attemptStartedAt, c.minCommitTs, c.maxCommitTs, c.isPrepared, c.blocksOlder = w.now, 0, 0, true, false
 	c.requests = slices.Grow(c.requests, len(c.plan.parts)+1)
 
 	begin := &request{index: statusIndex}
@@ -89,6 +89,7 @@ func (c *Commit) sendPrepares(isValidation bool) {
 			call.prepare.KnownTs = hlc.Infinity
 		}
 		call.prepare.Attempt, call.prepare.Keys, call.body.Prepare = c.attempt, part.keys, &call.prepare
+		call.prepare.StartTimeUs, call.prepare.IsClosure = c.startTimeUs, c.transaction != nil
 		call.request.message.Body, call.request.index, call.request.byteCount = &call.body, index, part.byteCount
 		c.sendRequest(&call.request, c.plan.shards[index])
 	}
@@ -120,15 +121,8 @@ func (c *Commit) handlePrepareReply(partIndex int, m *message.Message) {
 	}
 	if failed := reply.FailedCondition; failed != nil {
 		c.raiseToken(failed.StateTs)
-		conditionError := c.plan.newConditionError(partIndex, failed)
-		if c.transaction != nil {
-			w.countPath("R6 conflict")
-			c.transaction.markContended(conditionError.Key)
-			c.failFirstRound(ErrRestart)
-		} else {
-			c.shouldAbortID = true
-			c.failFirstRound(conditionError)
-		}
+		c.shouldAbortID = true
+		c.failFirstRound(c.plan.newConditionError(partIndex, failed))
 		return
 	}
 	if c.views != nil {
@@ -149,6 +143,9 @@ func (c *Commit) handleFirstRoundFailure(r *request, failure *message.Failure) {
 		c.finishRefused(refusal)
 	case refusal != nil:
 		c.failFirstRound(refusal)
+	case failure.Reason == message.Failure_CONFLICT && c.transaction != nil && r.index != statusIndex:
+		c.writer.countPath("R6 conflict")
+		c.failFirstRound(ErrRestart)
 	case failure.Reason == message.Failure_ATTEMPT_DECIDED && !c.isGenerated:
 		c.pollAttempt()
 	case failure.Reason == message.Failure_ATTEMPT_DECIDED:
@@ -209,8 +206,18 @@ func (c *Commit) sendCommit() {
 }
 
 // resolveAttempt tells the keys' agents, once, that the attempt committed at commitTs (C7), or
-// never commits if that is 0 (C8).
+// never commits if that is 0 (C8). A closure that has not committed keeps its reservations until it ends.
 func (c *Commit) resolveAttempt(commitTs uint64) {
+	c.sendOutcome(commitTs, commitTs == 0 && c.transaction != nil)
+	if commitTs != 0 && c.transaction.hasReservations() && c.transaction.reservedID == c.id {
+		c.releaseReservations(&c.transaction.reservations, c.plan.shards)
+	}
+}
+
+// retractForRetry is resolveAttempt for an attempt that another one will follow.
+func (c *Commit) retractForRetry() { c.sendOutcome(0, true) }
+
+func (c *Commit) sendOutcome(commitTs uint64, keepsReservations bool) {
 	if !c.isPrepared {
 		return
 	}
@@ -218,14 +225,14 @@ func (c *Commit) resolveAttempt(commitTs uint64) {
 		c.writer.countPath("C8 attempt retracted")
 	}
 	c.isPrepared = false
-	c.sendResolve(c.plan.shards, c.attempt, commitTs)
+	c.sendResolve(c.plan.shards, &message.Resolve{Attempt: c.attempt, CommitTs: commitTs, KeepsReservations: keepsReservations})
 }
 
 // handleAbortedAttempt retries with a number above the record's. While another writer's attempt is
 // pending it polls instead, for a period that doubles each time, so that two writers do not keep
 // aborting each other.
 func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
-	const latenciesPerWait = 8
+	const latenciesPerWait, pollsPerDoubling = 8, 3
 	w := c.writer
 	c.attemptNumber = max(c.attemptNumber, outcome.RecordAttemptNumber)
 	if outcome.IsSuperseded && c.pollUntil == 0 {
@@ -240,7 +247,7 @@ func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
 	}
 	c.resolveAttempt(0)
 	c.enterPhase(phasePolling)
-	c.sleepUntil(w.now + doubleDuration(w.latency.mean.getValue(), c.pollCount, w.config.MinTimeout))
+	c.sleepUntil(w.now + doubleDuration(w.latency.mean.getValue()/4, c.pollCount/pollsPerDoubling, w.config.MinTimeout))
 	c.pollCount++
 }
 
@@ -254,7 +261,7 @@ func (c *Commit) pollAttempt() {
 func (c *Commit) retryAttempt() {
 	w := c.writer
 	w.countPath("attempt retried")
-	c.resolveAttempt(0)
+	c.retractForRetry()
 	c.enterPhase(phaseBackingOff)
 	c.retryCount++
 	c.failure, c.pollUntil = nil, 0

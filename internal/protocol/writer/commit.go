@@ -3,7 +3,6 @@ package writer
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -85,7 +84,10 @@ type Commit struct {
 	views shardViews
 	// isPrepared means that attempt may have versions or guards, and no Resolve was sent for it.
 	isPrepared bool
-	pollUntil  time.Duration
+	// startTimeUs is the priority (Q1). blocksOlder means that an older transaction waits for attempt (Q2).
+	startTimeUs uint64
+	blocksOlder bool
+	pollUntil   time.Duration
 
 	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount int
 }
@@ -123,6 +125,7 @@ func NewRefusalError(session *Session, id record.ID, cause error) error {
 }
 
 func (c *Commit) startOperation() {
+	c.startTimeUs = c.writer.getTimeUs()
 	if c.transaction != nil && c.startClosureCommit() {
 		return
 	}
@@ -249,6 +252,9 @@ func (c *Commit) handleIDOutOfRange(clusterTimeMs int64, isFromFuture bool) {
 	default:
 		c.writer.countPath("T3 generated ID replaced")
 		c.regenerationCount++
+		if c.transaction != nil { // The new ID would wait for them.
+			c.releaseReservations(&c.transaction.reservations, nil)
+		}
 		c.identity = identity{isGenerated: true}
 		c.startAttempt()
 	}
@@ -282,7 +288,7 @@ func (c *Commit) cancelOperation(cause error) {
 	case c.failure != nil && !errors.Is(c.failure, ErrRestart):
 		c.finishOperation(markNotCommitted(c.failure))
 	case c.retryCount > c.stallCount || c.transaction != nil && c.transaction.restartCount > 0:
-		c.finishOperation(markNotCommitted(fmt.Errorf("%w: %w", ErrConflict, cause)))
+		c.finishOperation(markNotCommitted(markConflict(cause)))
 	default:
 		c.finishOperation(markNotCommitted(cause))
 	}
@@ -311,7 +317,9 @@ func (c *Commit) finishOperation(err error) {
 	c.Result.ID, c.Err = c.id, err
 	if c.transaction != nil {
 		c.transaction.identity = c.identity
-		c.releaseReservations()
+		if !c.ShouldRestart() {
+			c.releaseReservations(&c.transaction.reservations, nil)
+		}
 	}
 	c.finishTask()
 }

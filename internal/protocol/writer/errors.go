@@ -35,18 +35,23 @@ var (
 
 // ConditionError identifies a false condition.
 type ConditionError struct {
-	// Index is the index in the request's conditions, or in its after IDs if AfterID is not zero.
+	// Index is the index in the request's conditions, in its after IDs if AfterID is not zero, or in
+	// its writes if IsCounterBound is set.
 	Index int
 	// Key and Name are the key, and the field or counter name, of the condition.
 	Key, Name string
 	// AfterID is the transaction that was required to be committed.
 	AfterID uuid.UUID
+	// IsCounterBound reports that an addition would have left its counter outside its bounds.
+	IsCounterBound bool
 }
 
 func (e *ConditionError) Error() string {
 	switch {
 	case e.AfterID != uuid.Nil:
 		return fmt.Sprintf("%v: after transaction %d (%s) is aborted or expired", ErrConditionFailed, e.Index, e.AfterID)
+	case e.IsCounterBound:
+		return fmt.Sprintf("%v: write %d would leave counter %q of key %q outside its bounds", ErrConditionFailed, e.Index, e.Name, e.Key)
 	case e.Name != "":
 		return fmt.Sprintf("%v: condition %d on name %q of key %q is false", ErrConditionFailed, e.Index, e.Name, e.Key)
 	}
@@ -70,6 +75,23 @@ func (e *ShardError) Error() string {
 }
 
 func (e *ShardError) Unwrap() error { return ErrShardUnavailable }
+
+// lockWaitError is the key on which conflicting transactions delayed a call.
+type lockWaitError string
+
+func (e lockWaitError) Error() string {
+	return fmt.Sprintf("%v: waited for a lock on key %q", ErrConflict, string(e))
+}
+
+func (e lockWaitError) Unwrap() error { return ErrConflict }
+
+// markConflict adds the class ErrConflict to cause, unless it has it.
+func markConflict(cause error) error {
+	if errors.Is(cause, ErrConflict) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrConflict, cause)
+}
 
 // OutcomeUnknownError reports that the transaction ID may be committed, now or later.
 type OutcomeUnknownError struct {

@@ -31,6 +31,11 @@ func (w *Writer) observeClusterTime(clusterTimeMs int64) {
 	}
 }
 
+// getTimeUs returns the estimate of the cluster time in Unix microseconds, which is positive.
+func (w *Writer) getTimeUs() uint64 {
+	return uint64(max(1000*w.config.IDClock.originMs.Load()+w.now.Microseconds(), 1))
+}
+
 func newIDRangeError(id record.ID, clusterTimeMs int64, isFromFuture bool) error {
 	return &IDRangeError{IsFromFuture: isFromFuture, IDTime: time.UnixMilli(id.GetTimeMs()), ClusterTime: time.UnixMilli(clusterTimeMs)}
 }

@@ -15,7 +15,7 @@ import (
 // request, besides its key, name and value. It bounds the encoded size of many small elements.
 const elementBytes = 24
 
-// Write is a record.Operation on Key. A PUT may have Fields and Counters.
+// Write is a record.Operation on Key. A PUT may have Fields and Counters, and an ADD_COUNTER may have Bounds.
 type Write struct {
 	Key      string
 	Kind     record.Operation_Kind
@@ -24,6 +24,7 @@ type Write struct {
 	Delta    int64
 	Fields   map[string][]byte
 	Counters map[string]int64
+	Bounds   *CounterBounds
 }
 
 // Condition is a record.Condition on Key.
@@ -34,12 +35,24 @@ type Condition struct {
 	Value   []byte
 	Counter int64
 	Version uint64
+	// derived is set for the kinds that stand for a page or for counter bounds, which no caller may pass.
+	derived *derivedCondition
+}
+
+type derivedCondition struct {
+	endName    string
+	maxCounter int64
+	// writeIndex is the index of the write that has the bounds.
+	writeIndex int
 }
 
 func (c *Condition) isOnEntry() bool { return (&record.Condition{Kind: c.Kind}).IsOnEntry() }
 
 func (c *Condition) encodeTo(encoded *record.Condition) {
 	encoded.Kind, encoded.Name, encoded.Value, encoded.Counter, encoded.Version = c.Kind, c.Name, c.Value, c.Counter, c.Version
+	if c.derived != nil {
+		encoded.EndName, encoded.MaxCounter = c.derived.endName, c.derived.maxCounter
+	}
 }
 
 func (w *Write) cloneWrite() Write {
@@ -82,6 +95,12 @@ func ValidateWrite(w *Write) (byteCount int, err error) {
 	if w.Kind < record.Operation_PUT || w.Kind > record.Operation_ADD_COUNTER {
 		return 0, newInvalidError("key %q: write kind %d is not defined", w.Key, w.Kind)
 	}
+	if w.Bounds != nil && w.Kind != record.Operation_ADD_COUNTER {
+		return 0, newInvalidError("key %q: only a counter addition may have bounds", w.Key)
+	}
+	if w.Bounds != nil && w.Bounds.Min > w.Bounds.Max {
+		return 0, newInvalidError("key %q: minimum %d of counter %q exceeds its maximum %d", w.Key, w.Bounds.Min, w.Name, w.Bounds.Max)
+	}
 	itemBytes, operationCount := 0, 0
 	w.visitOperations(func(kind record.Operation_Kind, name string, value []byte, _ int64) {
 		operationCount++
@@ -114,7 +133,7 @@ func validateConditions(conditions []Condition) (byteCount int, err error) {
 	for index := range conditions {
 		c := &conditions[index]
 		switch err = validateName("key", c.Key); {
-		case err != nil:
+		case err != nil || c.derived != nil:
 		case c.Kind < record.Condition_VERSION_EQUALS || c.Kind > record.Condition_COUNTER_ABSENT:
 			err = newInvalidError("key %q: condition kind %d is not defined", c.Key, c.Kind)
 		default:

@@ -20,7 +20,7 @@ func (t *Transaction) applyWrites(selection *message.KeyRead, stored *message.Ke
 		entry.HasCounter, entry.Counter = source.HasCounter, source.Counter
 		state.Entries = append(state.Entries, entry)
 	}
-	if selection.Selection == message.KeyRead_NAMES && !t.isReadOnly {
+	if isPartial := selection.Selection == message.KeyRead_NAMES || selection.Selection == message.KeyRead_RANGE; isPartial && !t.isReadOnly {
 		state.Version = 0
 	}
 	for index := range t.writes {

@@ -39,7 +39,8 @@ type planPart struct {
 	byteCount int
 }
 
-// planElement refers to a condition or a write by its index in the request.
+// planElement refers to a condition or a write by its index in the request. After buildParts, the
+// condition of a counter bound has the index of its write.
 type planElement struct {
 	key     string
 	shard   int
@@ -72,6 +73,7 @@ func newPlan(shardCount int, request *CommitRequest, needsDigest bool) (plan, er
 		byteCount += writeBytes
 		operationCount += 1 + len(write.Fields) + len(write.Counters)
 	}
+	request.Conditions = appendBoundConditions(request.Conditions, request.Writes)
 	p := plan{hasConditions: len(request.Conditions) > 0}
 	keyCount := p.sortElements(shardCount, request)
 	if err := checkRequestLimits(keyCount, byteCount); err != nil {
@@ -146,7 +148,10 @@ func (p *plan) buildParts(builder *planBuilder, request *CommitRequest, keyCount
 				p.writtenShards = append(p.writtenShards, shard)
 			}
 		} else {
-			builder.addCondition(key, &request.Conditions[element.index])
+			condition := &request.Conditions[element.index]
+			if builder.addCondition(key, condition); condition.Kind == record.Condition_COUNTER_IN_RANGE {
+				p.elements[index].index = condition.derived.writeIndex
+			}
 		}
 		part.byteCount += len(builder.encoding) - startOffset
 	}
@@ -176,6 +181,9 @@ func (b *planBuilder) addCondition(key *message.KeyPrepare, source *Condition) {
 	source.encodeTo(condition)
 	// No kind of condition has both a counter and a version.
 	condition.Value = b.encodeElement(conditionTag|byte(source.Kind), key.Key, source.Name, source.Value, uint64(source.Counter)|source.Version)
+	if source.Kind == record.Condition_COUNTER_IN_RANGE {
+		b.encoding = binary.BigEndian.AppendUint64(b.encoding, uint64(condition.MaxCounter))
+	}
 	key.Conditions = append(key.Conditions, condition)
 }
 
@@ -196,5 +204,7 @@ func (p *plan) newConditionError(partIndex int, failed *message.FailedCondition)
 		Index: p.elements[firstIndex+int(failed.ConditionIndex)].index,
 		Key:   key.Key,
 		Name:  key.Conditions[failed.ConditionIndex].Name,
+
+		IsCounterBound: key.Conditions[failed.ConditionIndex].Kind == record.Condition_COUNTER_IN_RANGE,
 	}
 }

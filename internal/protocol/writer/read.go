@@ -2,8 +2,6 @@ package writer
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -21,8 +19,8 @@ type Read struct {
 	// transaction is nil for a one-shot read, which uses ownSnapshot.
 	transaction *Transaction
 	ownSnapshot snapshot
-	// reserver is set if a one-shot read reserves its keys.
-	reserver *record.AttemptRef
+	// reservations is set if the read may take locks.
+	reservations *reservations
 	// keySlots and conditionSlots hold the index of the slot of each key and condition.
 	keySlots, conditionSlots []int
 	conditions               []Condition
@@ -71,12 +69,6 @@ func NewRead(shardCount int, session *Session, keys []*message.KeyRead, conditio
 	}
 	r.addConditionSlots(shardCount)
 	return r, nil
-}
-
-// ReserveKeys makes a one-shot read take a turn on its keys for a later commit under id.
-func (r *Read) ReserveKeys(id record.ID) error {
-	r.reserver = record.Attempt{ID: id, Number: 1}.Encode()
-	return validateID("reserving transaction ID", id)
 }
 
 // countReadKeys returns the number of distinct keys, or an upper bound that is within the limit.
@@ -213,6 +205,10 @@ func (r *Read) sendRound(snapshotTs uint64) {
 			requestCount++
 		}
 	}
+	var reserver *message.Reserver
+	if snapshotTs == 0 && !r.isValidating {
+		reserver = r.newReserver()
+	}
 	calls := make([]readCall, requestCount)
 	r.requests = slices.Grow(r.requests, requestCount)
 	for start, end := 0, 0; start < len(keys); start, calls = end, calls[1:] {
@@ -224,30 +220,10 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		call.read.Keys, call.read.SnapshotTs, call.body.Read = keys[start:end:end], snapshotTs, &call.read
 		call.request.message.Body, call.request.index = &call.body, start
 		call.read.WriteDelayMs = r.getWriteDelayMs()
-		isFirstRead := snapshotTs == 0 && !r.isValidating
-		if r.transaction != nil && isFirstRead {
-			r.transaction.reserveKeys(&call.read, shard)
-		} else if r.reserver != nil && isFirstRead {
-			for offset, index := range r.roundSlots[start:end] {
-				if index < len(r.keySlots) { // The other slots belong to conditions.
-					reserveKey(&call.read, offset, r.reserver)
-				}
-			}
-		}
-		if call.read.Reserver != nil {
-			call.request.hasWaited = true
-			call.read.TimeoutMs = uint32(min(max((r.call.Deadline-r.writer.now).Milliseconds(), 1), math.MaxUint32))
+		if call.read.Reserver = reserver; reserver != nil {
+			r.setLockModes(call.read.Keys, r.roundSlots[start:end])
 		}
 		r.sendRequest(&call.request, shard)
-	}
-}
-
-// reserveKey replaces the key at index of read by a reserved copy.
-func reserveKey(read *message.ReadRequest, index int, reserver *record.AttemptRef) {
-	key := read.Keys[index]
-	read.Reserver = reserver
-	read.Keys[index] = &message.KeyRead{
-		Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, IsReserved: true,
 	}
 }
 
@@ -261,23 +237,23 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	if snapshotTs == 0 {
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
 	}
+	if reserver := request.message.GetRead().Reserver; reserver != nil && (result.IsReserved || request.timeoutCount > 0) {
+		r.reservations.addReservedShard(reserver.Attempt.Decode().ID, request.getShard()) // Another copy may have taken a lock.
+	}
 	for offset, state := range result.States {
 		target := &s.slots[r.roundSlots[request.index+offset]]
 		switch {
-		case isFirstRead && state.IsContended && r.transaction.shouldReserve(target.selection.Key):
-			r.writer.countPath("contended key read again with a reservation")
-			r.transaction.markContended(target.selection.Key)
 		case isFirstRead:
 			s.timestamp = max(s.timestamp, state.Version)
 			replyBytes += state.SizeVT()
 			target.state, target.validUntilTs = state, validUntilTs
 		case !target.isExposed:
 			target.state, target.validUntilTs = state, validUntilTs
-		case target.isUnchanged(state):
+		case target.isUnchanged(state, r.transaction.isReadOnly):
 			target.validUntilTs = validUntilTs
 		default:
 			r.writer.countPath("R5 restart: key changed")
-			r.transaction.markContended(target.selection.Key)
+			r.transaction.markExclusive(target.selection.Key)
 			if r.isValidating && r.transaction.isReadOnly { // Other transactions reserve the key.
 				r.transaction.failedValidationCount++
 				r.transaction.roundDuration = r.roundDuration
@@ -346,7 +322,7 @@ func (r *Read) collectResult() error {
 
 func (r *Read) cancelOperation(cause error) {
 	if t := r.transaction; t != nil && t.restartCount > 0 && t.isGenerated {
-		cause = fmt.Errorf("%w: %w", ErrConflict, cause)
+		cause = markConflict(cause)
 	}
 	r.finishOperation(cause)
 }
@@ -355,6 +331,9 @@ func (r *Read) finishOperation(err error) {
 	_ = r.setReplyBytes(0) // A decrease cannot fail.
 	if r.Err = err; r.transaction != nil {
 		r.transaction.err = err
+	}
+	if r.reservations != nil {
+		r.endReservations()
 	}
 	r.finishTask()
 }

@@ -95,7 +95,8 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	transaction := newTestTransaction(h, TransactionOptions{})
 	h.extendSnapshot(transaction, 0, 1)
 	reads := h.expectMessages("Read 0", "Read 1")
-	require.Nil(t, reads[0].GetRead().Reserver, "a first run reserves nothing")
+	require.Equal(t, message.KeyRead_NO_LOCK, reads[0].GetRead().Keys[0].LockMode)
+	firstReserver := reads[0].GetRead().Reserver
 	h.replyRead(reads[0], 5, 10)
 	h.replyRead(reads[1], 6, 10)
 	transaction.AddWrite(newPuts(0)[0])
@@ -105,15 +106,18 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	id := round[0].GetBegin().Attempt.Decode().ID
 	condition := round[2].GetPrepare().Keys[0].Conditions[0]
 	require.True(t, condition.Kind == record.Condition_VERSION_EQUALS && condition.Version == 6)
-	h.replyPrepare(round[1], newFailedPrepare(20))
-	h.expectMessages("Retract 0", "Retract 1")
+	h.now += time.Millisecond
+	h.replyFailure(round[1], &message.Failure{Reason: message.Failure_CONFLICT})
+	require.True(t, h.expectMessages("Retract 0", "Retract 1")[0].GetResolve().KeepsReservations)
 	require.True(t, commit.ShouldRestart())
 
 	transaction.Restart()
 	h.extendSnapshot(transaction, 0)
 	reads = h.expectMessages("Read 0", "Read 1")
-	require.Equal(t, []bool{true, false}, []bool{reads[0].GetRead().Keys[0].IsReserved, reads[1].GetRead().Keys[0].IsReserved})
-	require.Equal(t, id, reads[0].GetRead().Reserver.Decode().ID)
+	require.Equal(t, message.KeyRead_EXCLUSIVE, reads[0].GetRead().Keys[0].LockMode)
+	require.Equal(t, message.KeyRead_SHARED, reads[1].GetRead().Keys[0].LockMode)
+	require.Equal(t, id, reads[0].GetRead().Reserver.Attempt.Decode().ID)
+	require.Equal(t, firstReserver.StartTimeUs, reads[0].GetRead().Reserver.StartTimeUs)
 	h.replyRead(reads[0], 20, 30)
 	h.replyRead(reads[1], 6, 30)
 	transaction.AddWrite(newPuts(0)[0])
@@ -123,36 +127,31 @@ func TestClosureKeepsItsIDAndQueuesAfterAConflict(t *testing.T) {
 	require.True(t, attempt.ID == id && attempt.Number == 2)
 	h.acceptFirstRound(round)
 	h.replyOutcome(h.expectMessages("Commit 0")[0], newCommittedOutcome(40))
-	h.expectMessages() // The commit CAS has ended the reservation on its shard.
+	h.expectMessages("Retract 1") // The commit CAS has ended the reservation on its shard.
 }
 
-func TestClosureReadsContendedKeyAgainWithReservation(t *testing.T) {
+func TestClosureKeepsTheIDUnderWhichAnAgentLockedAContendedKey(t *testing.T) {
 	h := newHarness(t)
 	transaction := newTestTransaction(h, TransactionOptions{})
 	h.extendSnapshot(transaction, 3)
-	replyContended := func(request *message.Message) {
-		states := []*message.KeyState{{IsContended: true}}
-		h.writer.Receive(&message.Message{
-			Shard: request.Shard, RequestId: request.RequestId, Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{States: states, ValidUntilTs: 10}},
-		})
-	}
-	replyContended(h.expectMessages("Read 3")[0])
 	reserved := h.expectMessages("Read 3")[0]
-	require.True(t, reserved.GetRead().Keys[0].IsReserved)
-	replyContended(reserved)
+	require.True(t, reserved.GetRead().Reserver.LocksContendedKeys)
+	h.sendReply(reserved, &message.Message{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{
+		States: []*message.KeyState{{}}, ValidUntilTs: 10, IsReserved: true,
+	}}})
 	h.expectMessages()
 
 	transaction.AddWrite(newPuts(0)[0])
 	h.startOperation(transaction.NewCommit(), nil)
 	begin := h.expectMessages("Begin 3", "Prepare 0", "Prepare 3")[0].GetBegin()
-	require.Equal(t, reserved.GetRead().Reserver.Decode().ID, begin.Attempt.Decode().ID)
+	require.Equal(t, reserved.GetRead().Reserver.Attempt.Decode().ID, begin.Attempt.Decode().ID)
 }
 
 func TestClosureWithoutCommitReleasesItsReservations(t *testing.T) {
 	for _, cause := range []error{nil, errors.New("closure failed")} {
 		h := newHarness(t)
 		transaction := newTestTransaction(h, TransactionOptions{})
-		transaction.markContended(newPuts(3)[0].Key)
+		transaction.Restart()
 		h.extendSnapshot(transaction, 3)
 		read := h.expectMessages("Read 3")[0]
 		h.replyRead(read, 5, 10)
@@ -162,7 +161,7 @@ func TestClosureWithoutCommitReleasesItsReservations(t *testing.T) {
 		}
 		h.startOperation(commit, nil)
 		release := h.expectMessages("Retract 3")[0].GetResolve().Attempt.Decode()
-		require.Equal(t, read.GetRead().Reserver.Decode().ID, release.ID)
+		require.Equal(t, read.GetRead().Reserver.Attempt.Decode().ID, release.ID)
 		require.ErrorIs(t, commit.Err, cause)
 		h.requireIdle()
 	}
@@ -176,23 +175,28 @@ func TestReservingReadReservesItsKeysButNotThoseOfConditions(t *testing.T) {
 	require.ErrorIs(t, read.ReserveKeys(record.ID{High: 1}), ErrInvalidArgument)
 	h.startOperation(read, read.ReserveKeys(newTestID(0)))
 	requests := h.expectMessages("Read 1", "Read 2")
-	require.Equal(t, newTestID(0), requests[0].GetRead().Reserver.Decode().ID)
-	require.True(t, requests[0].GetRead().Keys[0].IsReserved)
-	require.Nil(t, requests[1].GetRead().Reserver)
+	require.Equal(t, newTestID(0), requests[0].GetRead().Reserver.Attempt.Decode().ID)
+	require.Equal(t, message.KeyRead_EXCLUSIVE, requests[0].GetRead().Keys[0].LockMode)
+	require.Equal(t, message.KeyRead_NO_LOCK, requests[1].GetRead().Keys[0].LockMode)
+	require.False(t, requests[1].GetRead().Reserver.LocksContendedKeys)
+
+	h.replyRead(requests[0], 5, 10)
+	h.replyFailure(requests[1], &message.Failure{Reason: message.Failure_OVERLOADED})
+	h.expectMessages("Retract 1", "Retract 2")
 }
 
-func TestClosureReservesEveryKeyAfterRepeatedRestarts(t *testing.T) {
+func TestRestartedClosureRequestsALeaseForItsRunTime(t *testing.T) {
 	h := newHarness(t)
-	transaction, err := NewTransaction(testShardCount, h.session, TransactionOptions{})
-	require.NoError(t, err)
-	for restartCount := range reserveAllRestartCount + 1 {
-		h.extendSnapshot(transaction, 1)
-		h.advanceTime(h.writer.config.MinTimeout / 2)
-		request := h.expectMessages("Read 1")[0]
-		require.Equal(t, restartCount == reserveAllRestartCount, request.GetRead().Keys[0].IsReserved)
-		h.replyRead(request, 5, 10)
-		transaction.Restart()
-	}
+	transaction := newTestTransaction(h, TransactionOptions{})
+	h.extendSnapshot(transaction, 1)
+	h.replyRead(h.expectMessages("Read 1")[0], 5, 10)
+	h.advanceTime(200 * time.Millisecond)
+	transaction.AddWrite(newPuts(1)[0])
+	h.startOperation(transaction.NewCommit(), nil)
+	h.replyFailure(h.expectMessages("Begin 1", "Prepare 1")[1], &message.Failure{Reason: message.Failure_CONFLICT})
+	transaction.Restart()
+	h.extendSnapshot(transaction, 1)
+	require.EqualValues(t, 401, h.expectMessages("Retract 1", "Read 1")[1].GetRead().Reserver.HoldMs)
 }
 
 func TestPartialRepliesShareOneBudget(t *testing.T) {

@@ -36,6 +36,9 @@ type request struct {
 	hasFailed bool
 	// isResumed means that no copy was sent since the request was parked.
 	isResumed bool
+	// waitsForOlder is that of the latest IN_PROGRESS reply (Q2), and lockedKey its key if it reported a lock wait.
+	waitsForOlder bool
+	lockedKey     string
 }
 
 func (r *request) getShard() int { return int(r.message.Shard) }
@@ -71,13 +74,12 @@ func (t *task) sendStatusQuery(attempt record.Attempt, shouldAbort bool, index i
 	t.sendRequest(r, attempt.ID.GetShard(t.writer.config.ShardCount))
 }
 
-// sendResolve notifies shards of the outcome of attempt (C7, C8). commitTs is 0 unless it committed.
-// The status shard has learned a commit from its own CAS.
-func (t *task) sendResolve(shards []int, attempt *record.AttemptRef, commitTs uint64) {
-	body := &message.Message_Resolve{Resolve: &message.Resolve{Attempt: attempt, CommitTs: commitTs}}
-	messages, statusShard := make([]message.Message, len(shards)), attempt.Decode().ID.GetShard(t.writer.config.ShardCount)
+// sendResolve notifies shards of the outcome of an attempt (C7, C8). The status shard has learned a commit from its own CAS.
+func (t *task) sendResolve(shards []int, resolve *message.Resolve) {
+	body := &message.Message_Resolve{Resolve: resolve}
+	messages, statusShard := make([]message.Message, len(shards)), resolve.Attempt.Decode().ID.GetShard(t.writer.config.ShardCount)
 	for index, shard := range shards {
-		if commitTs != 0 && shard == statusShard {
+		if resolve.CommitTs != 0 && shard == statusShard {
 			continue
 		}
 		m := &messages[index]
@@ -150,7 +152,11 @@ func (r *request) handleFailure(failure *message.Failure) {
 	if failure.Reason == message.Failure_BLOCKED || isInProgress && failure.Key != "" {
 		r.task.startBlockage(r, failure)
 	}
+	if r.lockedKey = ""; failure.IsLockWait {
+		r.lockedKey, r.hasWaited = failure.Key, true
+	}
 	if isInProgress {
+		r.task.operation.handleLockReport(r, failure)
 		return
 	}
 	w := r.task.writer
@@ -224,7 +230,6 @@ func (r *request) retireRequest() {
 		r.setParked(false)
 		r.isLive, r.retransmitAt = false, Never
 		r.task.liveCount--
-		delete(r.task.writer.requests, r.message.RequestId)
 	}
 }
 
@@ -233,8 +238,8 @@ func (r *request) convertRefusal(failure *message.Failure) error {
 	switch failure.Reason {
 	case message.Failure_OVERLOADED:
 		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
-	case message.Failure_TURN_TOO_LATE:
-		return fmt.Errorf("%w: too many transactions are queued on key %q to get a turn before the deadline", ErrOverloaded, failure.Key)
+	case message.Failure_LOCK_QUEUE_FULL:
+		return fmt.Errorf("%w: too many transactions wait for a lock on key %q", ErrOverloaded, failure.Key)
 	case message.Failure_RESTORING:
 		return fmt.Errorf("%w: it is closed until `jubilee restore` completes", &ShardError{Shard: r.getShard()})
 	case message.Failure_INVALID:

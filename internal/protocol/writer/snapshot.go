@@ -83,11 +83,11 @@ func (s *snapshot) assignViews() {
 }
 
 // isUnchanged reports whether a closure that saw the slot's state could equally have seen state.
-func (s *slot) isUnchanged(state *message.KeyState) bool {
-	if s.selection.Selection != message.KeyRead_NAMES {
+func (s *slot) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
+	if kind := s.selection.Selection; kind != message.KeyRead_NAMES && (kind != message.KeyRead_RANGE || isReadOnly) {
 		return state.Version == s.state.Version
 	}
-	return state.Exists == s.state.Exists && slices.EqualFunc(state.Entries, s.state.Entries, func(a, b *record.Entry) bool {
+	return state.Exists == s.state.Exists && state.HasMore == s.state.HasMore && slices.EqualFunc(state.Entries, s.state.Entries, func(a, b *record.Entry) bool {
 		return a.Name == b.Name && a.HasField == b.HasField && bytes.Equal(a.Field, b.Field) &&
 			a.HasCounter == b.HasCounter && a.Counter == b.Counter
 	})
@@ -96,6 +96,9 @@ func (s *slot) isUnchanged(state *message.KeyState) bool {
 // appendConditions appends the conditions that hold exactly while the slot is unchanged (R6).
 func (s *slot) appendConditions(conditions []Condition) []Condition {
 	key := s.selection.Key
+	if s.selection.Selection == message.KeyRead_RANGE && s.state.Exists {
+		return s.appendPageConditions(conditions)
+	}
 	if s.selection.Selection != message.KeyRead_NAMES {
 		return append(conditions, Condition{Key: key, Kind: record.Condition_VERSION_EQUALS, Version: s.state.Version})
 	}
@@ -118,6 +121,20 @@ func (s *slot) appendConditions(conditions []Condition) []Condition {
 		conditions = append(conditions, field, counter)
 	}
 	return conditions
+}
+
+// appendPageConditions covers the names up to the last of the page, and the existence of the next entry. The
+// last page covers all later names instead.
+func (s *slot) appendPageConditions(conditions []Condition) []Condition {
+	key, entries, page := s.selection.Key, s.state.Entries, &derivedCondition{}
+	if s.state.HasMore {
+		page.endName = entries[len(entries)-1].Name
+		conditions = append(conditions, Condition{Key: key, Kind: record.Condition_ENTRY_EXISTS, Name: s.state.NextName, derived: &derivedCondition{}})
+	} else if len(entries) == 0 {
+		conditions = append(conditions, Condition{Key: key, Kind: record.Condition_KEY_EXISTS})
+	}
+	digest := record.HashEntries(slices.Values(entries))
+	return append(conditions, Condition{Key: key, Kind: record.Condition_RANGE_EQUALS, Name: s.selection.StartAfter, Value: digest, derived: page})
 }
 
 func findEntry(state *message.KeyState, name string) (index int, isFound bool) {

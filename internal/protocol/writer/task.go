@@ -18,6 +18,8 @@ type Operation interface {
 	// handleFailure receives a failure that is not about routing. r is retransmitted after a backoff
 	// unless the operation retires it.
 	handleFailure(r *request, failure *message.Failure)
+	// handleLockReport receives an IN_PROGRESS failure. r may be retired.
+	handleLockReport(r *request, report *message.Failure)
 	// handleShardDown is called on every operation. It must not finish any.
 	handleShardDown(shard int)
 	// wakeUp is called at the time that was passed to sleepUntil.
@@ -51,6 +53,8 @@ type task struct {
 func (t *task) getTask() *task      { return t }
 func (t *task) handleShardDown(int) {}
 func (t *task) wakeUp()             {}
+
+func (t *task) handleLockReport(*request, *message.Failure) {}
 
 func (t *task) sleepUntil(wakeAt time.Duration) {
 	t.wakeAt = wakeAt
@@ -94,6 +98,7 @@ func (t *task) runTimers() {
 func (t *task) retireRequests() {
 	for _, r := range t.requests {
 		r.retireRequest()
+		delete(t.writer.requests, r.message.RequestId)
 	}
 	t.requests, t.wakeAt, t.isOverParkedLimit = t.requests[:0], Never, false
 }

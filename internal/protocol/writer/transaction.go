@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,14 +10,6 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
-
-// reserveAllRestartCount is the number of restarts after which a transaction reserves every key that it
-// reads. A restart reveals only one contended key, and among many keys another one changes in each run.
-const reserveAllRestartCount = 3
-
-// A transaction that reads at least minWideSlotCount keys does so after its first restart, because each
-// failed run costs it as many writes.
-const minWideSlotCount = 256
 
 // TransactionOptions configures a Transaction. With a zero ID, the Writer generates one.
 type TransactionOptions struct {
@@ -29,7 +22,7 @@ type TransactionOptions struct {
 // Writer. When one ends with ErrRestart, the host calls Restart and runs the closure again. A
 // read-write Transaction always ends with the operation of NewCommit or NewRollback.
 //
-// It keeps one ID across its runs, so that its age eventually wins every conflict.
+// It keeps one ID and one priority across its runs, so it eventually wins every conflict.
 type Transaction struct {
 	identity
 	shardCount int
@@ -51,11 +44,13 @@ type Transaction struct {
 	failedValidationCount int
 	roundDuration         time.Duration
 
-	// reserver is the ID under which reservedShards may hold a turn for this transaction, with the number of its
-	// next attempt. The end of an earlier attempt does not end that turn.
-	reserver       *record.AttemptRef
-	reservedShards []int
-	contendedKeys  []string
+	// startTimeUs is the priority (Q1), or 0 before the first operation.
+	startTimeUs uint64
+	reservations
+	// exclusiveKeys has the keys that an earlier run wrote, or found changed before it could write.
+	exclusiveKeys map[string]bool
+	// runStartedAt is Never until the first read of the run has ended.
+	runStartedAt, longestRunTime time.Duration
 }
 
 // NewTransaction validates options.
@@ -64,11 +59,12 @@ func NewTransaction(shardCount int, session *Session, options TransactionOptions
 		return nil, NewRefusalError(session, options.ID, err)
 	}
 	return &Transaction{
-		identity:   identity{id: options.ID, isGenerated: options.ID == record.ID{}},
-		shardCount: shardCount,
-		session:    session,
-		afterIDs:   slices.Clone(options.AfterIDs),
-		isReadOnly: options.IsReadOnly,
+		identity:     identity{id: options.ID, isGenerated: options.ID == record.ID{}},
+		shardCount:   shardCount,
+		session:      session,
+		afterIDs:     slices.Clone(options.AfterIDs),
+		isReadOnly:   options.IsReadOnly,
+		runStartedAt: Never,
 	}, nil
 }
 
@@ -88,7 +84,10 @@ func (t *Transaction) Restart() {
 			slots = append(slots, slot{selection: previous.selection, shard: previous.shard})
 		}
 	}
-	t.snapshot = snapshot{slots: slots}
+	for index := range t.writes {
+		t.markExclusive(t.writes[index].Key)
+	}
+	t.snapshot, t.runStartedAt = snapshot{slots: slots}, Never
 	t.hasRead, t.writes, t.writeBytes, t.err = false, nil, 0, nil
 	t.restartCount++
 }
@@ -105,6 +104,9 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 	}
 	r := &Read{task: t.newTask(), snapshot: &t.snapshot, transaction: t, keySlots: make([]int, len(keys))}
 	r.validationCount, r.roundDuration = t.failedValidationCount, t.roundDuration
+	if !t.isReadOnly {
+		r.reservations = &t.reservations
+	}
 	for index, key := range keys {
 		r.keySlots[index] = t.snapshot.findOrAddSlot(key, t.shardCount)
 		if needsExistence {
@@ -127,49 +129,19 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 // startRead returns the backoff before a read. It gives a generated ID a provisional home shard,
 // because the written keys are not known yet.
 func (t *Transaction) startRead(w *Writer) time.Duration {
-	if !t.isReadOnly && t.reserver == nil {
-		if t.id == (record.ID{}) {
-			keys := make([]string, len(t.snapshot.slots))
-			for index := range keys {
-				keys[index] = t.snapshot.slots[index].selection.Key
-			}
-			t.id = w.NewID(keys...)
+	if !t.isReadOnly && t.id == (record.ID{}) {
+		keys := make([]string, len(t.snapshot.slots))
+		for index := range keys {
+			keys[index] = t.snapshot.slots[index].selection.Key
 		}
-		t.reserver = record.Attempt{ID: t.id, Number: t.attemptNumber + 1}.Encode()
+		t.id = w.NewID(keys...)
 	}
-	if t.hasRead {
+	isFirstRead := !t.hasRead
+	t.hasRead, t.startTimeUs = true, cmp.Or(t.startTimeUs, w.getTimeUs())
+	if !isFirstRead || t.hasReservations() {
 		return 0
 	}
-	t.hasRead = true
 	return w.drawBackoff(t.restartCount)
-}
-
-// reserveKeys makes a Read of a read-write transaction wait for its turn on contended keys.
-func (t *Transaction) reserveKeys(read *message.ReadRequest, shard int) {
-	for index, key := range read.Keys {
-		if !t.isReadOnly && t.isReserving(key.Key) {
-			reserveKey(read, index, t.reserver)
-		}
-	}
-	if read.Reserver != nil && !slices.Contains(t.reservedShards, shard) {
-		t.reservedShards = append(t.reservedShards, shard)
-	}
-}
-
-func (t *Transaction) isReserving(key string) bool {
-	return t.restartCount >= reserveAllRestartCount || t.restartCount > 0 && len(t.snapshot.slots) >= minWideSlotCount ||
-		slices.Contains(t.contendedKeys, key)
-}
-
-// shouldReserve reports whether a contended key should be read again with a reservation. t is nil for a one-shot read.
-func (t *Transaction) shouldReserve(key string) bool {
-	return t != nil && !t.isReadOnly && !t.isReserving(key)
-}
-
-func (t *Transaction) markContended(key string) {
-	if t.restartCount < reserveAllRestartCount {
-		t.contendedKeys = append(t.contendedKeys, key)
-	}
 }
 
 // AddWrite buffers a copy of write. An invalid write fails the commit.
@@ -226,12 +198,15 @@ func (c *Commit) ShouldRestart() bool {
 // startClosureCommit handles the endings of a closure that need no attempt, and reports whether
 // this is one.
 func (c *Commit) startClosureCommit() bool {
+	t := c.transaction
+	t.measureRun(c.writer.now)
+	t.startTimeUs = cmp.Or(t.startTimeUs, c.startTimeUs)
+	c.startTimeUs = t.startTimeUs
 	switch {
 	case c.shouldAbortID:
 		c.confirmFailure()
 	case errors.Is(c.failure, ErrRestart):
-		c.Err = ErrRestart // The transaction keeps its reservations for the next run.
-		c.finishTask()
+		c.finishOperation(ErrRestart)
 	case errors.Is(c.failure, ErrInvalidArgument) || errors.Is(c.failure, ErrOverloaded):
 		c.finishRefused(c.failure)
 	case c.failure != nil:
@@ -243,23 +218,4 @@ func (c *Commit) startClosureCommit() bool {
 		return false
 	}
 	return true
-}
-
-// releaseReservations ends the transaction's turns at the shards that its last attempt does not
-// reach, by retracting an attempt that is never made.
-func (c *Commit) releaseReservations() {
-	t := c.transaction
-	if t.reserver == nil {
-		return
-	}
-	unused := t.reserver.Decode()
-	shards := t.reservedShards
-	if c.attempt != nil && c.attempt.Decode().ID == unused.ID {
-		shards = slices.DeleteFunc(shards, func(shard int) bool { return slices.Contains(c.plan.shards, shard) })
-	}
-	if len(shards) > 0 {
-		unused.Nonce = c.writer.environment.GetRandom()
-		c.sendResolve(shards, unused.Encode(), 0)
-	}
-	t.reserver, t.reservedShards = nil, nil
 }

@@ -9,13 +9,13 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// shardWait is a period in which a call waited for one shard. cause is nil if there was none.
+// shardWait is a period in which a call waited for one shard or one lock. cause is nil if there was none.
 type shardWait struct {
-	cause    *ShardError
+	cause    error
 	duration time.Duration
 }
 
-func (w *shardWait) keepLongest(cause *ShardError, duration time.Duration) {
+func (w *shardWait) keepLongest(cause error, duration time.Duration) {
 	if w.cause == nil || duration > w.duration {
 		w.cause, w.duration = cause, duration
 	}
@@ -26,13 +26,17 @@ func (w *shardWait) addRequest(r *request) {
 	if !r.wasParked {
 		duration-- // A shard with no known fault loses a tie.
 	}
-	w.keepLongest(&ShardError{Shard: r.getShard()}, duration)
+	if r.lockedKey != "" && !r.wasParked {
+		w.keepLongest(lockWaitError(r.lockedKey), duration)
+	} else {
+		w.keepLongest(&ShardError{Shard: r.getShard()}, duration)
+	}
 }
 
 // waitTracker attributes a cancellation to the shard that delayed the call most.
 type waitTracker struct {
 	// blockage is what a Read or Prepare on blockedShard has waited for since blockedAt, or nil.
-	blockage     *ShardError
+	blockage     error
 	blockedShard int
 	blockedAt    time.Duration
 	// longestWait covers the outages and blockages that have ended. It points to ownLongestWait, or to that
@@ -41,13 +45,20 @@ type waitTracker struct {
 	ownLongestWait shardWait
 }
 
-// startBlockage records that the agent of r is waiting for the shard that failure names.
+// startBlockage records that the agent of r is waiting for the lock or the shard that failure names.
 func (t *task) startBlockage(r *request, failure *message.Failure) {
-	if shard := int(failure.BlockingShard); t.blockage == nil || t.blockage.Shard != shard {
-		t.endBlockage()
-		t.blockage, t.blockedAt = &ShardError{Shard: shard}, r.measuredFrom
+	var cause error = lockWaitError(failure.Key)
+	_, isContinued := errors.AsType[lockWaitError](t.blockage)
+	if !failure.IsLockWait { // A lock wait that ends in this way was a wait for that shard from its start.
+		previous, isShardWait := errors.AsType[*ShardError](t.blockage)
+		isContinued = isContinued || isShardWait && previous.Shard == int(failure.BlockingShard)
+		cause = &ShardError{Shard: int(failure.BlockingShard), BlockedKey: failure.Key}
 	}
-	t.blockage.BlockedKey, t.blockedShard = failure.Key, r.getShard()
+	if !isContinued {
+		t.endBlockage()
+		t.blockedAt = r.measuredFrom
+	}
+	t.blockage, t.blockedShard = cause, r.getShard()
 }
 
 func (t *task) endBlockage() {
@@ -57,22 +68,22 @@ func (t *task) endBlockage() {
 	}
 }
 
-// explainCancellation adds to cause the shard that is down, or else the one that delayed the call most.
+// explainCancellation adds to cause the shard that is down, or else the shard or lock that delayed the call most.
 func (t *task) explainCancellation(cause error) error {
-	shardError := t.blockage
+	waitError := t.blockage
 	if errors.Is(cause, context.DeadlineExceeded) {
-		shardError = t.findLongestWait().cause // It used up the time, even if it has ended.
+		waitError = t.findLongestWait().cause // It used up the time, even if it has ended.
 	}
 	for _, r := range t.requests {
 		if r.isParked {
-			shardError = &ShardError{Shard: r.getShard()}
+			waitError = &ShardError{Shard: r.getShard()}
 			break
 		}
 	}
-	if shardError == nil {
+	if waitError == nil {
 		return cause
 	}
-	return fmt.Errorf("%w: %w", shardError, cause)
+	return fmt.Errorf("%w: %w", waitError, cause)
 }
 
 func (t *task) findLongestWait() shardWait {

@@ -32,7 +32,7 @@ type Writer struct {
 	// clock is the highest timestamp received (T1).
 	clock         hlc.Timestamp
 	nextRequestID uint64
-	// requests holds the requests that await a reply, by request ID. It is never iterated.
+	// requests holds the requests of all tasks, also the answered ones (Q2), by request ID. It is never iterated.
 	requests map[uint64]*request
 	// abandonedRequests holds some requests that were retired without a reply, by request ID. Their
 	// late replies are the only samples of a node that is too slow for any call to finish.
@@ -66,6 +66,9 @@ func New(config Config, environment Environment) *Writer {
 
 // Start begins operation.
 func (w *Writer) Start(operation Operation, call Call) {
+	if checksInvariants {
+		defer w.assertInvariants()
+	}
 	w.now = w.environment.GetElapsed()
 	w.startTask(operation, call)
 }
@@ -115,14 +118,20 @@ func (w *Writer) CancelAll(cause error) {
 
 // Receive handles a reply, which it retains. It ignores one that is late, repeated or malformed.
 func (w *Writer) Receive(reply *message.Message) {
+	if checksInvariants {
+		defer w.assertInvariants()
+	}
 	r := w.requests[reply.GetRequestId()]
 	if int(reply.Shard) >= w.config.ShardCount || r != nil && !isValidReply(&r.message, reply) {
 		w.countPath("malformed reply ignored")
 		return
 	}
 	w.now = w.environment.GetElapsed()
-	if r == nil {
+	if r == nil || !r.isLive {
 		w.observeReply(nil, reply)
+		if r != nil && reply.GetFailure().GetBlocksOlder() {
+			r.task.operation.handleLockReport(r, reply.GetFailure())
+		}
 		return
 	}
 	if latency := w.observeReply(&r.transmission, reply).Latency; latency > 0 {
@@ -145,6 +154,9 @@ func (w *Writer) Receive(reply *message.Message) {
 
 // RunTimers runs the timers that are due.
 func (w *Writer) RunTimers() {
+	if checksInvariants {
+		defer w.assertInvariants()
+	}
 	w.now = w.environment.GetElapsed()
 	for w.GetNextTimer() <= w.now {
 		w.tasks[0].runTimers()

@@ -82,8 +82,9 @@ func (c *caller) runClosure(ctx context.Context, closure func(context.Context, *
 	c.recordCall(time.Since(start), runCount, err)
 }
 
-func (c *caller) commitRequest(ctx context.Context, request jubilee.CommitRequest) {
+func (c *caller) commitRequest(ctx context.Context, request jubilee.CommitRequest) (isCommitted bool) {
 	start := time.Now()
 	_, err := c.chooseClient().NewSession().Commit(ctx, request)
 	c.recordCall(time.Since(start), 1, err)
+	return err == nil
 }

@@ -41,6 +41,8 @@ var definitions = map[string]definition{
 	"transfers":            {newTransfers(drawUniformIndex, readTogether), 10, load{rate: 300}},
 	"sequential-transfers": {newTransfers(drawUniformIndex, readInSequence), 10, load{rate: 300}},
 	"skewed-transfers":     {newTransfers(drawSkewedIndex, readTogether), maxKeyCount, load{workerCount: 64}},
+	"quota":                {newSeatClaims, 1, load{workerCount: 256}},
+	"full-quota":           {newSeatRentals, 1, load{workerCount: 256}},
 	"lists":                {newCardMoves, 4, load{workerCount: 16}},
 }
 

@@ -18,7 +18,7 @@ type mutation struct {
 }
 
 func listMutations() []mutation {
-	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations)
+	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations)
 }
 
 // newMutation returns a mutation with one edit.

@@ -79,7 +79,7 @@ var ownershipMutations = []mutation{
 	newMutation("O6.reload", "TestRaceEarlyCheckDoesNotCoverReload", "protocol/agent/read.go",
 		"readRefreshing, r.isChecking", "readRefreshing, false"),
 	newMutation("O7.read", "TestRaceAdoptedCheckDoesNotServeRead", "protocol/agent/read.go",
-		"r.body.SnapshotTs != 0 && !r.isChecking", "!r.isChecking"),
+		"check.number > r.arrivalCheckCount", "check.number >= r.arrivalCheckCount"),
 	newMutation("O7.loaded", "TestRaceAdoptedCheckDoesNotCoverLaterLoad", "protocol/agent/read.go",
 		"pin.key.loadCheckCount >= check.number", "pin.key.loadCheckCount > check.number"),
 	newMutation("O7.doubtful", "TestRaceAdoptedCheckDoesNotCoverRecreatedStatus", "protocol/agent/read.go",

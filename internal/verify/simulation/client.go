@@ -86,7 +86,7 @@ func (c *client) readKeys(keys []*message.KeyRead, conditions []writer.Condition
 		} else if errors.Is(read.Err, writer.ErrConditionFailed) {
 			c.recordView(observations, read.Result.SnapshotTs)
 		}
-		c.checkConditionError(call, conditions, read.Err)
+		c.checkConditionError(call, conditions, nil, read.Err)
 		done(read)
 	})
 }
@@ -137,7 +137,7 @@ func (c *client) checkRefusal(err error) {
 	}
 }
 
-func (c *client) checkConditionError(call callContext, conditions []writer.Condition, err error) {
+func (c *client) checkConditionError(call callContext, conditions []writer.Condition, writes []writer.Write, err error) {
 	failure, isFailure := errors.AsType[*writer.ConditionError](err)
 	if !isFailure {
 		return
@@ -150,14 +150,21 @@ func (c *client) checkConditionError(call callContext, conditions []writer.Condi
 		}
 		return
 	}
-	c.countPath("client: condition failed")
-	condition := conditions[failure.Index]
-	c.observeTimestamp(c.oracle.recordFailedCondition(call, condition.Key, convertCondition(condition), c.session.GetToken()))
+	var failed predicate
+	if failure.IsCounterBound {
+		c.countPath("client: counter bound failed")
+		failed = newBoundPredicate(writes, failure.Index)
+	} else {
+		c.countPath("client: condition failed")
+		failed = newConditionPredicate(conditions[failure.Index].Key, convertCondition(conditions[failure.Index]))
+	}
+	c.observeTimestamp(c.oracle.recordFailedCondition(call, failed, c.session.GetToken()))
 }
 
 // newSubmission describes request to the oracle.
 func (c *client) newSubmission(request *writer.CommitRequest) *submission {
 	created := &submission{callContext: c.startCall(), unknownTransactions: slices.Clone(c.unknownTransactions)}
+	created.setBounds(request.Writes)
 	for _, id := range request.AfterIDs {
 		created.afterTransactions = append(created.afterTransactions, c.oracle.getTransaction(id))
 	}
@@ -203,7 +210,7 @@ func (c *client) commitRequest(request writer.CommitRequest, done func(*writer.C
 	submitted := c.newSubmission(&request)
 	submitted.request = &request.Writes[0]
 	c.runCommit(commit, request.ID, submitted, func() {
-		c.checkConditionError(submitted.callContext, request.Conditions, commit.Err)
+		c.checkConditionError(submitted.callContext, request.Conditions, request.Writes, commit.Err)
 		if isReused := errors.Is(commit.Err, writer.ErrIDReused); commit.Err == nil || isReused {
 			c.oracle.checkRequestIdentity(c.oracle.getTransaction(commit.Result.ID), submitted, isReused)
 		}

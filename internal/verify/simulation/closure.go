@@ -99,6 +99,7 @@ func (r *closureRun) recordStep(step closureStep, observations []observation, sn
 	for _, read := range observations {
 		read.bufferedOperations = convertWrites(r.writes, read.key)
 		read.ignoresExistence = !step.needsExistence && read.read.Selection == message.KeyRead_NAMES
+		read.isUpdatedPage = !r.options.IsReadOnly && read.read.Selection == message.KeyRead_RANGE
 		for _, earlier := range r.observations {
 			if earlier.key == read.key || r.restartCount > 0 {
 				// The snapshot answers a repeated read, and the first read after a restart fetches all known keys.
@@ -152,6 +153,7 @@ func (r *closureRun) finishClosure(cause error) {
 			r.countPath("client: closure restarted by its commit")
 			r.restartClosure()
 		} else {
+			r.checkConditionError(submitted.callContext, nil, r.writes, commit.Err)
 			r.done(commit)
 		}
 	})

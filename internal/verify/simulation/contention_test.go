@@ -81,15 +81,15 @@ func TestReadsDoNotStarveWrite(t *testing.T) {
 	assert.Equal(t, len(load.readLatencies), load.oneRoundReadCount)
 }
 
-// TestFullRecordAdmitsWritesInOrder offers a key twice the writes that its versions have room for.
+// TestFullRecordAdmitsWritesInOrder offers a key twice the writes that its versions have capacity for.
 func TestFullRecordAdmitsWritesInOrder(t *testing.T) {
 	t.Parallel()
 	m := newLatencyModel(4, 4, func(config *agent.Config) { config.MaxKeyVersions = 32 })
 	load := m.offerLoad(1800, time.Second, func() *workload.Transaction {
 		return &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{{Operation: workload.Put, Key: "card"}}}
 	})
-	waitCount := m.countAgentPath("C4 Prepare waited for room")
-	t.Logf("%d commits, p50 %v, most %v, %d failures, %d waits for room", len(load.commitLatencies),
+	waitCount := m.countAgentPath("C4 Prepare waited for version capacity")
+	t.Logf("%d commits, p50 %v, most %v, %d failures, %d waits for capacity", len(load.commitLatencies),
 		getPercentile(load.commitLatencies, 50), getPercentile(load.commitLatencies, 100), load.failureCount, waitCount)
 	assert.Zero(t, load.failureCount)
 	assert.Less(t, getPercentile(load.commitLatencies, 100), 3*getPercentile(load.commitLatencies, 50))

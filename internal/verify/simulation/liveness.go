@@ -86,6 +86,9 @@ func (s *simulation) checkLiveness() {
 		s.checkCollection()
 	}
 	s.checkProgress("progress")
+	if s.drawChance(0.3) {
+		s.checkContendedProgress()
+	}
 }
 
 // isKeyAvailable reports whether key is on a healthy shard and has no unresolved version whose
@@ -136,6 +139,30 @@ func (s *simulation) checkProgress(kind string) {
 			}
 		})
 		return obstacle
+	})
+}
+
+// checkContendedProgress requires each of several concurrent transactions on overlapping keys to commit.
+func (s *simulation) checkContendedProgress() {
+	remainingCount := 4
+	for range remainingCount {
+		keys := s.drawKeys(len(s.keys))
+		var handleResult func(*writer.Commit)
+		handleResult = func(commit *writer.Commit) {
+			if commit.Err == nil {
+				remainingCount--
+			} else {
+				s.schedule(s.drawDuration(0, pollInterval), func() { s.startProbe(keys, handleResult) })
+			}
+		}
+		s.startProbe(keys, handleResult)
+	}
+	s.waitUntilClear("contended-progress", func() string {
+		if remainingCount > 0 {
+			return fmt.Sprintf("%d transactions have not committed", remainingCount)
+		}
+		s.countPath("liveness: contended-progress")
+		return ""
 	})
 }
 

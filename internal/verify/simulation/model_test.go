@@ -26,6 +26,8 @@ type latencyModel struct {
 	agents, writers []*modelProcess
 	// idleWriterCount is the number of writers, from the first on, that offerLoad does not use.
 	idleWriterCount int
+	// speedup divides every latency.
+	speedup time.Duration
 	// countRequest sees every request that is sent.
 	countRequest func(sender *modelProcess, request *message.Message)
 }
@@ -45,7 +47,7 @@ type modelProcess struct {
 }
 
 func newLatencyModel(shardCount, writerCount int, adjustments ...func(*agent.Config)) *latencyModel {
-	m := &latencyModel{scheduler: newScheduler(1, nil), countRequest: func(*modelProcess, *message.Message) {}}
+	m := &latencyModel{scheduler: newScheduler(1, nil), speedup: 1, countRequest: func(*modelProcess, *message.Message) {}}
 	for index := range shardCount + writerCount {
 		p := &modelProcess{latencyModel: m, address: agent.Address(index), flushAt: never, lastArrivals: map[agent.Address]time.Duration{}}
 		if index < shardCount {
@@ -81,7 +83,7 @@ func (m *latencyModel) drawExponential(mean time.Duration) time.Duration {
 
 // drawModelLatency returns a latency, half of whose mean is constant.
 func (m *latencyModel) drawModelLatency(mean time.Duration) time.Duration {
-	return mean/2 + m.drawExponential(mean/2)
+	return (mean/2 + m.drawExponential(mean/2)) / m.speedup
 }
 
 // scheduleStep runs step and a Flush after delay.

@@ -56,7 +56,8 @@ func (c callContext) mayDependOn(write keyWrite) bool {
 // submission is one request of a client to commit an ID.
 type submission struct {
 	callContext
-	keys []*message.KeyPrepare
+	bounds []predicate
+	keys   []*message.KeyPrepare
 	// reads holds the reads of a read-write transaction.
 	reads []observation
 	// request is the first write of a one-shot request. It identifies retries.
@@ -82,6 +83,8 @@ type observation struct {
 	bufferedOperations []*record.Operation
 	// ignoresExistence reports that only the entries of state are meaningful.
 	ignoresExistence bool
+	// isUpdatedPage marks a RANGE read of a read-write closure, which has no version.
+	isUpdatedPage bool
 }
 
 // keyWrite is the write of one committed transaction to one key.
@@ -233,8 +236,8 @@ func (o *oracle) checkRequestIdentity(t *transaction, request *submission, isReu
 // recordFailedCondition checks a report that condition is false on key, and returns the timestamp
 // of the last write that the report revealed. The condition must be false in some state that is at
 // least as new as the call requires, and that the session token after the call covers.
-func (o *oracle) recordFailedCondition(call callContext, key string, condition *record.Condition, token uint64) uint64 {
-	names, timestamp := getConditionNames(condition), uint64(0)
+func (o *oracle) recordFailedCondition(call callContext, condition predicate, token uint64) uint64 {
+	key, names, timestamp := condition.key, condition.names, uint64(0)
 	for _, write := range o.writes[key] {
 		if write.names&names != 0 && (write.isAcknowledgedBefore(call.startSequence) || call.mayDependOn(write)) {
 			timestamp = write.commitTs
@@ -242,16 +245,16 @@ func (o *oracle) recordFailedCondition(call callContext, key string, condition *
 	}
 	state, observedTs := o.replayKey(key, names, timestamp)
 	for _, write := range o.writes[key] {
-		if write.commitTs > timestamp && state.satisfiesCondition(condition) {
+		if write.commitTs > timestamp && condition.holds(state) {
 			state, observedTs = o.replayKey(key, names, write.commitTs)
 		}
 	}
-	if state.satisfiesCondition(condition) {
-		o.reportViolation("false-conflict", "{%s} is reported false on %s, but it is true from %s on",
-			formatMessage(condition), key, formatTimestamp(timestamp))
+	if condition.holds(state) {
+		o.reportViolation("false-conflict", "%s is reported false on %s, but it is true from %s on",
+			condition.description, key, formatTimestamp(timestamp))
 	} else if observedTs > token {
-		o.reportViolation("session", "{%s} is false on %s only from %s on, but the session token is %s",
-			formatMessage(condition), key, formatTimestamp(observedTs), formatTimestamp(token))
+		o.reportViolation("session", "%s is false on %s only from %s on, but the session token is %s",
+			condition.description, key, formatTimestamp(observedTs), formatTimestamp(token))
 	}
 	return observedTs
 }

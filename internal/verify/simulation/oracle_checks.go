@@ -25,6 +25,20 @@ func (r *observation) getNames() nameSet {
 	return names
 }
 
+// getPageNames returns the names that a page depends on: those up to its last, or all later ones if it is the last page.
+func (r *observation) getPageNames() nameSet {
+	var names, skippedNames nameSet
+	for index, name := range entryNames {
+		if name <= r.read.StartAfter {
+			continue
+		}
+		if skippedNames |= getNameSet(name); !r.hasMore || r.state.entries[index] != (entry{}) {
+			names = skippedNames
+		}
+	}
+	return names | wholeItemBit
+}
+
 func (r *observation) String() string {
 	if r.condition != nil {
 		return fmt.Sprintf("the true condition {%s} on %s", formatMessage(r.condition), r.key)
@@ -42,6 +56,9 @@ func (r *observation) matchesState(state item) bool {
 	expected, hasMore := state.selectPart(r.read)
 	if r.ignoresExistence {
 		expected.exists = r.state.exists
+	}
+	if r.isUpdatedPage {
+		expected.version = 0
 	}
 	isTrailing := r.read.Selection == message.KeyRead_NAMES && r.state.version < expected.version
 	if isTrailing || r.ignoresExistence || len(r.bufferedOperations) > 0 {
@@ -92,6 +109,7 @@ func (o *oracle) checkCommit(t *transaction) {
 			o.reportViolation("session-order", "%v does not follow the outcome of %v, an earlier commit of its session", t, earlier)
 		}
 	}
+	o.checkBounds(t)
 	for _, key := range request.keys {
 		o.checkKeyRequest(t, key)
 	}

@@ -6,6 +6,7 @@ type view struct {
 	description string
 	timestamp   uint64
 	parts       []viewPart
+	bounds      []predicate
 }
 
 type viewPart struct {
@@ -24,8 +25,13 @@ func (v *view) addObservations(observations []observation) {
 
 // getConditionView returns what the conditions and the reads of the committed transaction t saw.
 func (t *transaction) getConditionView() view {
-	result := view{description: "a commit", timestamp: t.commitTs - 1}
+	result := view{description: "a commit", timestamp: t.commitTs - 1, bounds: t.committed.bounds}
 	result.addObservations(t.committed.reads)
+	for index := range t.committed.reads {
+		if read := &t.committed.reads[index]; read.isUpdatedPage {
+			result.parts[index].names = read.getPageNames()
+		}
+	}
 	for _, key := range t.committed.keys {
 		for _, condition := range key.Conditions {
 			result.parts = append(result.parts, viewPart{key: key.Key, names: getConditionNames(condition)})
@@ -64,6 +70,11 @@ func (o *oracle) checkView(v view, latestSeen map[*transaction]*transaction) {
 // findLatestSubmitted returns the last to be submitted of latest, which may be nil, and the transactions
 // that v sees. latestSeen caches that result for the conditions of each transaction.
 func (o *oracle) findLatestSubmitted(v view, latest *transaction, latestSeen map[*transaction]*transaction) *transaction {
+	for _, bound := range v.bounds {
+		if seen := o.findRevealedWrite(bound, v.timestamp); seen != nil && (latest == nil || seen.committed.startSequence > latest.committed.startSequence) {
+			latest = seen
+		}
+	}
 	for _, part := range v.parts {
 		for _, write := range o.writes[part.key] {
 			if write.commitTs > v.timestamp || write.names&part.names == 0 && write.commitTs != part.version {

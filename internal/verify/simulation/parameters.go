@@ -11,6 +11,8 @@ const unlimited = 1000
 
 // workloadMix holds the probabilities that shape the transactions of one seed.
 type workloadMix struct {
+	// smallDeltaRate is the rate of additions near the bounds that most of them have. pageRate adds RANGE reads.
+	smallDeltaRate, pageRate float64
 	// readRate, closureRate and settleRate select the kind of a step; the rest are one-shot commits.
 	readRate, closureRate, settleRate float64
 	// conditionRate: a key of a one-shot commit has a condition.
@@ -81,7 +83,7 @@ func drawParameters(s *scheduler) parameters {
 			conditionRate: choose(s, 0, 0.1, 0.4), deleteRate: choose(s, 0.05, 0.3, 0.6), entryRate: choose(s, 0.3, 0.7, 1),
 			largeDeltaRate: choose(s, 0, 0, 0, 0.5), secondWriterRate: choose(s, 0, 0.1, 0.4),
 			shortDeadlineRate: choose(s, 0, 0.1, 0.3), handOffRate: choose(s, 0, 0.2), newWriterRate: choose(s, 0, 0.3, 0.8),
-			nameCount: choose(s, 1, 2, 3, 6), stepInterval: chooseMilliseconds(s, 1, 4, 12),
+			smallDeltaRate: choose(s, 0, 0, 0.5), nameCount: choose(s, 1, 2, 3, 6), stepInterval: chooseMilliseconds(s, 1, 4, 12),
 		},
 		networkFaults: networkFaults{
 			dropRate: choose(s, 0, 0, 0.01, 0.04), duplicateRate: choose(s, 0, 0.05, 0.3), delayRate: choose(s, 0, 0.02, 0.1),
@@ -117,6 +119,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.RequestTimeout = chooseMilliseconds(s, 20, 100)
 	config.RetryInterval = chooseMilliseconds(s, 2, 6)
 	config.MinBlockerTimeout = chooseMilliseconds(s, 1, 4, 15)
+	config.MaxHoldTime = 4 * config.MinBlockerTimeout
 	config.OrphanTimeout = chooseMilliseconds(s, 12, 60)
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)

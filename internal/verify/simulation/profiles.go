@@ -30,6 +30,8 @@ var profiles = []profile{
 	{"snapshots", favorSnapshots},
 	{"queries", favorLateQueries},
 	{"real-time", favorInversions},
+	{"counters", favorCounterBounds},
+	{"pages", favorPages},
 }
 
 // GetProfileNames returns the valid values of Options.Profile.
@@ -119,6 +121,20 @@ func favorConditions(s *scheduler, p *parameters) {
 	if s.drawChance(0.4) {
 		collectQuickly(s, p)
 	}
+}
+
+// favorCounterBounds keeps one counter per key near its bounds, with several additions undecided.
+func favorCounterBounds(s *scheduler, p *parameters) {
+	choose(s, favorConditions, favorConditions, favorInversions)(s, p)
+	p.sessionCount, p.nameCount, p.smallDeltaRate, p.largeDeltaRate = 5, 1, 1, 0
+	p.deleteRate, p.entryRate, p.conditionRate, p.closureRate = choose(s, 0, 0.1), choose(s, 0.9, 1), choose(s, 0, 0.1), choose(s, 0, 0.2)
+}
+
+// favorPages runs closures that read pages, while entries inside and outside of them come and go.
+func favorPages(s *scheduler, p *parameters) {
+	choose(s, favorConditions, favorConditions, favorInversions)(s, p)
+	p.nameCount, p.pageRate, p.closureRate, p.conditionRate = choose(s, 3, 6), 0.8, 0.5, 0
+	p.deleteRate, p.entryRate, p.smallDeltaRate = choose(s, 0.03, 0.15), 0.95, 0
 }
 
 // favorRetries submits each ID several times, while commit CASes time out.

@@ -266,13 +266,20 @@ func (s *simulation) drawDelta() int64 {
 	if s.drawChance(s.largeDeltaRate) {
 		return choose[int64](s.scheduler, math.MaxInt64/2+1, math.MaxInt64/2+1, math.MinInt64/2-1, math.MaxInt64-1000)
 	}
+	if s.drawChance(s.smallDeltaRate) {
+		return s.random.Int64N(3)
+	}
 	return 1 + s.random.Int64N(999)
 }
 
 func (s *simulation) drawReads(maxCount int) (reads []*message.KeyRead) {
 	for _, key := range s.drawKeys(maxCount) {
 		read := &message.KeyRead{Key: key}
-		switch s.random.IntN(8) {
+		kind := s.random.IntN(8)
+		if s.drawChance(s.pageRate) {
+			kind = 3
+		}
+		switch kind {
 		case 0, 1:
 			read.Selection, read.Names = message.KeyRead_NAMES, []string{s.drawName()}
 		case 2:
@@ -298,6 +305,11 @@ func (s *simulation) appendRandomWrites(writes []writer.Write, key string) []wri
 			if s.drawChance(0.5) {
 				write.Fields = map[string][]byte{s.drawName(): s.drawValue(), s.drawName(): {}}
 				write.Counters = map[string]int64{s.drawName(): s.drawDelta()}
+			}
+		case s.drawChance(s.smallDeltaRate):
+			write.Kind, write.Name, write.Delta = record.Operation_ADD_COUNTER, s.drawName(), choose[int64](s.scheduler, -2, -1, -1, 1, 1, 2)
+			if s.drawChance(0.85) {
+				write.Bounds = &writer.CounterBounds{Min: choose[int64](s.scheduler, 0, -2, math.MinInt64), Max: choose[int64](s.scheduler, 2, 3, math.MaxInt64)}
 			}
 		case s.drawChance(0.4):
 			write.Kind, write.Name, write.Delta = record.Operation_ADD_COUNTER, s.drawName(), s.drawDelta()

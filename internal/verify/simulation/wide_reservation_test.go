@@ -66,51 +66,35 @@ func TestWideClosuresCommitAmongBlindWrites(t *testing.T) {
 		}
 		s.waitUntil("every closure and write has committed", func() bool { return writingCount == 0 })
 		s.LessOrEqual(runCount, 3*closureCount)
-		s.Zero(s.countPathOfFirstShard("progress: turn timed out"))
+		s.Zero(s.countPathOfFirstShard("Q4 lease expired"))
 	})
 }
 
-func TestWideReadReservesNothingWhileAnOlderOneHasItsKeys(t *testing.T) {
+func TestWideReadWaitsOnlyForAnOlderOneThatHasItsKeys(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.addKeys(180)
 		olderID := s.newID(0)
 		s.NoError(s.startReservedRead(olderID, s.keys[:60])().Err)
-		s.runFor(time.Millisecond)
+		s.runFor(2 * time.Millisecond)
 		getYoungerRead := s.startReservedRead(s.newID(0), s.keys[57:120])
 		s.NoError(s.startReservedRead(s.newID(0), s.keys[120:])().Err)
-		s.runFor(200 * time.Millisecond)
-		s.requireCommit(s.addWaitingClient(), addCounter(s.keys[90], 1))
-		s.Zero(s.countPathOfFirstShard("progress: write waited for a turn"))
+		s.runFor(80 * time.Millisecond)
 
 		s.NoError(s.startCommit(s.addWaitingClient(), writer.CommitRequest{ID: olderID, Writes: addToCounters(s.keys[57:60])})().Err)
 		youngerRead := getYoungerRead()
 		s.NoError(youngerRead.Err)
 		s.Equal([]int64{1, 1, 1, 0}, getCounters(youngerRead.Result.States[:4]))
-		s.Zero(s.countPathOfFirstShard("progress: turn timed out"))
+		s.Zero(s.countPathOfFirstShard("Q4 lease expired"))
 	})
 }
 
-func TestWideTurnOfADeadClientExpires(t *testing.T) {
+func TestWideReservationOfADeadClientExpires(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.addKeys(60)
 		s.NoError(s.startReservedRead(s.newID(0), s.keys)().Err)
 		s.runFor(time.Millisecond)
 		s.NoError(s.startReservedRead(s.newID(0), s.keys)().Err)
 		s.requireCommit(s.addWaitingClient(), addCounter(s.keys[0], 1))
-		s.Equal(2, s.countPathOfFirstShard("progress: turn timed out"))
-	})
-}
-
-func TestDisjointWideReadWaitsForAnOlderOneThatMetAConflict(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.addKeys(120)
-		blockerID := s.newID(0)
-		s.NoError(s.startReservedRead(blockerID, s.keys[:1])().Err)
-		s.runFor(time.Millisecond)
-		s.startReservedRead(s.newID(0), s.keys[:60])
-		s.runFor(10 * time.Millisecond)
-		s.Equal(1, s.countPathOfFirstShard("progress: read waited for its turn"))
-		s.NoError(s.startReservedRead(s.newID(0), s.keys[60:])().Err)
-		s.Equal(2, s.countPathOfFirstShard("progress: turn timed out"))
+		s.Equal(2, s.countPathOfFirstShard("Q4 lease expired"))
 	})
 }

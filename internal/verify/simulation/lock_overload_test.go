@@ -35,8 +35,8 @@ func (s *scenario) startUpdate(timeout time.Duration, counts *updateCounts) {
 	})
 }
 
-// measureTurnInterval returns the simulated time per commit of a short queue.
-func (s *scenario) measureTurnInterval() time.Duration {
+// measureGrantInterval returns the simulated time per commit of a short queue.
+func (s *scenario) measureGrantInterval() time.Duration {
 	const clientCount, closureCount = 4, 10
 	startedAt := s.now
 	s.runClosureLoops(clientCount, closureCount, func(states []*message.KeyState) []writer.Write {
@@ -45,35 +45,35 @@ func (s *scenario) measureTurnInterval() time.Duration {
 	return (s.now - startedAt) / (clientCount * closureCount)
 }
 
-// offerUpdates starts loadFactor closures per turnInterval, for turnCount intervals.
-func (s *scenario) offerUpdates(turnInterval, timeout time.Duration, loadFactor, turnCount int, counts *updateCounts) {
-	for range loadFactor * turnCount {
+// offerUpdates starts loadFactor closures per grantInterval, for grantCount intervals.
+func (s *scenario) offerUpdates(grantInterval, timeout time.Duration, loadFactor, grantCount int, counts *updateCounts) {
+	for range loadFactor * grantCount {
 		s.startUpdate(timeout, counts)
-		s.runFor(turnInterval / time.Duration(loadFactor))
+		s.runFor(grantInterval / time.Duration(loadFactor))
 	}
 }
 
 func TestOverloadedKeyKeepsItsCommitRate(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		const loadFactor, turnCount = 6, 60
-		turnInterval, counts := s.measureTurnInterval(), updateCounts{}
-		timeout := 40 * turnInterval
-		s.offerUpdates(turnInterval, timeout, loadFactor, turnCount, &counts)
+		const loadFactor, grantCount = 6, 60
+		grantInterval, counts := s.measureGrantInterval(), updateCounts{}
+		timeout := 40 * grantInterval
+		s.offerUpdates(grantInterval, timeout, loadFactor, grantCount, &counts)
 		initialCommitCount := counts.commitCount
-		s.offerUpdates(turnInterval, timeout, loadFactor, turnCount, &counts)
-		s.Greater(counts.commitCount-initialCommitCount, turnCount*8/10)
-		s.Less(counts.runningCount, 2*40, "closures that cannot get a turn are refused on arrival")
+		s.offerUpdates(grantInterval, timeout, loadFactor, grantCount, &counts)
+		s.Greater(counts.commitCount-initialCommitCount, grantCount*8/10)
+		s.Less(counts.runningCount, 2*40, "closures that cannot get the lock are refused on arrival")
 		s.waitUntil("every closure has ended", func() bool { return counts.runningCount == 0 })
-		s.Greater(counts.refusalCount, (2*loadFactor*turnCount-counts.commitCount)*9/10)
+		s.Greater(counts.refusalCount, (2*loadFactor*grantCount-counts.commitCount)*9/10)
 	})
 }
 
 func TestQueueWithinTheTimeoutRefusesNothing(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		const closureCount = 100
-		turnInterval, counts := s.measureTurnInterval(), updateCounts{}
+		grantInterval, counts := s.measureGrantInterval(), updateCounts{}
 		for range closureCount {
-			s.startUpdate(2*closureCount*turnInterval, &counts)
+			s.startUpdate(2*closureCount*grantInterval, &counts)
 		}
 		s.waitUntil("every closure has ended", func() bool { return counts.runningCount == 0 })
 		s.Equal(closureCount, counts.commitCount)
@@ -83,29 +83,29 @@ func TestQueueWithinTheTimeoutRefusesNothing(t *testing.T) {
 func TestWaitersOfOneKeyLeaveCapacityForPrepares(t *testing.T) {
 	const maxPendingRequests = 40
 	runScenario(t, func(s *scenario) {
-		const turnCount = 40
-		turnInterval, counts := s.measureTurnInterval(), updateCounts{}
-		s.offerUpdates(turnInterval, time.Hour, 6, turnCount, &counts)
-		s.Greater(counts.commitCount, turnCount*7/10)
+		const grantCount = 40
+		grantInterval, counts := s.measureGrantInterval(), updateCounts{}
+		s.offerUpdates(grantInterval, time.Hour, 6, grantCount, &counts)
+		s.Greater(counts.commitCount, grantCount*7/10)
 		s.LessOrEqual(counts.runningCount, maxPendingRequests*3/4)
 		s.waitUntil("every closure has ended", func() bool { return counts.runningCount == 0 })
 	}, func(config *agent.Config) { config.MaxPendingRequests = maxPendingRequests })
 }
 
-func TestLongQueueStaysContendedAfterTurnWithoutWrite(t *testing.T) {
+func TestLongQueueStaysContendedAfterGrantWithoutWrite(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		const roundCount = 8
-		turnInterval, counts := s.measureTurnInterval(), updateCounts{}
-		s.offerUpdates(turnInterval, time.Hour, 6, 10, &counts)
-		initialFailureCount := s.countPathOfFirstShard("C3 condition failed")
-		for range roundCount { // Each of these closures takes a turn, and writes only another key.
+		grantInterval, counts := s.measureGrantInterval(), updateCounts{}
+		s.offerUpdates(grantInterval, time.Hour, 6, 10, &counts)
+		initialFailureCount := s.countConflictsOfFirstShard()
+		for range roundCount { // Each of these closures gets the lock, and writes only another key.
 			s.startClosure(s.addWaitingClient(), closure{steps: []closureStep{{
 				keys: selectAll(s.keys[0]), getWrites: func([]*message.KeyState) []writer.Write { return addToCounters(s.keys[1:2]) },
 			}}})
-			s.offerUpdates(turnInterval, time.Hour, 2, 4, &counts)
+			s.offerUpdates(grantInterval, time.Hour, 2, 4, &counts)
 		}
-		s.offerUpdates(turnInterval, time.Hour, 2, 100, &counts)
+		s.offerUpdates(grantInterval, time.Hour, 2, 100, &counts)
 		s.waitUntil("every closure has ended", func() bool { return counts.runningCount == 0 })
-		s.Less(s.countPathOfFirstShard("C3 condition failed")-initialFailureCount, roundCount/2)
+		s.Less(s.countConflictsOfFirstShard()-initialFailureCount, roundCount/2)
 	})
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
@@ -30,7 +31,13 @@ func (s *scenario) runClosureLoops(clientCount, closureCount int, getWrites func
 }
 
 func (s *scenario) countPathOfFirstShard(name string) int {
-	return int(s.getNewestHost(0).agent.GetStatistics().PathCounts[name])
+	count, isKnown := s.getNewestHost(0).agent.GetStatistics().PathCounts[name]
+	s.True(isKnown, "path %q", name)
+	return int(count)
+}
+
+func (s *scenario) countConflictsOfFirstShard() int {
+	return s.countPathOfFirstShard("C3 condition failed") + s.countPathOfFirstShard("Q3 closure refused without waiting")
 }
 
 func TestUpdatesOfContendedKeyWasteNoAttempts(t *testing.T) {
@@ -40,8 +47,8 @@ func TestUpdatesOfContendedKeyWasteNoAttempts(t *testing.T) {
 			return []writer.Write{addCounter(s.keys[1], 1), putCounter(s.keys[0], getCounters(states)[0]+1)}
 		})
 		s.requireCounters(clientCount*closureCount, clientCount*closureCount)
-		s.Less(s.countPathOfFirstShard("C3 condition failed"), clientCount*closureCount/3)
-		s.Zero(s.countPathOfFirstShard("progress: turn timed out"))
+		s.Less(s.countConflictsOfFirstShard(), clientCount*closureCount/3)
+		s.Zero(s.countPathOfFirstShard("Q4 lease expired"))
 	})
 }
 
@@ -55,6 +62,19 @@ func TestClosuresThatOnlyReadKeyLeaveItsQueue(t *testing.T) {
 			return []writer.Write{addCounter(s.keys[1], 1)}
 		})
 		s.requireCounters(updateCount, clientCount*closureCount-updateCount)
-		s.Less(s.countPathOfFirstShard("progress: read waited for its turn"), 2*updateCount)
+		s.Less(s.countPathOfFirstShard("Q4 read waited for its locks"), 2*updateCount)
+	})
+}
+
+func TestDeadHolderIsAbortedByItsWaiter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		commits := s.holdMessages(func(e envelope) bool { return e.message.GetCommit() != nil })
+		s.startCommit(s.addClient(), s.newIncrement())()
+		commits.isStopped = true
+		startedAt := s.now
+		s.NoError(s.startClosure(s.addWaitingClient(), newTransfer(s.newID(0), s.keys[0], s.keys[1]))().Err)
+		s.Less(s.now-startedAt, 100*time.Millisecond)
+		s.Equal(1, s.countPathOfFirstShard("Q3 closure refused without waiting"))
+		s.requireCounters(-1, 1)
 	})
 }

@@ -1,0 +1,76 @@
+package agent
+
+import "slices"
+
+// capacityState is the progress of a queued write toward version capacity in a full data record.
+type capacityState uint8
+
+const (
+	capacityUnclaimed capacityState = iota
+	capacityAwaited
+	// capacityOffered lets the write pass those that still await capacity.
+	capacityOffered
+)
+
+func (l *lock) awaitsCapacity() bool {
+	return l.prepare != nil && l.prepare.capacityState == capacityAwaited
+}
+
+func (p *prepareKey) setCapacityState(state capacityState) {
+	if p.capacityState == capacityAwaited {
+		p.key.capacityWaiterCount--
+	}
+	if p.capacityState = state; state == capacityAwaited {
+		p.key.capacityWaiterCount++
+	}
+}
+
+// waitForCapacity reports whether the Prepare may add its versions. Writes get capacity in the order of the
+// lock queue, and only the first that lacks it supervises the oldest version.
+func (r *prepareRequest) waitForCapacity() bool {
+	for index := range r.keys {
+		key, k := &r.keys[index], r.keys[index].key
+		isFirst := key.isFirstForCapacity()
+		if key.write.Footprint.IsEmpty() || isFirst && key.hasCapacity() || k.findVersion(r.attempt) != nil {
+			continue
+		}
+		r.agent.countPath(pathRecordFull)
+		r.enqueueLocks()
+		key.setCapacityState(capacityAwaited)
+		if r.setBlocker(k, nil); isFirst {
+			r.setBlocker(k, k.undecided[0].attempt)
+			r.superviseBlocker(k.undecided[0].attempt)
+		}
+		return false
+	}
+	return true
+}
+
+func (p *prepareKey) isFirstForCapacity() bool {
+	if p.capacityState == capacityAwaited { // The request was woken by superviseBlocker or by another key.
+		return p == p.key.locks[slices.IndexFunc(p.key.locks, (*lock).awaitsCapacity)].prepare
+	}
+	return p.capacityState == capacityOffered || p.key.capacityWaiterCount == 0
+}
+
+func (p *prepareKey) hasCapacity() bool {
+	k := p.key
+	return len(k.undecided) == 0 ||
+		len(k.undecided)+len(k.committed) < p.request.agent.config.MaxKeyVersions && k.versionBytes+p.sizeBytes <= maxVersionBytes
+}
+
+// offerCapacity wakes the oldest writes that await capacity in k: those that fit, and one more.
+func (a *Agent) offerCapacity(k *keyState) {
+	versionCount, versionBytes := len(k.undecided)+len(k.committed), k.versionBytes
+	for index := 0; k.capacityWaiterCount > 0; index++ {
+		if !k.locks[index].awaitsCapacity() {
+			continue
+		}
+		waiter := k.locks[index].prepare
+		waiter.setCapacityState(capacityOffered)
+		a.wakeTask(&waiter.request.task)
+		if versionCount, versionBytes = versionCount+1, versionBytes+waiter.sizeBytes; versionCount > a.config.MaxKeyVersions || versionBytes > maxVersionBytes {
+			return
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+)
+
+// guard blocks the writes that overlap an evaluated condition (C3).
+type guard struct {
+	key         *keyState
+	attempt     *attemptState
+	request     *prepareRequest
+	footprint   *item.Footprint
+	maxCommitTs hlc.Timestamp
+	// escrow is set if a condition is a counter bound (C10).
+	escrow *escrow
+	// isUpdate reports that the attempt writes what it has read.
+	isUpdate bool
+}
+
+// blocksLock reports whether the writtenPart of l could make a condition false, when the clock reads clockTs.
+func (g *guard) blocksLock(l *lock, clockTs hlc.Timestamp) bool {
+	if g.attempt.ID == l.id || clockTs > g.maxCommitTs || !g.footprint.Overlaps(l.writtenPart) {
+		return false
+	}
+	if g.escrow == nil || l.prepare == nil || g.escrow.exactPart.Overlaps(l.writtenPart) {
+		return true
+	}
+	return !g.escrow.admitsWrite(&l.prepare.write) && !l.prepare.isCharged()
+}
+
+func (p *prepareKey) addGuard(maxCommitTs hlc.Timestamp) {
+	k, attempt := p.key, p.request.attempt
+	p.guard = &guard{key: k, attempt: attempt, request: p.request, footprint: p.readPart, maxCommitTs: maxCommitTs, escrow: p.escrow}
+	if p.guard.isUpdate = p.getExactReadPart().Overlaps(p.writtenPart); p.guard.isUpdate {
+		k.load.observeUpdate(p.request.agent.now)
+	}
+	k.pinCount++
+	k.guards, attempt.guards = append(k.guards, p.guard), append(attempt.guards, p.guard)
+}
+
+// removeGuards removes the guards of attempt that isRemoved selects.
+func (a *Agent) removeGuards(attempt *attemptState, isRemoved func(*guard) bool) {
+	attempt.guards = slices.DeleteFunc(attempt.guards, func(g *guard) bool {
+		if !isRemoved(g) {
+			return false
+		}
+		g.key.pinCount--
+		g.key.guards = removeElement(g.key.guards, g)
+		a.markChanged(g.key)
+		return true
+	})
+}
+
+// removeGuards removes the guards of this request, which no reply has promised.
+func (r *prepareRequest) removeGuards() {
+	hasGuard := false
+	for index := range r.keys {
+		hasGuard = hasGuard || r.keys[index].guard != nil
+		r.keys[index].guard = nil
+	}
+	if hasGuard {
+		r.agent.removeGuards(r.attempt, func(g *guard) bool { return g.request == r })
+	}
+}

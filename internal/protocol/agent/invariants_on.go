@@ -1,0 +1,5 @@
+//go:build invariants
+
+package agent
+
+const checksInvariants = true

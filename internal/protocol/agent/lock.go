@@ -1,0 +1,174 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file holds the lock queue of a key (Q1). It affects only progress: versions and guards provide
+// isolation (C3). journal/lock-queue.md has the measurements.
+
+// priority orders transactions in the same way on every shard, oldest first.
+type priority struct {
+	startTimeUs uint64
+	id          record.ID
+}
+
+func (p priority) compareAge(other priority) int {
+	return cmp.Or(cmp.Compare(p.startTimeUs, other.startTimeUs), p.id.Compare(other.id))
+}
+
+// lock is the claim of a Prepare or a reservation on one key. That of a Prepare is queued only while the Prepare waits,
+// and then becomes a guard and a version. That of a reservation stays in the queue while it is granted.
+type lock struct {
+	priority
+	key *keyState
+	// The transaction depends on readPart, and changes writtenPart.
+	readPart, writtenPart *item.Footprint
+	// Either prepare or reservation is set.
+	prepare     *prepareKey
+	reservation *reservation
+
+	// predecessor is the latest result of findPredecessor, or nil if that must be called again.
+	predecessor *lock
+	// The Prepares with a sequence up to lastOvertakerSequence may overtake the lock. That is 0 until the first does.
+	sequence, lastOvertakerSequence uint64
+	// depth is the length of the chain of predecessors at the latest review.
+	depth    int32
+	isQueued bool
+	// isPreempted reports that an older conflicting lock arrived after the grant.
+	isPreempted bool
+}
+
+// lockQueue is the part of a keyState that orders conflicting transactions.
+type lockQueue struct {
+	locks []*lock // By priority.
+	// readLockCount counts the locks that have a readPart.
+	readLockCount int
+	// capacityWaiterCount counts the locks that await version capacity.
+	capacityWaiterCount int
+	// load is nil until the key has had a reservation.
+	load *queueLoad
+}
+
+// emptyFootprint must not be modified.
+var emptyFootprint item.Footprint
+
+func (l *lock) isGranted() bool { return l.reservation != nil && l.reservation.reader == nil }
+
+// isUpdate reports whether l is for a read-modify-write.
+func (l *lock) isUpdate() bool { return l.readPart.Overlaps(l.writtenPart) }
+
+// conflictsWith is false for two attempts of one ID, because at most one of them commits.
+func (l *lock) conflictsWith(other *lock) bool {
+	return (l.readPart.Overlaps(other.writtenPart) || l.writtenPart.Overlaps(other.readPart)) && l.id != other.id
+}
+
+// countOlderLocks returns the index in the queue of the first lock that is not older than l.
+func (l *lock) countOlderLocks() int {
+	index, _ := slices.BinarySearchFunc(l.key.locks, l.priority, (*lock).compareAge)
+	return index
+}
+
+func (l *lock) enqueueLock() {
+	if l.isQueued {
+		return
+	}
+	k, index := l.key, l.countOlderLocks()
+	if !l.readPart.IsEmpty() {
+		k.readLockCount++
+	}
+	for _, younger := range k.locks[index:] {
+		younger.predecessor, younger.isPreempted = nil, younger.isPreempted || younger.isGranted() && l.conflictsWith(younger)
+	}
+	k.pinCount++
+	k.locks, l.isQueued = slices.Insert(k.locks, index, l), true
+}
+
+func (a *Agent) dequeueLock(l *lock) {
+	if !l.isQueued {
+		return
+	}
+	k := l.key
+	if !l.readPart.IsEmpty() {
+		k.readLockCount--
+	}
+	k.pinCount--
+	k.locks, l.isQueued, l.predecessor = removeElement(k.locks, l), false, nil
+	if len(k.locks) > 0 {
+		a.markChanged(k)
+	}
+}
+
+// findPredecessor returns the youngest of the older locks that l must wait for, or nil.
+func (l *lock) findPredecessor() *lock {
+	if l.predecessor != nil && l.predecessor.isQueued {
+		return l.predecessor
+	}
+	if l.predecessor = nil; !l.mayConflict() {
+		return nil
+	}
+	for _, older := range slices.Backward(l.key.locks[:l.countOlderLocks()]) {
+		if !l.mayOvertake(older) && l.conflictsWith(older) {
+			l.predecessor = older
+			break
+		}
+	}
+	return l.predecessor
+}
+
+// mayConflict is false if l conflicts with no lock in the queue. It spares a queue of blind writes all searches.
+func (l *lock) mayConflict() bool {
+	return l.key.readLockCount > 0 || len(l.key.locks) > 0 && !l.readPart.IsEmpty()
+}
+
+// mayOvertake lets the conditions and the writes of a field alternate in batches, however they interleave. A waiter is
+// overtaken only by the Prepares that had arrived when the first did. journal/contended-conditions.md has the measurements.
+func (l *lock) mayOvertake(older *lock) bool {
+	return l.prepare != nil && !older.isGranted() && (older.lastOvertakerSequence == 0 || l.sequence <= older.lastOvertakerSequence)
+}
+
+// markOvertakenLocks must be called when the Prepare of l executes.
+func (a *Agent) markOvertakenLocks(l *lock) {
+	if !l.mayConflict() {
+		return
+	}
+	for _, older := range l.key.locks[:l.countOlderLocks()] {
+		if older.lastOvertakerSequence == 0 && l.conflictsWith(older) {
+			a.countPath(pathWaiterOvertaken)
+			older.lastOvertakerSequence = a.lastSequence
+		}
+	}
+}
+
+// reviewLocks wakes, oldest first, the requests whose locks on k have no predecessor, and refuses the
+// reservations that are too far behind (Q6).
+func (a *Agent) reviewLocks(k *keyState) {
+	if len(k.locks) == k.capacityWaiterCount {
+		return
+	}
+	k.load.observeLength(len(k.locks), a.now, a.config.QueueSampleInterval)
+	for index, l := range k.locks {
+		if l.depth = 0; l.isGranted() || l.awaitsCapacity() {
+			continue
+		}
+		if predecessor := l.findPredecessor(); predecessor == nil {
+			a.wakeTask(&l.getRequest().task)
+		} else if l.depth = predecessor.depth + 1; l.reservation != nil && a.shouldRefuseLock(l, index) {
+			l.depth--
+			l.reservation.fullKey = k
+			a.wakeTask(&l.getRequest().task)
+		}
+	}
+}
+
+// getRequest returns the request that waits for l, which must not be granted.
+func (l *lock) getRequest() *keyRequest {
+	if l.prepare != nil {
+		return &l.prepare.request.keyRequest
+	}
+	return &l.reservation.reader.keyRequest
+}

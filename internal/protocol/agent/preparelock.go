@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// initializeLocks gives the Prepare the priority of its reservations, if those are from an earlier call (Q4).
+func (r *prepareRequest) initializeLocks() {
+	a, own := r.agent, priority{r.body.StartTimeUs, r.attempt.ID}
+	for _, earlier := range a.reservations[own.id] {
+		own.startTimeUs = min(own.startTimeUs, earlier.reserver.StartTimeUs)
+	}
+	a.lastSequence++
+	for index := range r.keys {
+		p := &r.keys[index]
+		p.priority, p.key, p.prepare, p.sequence = own, r.pins[index].key, p, a.lastSequence
+		p.readPart, p.writtenPart = &p.conditionFootprint, &p.write.Footprint
+	}
+}
+
+func (r *prepareRequest) dequeueLocks() {
+	for index := range r.keys {
+		r.keys[index].setCapacityState(capacityUnclaimed)
+		r.agent.dequeueLock(&r.keys[index].lock)
+	}
+}
+
+// waitForLocks reports whether nothing blocks the Prepare on any of its keys (C3, Q1). A repeated one waits for no
+// lock in the queue, because that may be waiting for its own attempt.
+func (r *prepareRequest) waitForLocks() bool {
+	var wait lockWait
+	isRepeated := r.attempt.writer != requestKey{} || len(r.attempt.versions) > 0
+	for index := range r.keys {
+		p := &r.keys[index]
+		if r.body.IsClosure && !isRepeated && p.isOverwrittenByOlder() {
+			r.agent.countPath(pathEarlyConflict)
+			r.finishWithReply(newConflictReply(p.key))
+			return false
+		}
+		if isRepeated || r.waitForPredecessor(&p.lock, &wait) {
+			p.updateEscrow()
+			r.waitForHolders(&p.lock, &wait)
+		}
+		if r.isEnded {
+			return false
+		}
+	}
+	if r.reportWait(wait); wait.isBlocked {
+		r.enqueueLocks()
+		return false
+	}
+	if !r.waitForCapacity() {
+		return false
+	}
+	for index := range r.keys {
+		r.agent.markOvertakenLocks(&r.keys[index].lock)
+	}
+	return true
+}
+
+// enqueueLocks also ends the wait for version capacity.
+func (r *prepareRequest) enqueueLocks() {
+	for index := range r.keys {
+		p := &r.keys[index]
+		if p.enqueueLock(); p.capacityState == capacityAwaited {
+			p.setCapacityState(capacityUnclaimed)
+		}
+	}
+}
+
+// isOverwrittenByOlder reports whether an older transaction is changing what the closure has read (Q3). It ignores the
+// conditions that most writes leave true. A reservation does not cover those, so the next run would not wait either.
+func (p *prepareKey) isOverwrittenByOlder() bool {
+	k := p.key
+	if len(k.undecided)+len(k.locks) == 0 {
+		return false
+	}
+	readPart := item.NewConditionsFootprint(p.body.Conditions,
+		record.Condition_KEY_EXISTS, record.Condition_KEY_ABSENT, record.Condition_ENTRY_EXISTS, record.Condition_COUNTER_IN_RANGE)
+	if predecessor := p.findPredecessor(); predecessor != nil && predecessor.writtenPart.Overlaps(&readPart) {
+		return true
+	}
+	for v := range k.iterateOverlapping(&readPart) {
+		if holder := v.attempt; holder != nil && holder.ID != p.id && p.compareAge(priority{holder.startTimeUs, holder.ID}) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func newConflictReply(k *keyState) *message.Message {
+	return wrapFailure(&message.Failure{Reason: message.Failure_CONFLICT, Key: k.key})
+}

@@ -1,0 +1,89 @@
+package agent
+
+import "time"
+
+// This file decides which reservations a lock queue admits (Q5, Q6). journal/lock-queue.md has the measurements.
+
+const (
+	// maxUnusedGrants exclusive reservations in a row that end without an update show that a key is mostly read.
+	maxUnusedGrants = 3
+	// minMeasuredGrants is the number of samples from which holdTime is used.
+	minMeasuredGrants = 16
+
+	// A key is overloaded when its queue, with the waiters that it has shed, has grown by overloadGrowth locks. Growth by one
+	// lock in toleratedGrowthDivisor grants does not count, and the rest must take minGrowthIntervals intervals. So neither a
+	// burst nor a fixed number of callers is overload.
+	overloadGrowth         = 100
+	toleratedGrowthDivisor = 10
+	minGrowthIntervals     = 5
+	// recoveryIntervals intervals without a refusal end an overload.
+	recoveryIntervals = 10
+	// minOverloadedDepth waiters keep an overloaded key busy, however long each holds it.
+	minOverloadedDepth = 3
+)
+
+// queueLoad measures the exclusive reservations of one key. Its methods accept nil, except observeRelease.
+type queueLoad struct {
+	// holdTime is a moving average of the time from a grant to its release.
+	holdTime   time.Duration
+	grantCount int
+
+	updatedAt        time.Duration
+	unusedGrantCount int
+
+	// sampledLength and sampledGrantCount are from sampledAt, the start of the current interval.
+	sampledAt                        time.Duration
+	sampledLength, sampledGrantCount int
+	// shedCount counts the waiters that have left without a grant in the current interval.
+	shedCount      int
+	growth         int
+	overloadEndsAt time.Duration
+}
+
+func (q *queueLoad) observeUpdate(now time.Duration) {
+	if q != nil {
+		q.updatedAt, q.unusedGrantCount = now, 0
+	}
+}
+
+func (q *queueLoad) observeRelease(grantedAt, now time.Duration) {
+	if q.updatedAt < grantedAt {
+		q.unusedGrantCount++
+	}
+	if q.grantCount++; q.grantCount <= minMeasuredGrants {
+		q.holdTime += (now - grantedAt - q.holdTime) / time.Duration(q.grantCount)
+	} else {
+		addLatencySample(&q.holdTime, now-grantedAt, 2*q.holdTime+time.Millisecond)
+	}
+}
+
+func (q *queueLoad) isReadMostly() bool { return q != nil && q.unusedGrantCount >= maxUnusedGrants }
+
+// observeLength detects overload from the length of the queue, by a cumulative sum.
+func (q *queueLoad) observeLength(length int, now, interval time.Duration) {
+	if q == nil || now-q.sampledAt < interval {
+		return
+	}
+	growth := length + q.shedCount - q.sampledLength - (q.grantCount-q.sampledGrantCount)/toleratedGrowthDivisor
+	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0
+	if q.growth = max(0, q.growth+min(growth, overloadGrowth/minGrowthIntervals)); q.growth >= overloadGrowth {
+		q.growth, q.overloadEndsAt = overloadGrowth-1, now+recoveryIntervals*interval
+	}
+}
+
+// shouldRefuseLock implements Q6 for the lock of a waiting reservation, which is at index in its queue. One key leaves half of
+// MaxPendingRequests to others, since the holder's Prepare needs a request too.
+func (a *Agent) shouldRefuseLock(l *lock, index int) bool {
+	q := l.key.load
+	expectedWait := time.Duration(l.depth) * q.holdTime
+	switch {
+	case index >= a.config.MaxPendingRequests/2:
+		return true
+	case a.now < q.overloadEndsAt && l.depth > minOverloadedDepth && expectedWait > a.config.OverloadedLockWait:
+		q.overloadEndsAt = a.now + recoveryIntervals*a.config.QueueSampleInterval
+		return true
+	}
+	// Without a margin, each lock of a long queue would go to a call that times out before it commits.
+	margin := expectedWait/4 + 3*q.holdTime
+	return q.grantCount >= minMeasuredGrants && expectedWait+margin > l.getRequest().lockDeadline-a.now
+}

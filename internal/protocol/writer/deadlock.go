@@ -1,0 +1,26 @@
+package writer
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// handleLockReport implements Q2 for an IN_PROGRESS reply to the Prepare r, which may have its result already. The
+// youngest transaction of every deadlock both blocks an older one and waits for an older one, and so it yields.
+func (c *Commit) handleLockReport(r *request, report *message.Failure) {
+	if c.phase != phasePreparing || !c.isPrepared {
+		return
+	}
+	r.waitsForOlder, c.blocksOlder = report.WaitsForOlder, c.blocksOlder || report.BlocksOlder
+	if !c.blocksOlder || !slices.ContainsFunc(c.requests, func(other *request) bool { return other.isLive && other.waitsForOlder }) {
+		return
+	}
+	c.writer.countPath("Q2 attempt yielded")
+	if c.transaction != nil && c.transaction.hasRead { // The older transaction probably changes what it has read.
+		c.failFirstRound(ErrRestart)
+		return
+	}
+	c.retractForRetry()
+	c.startAttempt()
+}

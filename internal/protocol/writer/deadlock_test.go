@@ -1,0 +1,69 @@
+package writer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+var (
+	woundReport = &message.Failure{Reason: message.Failure_IN_PROGRESS, BlocksOlder: true}
+	waitReport  = &message.Failure{Reason: message.Failure_IN_PROGRESS, Key: "hot", IsLockWait: true, WaitsForOlder: true}
+)
+
+func TestAttemptYieldsOnlyIfItIsWoundedAndWaitsForAnOlderOne(t *testing.T) {
+	yield := []string{"Retract 0", "Retract 1", "Begin 0", "Prepare 0", "Prepare 1"}
+	for script, expected := range map[string][]string{
+		"wound0 wait1":               yield,
+		"wait1 reply0 wound0":        yield,
+		"wound1 wait1":               yield,
+		"wait0 wait1":                nil,
+		"wound0 wound1":              nil,
+		"wait1 wound1":               nil, // The Prepare has executed since it waited.
+		"wait1 reply1 wound0":        nil,
+		"wait1 reply0 reply1 wound0": {"Commit 0"},
+	} {
+		t.Run(script, func(t *testing.T) {
+			h := newHarness(t)
+			h.startCommit(CommitRequest{Writes: newPuts(0, 1)})
+			round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
+			h.acceptFirstRound(round[:1])
+			h.now += time.Millisecond
+			for event := range strings.FieldsSeq(script) {
+				kind, prepare := event[:len(event)-1], round[1+event[len(event)-1]-'0']
+				if kind == "reply" {
+					h.acceptFirstRound([]*message.Message{prepare})
+				} else {
+					h.replyFailure(prepare, map[string]*message.Failure{"wound": woundReport, "wait": waitReport}[kind])
+				}
+			}
+			if sent := h.expectMessages(expected...); len(sent) == len(yield) {
+				require.Equal(t, round[1].GetPrepare().StartTimeUs, sent[3].GetPrepare().StartTimeUs)
+			}
+		})
+	}
+}
+
+func TestDeadlineInLockQueueIsAConflict(t *testing.T) {
+	h := newHarness(t)
+	read := h.extendSnapshot(newTestTransaction(h, TransactionOptions{}), 1)
+	for !read.isDone {
+		sent := h.sent
+		h.sent = nil
+		for _, request := range sent {
+			if request.GetRead() != nil {
+				h.replyFailure(request, waitReport)
+			} else {
+				h.replyOutcome(request, &message.Outcome{State: message.Outcome_EXPIRED})
+			}
+		}
+		h.advanceTime(10 * time.Millisecond)
+	}
+	require.ErrorIs(t, read.Err, ErrConflict)
+	require.NotErrorIs(t, read.Err, ErrShardUnavailable)
+	require.ErrorContains(t, read.Err, `key "hot"`)
+}

@@ -1,0 +1,44 @@
+package writer
+
+import "fmt"
+
+// assertInvariants panics if the state between two calls of the Writer is inconsistent.
+func (w *Writer) assertInvariants() {
+	requestCount, parkedCount := 0, 0
+	for index, t := range w.tasks {
+		assertTrue(t.heapIndex == index && !t.isDone, "tasks holds running tasks at their heapIndex", t.operation)
+		assertTrue(t.timerAt <= min(t.wakeAt, t.call.Deadline), "timerAt covers wakeAt and the deadline", t.operation)
+		liveCount := 0
+		for _, r := range t.requests {
+			assertTrue(w.requests[r.message.RequestId] == r, "requests has every request of a task", t.operation)
+			if r.isLive {
+				liveCount++
+				assertTrue(r.isParked || r.retransmitAt != Never && t.timerAt <= r.retransmitAt, "a live request is parked or has a timer", t.operation)
+			}
+			if r.isParked {
+				parkedCount++
+			}
+		}
+		requestCount += len(t.requests)
+		assertTrue(liveCount == t.liveCount, "liveCount counts the live requests", t.operation)
+		assertTrue(liveCount > 0 || t.wakeAt != Never, "a task awaits a reply or sleeps", t.operation)
+		if c, isCommit := t.operation.(*Commit); isCommit {
+			c.assertInvariants()
+		}
+	}
+	assertTrue(requestCount == len(w.requests) && parkedCount == w.parkedCount, "requests and parkedCount match the tasks", w)
+}
+
+func (c *Commit) assertInvariants() {
+	for _, r := range c.requests {
+		assertTrue((r.message.GetCommit() != nil) == (c.phase == phaseCommitting), "only phaseCommitting has a Commit request, and no other", c)
+	}
+	assertTrue(c.phase != phaseCommitting || c.isPrepared && c.failure == nil, "an attempt that has sent Commit is not retracted (C8)", c)
+	assertTrue(!c.isPrepared || c.phase == phasePreparing || c.phase == phaseCommitting, "an abandoned attempt is retracted (C8)", c)
+}
+
+func assertTrue(holds bool, invariant string, subject any) {
+	if !holds {
+		panic(fmt.Sprintf("a %T violates an invariant: %s", subject, invariant))
+	}
+}

@@ -1,0 +1,5 @@
+//go:build invariants
+
+package writer
+
+const checksInvariants = true

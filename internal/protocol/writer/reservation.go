@@ -1,0 +1,111 @@
+package writer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// holdTimePerKey extends the lease of a reservation, because a wide read waits for the slowest of many queues.
+const holdTimePerKey = time.Millisecond
+
+// reservations is the state of the locks that the reads of one call take (Q4).
+type reservations struct {
+	// reservedShards may have a reservation of reservedID.
+	reservedID     record.ID
+	reservedShards []int
+}
+
+func (s *reservations) addReservedShard(id record.ID, shard int) {
+	if s.reservedID = id; !slices.Contains(s.reservedShards, shard) {
+		s.reservedShards = append(s.reservedShards, shard)
+	}
+}
+
+// releaseReservations retracts an attempt that is never made, on the shards other than releasedShards.
+func (t *task) releaseReservations(s *reservations, releasedShards []int) {
+	shards := slices.DeleteFunc(s.reservedShards, func(shard int) bool { return slices.Contains(releasedShards, shard) })
+	if s.reservedShards = nil; len(shards) > 0 {
+		unused := record.Attempt{ID: s.reservedID, Number: 1, Nonce: t.writer.environment.GetRandom()}
+		t.sendResolve(shards, &message.Resolve{Attempt: unused.Encode()})
+	}
+}
+
+// ReserveKeys makes a one-shot read lock its keys for a later commit under id.
+func (r *Read) ReserveKeys(id record.ID) error {
+	r.reservations = &reservations{reservedID: id}
+	return validateID("reserving transaction ID", id)
+}
+
+// newReserver returns nil if the read takes no locks.
+func (r *Read) newReserver() *message.Reserver {
+	if r.reservations == nil {
+		return nil
+	}
+	reserver := &message.Reserver{StartTimeUs: r.writer.getTimeUs(), TimeoutMs: convertToMs(r.call.Deadline - r.writer.now)}
+	attempt := record.Attempt{ID: r.reservations.reservedID, Number: 1}
+	holdTime := time.Duration(len(r.snapshot.slots)) * holdTimePerKey
+	if t := r.transaction; t != nil {
+		attempt = record.Attempt{ID: t.id, Number: uint32(max(t.restartCount, 1))}
+		reserver.StartTimeUs, reserver.LocksContendedKeys = t.startTimeUs, true
+		holdTime += 2 * t.longestRunTime
+	}
+	reserver.Attempt, reserver.HoldMs = attempt.Encode(), min(convertToMs(holdTime), reserver.TimeoutMs)
+	return reserver
+}
+
+func convertToMs(duration time.Duration) uint32 {
+	return uint32(min(max(duration.Milliseconds(), 1), math.MaxUint32))
+}
+
+// setLockModes replaces keys, which are the selections of the slots at slotIndexes, by copies with a lock mode.
+func (r *Read) setLockModes(keys []*message.KeyRead, slotIndexes []int) {
+	for offset, key := range keys {
+		if mode := r.getLockMode(slotIndexes[offset]); mode != message.KeyRead_NO_LOCK {
+			keys[offset] = &message.KeyRead{Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, LockMode: mode}
+		}
+	}
+}
+
+func (r *Read) getLockMode(slotIndex int) message.KeyRead_LockMode {
+	switch t := r.transaction; {
+	case t == nil && slotIndex < len(r.keySlots): // The other slots belong to conditions.
+		return message.KeyRead_EXCLUSIVE
+	case t == nil || t.restartCount == 0:
+		return message.KeyRead_NO_LOCK
+	case t.exclusiveKeys[r.snapshot.slots[slotIndex].selection.Key]:
+		return message.KeyRead_EXCLUSIVE
+	}
+	return message.KeyRead_SHARED
+}
+
+// markExclusive makes the later runs of a read-write transaction lock key exclusively.
+func (t *Transaction) markExclusive(key string) {
+	if t.exclusiveKeys == nil {
+		t.exclusiveKeys = map[string]bool{}
+	}
+	t.exclusiveKeys[key] = true
+}
+
+// endReservations notes the requests that may still wait for a lock. A failed one-shot read releases its locks.
+func (r *Read) endReservations() {
+	for _, pending := range r.requests {
+		if reserver := pending.message.GetRead().GetReserver(); pending.isLive && reserver != nil {
+			r.reservations.addReservedShard(reserver.Attempt.Decode().ID, pending.getShard())
+		}
+	}
+	if t := r.transaction; t != nil {
+		t.measureRun(r.writer.now)
+	} else if r.Err != nil {
+		r.releaseReservations(r.reservations, nil)
+	}
+}
+
+// measureRun times a run from the end of its first read.
+func (t *Transaction) measureRun(now time.Duration) {
+	t.runStartedAt = min(t.runStartedAt, now)
+	t.longestRunTime = max(t.longestRunTime, now-t.runStartedAt)
+}

@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+// The durations in this file are simulated, so they do not depend on the machine.
+
+func formatKeys(prefix string, indexes []int) (keys []string) {
+	for _, index := range indexes {
+		keys = append(keys, fmt.Sprint(prefix, index))
+	}
+	return keys
+}
+
+// TestConflictsNeedNoTimeout mixes every kind of lock, with timeouts that are longer than the calls' deadline.
+func TestConflictsNeedNoTimeout(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t, func(config *agent.Config) {
+		config.MinBlockerTimeout, config.OrphanTimeout, config.RequestTimeout = time.Minute, time.Minute, time.Minute
+		config.GuardWindow, config.CeilingLead, config.CommitWindow = time.Minute, time.Hour, time.Hour
+	})
+	for range 100 {
+		for range 12 {
+			keys := formatKeys("key", l.random.Perm(8)[:2+l.random.IntN(3)])
+			request := writer.CommitRequest{Writes: addToCounters(keys[1:])}
+			switch l.random.IntN(4) {
+			case 0:
+				l.startClosure(newUpdate(keys...), func() {})
+			case 1:
+				reads := [][]*message.KeyRead{selectAll(keys[0]), selectAll(keys[1])}
+				l.startClosure(modelClosure{reads: reads, getWrites: func([]*message.KeyState) []writer.Write { return request.Writes }}, func() {})
+			case 2:
+				request.Conditions = []writer.Condition{{Key: keys[0], Kind: record.Condition_FIELD_ABSENT, Name: "a"}}
+				l.startCommit(request)
+			default:
+				request.Writes[0].Bounds = &writer.CounterBounds{Max: 1 << 40}
+				l.startCommit(request)
+			}
+		}
+		l.waitForClosures()
+	}
+	require.Empty(t, l.otherErrors)
+	require.Empty(t, l.refusalLatencies)
+	require.Less(t, getPercentile(l.commitLatencies, 100), 100*time.Millisecond)
+}
+
+// measureSimultaneousCalls returns the latencies of copyCount calls at once, for copyCount 1 and 2.
+func measureSimultaneousCalls(t *testing.T, newCall func(l *closureLoad) func()) (single, paired []time.Duration) {
+	measureCalls := func(copyCount int) []time.Duration {
+		l := newClosureLoad(t)
+		for range 300 {
+			startCall := newCall(l)
+			for range copyCount {
+				startCall()
+			}
+			l.waitForClosures()
+			l.runUntil(l.now + 10*time.Millisecond)
+		}
+		require.Len(t, l.commitLatencies, 300*copyCount)
+		t.Logf("%d at once: p50 %v, p99 %v", copyCount, getPercentile(l.commitLatencies, 50), getPercentile(l.commitLatencies, 99))
+		return l.commitLatencies
+	}
+	return measureCalls(1), measureCalls(2)
+}
+
+func TestSimultaneousUpdatesTakeAtMostTwiceAsLong(t *testing.T) {
+	t.Parallel()
+	single, paired := measureSimultaneousCalls(t, func(l *closureLoad) func() {
+		return func() { l.startClosure(newUpdate(formatKeys("key", l.random.Perm(6))...), func() {}) }
+	})
+	require.Less(t, getPercentile(paired, 99), 2*getPercentile(single, 99))
+}
+
+func TestSubmissionsOfOneIDDoNotBlockEachOther(t *testing.T) {
+	t.Parallel()
+	single, paired := measureSimultaneousCalls(t, func(l *closureLoad) func() {
+		keys := formatKeys("key", l.random.Perm(18))
+		request := writer.CommitRequest{ID: l.writers[0].writer.NewID(), Writes: addToCounters(keys)}
+		for _, key := range keys {
+			request.Conditions = append(request.Conditions, writer.Condition{Key: key, Kind: record.Condition_FIELD_ABSENT, Name: "a"})
+		}
+		return func() { l.startCommit(request) }
+	})
+	require.Less(t, getPercentile(paired, 99), getPercentile(single, 99)*3/2)
+}
+
+func TestOverloadedTransfersKeepTheirGoodput(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	bestRate := l.runWorkers(8, time.Second, l.drawTransfer)
+	for _, generate := range []func() modelClosure{l.drawTransfer, l.drawSequentialTransfer} {
+		l.offerClosures(3000, time.Second, generate)
+		l.resetResults()
+		l.offerClosures(3000, time.Second, generate)
+		require.Greater(t, float64(len(l.commitLatencies)), 0.8*bestRate)
+		require.Less(t, getPercentile(append(l.refusalLatencies, l.commitLatencies...), 100), 250*time.Millisecond)
+
+		l.offerClosures(100, time.Second, generate)
+		l.resetResults()
+		l.offerClosures(100, time.Second, generate)
+		require.Less(t, getPercentile(l.commitLatencies, 90), 15*time.Millisecond)
+		require.Empty(t, l.refusalLatencies)
+		require.Empty(t, l.otherErrors)
+	}
+}
+
+func TestFixedNumberOfCallersIsNotRefused(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	require.Greater(t, l.runWorkers(800, time.Second, func() modelClosure { return newUpdate("hot") }), 260.0)
+	require.Empty(t, l.refusalLatencies)
+	require.Empty(t, l.otherErrors)
+}
+
+func TestSlowClosureCommitsInItsSecondRun(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	slow, runCount, isDone := newUpdate("hot", "warm"), 0, false
+	getWrites := slow.getWrites
+	slow.delay, slow.getWrites = 200*time.Millisecond, func(states []*message.KeyState) []writer.Write {
+		runCount++
+		return getWrites(states)[:1]
+	}
+	l.startClosure(slow, func() { isDone = true })
+	l.offerClosures(100, 600*time.Millisecond, func() modelClosure { return newUpdate(choose(l.scheduler, "hot", "warm")) })
+	require.True(t, isDone)
+	require.Equal(t, 2, runCount)
+	require.Empty(t, l.otherErrors)
+}
+
+func TestPageDoesNotConflictWithLaterNames(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	setField := func(name string) []writer.Write {
+		return []writer.Write{{Key: "list", Kind: record.Operation_SET_FIELD, Name: name, Value: fmt.Append(nil, l.now)}}
+	}
+	for _, c := range []struct {
+		writtenName      string
+		expectedRunCount int
+	}{{"b", 2}, {"y", 2}, {"z", 1}, {"y", 1}, {"c", 1}, {"b", 2}, {"a", 2}} {
+		l.resetResults()
+		page := []*message.KeyRead{{Key: "list", Selection: message.KeyRead_RANGE, Limit: 1}}
+		getWrites := func([]*message.KeyState) []writer.Write { return addToCounters([]string{"other"}) }
+		l.startClosure(modelClosure{[][]*message.KeyRead{page}, 30 * time.Millisecond, getWrites}, func() {})
+		l.runUntil(l.now + 10*time.Millisecond)
+		l.startCommit(writer.CommitRequest{Writes: setField(c.writtenName)})
+		l.waitForClosures()
+		require.Equal(t, c.expectedRunCount, l.runCount, "write of %s", c.writtenName)
+	}
+	require.Empty(t, l.otherErrors)
+}
