@@ -80,6 +80,7 @@ func TestRealTimeOrderAfterClockOfDeposedAgent(t *testing.T) {
 		reader, request := s.addInformedClient(), writer.CommitRequest{ID: s.newID(1), Writes: []writer.Write{putCounter(s.keys[4], 1)}}
 		s.NoError(s.startCommit(s.addClient(), request)().Err)
 		s.holdShardRecord(1)
+		s.holdMessages(isResolve)
 		s.advanceClock(1, 30*time.Second)
 		s.NoError(s.startCommit(s.newClient("retrier", reader.host), request)().Err)
 		s.getNewestHost(1).isCrashed = true
@@ -249,7 +250,7 @@ func runDistantReader(t *testing.T, start func(reader *modelProcess, hotKeys []s
 	endAt := never
 	reader.scheduleStep(200*time.Millisecond, func() { start(reader, hotKeys, func() { endAt = m.now }) })
 	load := m.offerLoad(1000, 5*time.Second, func() *workload.Transaction {
-		target := workload.Write{Operation: workload.Put, Key: fmt.Sprint("target/", m.now)}
+		target := workload.Write{Operation: workload.Put, Key: findKeyOnShard(int(m.now), 2, 3)}
 		pointer := workload.Write{Operation: workload.Put, Key: choose(m.scheduler, hotKeys...), Value: []byte(target.Key)}
 		return &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{pointer, target}}
 	})
