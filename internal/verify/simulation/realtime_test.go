@@ -80,9 +80,8 @@ func TestRealTimeOrderAfterClockOfDeposedAgent(t *testing.T) {
 		reader, request := s.addInformedClient(), writer.CommitRequest{ID: s.newID(1), Writes: []writer.Write{putCounter(s.keys[4], 1)}}
 		s.NoError(s.startCommit(s.addClient(), request)().Err)
 		s.holdShardRecord(1)
-		s.holdMessages(isResolve)
 		s.advanceClock(1, 30*time.Second)
-		s.NoError(s.startCommit(s.newClient("retrier", reader.host), request)().Err)
+		s.NoError(startCall(s, reader, func(done func(*writer.OutcomeQuery)) { reader.queryOutcome(request.ID, false, done) })().Err)
 		s.getNewestHost(1).isCrashed = true
 		s.takeOver(1)
 		s.Equal([]int64{2, 2}, s.readAround(reader, func() { s.commitInversion(putCounter(s.keys[1], 2)) }))
