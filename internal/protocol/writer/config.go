@@ -12,7 +12,8 @@ const Never = time.Duration(math.MaxInt64)
 
 // Environment is everything outside a Writer. No method may block or call back into the Writer.
 type Environment interface {
-	// GetElapsed returns monotonic time since an arbitrary origin. It never decreases.
+	// GetElapsed returns monotonic time since an arbitrary origin. It never decreases. V7 needs a reading
+	// from after the arrival of every reply that the Writer has been given.
 	GetElapsed() time.Duration
 	// GetRandom returns 64 random bits.
 	GetRandom() uint64
