@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -71,6 +72,18 @@ func TestBrokenPipesStopNoServerAndLeaveNoSnapshot(t *testing.T) {
 		require.Error(t, export.Run())
 		require.Equal(t, exitBrokenPipe, export.ProcessState.ExitCode())
 	}
+}
+
+func TestStatusListsSnapshotThatCanBeReleased(t *testing.T) {
+	t.Parallel()
+	up, path := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0"), t.TempDir()
+	up.runClient(t, exitSuccess, "", "backup", path, "--shard-range=0-0")
+	match := regexp.MustCompile(`pinned snapshot +(\d+) on [23] shards`).FindStringSubmatch(up.runClient(t, exitSuccess, "", "status").stdout)
+	require.NotNil(t, match)
+	up.runClient(t, exitSuccess, "", "release-snapshot", match[1])
+	require.NotContains(t, up.runClient(t, exitSuccess, "", "status").stdout, "pinned snapshot")
+	require.Contains(t, up.runClient(t, exitUsage, "", "release-snapshot", match[1]).stderr, "no shard pins")
+	require.Contains(t, up.runClient(t, exitFailure, "", "backup", path, "--resume").stderr, "no longer available")
 }
 
 func TestClientAndCoordinatorFollowRestoreIntoNewCluster(t *testing.T) {

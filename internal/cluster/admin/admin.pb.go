@@ -1395,8 +1395,10 @@ type AgentStatus struct {
 	// Agents that stopped by themselves under the current leader, and the reason of the last one.
 	ReplacementCount uint32 `protobuf:"varint,15,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
 	LastError        string `protobuf:"bytes,16,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The timestamps of the snapshots of unfinished backups and exports.
+	PinnedSnapshots []uint64 `protobuf:"fixed64,30,rep,packed,name=pinned_snapshots,json=pinnedSnapshots,proto3" json:"pinned_snapshots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -1539,6 +1541,13 @@ func (x *AgentStatus) GetLastError() string {
 		return x.LastError
 	}
 	return ""
+}
+
+func (x *AgentStatus) GetPinnedSnapshots() []uint64 {
+	if x != nil {
+		return x.PinnedSnapshots
+	}
+	return nil
 }
 
 type HotKey struct {
@@ -1728,7 +1737,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x1b \x03(\rR\blearners\x12\x1b\n" +
 	"\tlast_term\x18\x1c \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x1d \x01(\x04R\tlastIndex\"\x91\x06\n" +
+	"last_index\x18\x1d \x01(\x04R\tlastIndex\"\xbc\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1752,7 +1761,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"pathCounts\x12+\n" +
 	"\x11replacement_count\x18\x0f \x01(\rR\x10replacementCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x10 \x01(\tR\tlastError\x1a=\n" +
+	"last_error\x18\x10 \x01(\tR\tlastError\x12)\n" +
+	"\x10pinned_snapshots\x18\x1e \x03(\x06R\x0fpinnedSnapshots\x1a=\n" +
 	"\x0fPathCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +

@@ -44,6 +44,8 @@ type ClusterStatus struct {
 	OldestUndecided *UndecidedTransaction `json:"oldest_undecided"`
 	// HotKeys lists the most often written keys, in descending order of rate.
 	HotKeys []*HotKey `json:"hot_keys"`
+	// PinnedSnapshots maps the timestamp of each unfinished backup or export to the number of shards that pin it.
+	PinnedSnapshots map[uint64]int `json:"pinned_snapshots"`
 	// Membership describes the placement table.
 	Membership Membership `json:"membership"`
 	// Nodes is in ascending order of ID, and Shards is indexed by shard.
@@ -190,7 +192,7 @@ func (c *Client) WaitUntilReady(ctx context.Context) error {
 func summarizeNodes(clusterID string, placement *topology.Placement, nodes []NodeReport, options *StatusOptions) *ClusterStatus {
 	status := &ClusterStatus{
 		ClusterID: clusterID, Nodes: nodes, Shards: make([]ShardReport, placement.GetShardCount()),
-		HotKeys: []*HotKey{}, AreCountsComplete: true,
+		HotKeys: []*HotKey{}, PinnedSnapshots: map[uint64]int{}, AreCountsComplete: true,
 	}
 	if options.GetCountStatusRecords() {
 		status.StatusRecords = new(int64)
@@ -237,6 +239,9 @@ func (s *ClusterStatus) addAgent(shard int, agent *AgentStatus) {
 	s.Tombstones += int64(agent.GetTombstones())
 	s.UndecidedAttempts += int64(agent.GetUndecidedAttempts())
 	s.BlockedKeys += int64(agent.GetBlockedKeys())
+	for _, snapshotTs := range agent.GetPinnedSnapshots() {
+		s.PinnedSnapshots[snapshotTs]++
+	}
 	s.HotKeys = append(s.HotKeys, agent.GetHotKeys()...)
 	if agent.GetOldestUndecidedId() != "" && (s.OldestUndecided == nil || agent.OldestUndecidedSeconds > s.OldestUndecided.AgeSeconds) {
 		s.OldestUndecided = &UndecidedTransaction{TransactionID: agent.OldestUndecidedId, Shard: shard, AgeSeconds: agent.OldestUndecidedSeconds}

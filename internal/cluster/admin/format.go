@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -71,6 +73,9 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "tombstones\t%s%d\n", qualifier, s.Tombstones)
 	fmt.Fprintf(table, "blocked keys\t%s%d\n", qualifier, s.BlockedKeys)
 	fmt.Fprintf(table, "undecided attempts\t%s%d\n", qualifier, s.UndecidedAttempts)
+	for _, snapshotTs := range slices.Sorted(maps.Keys(s.PinnedSnapshots)) {
+		fmt.Fprintf(table, "pinned snapshot\t%d on %d shards\n", snapshotTs, s.PinnedSnapshots[snapshotTs])
+	}
 	if oldest := s.OldestUndecided; oldest != nil {
 		fmt.Fprintf(table, "oldest undecided\t%s on shard %d, for %.3fs\n", oldest.TransactionID, oldest.Shard, oldest.AgeSeconds)
 	}

@@ -31,6 +31,8 @@ type Statistics struct {
 	OldestUndecided    record.Attempt
 	OldestUndecidedAge time.Duration
 	HotKeys            []HotKey
+	// PinnedSnapshots has the timestamp of each stored pin.
+	PinnedSnapshots []uint64
 	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
 	// ran. Paths that never ran are present with the count 0.
 	PathCounts map[string]uint64
@@ -51,6 +53,9 @@ func (a *Agent) GetStatistics() Statistics {
 		CachedKeys:      len(a.keys),
 		CachedStatuses:  len(a.statuses),
 		PathCounts:      make(map[string]uint64, pathCount),
+	}
+	for _, pin := range a.storedShard.GetSnapshotPins() {
+		statistics.PinnedSnapshots = append(statistics.PinnedSnapshots, pin.SnapshotTs)
 	}
 	for index, count := range a.pathCounts {
 		statistics.PathCounts[pathNames[index]] = count

@@ -94,6 +94,7 @@ func convertAgentStatus(status agenthost.AgentStatus, options *admin.StatusOptio
 		CachedKeys:        uint32(statistics.CachedKeys),
 		CachedStatuses:    uint32(statistics.CachedStatuses),
 		BlockedKeys:       uint32(statistics.BlockedKeys),
+		PinnedSnapshots:   statistics.PinnedSnapshots,
 		ReplacementCount:  uint32(status.ReplacementCount),
 	}
 	if statistics.UndecidedAttempts > 0 {
