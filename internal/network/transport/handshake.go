@@ -11,11 +11,14 @@ import (
 	"io"
 	"net"
 
+	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/config/credentials"
 )
 
 // WireVersion is the version of the frames and of the messages in them. Peers must have the same.
 const WireVersion = 3
+
+var errConnectionLimit = errors.New("the node has too many connections for its limit on open files")
 
 // hello follows the TLS handshake. The side that dialled sends it first.
 type hello struct {
@@ -133,6 +136,9 @@ func (t *Transport) greetServer(s *session, address string, lane lane, purpose p
 	if err := cmp.Or(readErr, writeErr); err != nil {
 		return err
 	}
+	if remote.Body.Verdict == verdictConnectionLimit {
+		return errConnectionLimit
+	}
 	s.lane, s.peerProcess = lane, remote.Body.Process
 	switch purpose {
 	case purposeClient:
@@ -156,6 +162,9 @@ func (t *Transport) greetClient(ctx context.Context, s *session) error {
 	claimed, purpose := remote.Body.Process, remote.Body.Purpose
 	if err == nil && purpose == purposeNode && (s.peer.Role != credentials.RoleStorage || claimed.Node != s.peer.NodeID) {
 		err = fmt.Errorf("peer %s claims to be storage node %d", s.peer, claimed.Node)
+	}
+	if err == nil && s.peer.Role == credentials.RoleClient && t.connectionCount.Load() >= int64(filelimit.GetMaxConnections()) {
+		local.Body.Verdict, err = verdictConnectionLimit, errConnectionLimit
 	}
 	if err == nil {
 		local.Body.Verdict = t.verifyProcess(ctx, claimed, purpose)

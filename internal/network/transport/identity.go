@@ -56,6 +56,7 @@ const (
 	verdictSameDeployment verdict = iota
 	verdictOtherDeployment
 	verdictDuplicateNode
+	verdictConnectionLimit
 )
 
 // identity is the state of the checks of one Transport.

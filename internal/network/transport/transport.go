@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
@@ -211,7 +212,7 @@ func Listen(address string) (net.Listener, error) {
 // Serve accepts connections from a TCP listener in the background, until Close closes it.
 func (t *Transport) Serve(listener net.Listener) {
 	tlsConfig := withFullRecords(t.config.Credentials.NewServerConfig())
-	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	pendingHandshakes := make(chan struct{}, min(maxPendingHandshakes, filelimit.GetMaxHandshakes()))
 	t.goroutines.Go(func() {
 		<-t.ctx.Done()
 		listener.Close()

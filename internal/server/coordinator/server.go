@@ -122,6 +122,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	return &http.Server{
 		Handler:           mux,
 		ConnContext:       attachConnection,
+		ConnState:         newConnectionLimiter(s.options.Logger),
 		Protocols:         protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
 		MaxHeaderBytes:    64 << 10,

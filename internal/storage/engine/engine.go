@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/base/filelimit"
 )
 
 // ErrCorrupt classifies a failure that reopening cannot repair: the stored bytes are invalid.
@@ -85,6 +87,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                         e.fs,
 		Logger:                     pebbleLogger{e.options.Logger},
+		MaxOpenFiles:               min(1000, filelimit.GetMaxOpenTables()),
 		DisableWAL:                 true,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  e.options.BlockCacheBytes,
