@@ -32,5 +32,6 @@ func TestNodePurgeRemovesDeletedDataFromEveryFile(t *testing.T) {
 	require.NotEmpty(t, listFilesWithText(t, directory, "secret street"))
 	require.JSONEq(t, `{"node_count": 3}`, runBinary(t, exitSuccess, "", "node", "purge", "--json", "--config", up.Config).stdout)
 	require.Empty(t, listFilesWithText(t, directory, "secret street"))
+	require.Empty(t, listFilesWithText(t, directory, "secret@example.com"))
 	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "public")
 }

@@ -27,6 +27,9 @@ func (inc *incarnation) getCacheShare(shardCount int) int {
 	return int(inc.config.KeyCacheBytes) / shardCount
 }
 
+// getMaxIndexBytes lets the indexes of table files take memory from the tables, because a missing index costs far more.
+func (c *Config) getMaxIndexBytes() int64 { return c.BlockCacheBytes + c.KeyCacheBytes/2 }
+
 // resizeCaches divides KeyCacheBytes among the tables.
 func (inc *incarnation) resizeCaches() {
 	if len(inc.checkpointOrder) == 0 {
@@ -41,7 +44,8 @@ func (inc *incarnation) resizeCaches() {
 		usage.count++
 		usage.usedBytes += r.applier.store.GetTableBytes()
 	}
-	leader, follower := divideKeyCache(int(inc.config.KeyCacheBytes), leaders, followers)
+	indexBytes := min(inc.engine.GetIndexBytes(), inc.config.getMaxIndexBytes())
+	leader, follower := divideKeyCache(int(inc.config.KeyCacheBytes-max(indexBytes-inc.config.BlockCacheBytes, 0)), leaders, followers)
 	for _, r := range inc.checkpointOrder {
 		limits := follower
 		if r.leadership != nil {

@@ -22,7 +22,7 @@ const (
 	retainedPrefix = "retained-"
 	// maxDamagedCount bounds the copies that a disk which keeps corrupting data accumulates.
 	maxDamagedCount = 8
-	// oldestFormatVersion lacks only what FormatVersion stores after a change of configuration.
+	// oldestFormatVersion is that of the first release. The engine converts the files of every later one too.
 	oldestFormatVersion = 2
 )
 
@@ -77,7 +77,7 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 		switch {
 		case match == nil:
 			continue
-		case match[1] != strconv.Itoa(FormatVersion) && match[1] != strconv.Itoa(oldestFormatVersion):
+		case !isSupportedVersion(match[1]):
 			return false, fmt.Errorf("directory has format version %s, but this build supports versions %d to %d", match[1], oldestFormatVersion, FormatVersion)
 		case match[3] != url.PathEscape(config.ClusterID):
 			return false, fmt.Errorf("directory belongs to cluster %q, expected cluster %q", match[3], config.ClusterID)
@@ -93,15 +93,22 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 	return isInitialized, nil
 }
 
+func isSupportedVersion(text string) bool {
+	version, err := strconv.Atoi(text)
+	return err == nil && version >= oldestFormatVersion && version <= FormatVersion
+}
+
 func formatIdentity(version int, config *Config) string {
 	return fmt.Sprintf("jubilee-storage-v%d-node-%d-cluster-%s", version, config.NodeID, url.PathEscape(config.ClusterID))
 }
 
-// upgradeIdentity makes a build that would ignore configurations and tombstones refuse the directory.
+// upgradeIdentity makes an earlier release refuse the directory.
 func (d *dataDirectory) upgradeIdentity(config *Config) error {
 	names, err := d.fs.List(d.path)
-	if oldName := formatIdentity(oldestFormatVersion, config); err == nil && slices.Contains(names, oldName) {
-		err = d.fs.Rename(d.getPath(oldName), d.getPath(formatIdentity(FormatVersion, config)))
+	for version := oldestFormatVersion; version < FormatVersion; version++ {
+		if oldName := formatIdentity(version, config); err == nil && slices.Contains(names, oldName) {
+			err = d.fs.Rename(d.getPath(oldName), d.getPath(formatIdentity(FormatVersion, config)))
+		}
 	}
 	return errors.Join(err, d.syncDirectory(d.path))
 }

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 
+	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
@@ -12,10 +14,12 @@ import (
 func (inc *incarnation) openFiles() (err error) {
 	config, directory := inc.config, inc.node.directory
 	inc.engine, err = engine.Open(engine.Options{
-		FS: config.FS, Directory: directory.getPath(stateName, "engine"), StagingDirectory: directory.getPath(stateName, "staging"),
-		BlockCacheBytes: config.BlockCacheBytes, KeyCacheBytes: config.KeyCacheBytes, Logger: config.Logger, OnFailure: inc.stop,
+		FS: config.FS, Directory: directory.getPath(stateName, "engine"), IndexCacheBytes: config.getMaxIndexBytes(),
+		MaxOpenFiles: filelimit.GetMaxOpenTables(), PurgeInterval: config.PurgeInterval, Logger: config.Logger, OnFailure: inc.stop,
 	})
-	if err != nil {
+	if errors.Is(err, engine.ErrUnsupportedFormat) {
+		return fmt.Errorf("%w: %w", errIncompatible, err)
+	} else if err != nil {
 		return err
 	}
 	skippedCount, err := inc.engine.VerifyTables(verificationTimeout)
@@ -36,16 +40,16 @@ func (inc *incarnation) openFiles() (err error) {
 			return err
 		}
 	}
+	// A directory of version 2 or 3 can have incomplete files there.
+	if err := config.FS.RemoveAll(directory.getPath(stateName, "staging")); err != nil {
+		return err
+	}
 	return inc.engine.StartWriting()
 }
 
 // checkLogContinuity detects an engine that has lost a flush on which a truncation of the log relied.
 func (inc *incarnation) checkLogContinuity(group uint64) error {
-	encoded, err := inc.engine.GetState(uint32(group))
-	if err != nil {
-		return err
-	}
-	state, err := decodeShardState(encoded)
+	state, err := decodeShardState(inc.engine.GetState(uint32(group)))
 	if logState, _ := inc.log.GetState(group); err == nil && state.GetApplied().GetIndex() < logState.Truncated.Index {
 		return fmt.Errorf("%w: the log of shard %d starts after index %d, but the engine has applied only index %d",
 			raftlog.ErrCorrupt, group, logState.Truncated.Index, state.GetApplied().GetIndex())

@@ -35,7 +35,7 @@ type incarnation struct {
 	events     *mailbox[func()]
 	logWrites  *mailbox[[]logWrite]
 	flushes    *mailbox[func() error]
-	diskReads  chan diskRead
+	diskReads  readQueues
 	inboxBytes atomic.Int64
 	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
 	lifetime context.Context
@@ -88,7 +88,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		node: node, config: &node.config, id: rand.Uint64() | 1,
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*session{},
 		events: newMailbox[func()](), logWrites: newMailbox[[]logWrite](),
-		flushes: newMailbox[func() error](), diskReads: make(chan diskRead, maxQueuedReads),
+		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
 	}
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
 	if err := inc.openDisk(); err != nil {
@@ -140,9 +140,7 @@ func (inc *incarnation) runUntilStopped() error {
 	for _, r := range inc.replicas {
 		inc.startWorker(r.applier.runTasks)
 	}
-	for range readerCount {
-		inc.startWorker(inc.runReader)
-	}
+	inc.startReaders()
 	inc.startWorker(func() error { return inc.flushes.consumeBatches(inc.lifetime.Done(), runTasks) })
 	inc.startWorker(inc.scrubEngine)
 	inc.startWorker(inc.purgeLogPeriodically)

@@ -99,18 +99,13 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 
 // openStore completes an interrupted deletion if isDeleted is set.
 func (r *replica) openStore(isDeleted bool) (*engine.Shard, *storagepb.ShardState, error) {
-	store, err := r.incarnation.engine.OpenShard(r.shard, r.cacheBytes)
-	if err != nil {
-		return nil, nil, err
+	store := r.incarnation.engine.OpenShard(r.shard, r.cacheBytes)
+	if isDeleted && r.incarnation.engine.GetState(r.shard) != nil {
+		if err := store.Delete(); err != nil {
+			return nil, nil, err
+		}
 	}
-	encoded, err := store.GetState()
-	if err == nil && isDeleted && encoded != nil {
-		encoded, err = nil, store.Delete()
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	state, err := decodeShardState(encoded)
+	state, err := decodeShardState(r.incarnation.engine.GetState(r.shard))
 	return store, state, err
 }
 

@@ -134,7 +134,7 @@ func TestFormat2DirectoriesOpenAndMove(t *testing.T) {
 		c.nodes[id].Store(node)
 		identities, err := filepath.Glob(filepath.Join(getPath(id), "jubilee-storage-*"))
 		require.NoError(t, err)
-		require.Equal(t, []string{filepath.Join(getPath(id), formatIdentity(3, &config))}, identities)
+		require.Equal(t, []string{filepath.Join(getPath(id), formatIdentity(FormatVersion, &config))}, identities)
 	}
 	requireAllKeys := func() {
 		for shard := range 2 {

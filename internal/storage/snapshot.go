@@ -3,21 +3,20 @@ package storage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 )
 
 const (
-	// maxOutgoingTransfers bounds the snapshots that a node sends at once. Raft retries the others. They
-	// share its rate limit, and each must end before the log that follows it is truncated.
+	// maxOutgoingTransfers bounds the snapshots that a node sends at once. Raft retries the others.
 	maxOutgoingTransfers = 2
 	// transferTimeoutTicks is the silence of a follower after which its transfer is abandoned.
 	transferTimeoutTicks = 10 * electionTicks
@@ -32,8 +31,11 @@ type snapshotTransfer struct {
 	cancel            context.CancelFunc
 	acks              chan *storagepb.SnapshotAck
 	acknowledgedBytes atomic.Int64
-	// receiverDelay is the pause that the last acknowledgment asked for. It belongs to the sending goroutine.
+	// finalIndex is zero until the last chunk. From then on, the log keeps the entries after it.
+	finalIndex atomic.Uint64
+	// These belong to the sending goroutine. receiverDelay is the pause that the last acknowledgment asked for.
 	receiverDelay time.Duration
+	roundNumber   int
 }
 
 func (p *replicaPeer) cancelTransfer() {
@@ -70,7 +72,8 @@ func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 	inc.startWorker(func() error {
 		defer cancel()
 		status := raft.SnapshotFailure
-		err := r.readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
+		isFinalRound := func(index uint64) bool { return r.finishRound(ctx, transfer, index) }
+		err := r.readRounds(isFinalRound, func(chunk *storagepb.SnapshotChunk) bool {
 			chunk.Term, chunk.TransferNumber = term, transfer.number
 			ack := r.deliverChunk(ctx, peer, transfer, chunk)
 			if ack.GetIsComplete() {
@@ -78,8 +81,12 @@ func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 			}
 			return !ack.GetIsComplete() && ack.GetChunkCount() > 0
 		})
+		inc.events.pushItem(func() { inc.activeTransferCount-- })
+		if status == raft.SnapshotFinish && transfer.roundNumber > 0 {
+			// Until the follower's response arrives, Raft would continue from the first round, and ask for a new snapshot.
+			_ = wait.ForDuration(ctx, electionTicks*inc.config.TickInterval)
+		}
 		inc.events.pushItem(func() {
-			inc.activeTransferCount--
 			if peer.transfer == transfer {
 				peer.transfer = nil
 				r.raft.ReportSnapshot(peer.session.peer, status)
@@ -89,20 +96,46 @@ func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 	})
 }
 
-// readSnapshot passes the applied state to consume in chunks, until it returns false. It is safe
-// for concurrent use.
-func (r *replica) readSnapshot(consume func(*storagepb.SnapshotChunk) bool) (err error) {
+// finishRound reports whether the log still has the entries after index, and keeps them if so. Otherwise the transfer
+// continues with the keys that have changed since. So it needs no log, however long it takes.
+func (r *replica) finishRound(ctx context.Context, transfer *snapshotTransfer, index uint64) (isFinal bool) {
+	hasEntries := make(chan bool, 1)
+	r.incarnation.events.pushItem(func() {
+		if index >= r.log.truncated.Index {
+			transfer.finalIndex.Store(index)
+		}
+		hasEntries <- index >= r.log.truncated.Index
+	})
+	select {
+	case <-ctx.Done():
+		return true
+	case isFinal = <-hasEntries:
+		if !isFinal {
+			transfer.roundNumber++
+		}
+		return isFinal
+	}
+}
+
+// readSnapshot is readRounds with one round.
+func (r *replica) readSnapshot(consume func(*storagepb.SnapshotChunk) bool) error {
+	return r.readRounds(func(uint64) bool { return true }, consume)
+}
+
+// readRounds passes the applied state to consume in chunks, until it returns false. It then passes the later changes,
+// until isFinalRound accepts the applied index of a round. It is safe for concurrent use.
+func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(*storagepb.SnapshotChunk) bool) error {
 	reader, err := r.applier.store.NewSnapshotReader()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, reader.Close()) }()
-	state, err := decodeShardState(reader.State)
-	if err != nil {
-		return err
-	}
+	defer reader.Close()
 	for sequenceNumber := uint64(0); ; sequenceNumber++ {
+		state, stateErr := decodeShardState(reader.State)
 		page, err := reader.ReadPage(int(r.incarnation.config.SnapshotChunkBytes))
+		if err = cmp.Or(stateErr, err); err == nil && !page.HasMore && !isFinalRound(state.GetApplied().GetIndex()) {
+			page.HasMore, err = reader.StartNextRound()
+		}
 		if err != nil {
 			return err
 		}
@@ -120,7 +153,7 @@ func (r *replica) readSnapshot(consume func(*storagepb.SnapshotChunk) bool) (err
 func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer *snapshotTransfer, chunk *storagepb.SnapshotChunk) *storagepb.SnapshotAck {
 	inc := r.incarnation
 	sizeBytes := chunk.SizeVT()
-	senderDelay, _ := inc.node.sendLimiter.reserveBytes(sizeBytes, inc.config.RebuildBytesPerSecond)
+	senderDelay, _ := inc.node.sendLimiter.reserveBytes(getLimitedBytes(sizeBytes, transfer.roundNumber), inc.config.RebuildBytesPerSecond)
 	resend := time.After(max(senderDelay, transfer.receiverDelay))
 	outgoing := &outgoingChunk{chunk: chunk, sizeBytes: sizeBytes}
 	for delayTicks := minResendTicks; ; {
@@ -144,6 +177,10 @@ func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer 
 		}
 	}
 }
+
+// getLimitedBytes returns what a chunk counts toward the rate limits. From the third round on, each has twice the
+// rate of the one before, so that the transfer overtakes a shard that writes faster than the limit.
+func getLimitedBytes(sizeBytes, roundNumber int) int { return sizeBytes >> max(roundNumber-1, 0) }
 
 // outgoingChunk belongs to the Raft loop.
 type outgoingChunk struct {
@@ -210,7 +247,9 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 // incomingSnapshot is the latest transfer that an applier has seen.
 type incomingSnapshot struct {
 	term, transferNumber uint64
-	index                uint64
+	// index is the applied index of the current round.
+	index       uint64
+	roundNumber int
 	// writer is nil, and chunkCount zero, unless the transfer is in progress.
 	writer     *engine.SnapshotWriter
 	chunkCount uint64
@@ -232,15 +271,18 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	}
 	if order > 0 {
 		incoming.discardFiles()
-		writer, err := a.store.NewSnapshotWriter(encodeMessage(chunk.State))
-		if err != nil {
-			return nil, err
-		}
+		writer := a.store.NewSnapshotWriter(encodeMessage(chunk.State))
 		*incoming = incomingSnapshot{term: chunk.Term, transferNumber: chunk.TransferNumber, index: index, writer: writer}
 	}
 	if incoming.writer == nil || chunk.SequenceNumber != incoming.chunkCount {
 		ack.ChunkCount = incoming.chunkCount
 		return ack, nil
+	}
+	if index != incoming.index {
+		incoming.index, incoming.roundNumber = index, incoming.roundNumber+1
+		if err := incoming.writer.StartNextRound(encodeMessage(chunk.State)); err != nil {
+			return nil, err
+		}
 	}
 	for _, record := range chunk.Records {
 		if err := incoming.writer.AddEntry(record.Key, kv.Version(record.Version), record.Value); err != nil {
@@ -249,7 +291,7 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	}
 	incoming.chunkCount++
 	node := a.replica.incarnation.node
-	_, delay := node.receiveLimiter.reserveBytes(chunk.SizeVT(), node.config.RebuildBytesPerSecond)
+	_, delay := node.receiveLimiter.reserveBytes(getLimitedBytes(chunk.SizeVT(), incoming.roundNumber), node.config.RebuildBytesPerSecond)
 	ack.DelayNanoseconds = int64(delay)
 	ack.ChunkCount, ack.IsComplete = incoming.chunkCount, chunk.IsLast
 	if !chunk.IsLast {

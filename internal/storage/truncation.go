@@ -4,8 +4,8 @@ import (
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
-// catchUpRetentionFactor is how far the log may exceed LogRetentionBytes for a live follower, such
-// as one that is receiving a snapshot and needs the entries after it.
+// catchUpRetentionFactor is how far the log may exceed LogRetentionBytes for a live follower that is catching up
+// from it. A restart reads the whole log.
 const catchUpRetentionFactor = 8
 
 // truncateLog releases the oldest segment while the log is over its size limit, or a purge needs it. An entry is
@@ -84,7 +84,11 @@ func (r *replica) rewriteUnappliedEntries() {
 func (r *replica) hasFollowerBefore(index uint64) bool {
 	for _, peer := range r.peers {
 		if progress, isLive := r.getProgress(peer); isLive {
-			if position := max(progress.Match, progress.PendingSnapshot); position >= r.log.truncated.Index && position < index {
+			position := max(progress.Match, progress.PendingSnapshot)
+			if peer.transfer != nil {
+				position = max(progress.Match, peer.transfer.finalIndex.Load())
+			}
+			if position >= r.log.truncated.Index && position < index {
 				return true
 			}
 		}

@@ -2,9 +2,7 @@ package engine
 
 import (
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,15 +11,12 @@ import (
 
 // openBenchmarkShard returns a shard whose records are scattered over far more memory than a processor caches.
 func openBenchmarkShard(b *testing.B) (*Shard, []string) {
-	directory := b.TempDir()
-	engine, err := Open(Options{
-		FS: vfs.Default, Directory: filepath.Join(directory, "engine"), StagingDirectory: filepath.Join(directory, "staging"),
-		BlockCacheBytes: 1 << 20, KeyCacheBytes: 1 << 30, Logger: slog.Default(), OnFailure: func(err error) { b.Error(err) },
+	engine, err := openEngine(vfs.Default, func(options *Options) {
+		options.Directory, options.IndexCacheBytes, options.MaxOpenFiles, options.fileBytes = b.TempDir(), 1<<30, 500, 0
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, engine.Close()) })
-	shard, err := engine.OpenShard(1, 1<<30)
-	require.NoError(b, err)
+	shard := engine.OpenShard(1, 1<<30)
 	keys := make([]string, 600_000)
 	for _, index := range rand.Perm(len(keys)) {
 		key, value := fmt.Sprintf("dbench/0123456789ab/card/%d", index), make([]byte, 200+rand.IntN(900))
@@ -67,5 +62,31 @@ func BenchmarkFlush16000Keys(b *testing.B) {
 		}
 		b.StartTimer()
 		require.NoError(b, shard.Flush())
+	}
+}
+
+// BenchmarkLoadUncachedKey reads from the page cache, below 30 newer runs.
+func BenchmarkLoadUncachedKey(b *testing.B) {
+	shard, keys := openBenchmarkShard(b)
+	for range 30 {
+		for range 300 {
+			rewriteRandomKeys(b, shard, keys)
+		}
+		require.NoError(b, shard.Flush())
+	}
+	dropTable(shard)
+	shard.SetLimits(TableLimits{}, 0)
+	for b.Loop() {
+		require.NoError(b, shard.Load(newLookupSet(keys[rand.IntN(len(keys))])))
+	}
+}
+
+func BenchmarkMerge600000Keys(b *testing.B) {
+	shard, keys := openBenchmarkShard(b)
+	for b.Loop() {
+		for range 1000 {
+			rewriteRandomKeys(b, shard, keys)
+		}
+		require.NoError(b, shard.Purge(b.Context()))
 	}
 }

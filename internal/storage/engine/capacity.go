@@ -5,7 +5,7 @@ const sweepSlotCount = 1024
 
 // TableLimits sizes the write-back table of a shard.
 type TableLimits struct {
-	// ShareBytes bounds the unflushed records. A flush is due at half of it.
+	// ShareBytes bounds the unflushed records. A flush is due at about half of it.
 	ShareBytes int
 	// CapacityBytes is the size above which clean records are evicted.
 	CapacityBytes int

@@ -5,17 +5,22 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
-func openEngine(fs vfs.FS) (*Engine, error) {
-	engine, err := Open(Options{
-		FS: fs, Directory: "/engine", StagingDirectory: "/staging", BlockCacheBytes: 1 << 20,
-		Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
-	})
+func openEngine(fs vfs.FS, adjustments ...func(*Options)) (*Engine, error) {
+	options := Options{
+		FS: fs, Directory: "/engine", IndexCacheBytes: 1 << 20, MaxOpenFiles: 4, PurgeInterval: 1000 * time.Hour,
+		Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}, fileBytes: 4 * targetBlockBytes,
+	}
+	for _, adjust := range adjustments {
+		adjust(&options)
+	}
+	engine, err := Open(options)
 	if err != nil {
 		return nil, err
 	}
@@ -25,15 +30,22 @@ func openEngine(fs vfs.FS) (*Engine, error) {
 	return engine, nil
 }
 
+// dropTable empties the memory of a shard that has been flushed.
+func dropTable(shard *Shard) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.generation++
+	shard.resetMemory()
+}
+
 // describeShard returns the state of a shard followed by its keys.
 func describeShard(t *testing.T, engine *Engine, number uint32) string {
-	shard, err := engine.OpenShard(number, 0)
-	require.NoError(t, err)
+	shard := engine.OpenShard(number, 0)
 	reader, err := shard.NewSnapshotReader()
 	require.NoError(t, err)
 	page, err := reader.ReadPage(1 << 20)
 	require.NoError(t, err)
-	require.NoError(t, reader.Close())
+	reader.Close()
 	description := string(reader.State)
 	for _, entry := range page.Entries {
 		description += " " + entry.Key
@@ -55,21 +67,15 @@ func writeAndInstall(t *testing.T, fs vfs.FS) (durableStepCount int) {
 	}()
 	shards := make([]*Shard, 2)
 	for number := range shards {
-		if shards[number], err = engine.OpenShard(uint32(number), 1<<10); err != nil {
-			return 0
-		}
-		// The first bytes differ, so the flush has two files.
+		shards[number] = engine.OpenShard(uint32(number), 1<<10)
 		shards[number].Apply([]Record{NewRecord("old-key", 1, 0), NewRecord("second", 1, 0)}, []byte("old"))
 		if shards[number].Flush() != nil {
 			return 0
 		}
 	}
-	writer, err := shards[1].NewSnapshotWriter([]byte("new"))
-	if err != nil {
-		return 1
-	}
+	writer := shards[1].NewSnapshotWriter([]byte("first round"))
 	defer writer.Discard()
-	if writer.AddEntry([]byte("a"), 2, nil) != nil || writer.finishFile() != nil || writer.AddEntry([]byte("b"), 3, nil) != nil {
+	if writer.AddEntry([]byte("a"), 2, nil) != nil || writer.StartNextRound([]byte("new")) != nil || writer.AddEntry([]byte("b"), 3, nil) != nil {
 		return 1
 	}
 	require.Error(t, writer.AddEntry([]byte("b"), 4, nil))

@@ -3,52 +3,50 @@ package engine
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 )
 
-// A flush starts a new file where the first byte of the keys changes, and after a long run of
-// deletions. A file of keys that are created, or deleted, in ascending order then overlaps few
-// others, and compactions do not rewrite the keys in between.
-const (
-	minDeletionRunLength = 256
-	maxFlushSplitCount   = 8
-)
+// maxPacedFlushDuration is the time after which a flush stops yielding to requests.
+const maxPacedFlushDuration = time.Second
 
-// Flush makes every completed Apply durable. It writes the dirty records as table files and ingests
-// them atomically, so Pebble's memtable is not involved.
+// drawFlushFraction keeps shards and nodes with equal write rates from flushing at the same times.
+func drawFlushFraction() float64 { return 0.35 + 0.25*rand.Float64() }
+
+// Flush makes every completed Apply durable. It writes the dirty records as a new run.
 func (s *Shard) Flush() error {
-	s.flushMutex.Lock()
-	defer s.flushMutex.Unlock()
-	if err := s.engine.getFailure(); err != nil {
+	defer s.lockFiles()()
+	e := s.engine
+	if err := e.getFailure(); err != nil {
 		return err // A failed flush keeps its records, which the next one would take for clean.
 	}
 	s.mutex.Lock()
-	state, lastKeys := s.state, *s.lastKeys
+	state, previous := s.state, s.files
 	if state == nil {
 		s.mutex.Unlock()
-		return s.engine.getFailure()
+		return nil
 	}
-	records, previousLastKeys := s.table.startFlush(), s.lastKeys
-	s.state, s.newKeys, s.flushingKeys = nil, &keySet{}, s.newKeys
+	records := s.table.startFlush()
+	s.state, s.newKeys, s.flushingKeys, s.flushFraction = nil, &keySet{}, s.newKeys, drawFlushFraction()
 	s.mutex.Unlock()
 
-	writer, err := s.newTableWriter(state, 0)
-	if err != nil {
-		return s.engine.recordFailure(err)
+	flush := tableFlush{previous: previous, writer: runWriter{shard: s, job: e.startJob(context.Background(), func(job *backgroundJob) bool {
+		return e.isFlushUrgent.Load() || time.Since(job.startTime) > maxPacedFlushDuration
+	})}}
+	defer flush.writer.discardFiles()
+	if err := flush.writeRecords(sortRecords(records)); err != nil {
+		return e.recordFailure(err)
 	}
-	defer writer.Discard()
-	if err := writer.writeSorted(sortRecords(records), &lastKeys); err != nil {
-		return s.engine.recordFailure(err)
+	runs := flush.writer.takeRuns(0)
+	next := manifest{runs: slices.Concat(runs, previous.runs), state: state, purgeTime: previous.purgeTime}
+	if err := s.commitManifest(next, func() { s.finishFlush(manifest{runs: runs, state: state}, flush.firstKeys) }); err != nil {
+		return err
 	}
-	err = s.engine.database.Ingest(context.Background(), writer.paths)
-	if writer.paths = nil; s.engine.recordFailure(err) != nil {
-		return s.engine.getFailure()
-	}
-
-	unlikelyKeys := listUnlikelyReads(records, previousLastKeys) // Apply may reuse records after finishFlush.
-	s.finishFlush(&lastKeys)
-	for chunk := range slices.Chunk(unlikelyKeys, prefetchCount) {
+	e.flushedBytes.Add(sumRunBytes(runs))
+	e.isFlushUrgent.Store(false)
+	for chunk := range slices.Chunk(flush.unlikelyKeys, prefetchCount) {
 		s.mutex.Lock()
 		for _, key := range chunk {
 			s.table.evictIfClean(key)
@@ -59,53 +57,49 @@ func (s *Shard) Flush() error {
 	return nil
 }
 
-func (s *Shard) finishFlush(lastKeys *[256]string) {
-	s.generationMutex.Lock()
-	defer s.generationMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// finishFlush runs under the mutex.
+func (s *Shard) finishFlush(output manifest, firstKeys []string) {
 	s.table.finishFlush()
-	s.flushingKeys, s.lastKeys = &keySet{}, lastKeys
-	s.generation++
-}
-
-// listUnlikelyReads returns the keys of the deletions, and of the small records that were appended to the
-// key range. A steady stream of those would fill the table with objects that nobody reads.
-func listUnlikelyReads(records []Record, previousLastKeys *[256]string) (keys []string) {
-	for _, record := range records {
-		if key := record.GetKey(); record.GetVersion() == 0 || (len(record) < recordOverheadBytes && key > previousLastKeys[key[0]]) {
-			keys = append(keys, strings.Clone(key))
+	s.flushingKeys = &keySet{}
+	for _, key := range firstKeys {
+		if key < s.firstKeys[key[0]] {
+			s.firstKeys[key[0]] = key
 		}
 	}
-	return keys
+	for _, reader := range s.snapshotReaders {
+		reader.flushes = append(reader.flushes, newFileSet(output))
+	}
 }
 
-// writeSorted writes and syncs records, and raises lastKeys to cover them.
-func (w *SnapshotWriter) writeSorted(records []Record, lastKeys *[256]string) error {
-	splitCount, deletionRunLength := 0, 0
+// tableFlush is the state of one call of Flush.
+type tableFlush struct {
+	writer   runWriter
+	previous *fileSet
+	// firstKeys has the first present key for each first byte.
+	firstKeys []string
+	// unlikelyKeys are those of the deletions, and of the small records that were appended to the key
+	// range. A steady stream of those would fill the table with objects that nobody reads.
+	unlikelyKeys []string
+}
+
+// writeRecords writes and syncs records, which are sorted.
+func (f *tableFlush) writeRecords(records []Record) error {
 	for index, record := range records {
 		if index%prefetchCount == 0 {
-			loadFirstBytes(records[index:min(index+prefetchCount+1, len(records))])
+			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
 		}
-		key, isDeletion := record.GetKey(), record.GetVersion() == 0
-		if err := writeRecord(w, dataTag, key, record.getStoredValue(), isDeletion); err != nil {
+		if err := f.writer.addRecord(record); err != nil {
 			return err
 		}
-		if deletionRunLength++; !isDeletion {
-			deletionRunLength = 0
+		key, isDeletion := record.GetKey(), record.GetVersion() == 0
+		if count := len(f.firstKeys); !isDeletion && (count == 0 || f.firstKeys[count-1][0] != key[0]) {
+			f.firstKeys = append(f.firstKeys, strings.Clone(key))
 		}
-		isLastOfGroup := index+1 == len(records) || records[index+1].GetKey()[0] != key[0]
-		if isLastOfGroup && key > lastKeys[key[0]] {
-			lastKeys[key[0]] = strings.Clone(key)
-		}
-		if splitCount < maxFlushSplitCount && (isLastOfGroup || (deletionRunLength >= minDeletionRunLength && records[index+1].GetVersion() != 0)) {
-			splitCount++
-			if err := w.finishFile(); err != nil {
-				return err
-			}
+		if isDeletion || (len(record) < recordOverheadBytes && f.previous.isAfterLastKey(key)) {
+			f.unlikelyKeys = append(f.unlikelyKeys, strings.Clone(key))
 		}
 	}
-	return w.finishFile()
+	return f.writer.finishFile()
 }
 
 // sortRecords sorts by key. It copies the keys into one buffer first, because the records are

@@ -21,8 +21,7 @@ func TestRecordsOfAFailedFlushStayUnevictable(t *testing.T) {
 	})))
 	require.NoError(t, err)
 	defer engine.Close()
-	shard, err := engine.OpenShard(0, 1<<20)
-	require.NoError(t, err)
+	shard := engine.OpenShard(0, 1<<20)
 	isFailing.Store(true)
 	for _, key := range []string{"first", "second"} {
 		shard.Apply([]Record{NewRecord(key, 1, 0)}, []byte(key))

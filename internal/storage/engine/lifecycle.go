@@ -1,29 +1,44 @@
 package engine
 
 import (
-	"context"
-
-	"github.com/cockroachdb/pebble/v2"
+	"math/rand/v2"
+	"time"
 )
 
-// Delete durably and atomically removes the keys and the state of the shard. It must not overlap with
-// Apply or InstallSnapshot. Until one of them is called again, the handle writes nothing.
-func (s *Shard) Delete() error {
-	s.flushMutex.Lock()
-	defer s.flushMutex.Unlock()
-	s.generationMutex.Lock()
-	defer s.generationMutex.Unlock()
-	span := pebble.KeyRange{Start: appendKey(nil, s.number, stateTag, ""), End: appendKey(nil, s.number, endTag, "")}
-	if err := s.engine.recordFailure(s.engine.database.Excise(context.Background(), span)); err != nil {
-		return err
+// getShard creates the handle of a shard if necessary.
+func (e *Engine) getShard(number uint32) *Shard {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	s := e.shards[number]
+	if s == nil {
+		s = &Shard{engine: e, number: number, filePermit: make(chan struct{}, 1), files: newFileSet(e.newEmptyManifest()), mergeRatio: drawMergeRatio()}
+		s.resetMemory()
+		e.shards[number] = s
 	}
-	return s.resetMemory()
+	return s
 }
 
-// Purge returns once no file holds a value that an earlier Apply has deleted or replaced.
-func (s *Shard) Purge(ctx context.Context) error {
-	if err := s.Flush(); err != nil {
-		return err
-	}
-	return s.engine.database.Compact(ctx, appendKey(nil, s.number, stateTag, ""), appendKey(nil, s.number, endTag, ""), false)
+// newEmptyManifest draws the time of the last purge, so that shards that are created together are not purged together.
+func (e *Engine) newEmptyManifest() manifest {
+	return manifest{purgeTime: time.Now().Add(-rand.N(e.options.PurgeInterval/8*7 + 1))}
+}
+
+// OpenShard returns the handle of a shard, and gives it a table of about capacityBytes. It performs no I/O.
+func (e *Engine) OpenShard(number uint32, capacityBytes int) *Shard {
+	s := e.getShard(number)
+	s.SetLimits(TableLimits{capacityBytes, capacityBytes, capacityBytes}, 0)
+	return s
+}
+
+// resetMemory discards everything that is not in the files. The caller holds the mutex.
+func (s *Shard) resetMemory() {
+	s.table, s.state, s.flushFraction = newRecordTable(s.table.TableLimits), nil, drawFlushFraction()
+	s.newKeys, s.flushingKeys, s.firstKeys, s.snapshotReaders = &keySet{}, &keySet{}, map[byte]string{}, nil
+}
+
+// Delete durably and atomically removes the keys and the state of the shard. It must not overlap with
+// Apply or InstallSnapshot.
+func (s *Shard) Delete() error {
+	defer s.lockFiles()()
+	return s.commitManifest(s.engine.newEmptyManifest(), s.resetMemory)
 }

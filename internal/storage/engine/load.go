@@ -1,98 +1,126 @@
 package engine
 
 import (
-	"errors"
+	"bytes"
 	"sync"
-	"sync/atomic"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// A read that takes slowReadDuration has probably waited for the disk. Faster ones are not worth the
-	// wake-up of another goroutine. journal/data-beyond-cache.md has the measurements.
-	slowReadDuration = 150 * time.Microsecond
-	// maxHelperCount bounds the goroutines of a node that read for callers of Load.
-	maxHelperCount = 64
-)
+// maxPooledBufferBytes keeps the buffer of a large value out of blockBuffers.
+const maxPooledBufferBytes = 64 << 10
 
-// Load sets each lookup to a state that its key had during the call. Once a read has been slow, it
-// reads the remaining keys concurrently.
+var blockBuffers = sync.Pool{New: func() any { return &blockBuffer{} }}
+
+// Load is the search of the files for the keys of a LookupSet that are not in memory.
+type Load struct {
+	shard  *Shard
+	set    *LookupSet
+	files  *fileSet
+	probes []probe
+}
+
+// probe is the search for one key.
+type probe struct {
+	lookup *Lookup
+	hash   uint64
+	// reader and block locate the next block that may hold the key. The reader has no file if there is none.
+	reader fileReader
+	block  int
+	// olderRuns follow the run of reader.
+	olderRuns []*sortedRun
+}
+
+// Load sets each lookup to a state that its key had during the call.
 func (s *Shard) Load(set *LookupSet) error {
-	s.generationMutex.RLock()
-	defer s.generationMutex.RUnlock()
+	load := s.StartLoad(set)
+	return load.Finish()
+}
+
+// StartLoad asks the operating system to read one block for each key that is not in memory. One goroutine can thus
+// keep the reads of many loads in progress. It waits for the disk only to read an index. The caller must call Finish.
+func (s *Shard) StartLoad(set *LookupSet) Load {
+	load := Load{shard: s, set: set}
 	if s.FindCached(set) {
+		return load
+	}
+	load.files, load.probes = s.acquireFiles(), make([]probe, 0, len(set.Lookups))
+	for index := range set.Lookups {
+		lookup := &set.Lookups[index]
+		if lookup.Record != nil {
+			continue
+		}
+		p := probe{lookup: lookup, hash: hashForFilter(lookup.Key), olderRuns: load.files.runs}
+		if p.locateNextBlock() != nil {
+			break // Finish returns the engine's failure.
+		}
+		if load.probes = append(load.probes, p); p.reader.tableFile != nil {
+			start := p.reader.index.getBlockEnd(p.block - 1)
+			_ = p.reader.handle.Prefetch(start, p.reader.index.getBlockEnd(p.block)-start) // The read reports any error.
+		}
+	}
+	return load
+}
+
+func (p *probe) locateNextBlock() (err error) {
+	for key := p.lookup.Key; len(p.olderRuns) > 0; {
+		files := p.olderRuns[0].listFilesFrom(key)
+		if p.olderRuns = p.olderRuns[1:]; len(files) == 0 || key < files[0].firstKey {
+			continue
+		}
+		if p.reader, err = files[0].getSharedReader(); err != nil {
+			return err
+		}
+		if p.reader.index.filter.mayContain(p.hash) {
+			p.block = p.reader.index.findBlock(key)
+			return nil
+		}
+	}
+	p.reader = fileReader{}
+	return nil
+}
+
+// readRecord reads a further block only after a false positive of a filter.
+func (p *probe) readRecord(buffer *blockBuffer) (Record, error) {
+	for p.reader.tableFile != nil {
+		payload, err := p.reader.readBlock(p.block, buffer, 0)
+		if err != nil {
+			return nil, err
+		}
+		if record, err := findRecord(payload, p.lookup.Key); err != nil {
+			return nil, p.reader.recordCorruption(buffer.offset, err)
+		} else if record != nil {
+			return bytes.Clone(record), nil
+		}
+		if err := p.locateNextBlock(); err != nil {
+			return nil, err
+		}
+	}
+	return NewRecord(p.lookup.Key, 0, 0), nil
+}
+
+// Finish sets each lookup to a state that its key had since StartLoad was called.
+func (l *Load) Finish() (err error) {
+	if l.files == nil {
 		return nil
 	}
-	load := &shardLoad{shard: s}
-	for index := range set.Lookups {
-		if lookup := &set.Lookups[index]; lookup.Record == nil {
-			load.misses = append(load.misses, lookup)
+	defer l.files.releaseFiles()
+	buffer := blockBuffers.Get().(*blockBuffer)
+	for index := range l.probes {
+		if l.probes[index].lookup.Record, err = l.probes[index].readRecord(buffer); err != nil {
+			return err
 		}
 	}
-	for hasHelpers, startTime := false, time.Now(); load.readNext(); startTime = time.Now() {
-		if !hasHelpers && time.Since(startTime) >= slowReadDuration {
-			hasHelpers = load.startHelpers()
-		}
+	if buffer.file = nil; cap(buffer.data)+cap(buffer.scratch) <= maxPooledBufferBytes {
+		blockBuffers.Put(buffer)
 	}
-	load.helpers.Wait()
-	return s.engine.getFailure()
-}
-
-// shardLoad is the state of one call of Load.
-type shardLoad struct {
-	shard  *Shard
-	misses []*Lookup
-	// takenCount is the number of elements of misses whose reads have started.
-	takenCount atomic.Int64
-	helpers    sync.WaitGroup
-}
-
-// startHelpers starts a goroutine for each unread key but one, and reports whether maxHelperCount allowed all of them.
-func (l *shardLoad) startHelpers() bool {
-	helperCount := &l.shard.engine.helperCount
-	for range int64(len(l.misses)) - l.takenCount.Load() - 1 {
-		if helperCount.Add(1) > maxHelperCount {
-			helperCount.Add(-1)
-			return false
-		}
-		l.helpers.Go(func() {
-			defer helperCount.Add(-1)
-			for l.readNext() {
-			}
-		})
-	}
-	return true
-}
-
-// readNext completes one lookup. It returns false if none is left, or after it has failed the engine.
-func (l *shardLoad) readNext() bool {
-	index := int(l.takenCount.Add(1)) - 1
-	if index >= len(l.misses) {
-		return false
-	}
-	s, lookup := l.shard, l.misses[index]
-	record, err := s.readRecord(lookup.Key)
-	if err != nil {
-		_ = s.engine.recordCorruption(err)
-		return false
-	}
+	s := l.shard
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	lookup.Record, lookup.IsRecentWrite = s.table.putClean(record, lookup.hash), false
-	return true
-}
-
-// readRecord reads key from the files. Get stops at the newest level that has the key, whereas an
-// iterator would read a block from each of them.
-func (s *Shard) readRecord(key string) (Record, error) {
-	encoded, closer, err := s.engine.database.Get(appendKey(make([]byte, 0, prefixBytes+len(key)), s.number, dataTag, key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return NewRecord(key, 0, 0), nil
-	} else if err != nil {
-		return nil, err
+	// In a later generation, the table may have evicted a newer record of the key.
+	if s.generation == l.set.generation {
+		for index := range l.probes {
+			lookup := l.probes[index].lookup
+			lookup.Record = s.table.putClean(lookup.Record, lookup.hash)
+		}
 	}
-	stored, err := s.parseValue(encoded)
-	return append(NewRecord(key, stored.Version, len(stored.Value)), stored.Value...), errors.Join(err, closer.Close())
+	return s.engine.getFailure()
 }

@@ -5,71 +5,160 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/kv"
 )
 
-// openUncachedShard returns a shard that holds keyCount keys only in its files, each in its own block,
-// and their lookups. From then on, each read of a file first calls onRead.
-func openUncachedShard(t *testing.T, keyCount int, onRead func() error) (*Shard, *LookupSet) {
-	var isArmed atomic.Bool
-	engine, err := openEngine(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && isArmed.Load() {
-			return onRead()
+// observedFS counts the reads of files.
+type observedFS struct {
+	vfs.FS
+	readCount, prefetchCount atomic.Int64
+	// onRead, if set, may fail a read.
+	onRead func() error
+}
+
+type observedFile struct {
+	vfs.File
+	fs *observedFS
+}
+
+func (f *observedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	return observedFile{file, f}, err
+}
+
+func (f observedFile) Prefetch(int64, int64) error {
+	f.fs.prefetchCount.Add(1)
+	return nil
+}
+
+func (f observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.fs.readCount.Add(1); f.fs.onRead != nil {
+		if err := f.fs.onRead(); err != nil {
+			return 0, err
 		}
-		return nil
-	})))
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+const uncachedKeyCount, uncachedRunCount = 600, 30
+
+func formatUncachedKey(index int) string { return fmt.Sprintf("k%03d", index) }
+
+// openUncachedShard returns a shard that holds its keys only in overlapping runs, and that merges none. Its indexes are cached.
+func openUncachedShard(t *testing.T) (*Shard, *observedFS) {
+	fs := &observedFS{FS: vfs.NewMem()}
+	engine, err := openEngine(fs)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	shard, err := engine.OpenShard(1, 0)
-	require.NoError(t, err)
-	set := &LookupSet{}
-	for index := range keyCount {
-		key, value := fmt.Sprintf("k%03d", index), make([]byte, 5000)
-		shard.Apply([]Record{append(NewRecord(key, kv.Version(index+1), len(value)), value...)}, []byte("state"))
-		set.AddKey(key)
-	}
-	require.NoError(t, shard.Flush())
-	require.NoError(t, shard.resetMemory())
-	require.NoError(t, shard.Load(newLookupSet("k"))) // It caches the index.
-	synctest.Wait()
-	isArmed.Store(true)
-	return shard, set
-}
-
-func TestLoadOverlapsSlowReadsWithinTheLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const keyCount, readDuration = 2 * maxHelperCount, time.Millisecond
-		shard, set := openUncachedShard(t, keyCount, func() error {
-			time.Sleep(readDuration)
-			return nil
-		})
-		startTime := time.Now()
-		require.NoError(t, shard.Load(set))
-		require.Equal(t, 3*readDuration, time.Since(startTime), "one read alone, then two rounds")
-		for index, lookup := range set.Lookups {
-			require.EqualValues(t, index+1, lookup.Record.GetVersion())
+	engine.mergePermit <- struct{}{}
+	shard := engine.OpenShard(1, 0)
+	for run := range uncachedRunCount {
+		for index := run; index < uncachedKeyCount; index += uncachedRunCount {
+			value := make([]byte, 2500)
+			shard.Apply([]Record{append(NewRecord(formatUncachedKey(index), kv.Version(index+1), len(value)), value...)}, []byte("state"))
 		}
-		require.Zero(t, shard.engine.helperCount.Load())
-	})
+		require.NoError(t, shard.Flush())
+	}
+	dropTable(shard)
+	_, err = shard.Scan(kv.ScanRequest{Limit: uncachedKeyCount})
+	require.NoError(t, err)
+	fs.readCount.Store(0)
+	fs.prefetchCount.Store(0)
+	return shard, fs
 }
 
-func TestLoadReturnsTheErrorOfAConcurrentRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var readCount atomic.Int64
-		expected := errors.New("injected read error")
-		shard, set := openUncachedShard(t, 20, func() error {
-			if time.Sleep(time.Millisecond); readCount.Add(1) == 10 {
-				return expected
+func listUncachedKeys(suffix string) *LookupSet {
+	set := &LookupSet{}
+	for index := range uncachedKeyCount {
+		set.AddKey(formatUncachedKey(index) + suffix)
+	}
+	return set
+}
+
+func TestLoadReadsOneBlockPerKeyAndStartsAllReadsFirst(t *testing.T) {
+	shard, fs := openUncachedShard(t)
+	fs.onRead = func() error {
+		require.EqualValues(t, uncachedKeyCount, fs.prefetchCount.Load())
+		return nil
+	}
+	set := listUncachedKeys("")
+	require.NoError(t, shard.Load(set))
+	for index, lookup := range set.Lookups {
+		require.EqualValues(t, index+1, lookup.Record.GetVersion())
+	}
+	require.Len(t, shard.engine.handles.handles, shard.engine.options.MaxOpenFiles)
+	require.InEpsilon(t, uncachedKeyCount, fs.readCount.Load(), 0.02)
+}
+
+func TestLoadOfAbsentKeysReadsNoBlock(t *testing.T) {
+	shard, fs := openUncachedShard(t)
+	set := listUncachedKeys("-absent")
+	require.NoError(t, shard.Load(set))
+	for _, lookup := range set.Lookups {
+		require.Zero(t, lookup.Record.GetVersion())
+	}
+	require.Less(t, fs.readCount.Load(), int64(uncachedKeyCount/50))
+}
+
+func TestLoadReturnsTheErrorOfARead(t *testing.T) {
+	shard, fs := openUncachedShard(t)
+	expected := errors.New("injected read error")
+	fs.onRead = func() error { return map[int64]error{10: expected}[fs.readCount.Load()] }
+	require.ErrorIs(t, shard.Load(listUncachedKeys("")), expected)
+}
+
+func TestLoadDoesNotCacheARecordThatAFlushHasReplaced(t *testing.T) {
+	shard, _ := openUncachedShard(t)
+	shard.SetLimits(TableLimits{1 << 20, 1 << 20, 1 << 20}, 0)
+	key := formatUncachedKey(0)
+	load := shard.StartLoad(newLookupSet(key))
+	shard.Apply([]Record{NewRecord(key, 0, 0)}, []byte("state"))
+	require.NoError(t, shard.Flush())
+	require.NoError(t, load.Finish())
+	for _, set := range []*LookupSet{load.set, newLookupSet(key)} {
+		require.NoError(t, shard.Load(set))
+		require.Zero(t, set.Lookups[0].Record.GetVersion())
+	}
+}
+
+func TestScanPassesLeadingDeletionsOnlyOnce(t *testing.T) {
+	shard, fs := openUncachedShard(t)
+	for index := range uncachedKeyCount - 1 {
+		shard.Apply([]Record{NewRecord(formatUncachedKey(index), 0, 0)}, []byte("state"))
+	}
+	scanFirstKey := func() string {
+		require.NoError(t, shard.Flush())
+		fs.readCount.Store(0)
+		page, err := shard.Scan(kv.ScanRequest{Start: "k", Limit: 1})
+		require.NoError(t, err)
+		return page.Entries[0].Key
+	}
+	for range 2 {
+		require.Equal(t, formatUncachedKey(uncachedKeyCount-1), scanFirstKey())
+	}
+	require.EqualValues(t, 1, fs.readCount.Load())
+	applyPrivateValue(shard, formatUncachedKey(5), 1)
+	require.Equal(t, formatUncachedKey(5), scanFirstKey())
+}
+
+func TestFilterHasItsStatedRateOfFalsePositives(t *testing.T) {
+	const keyCount = 100_000
+	hashes := make([]uint64, 2*keyCount)
+	for index := range hashes {
+		hashes[index] = hashForFilter(fmt.Sprint(index))
+	}
+	for bitsPerKey, maxRate := range map[int]float64{newerRunBitsPerKey: 0.0015, oldestRunBitsPerKey: 0.012} {
+		filter, counts := newKeyFilter(hashes[:keyCount], bitsPerKey), [2]float64{}
+		for index, hash := range hashes {
+			if filter.mayContain(hash) {
+				counts[index/keyCount]++
 			}
-			return nil
-		})
-		require.ErrorIs(t, shard.Load(set), expected)
-	})
+		}
+		require.EqualValues(t, keyCount, counts[0])
+		require.Less(t, counts[1]/keyCount, maxRate)
+	}
 }

@@ -36,7 +36,7 @@ func AdoptRecord(operation *kv.Operation, version kv.Version) Record {
 	return startRecord(headroom[:0], operation.Key, version)[:offset+len(value)]
 }
 
-func startRecord(buffer []byte, key string, version kv.Version) Record {
+func startRecord[K string | []byte](buffer []byte, key K, version kv.Version) Record {
 	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(key))), key...)
 	return binary.LittleEndian.AppendUint64(buffer, uint64(version))
 }

@@ -3,10 +3,9 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
+	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
 
 	"jubilee.example/jubilee/kv"
@@ -61,19 +60,6 @@ func (s *Shard) listNewKeys(start, end string) []string {
 	return keys[:min(len(keys), newKeyBatchCount)]
 }
 
-// newDataIterator iterates over the keys in [start, end) in the files. An empty end means no upper bound.
-func (s *Shard) newDataIterator(start, end string) (*pebble.Iterator, error) {
-	options := &pebble.IterOptions{LowerBound: appendKey(nil, s.number, dataTag, start), UpperBound: appendKey(nil, s.number, endTag, "")}
-	if end != "" {
-		options.UpperBound = appendKey(nil, s.number, dataTag, end)
-	}
-	iterator, err := s.engine.database.NewIter(options)
-	if err != nil {
-		return nil, s.engine.recordFailure(err)
-	}
-	return iterator, nil
-}
-
 // Scan returns one page of the applied keys.
 func (s *Shard) Scan(request kv.ScanRequest) (kv.ScanResult, error) {
 	if request.End != "" && request.End <= request.Start {
@@ -81,26 +67,45 @@ func (s *Shard) Scan(request kv.ScanRequest) (kv.ScanResult, error) {
 	}
 	s.generationMutex.RLock()
 	defer s.generationMutex.RUnlock()
-	iterator, err := s.newDataIterator(request.Start, request.End)
-	if err != nil {
-		return kv.ScanResult{}, err
+	files := s.acquireFiles()
+	defer files.releaseFiles()
+	iterator := s.seekFirstPresentKey(files, request.Start, request.End)
+	page := s.mergePage(iterator, request)
+	return page, iterator.err
+}
+
+// seekFirstPresentKey uses and raises firstKeys. The caller holds generationMutex.
+func (s *Shard) seekFirstPresentKey(files *fileSet, start, end string) *mergingIterator {
+	start = max(start, "\x00")
+	s.mutex.Lock()
+	bound := max(s.firstKeys[start[0]], start[:1])
+	s.mutex.Unlock()
+	iterator := newMergingIterator(files.runs, max(start, bound), end, nil)
+	var lastDeleted []byte
+	for ; iterator.record != nil && iterator.record.GetVersion() == 0; iterator.advanceToNextKey() {
+		if key := iterator.record.GetKey(); key[0] == start[0] {
+			lastDeleted = append(lastDeleted[:0], key...)
+		}
 	}
-	page, err := s.mergePage(iterator, request)
-	return page, s.engine.recordCorruption(errors.Join(err, iterator.Close()))
+	if start <= bound && lastDeleted != nil {
+		s.mutex.Lock()
+		s.firstKeys[start[0]] = string(lastDeleted) + "\x00"
+		s.mutex.Unlock()
+	}
+	return iterator
 }
 
 // mergePage visits the keys of the files and the new keys in order. The table overrides the files.
-func (s *Shard) mergePage(iterator *pebble.Iterator, request kv.ScanRequest) (page kv.ScanResult, err error) {
+func (s *Shard) mergePage(iterator *mergingIterator, request kv.ScanRequest) (page kv.ScanResult) {
 	newKeys, pageBytes := s.listNewKeys(request.Start, request.End), 0
-	for iterator.First(); (iterator.Valid() || len(newKeys) > 0) && iterator.Error() == nil; {
+	for (iterator.record != nil || len(newKeys) > 0) && iterator.err == nil {
 		var key string
 		var found kv.Result
-		if iterator.Valid() && (len(newKeys) == 0 || string(iterator.Key()[prefixBytes:]) <= newKeys[0]) {
-			if found, err = s.decodeValue(iterator); err != nil {
-				return page, err
-			}
-			key, found.Value = string(iterator.Key()[prefixBytes:]), bytes.Clone(found.Value)
-			iterator.Next()
+		if record := iterator.record; record != nil && (len(newKeys) == 0 || record.GetKey() <= newKeys[0]) {
+			found = record.GetResult()
+			key, found.Value = strings.Clone(record.GetKey()), bytes.Clone(found.Value)
+			iterator.advanceToNextKey()
+			iterator.skipDeletions()
 		} else {
 			key = newKeys[0]
 		}
@@ -123,5 +128,5 @@ func (s *Shard) mergePage(iterator *pebble.Iterator, request kv.ScanRequest) (pa
 		page.Entries = append(page.Entries, kv.Entry{Key: key, Value: found.Value, Version: found.Version})
 		pageBytes += len(key) + versionBytes + len(found.Value)
 	}
-	return page, nil
+	return page
 }

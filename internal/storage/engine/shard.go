@@ -1,29 +1,12 @@
 package engine
 
 import (
-	"encoding/binary"
-	"fmt"
 	"slices"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
+	"sync/atomic"
 
 	"jubilee.example/jubilee/kv"
 )
-
-// A Pebble key is a big-endian shard number, one of these tags and, for dataTag, the key. The value
-// of a data key is its version followed by its value.
-const (
-	stateTag = iota
-	dataTag
-	endTag
-
-	prefixBytes = 5
-)
-
-func appendKey[K string | []byte](buffer []byte, shard uint32, tag byte, key K) []byte {
-	return append(append(binary.BigEndian.AppendUint32(buffer, shard), tag), key...)
-}
 
 // Shard holds the keys of one shard. Its methods are safe for concurrent use, except that calls of
 // Apply and InstallSnapshot must not overlap. Apply, FindCached and GetPressure perform no I/O.
@@ -31,56 +14,42 @@ type Shard struct {
 	engine *Engine
 	number uint32
 
-	// pool belongs to the caller of Apply.
-	pool recordPool
+	// pool belongs to the caller of Apply, and mergeRatio to the engine's merger.
+	pool       recordPool
+	mergeRatio float64
 
-	// flushMutex serializes the changes to the files.
-	flushMutex sync.Mutex
-	// generationMutex is held shared by a reader of the files, and exclusively to start a generation.
+	// filePermit has an element while a goroutine changes the files. See lockFiles.
+	filePermit chan struct{}
+	// manifestMutex serializes the writes of the manifest file, and hasManifest reports that it exists.
+	manifestMutex sync.Mutex
+	hasManifest   atomic.Bool
+	// generationMutex is held shared by a scan, and exclusively to start a generation.
 	generationMutex sync.RWMutex
 
 	// mutex guards the remaining fields. It is never held during I/O.
 	mutex sync.Mutex
 	table recordTable
+	files *fileSet
 	// generation changes whenever written records become clean. So a key that is not in the table has
 	// not been written in this generation.
 	generation uint64
 	// state is the argument of the last Apply, or nil if a flush has taken it.
 	state []byte
+	// flushFraction is the dirty part of the share at which the next flush is due.
+	flushFraction float64
 	// The files may lack the keys in newKeys and flushingKeys. They have every other present key.
 	newKeys, flushingKeys *keySet
-	// lastKeys maps a first byte to an upper bound of the keys in the files that start with it. Keys that
-	// are created in ascending order exceed it, so their absence is known without I/O.
-	lastKeys *[256]string
+	// firstKeys maps a first byte to a lower bound of the present keys in the files that start with it. A scan
+	// thus passes the keys that are deleted in ascending order only once.
+	firstKeys map[byte]string
+	// snapshotReaders receive the output of each flush.
+	snapshotReaders []*SnapshotReader
 }
 
-// OpenShard returns the handle of a shard, with a table of about capacityBytes. A shard must have only one handle.
-func (e *Engine) OpenShard(number uint32, capacityBytes int) (*Shard, error) {
-	s := &Shard{engine: e, number: number, table: newRecordTable(TableLimits{capacityBytes, capacityBytes, capacityBytes})}
-	return s, s.resetMemory()
-}
-
-// resetMemory discards everything that is not in the files.
-func (s *Shard) resetMemory() error {
-	iterator, err := s.newDataIterator("", "")
-	if err != nil {
-		return err
-	}
-	lastKeys := &[256]string{}
-	for isValid := iterator.Last(); isValid; {
-		key := string(iterator.Key()[prefixBytes:])
-		lastKeys[key[0]] = key
-		isValid = iterator.SeekLT(appendKey(nil, s.number, dataTag, key[:1]))
-	}
-	if err := s.engine.recordCorruption(iterator.Close()); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.table, s.state, s.lastKeys = newRecordTable(s.table.TableLimits), nil, lastKeys
-	s.newKeys, s.flushingKeys = &keySet{}, &keySet{}
-	s.generation++
-	return nil
+// lockFiles excludes other changes to the files until unlock is called.
+func (s *Shard) lockFiles() (unlock func()) {
+	s.filePermit <- struct{}{}
+	return func() { <-s.filePermit }
 }
 
 // Lookup is the search for one key.
@@ -111,6 +80,7 @@ func (l *LookupSet) AddKey(key string) {
 
 // FindCached sets each lookup to the current state of its key, and returns false if any needs Load.
 func (s *Shard) FindCached(set *LookupSet) bool {
+	s.engine.budget.countRequest()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for chunk := range slices.Chunk(set.Lookups, prefetchCount) {
@@ -126,30 +96,14 @@ func (s *Shard) FindCached(set *LookupSet) bool {
 				found.readCount++
 			}
 			found.isPrivate = found.isPrivate && set.IsBorrowed
-		case lookup.Key > s.lastKeys[lookup.Key[0]]:
+		case s.files.isAfterLastKey(lookup.Key):
 			lookup.Record, lookup.IsRecentWrite = absentRecord, false
 		case lookup.Record == nil || set.generation != s.generation:
-			lookup.Record, isComplete = nil, false
+			lookup.Record, lookup.IsRecentWrite, isComplete = nil, false, false
 		}
 	}
 	set.generation = s.generation
 	return isComplete
-}
-
-// decodeValue returns a value that is valid until the iterator moves.
-func (s *Shard) decodeValue(iterator *pebble.Iterator) (kv.Result, error) {
-	encoded, err := iterator.ValueAndErr()
-	if err != nil {
-		return kv.Result{}, s.engine.recordCorruption(err)
-	}
-	return s.parseValue(encoded)
-}
-
-func (s *Shard) parseValue(encoded []byte) (kv.Result, error) {
-	if len(encoded) < versionBytes {
-		return kv.Result{}, s.engine.recordCorruption(fmt.Errorf("value in shard %d has %d bytes, expected at least %d", s.number, len(encoded), versionBytes))
-	}
-	return kv.Result{Version: kv.Version(binary.LittleEndian.Uint64(encoded)), Value: encoded[versionBytes:]}, nil
 }
 
 // Apply atomically stores records, in order, together with state, which must not be nil.
@@ -199,5 +153,8 @@ func (s *Shard) GetPressure() (shouldFlush, isFull bool) {
 	defer s.mutex.Unlock()
 	t := &s.table
 	dirtyBytes := t.dirtyBytes + s.newKeys.sizeBytes
-	return dirtyBytes > t.ShareBytes/2, dirtyBytes+t.flushingBytes > t.ShareBytes
+	if dirtyBytes+t.flushingBytes > t.ShareBytes/4*3 {
+		s.engine.isFlushUrgent.Store(true)
+	}
+	return float64(dirtyBytes) > s.flushFraction*float64(t.ShareBytes), dirtyBytes+t.flushingBytes > t.ShareBytes
 }

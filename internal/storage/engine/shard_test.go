@@ -28,8 +28,7 @@ func openTestShard(t *testing.T, capacityBytes int) *Shard {
 	engine, err := openEngine(vfs.NewMem())
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	shard, err := engine.OpenShard(1, capacityBytes)
-	require.NoError(t, err)
+	shard := engine.OpenShard(1, capacityBytes)
 	return shard
 }
 
@@ -50,6 +49,7 @@ func scanModel(model map[string]kv.Result, request kv.ScanRequest) (page kv.Scan
 func TestShardMatchesModelAtEveryCapacity(t *testing.T) {
 	for _, capacityBytes := range []int{0, 4 << 10, 1 << 20} {
 		shard, random, model := openTestShard(t, capacityBytes), rand.New(rand.NewPCG(1, 2)), map[string]kv.Result{}
+		shard.engine.mergePermit <- struct{}{} // The test performs the merges itself.
 		drawKey := func() string { return fmt.Sprint(random.IntN(100)) }
 		retained := newLookupSet(drawKey(), drawKey(), drawKey())
 		for step := range kv.Version(8000) {
@@ -80,8 +80,8 @@ func TestShardMatchesModelAtEveryCapacity(t *testing.T) {
 			case choice < 99:
 				require.NoError(t, shard.Flush())
 			default:
-				require.NoError(t, shard.Flush())
-				require.NoError(t, shard.resetMemory())
+				require.NoError(t, shard.mergeAllRuns(shard.engine.startMergeJob(t.Context())))
+				dropTable(shard)
 			}
 		}
 		require.Empty(t, describeShard(t, shard.engine, 0)+describeShard(t, shard.engine, 2))

@@ -1,67 +1,79 @@
 package engine
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/internal/base/wait"
 )
 
-// verifierCount is the number of table files that VerifyTables reads at a time.
-const verifierCount = 4
+const (
+	// verifierCount is the number of table files that VerifyTables reads at a time.
+	verifierCount = 4
+	// scrubBytesPerSecond bounds the mean rate of ScrubTables.
+	scrubBytesPerSecond = 16 << 20
+)
 
-// VerifyTables checks the checksum of every block of the table files, newest level first. It starts
+// listUnverifiedFiles returns the files that this process has not written or verified since minTime, newest first.
+func (e *Engine) listUnverifiedFiles(minTime time.Time) (files []*tableFile) {
+	for _, shard := range e.listShards() {
+		files = slices.AppendSeq(files, new(shard.getManifest()).iterateFiles)
+	}
+	slices.SortFunc(files, func(a, b *tableFile) int { return cmp.Compare(b.Number, a.Number) })
+	return slices.DeleteFunc(files, func(file *tableFile) bool { return file.verificationTime.After(minTime) })
+}
+
+// VerifyTables checks the checksum of every block of the table files, newest first. It starts
 // no file after timeout, and returns the number of files that it skipped for that reason.
 func (e *Engine) VerifyTables(timeout time.Duration) (skippedCount int64, err error) {
 	deadline := time.Now().Add(timeout)
-	levels, err := e.database.SSTables()
-	if err != nil {
-		return 0, e.recordFailure(err)
-	}
 	var skipped atomic.Int64
 	var verifiers errgroup.Group
 	verifiers.SetLimit(verifierCount)
-	isListed := map[string]bool{} // The tables that an excision leaves can share one file.
-	for _, table := range slices.Concat(levels...) {
-		name := table.BackingSSTNum.String() + ".sst"
-		if isListed[name] {
-			continue
-		}
-		isListed[name] = true
+	for _, file := range e.listUnverifiedFiles(time.Now()) {
 		verifiers.Go(func() error {
 			if !time.Now().Before(deadline) {
 				skipped.Add(1)
-			} else if err := e.verifyTable(name); err != nil {
-				// An I/O error would have been recorded first, so this one concerns the contents.
-				return e.recordCorruption(fmt.Errorf("file %s: %w", name, err))
+				return nil
 			}
-			return nil
+			return file.verifyBlocks(e.startJob(context.Background(), isLateAfter(0)))
 		})
 	}
 	err = verifiers.Wait()
 	return skipped.Load(), err
 }
 
-func (e *Engine) verifyTable(name string) error {
-	file, err := e.fs.Open(e.fs.PathJoin(e.options.Directory, name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // A compaction has replaced it. pebble.Open has checked that every table existed.
-	} else if err != nil {
-		return err
+// ScrubTables verifies, in the background budget, the files that were last written or verified more than maxAge ago.
+// Its calls must not overlap.
+func (e *Engine) ScrubTables(ctx context.Context, maxAge time.Duration) error {
+	for _, file := range e.listUnverifiedFiles(time.Now().Add(-maxAge)) {
+		job, duration := e.startJob(ctx, isLateAfter(time.Minute)), time.Duration(file.getSizeBytes())*time.Second/scrubBytesPerSecond
+		var err error
+		files := file.shard.acquireFiles()
+		if slices.Contains(slices.Collect(files.iterateFiles), file) {
+			err = file.verifyBlocks(job)
+		} else {
+			duration = 0 // A merge has read and replaced it.
+		}
+		files.releaseFiles()
+		if err := cmp.Or(err, wait.ForDuration(ctx, time.Until(job.startTime.Add(duration)))); err != nil {
+			return err
+		}
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
+	return nil
+}
+
+func (f *tableFile) verifyBlocks(job *backgroundJob) error {
+	iterator := &runIterator{files: []*tableFile{f}, job: job, consumedBytes: maxReadBytes}
+	defer iterator.closeFile()
+	for f.verificationTime = time.Now(); ; {
+		if err := iterator.advanceTo(""); iterator.record == nil {
+			return err
+		}
 	}
-	reader, err := sstable.NewReader(context.Background(), readable, e.pebbleOptions.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }

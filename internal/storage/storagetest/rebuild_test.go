@@ -82,8 +82,7 @@ func TestCorruptFileIsRebuilt(t *testing.T) {
 		"log frame":    {corruptFiles("segment-", 0.5), false},
 		"table block":  {corruptFiles(".sst", 0.3), true},
 		"table footer": {corruptFiles(".sst", 0.99999), true},
-		"manifest":     {corruptFiles("MANIFEST-", 0.5), false},
-		"options":      {corruptFiles("OPTIONS-", 0.01), false},
+		"manifest":     {corruptFiles("MANIFEST-", 0.5), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if damaged := checkRebuild(t, test.damage); test.mustBeReported {
@@ -96,7 +95,7 @@ func TestCorruptFileIsRebuilt(t *testing.T) {
 func TestMissingFileIsRebuilt(t *testing.T) {
 	t.Parallel()
 	for name, pattern := range map[string]string{
-		"log": "/log/", "segments": "segment-", "engine": "/engine/", "tables": ".sst", "manifest": "MANIFEST-", "manifest marker": "marker.manifest",
+		"log": "/log/", "segments": "segment-", "engine": "/engine/", "tables": ".sst", "manifest": "MANIFEST-",
 	} {
 		t.Run(name, func(t *testing.T) { checkRebuild(t, removeFiles(pattern)) })
 	}

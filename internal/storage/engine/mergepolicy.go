@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A shard merges all its runs once the newer ones reach a fraction of the oldest, which each shard draws anew
+// between minMergeRatio and twice that. The shards and the nodes thus merge at different times. With little free
+// space, the fraction falls to lowSpaceMergeRatio. journal/sorted-runs.md has the measurements.
+const (
+	minMergeRatio      = 0.5
+	lowSpaceMergeRatio = 0.125
+	// minMergedRunCount keeps a small shard from being rewritten after every flush.
+	minMergedRunCount = 8
+	// Above maxRunCount, a shard merges some of its newer runs. Each run costs a lookup one probe of a filter.
+	maxRunCount = 64
+	// A merge reads at least mergeSpeedFactor times what the node flushes meanwhile. At minMergeRatio, 3 keeps up.
+	mergeSpeedFactor = 6
+)
+
+func drawMergeRatio() float64 { return minMergeRatio * (1 + rand.Float64()) }
+
+// runMerger performs the merges that are due until the engine is closed or fails.
+func (e *Engine) runMerger() {
+	for e.lifetime.Err() == nil {
+		var err error
+		if shard, delay := e.planPurge(); delay <= 0 {
+			err = shard.runMerge(e.lifetime, shard.mergeAllRuns)
+		} else if shard, merge := e.selectMerge(); shard != nil {
+			err = shard.runMerge(e.lifetime, merge)
+		} else {
+			select {
+			case <-e.lifetime.Done():
+			case <-e.mergeSignal:
+			case <-time.After(delay):
+			}
+		}
+		if err != nil && e.lifetime.Err() == nil {
+			_ = e.recordCorruption(err) // An I/O error would have been recorded first, so this one concerns the contents.
+		}
+	}
+}
+
+// planPurge returns the shard that was purged least recently, and the longest delay after which every shard can still be
+// purged in time. It allows half of PurgeInterval for the merges of all shards, and keeps a margin of a sixteenth.
+func (e *Engine) planPurge() (first *Shard, delay time.Duration) {
+	type candidate struct {
+		shard *Shard
+		manifest
+	}
+	var candidates []candidate
+	var totalBytes, mergedBytes int64
+	for _, shard := range e.listShards() {
+		if contents := shard.getManifest(); len(contents.runs) > 0 {
+			candidates, totalBytes = append(candidates, candidate{shard, contents}), totalBytes+sumRunBytes(contents.runs)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return a.purgeTime.Compare(b.purgeTime) })
+	interval := e.options.PurgeInterval
+	delay = interval
+	for _, next := range candidates {
+		mergedBytes += sumRunBytes(next.runs)
+		mergeDuration := time.Duration(float64(interval/2) * float64(mergedBytes) / float64(totalBytes))
+		first, delay = candidates[0].shard, min(delay, time.Until(next.purgeTime.Add(interval-interval/16-mergeDuration)))
+	}
+	return first, delay
+}
+
+// selectMerge returns the merge that is most overdue by size or by the number of runs, or nil.
+func (e *Engine) selectMerge() (selected *Shard, merge func(*backgroundJob) error) {
+	highestScore, isFullMerge, maxRatio := 1.0, false, 0.0
+	for _, shard := range e.listShards() {
+		runs := shard.getManifest().runs
+		if len(runs) < minMergedRunCount {
+			continue
+		}
+		if maxRatio == 0 {
+			maxRatio = e.getMaxMergeRatio()
+		}
+		ratio := float64(sumRunBytes(runs[:len(runs)-1])) / float64(runs[len(runs)-1].sizeBytes)
+		// The random factor applies to minMergedRunCount too, which decides for a small shard.
+		sizeScore := min(ratio, minMergeRatio*float64(len(runs))/minMergedRunCount) / min(shard.mergeRatio, maxRatio)
+		if score := max(sizeScore, float64(len(runs))/maxRunCount); score > highestScore {
+			selected, highestScore, isFullMerge = shard, score, sizeScore > 1
+		}
+	}
+	if selected == nil {
+		return nil, nil
+	} else if !isFullMerge {
+		return selected, selected.mergeLargestLevel
+	}
+	selected.mergeRatio = drawMergeRatio()
+	return selected, selected.mergeAllRuns
+}
+
+// getMaxMergeRatio lets the newer runs take about half of the space that the oldest ones leave.
+func (e *Engine) getMaxMergeRatio() float64 {
+	usage, err := e.fs.GetDiskUsage(e.options.Directory)
+	if err != nil {
+		return 2 * minMergeRatio // Not every file system reports it.
+	}
+	return max(float64(usage.AvailBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
+}
+
+// startMergeJob returns a job that is late if it falls behind the flushes, or behind twice the rate that planPurge assumes.
+func (e *Engine) startMergeJob(ctx context.Context) *backgroundJob {
+	minBytesPerSecond := 4 * float64(e.GetDiskBytes()) / e.options.PurgeInterval.Seconds()
+	speedFactor := mergeSpeedFactor * max(1, minMergeRatio/e.getMaxMergeRatio())
+	initialFlushedBytes := e.flushedBytes.Load()
+	return e.startJob(ctx, func(job *backgroundJob) bool {
+		flushedBytes := float64(e.flushedBytes.Load() - initialFlushedBytes)
+		return float64(job.readBytes) < max(speedFactor*flushedBytes, minBytesPerSecond*time.Since(job.startTime).Seconds())
+	})
+}

@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/kv"
+)
+
+// listFilesWithText returns the files of all nodes that contain text.
+func (c *testCluster) listFilesWithText(text string) (paths []string) {
+	for _, id := range testNodeIDs {
+		for _, listed := range c.disks[id].ListFiles(testDirectory) {
+			file, err := c.disks[id].GetFS().Open(listed.Path)
+			if err != nil {
+				continue // It has been deleted since.
+			}
+			content, err := io.ReadAll(file)
+			require.NoError(c.t, err)
+			require.NoError(c.t, file.Close())
+			if bytes.Contains(content, []byte(text)) {
+				paths = append(paths, fmt.Sprint(id, listed.Path))
+			}
+		}
+	}
+	return paths
+}
+
+// removeSecrets leaves deleted keys and a replaced value in table files, log segments and spare segments.
+func (c *testCluster) removeSecrets() {
+	const keyCount = 150
+	replaced := c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "replaced", Value: []byte("secret")})
+	c.createKeys(0, "kept", 10)
+	c.createKeys(0, "secret", keyCount)
+	c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "replaced", ExpectedVersion: replaced.Version})
+	for index := range keyCount {
+		key := fmt.Sprint("secret", index)
+		version := c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: key}).Version
+		c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndDelete, Key: key, ExpectedVersion: version})
+	}
+	c.waitUntilIdentical()
+	require.NotEmpty(c.t, c.listFilesWithText("secret"))
+}
+
+func TestPurgeRemovesDeletedValuesFromEveryFile(t *testing.T) {
+	c := startCluster(t, 1, slowDownElections)
+	c.removeSecrets()
+	for _, id := range testNodeIDs {
+		require.NoError(t, c.nodes[id].Load().Purge(t.Context()))
+	}
+	require.Empty(t, c.listFilesWithText("secret"))
+	for _, id := range testNodeIDs {
+		c.startNode(id, c.crashNode(id))
+	}
+	c.requireKeys(0, "kept", 10)
+}
+
+func TestDeletedValuesLeaveEveryFileWithinThePurgeInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const purgeInterval = 20 * time.Second
+		c := startSerialCluster(t, 1, func(config *Config) { config.PurgeInterval = purgeInterval })
+		c.removeSecrets()
+		time.Sleep(purgeInterval / 2)
+		c.startNode(2, c.crashNode(2)) // A restart does not extend the interval.
+		time.Sleep(purgeInterval / 2)
+		require.Empty(t, c.listFilesWithText("secret"))
+		c.requireKeys(0, "kept", 10)
+	})
+}
