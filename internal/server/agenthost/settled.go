@@ -6,8 +6,8 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// SettledVersion orders the copies of one shard's record.Settled. settledTs cannot, because the
-// exceptions may change while it stays the same. The zero value is older than every copy.
+// SettledVersion orders the copies of one shard's record.Settled that have the same settledTs, and
+// may have different exceptions. The zero value is older than every copy.
 type SettledVersion struct{ Epoch, Sequence uint64 }
 
 // IsNewerThan reports whether v was published after other.
@@ -19,6 +19,14 @@ func (v SettledVersion) IsNewerThan(other SettledVersion) bool {
 type SettledCopy struct {
 	Version SettledVersion
 	Settled *record.Settled
+}
+
+// isNewerThan compares settledTs first, because the epoch moves back if the shard loses writes.
+func (c *SettledCopy) isNewerThan(other *SettledCopy) bool {
+	if settledTs := c.Settled.GetSettledTs(); settledTs != other.Settled.GetSettledTs() {
+		return settledTs > other.Settled.GetSettledTs()
+	}
+	return c.Version.IsNewerThan(other.Version)
 }
 
 // SettledTable holds the newest known SettledCopy of each shard. It is lock-free.
@@ -44,7 +52,7 @@ func (t *SettledTable) Get(shard int) *SettledCopy {
 func (t *SettledTable) Update(shard int, candidate *SettledCopy) {
 	for {
 		current := t.copies[shard].Load()
-		if current != nil && !candidate.Version.IsNewerThan(current.Version) || t.copies[shard].CompareAndSwap(current, candidate) {
+		if current != nil && !candidate.isNewerThan(current) || t.copies[shard].CompareAndSwap(current, candidate) {
 			return
 		}
 	}
