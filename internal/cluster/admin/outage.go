@@ -17,7 +17,7 @@ type ShardOutage struct {
 	// IncompleteNodes are voters that run, but have lost their data.
 	IncompleteNodes []topology.NodeID `json:"incomplete_nodes"`
 
-	// survivors lists the running nodes that have a replica or should have one, with the most recent log first.
+	// survivors lists the running nodes that have a replica or should have one, in the order of sortSurvivors.
 	survivors []topology.NodeID
 	// hasData means that the log of the first survivor is not empty.
 	hasData bool
@@ -55,11 +55,28 @@ func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 	}
 }
 
-// findOutage returns nil if the running replicas can elect a leader by themselves. It reorders replicas.
-func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map[topology.NodeID]bool) *ShardOutage {
+// sortSurvivors puts the most recent logs first. But two complete voters precede all other replicas: they hold
+// every commit, and a voter that is left out could still form a quorum with a lost node.
+func sortSurvivors(replicas []nodeReplica) {
 	slices.SortStableFunc(replicas, func(a, b nodeReplica) int {
 		return cmp.Or(cmp.Compare(b.Generation, a.Generation), cmp.Compare(b.LastTerm, a.LastTerm), cmp.Compare(b.LastIndex, a.LastIndex))
 	})
+	var completeVoters, others []nodeReplica
+	for _, replica := range replicas {
+		if replica.Generation == replicas[0].Generation && slices.Contains(replica.Voters, replica.node) && !replica.IsIncomplete {
+			completeVoters = append(completeVoters, replica)
+		} else {
+			others = append(others, replica)
+		}
+	}
+	if len(completeVoters) >= 2 {
+		copy(replicas, append(completeVoters, others...))
+	}
+}
+
+// findOutage returns nil if the running replicas can elect a leader by themselves. It reorders replicas.
+func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map[topology.NodeID]bool) *ShardOutage {
+	sortSurvivors(replicas)
 	latest, isDown := replicas[0], func(node topology.NodeID) bool { return !isRunning[node] }
 	outage := &ShardOutage{
 		DownNodes: []topology.NodeID{}, IncompleteNodes: []topology.NodeID{},

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// Node 3 is down. Node 4 is a learner with the most recent log.
+func TestOutageSelectsALearnerOnlyWithoutTwoCompleteVoters(t *testing.T) {
+	for isSecondIncomplete, expected := range map[bool]struct{ survivors, lostNodes []topology.NodeID }{
+		false: {[]topology.NodeID{2, 1, 4}, []topology.NodeID{3}},
+		true:  {[]topology.NodeID{4, 2, 1}, []topology.NodeID{2, 3}},
+	} {
+		var replicas []nodeReplica
+		for _, node := range []topology.NodeID{1, 2, 4} {
+			replicas = append(replicas, nodeReplica{node, &ReplicaStatus{
+				Voters: []uint32{1, 2, 3}, Learners: []uint32{4}, LastTerm: 1, LastIndex: uint64(node), IsIncomplete: node == 2 && isSecondIncomplete,
+			}})
+		}
+		actual := findOutage(replicas, []topology.NodeID{1, 2, 4}, map[topology.NodeID]bool{1: true, 2: true, 4: true})
+		require.Equal(t, expected.survivors, actual.survivors)
+		require.Equal(t, expected.lostNodes, actual.listLostNodes())
+	}
+}
+
+func TestOutageIgnoresADemotedNodeThatNoVoterWaitsFor(t *testing.T) {
+	status := &ReplicaStatus{Voters: []uint32{1, 2}, Learners: []uint32{3}, LastIndex: 5}
+	replicas, holders := []nodeReplica{{1, status}, {2, status}}, []topology.NodeID{1, 2, 3}
+	require.Nil(t, findOutage(replicas, holders, map[topology.NodeID]bool{1: true, 2: true}))
+	require.Contains(t, findOutage(replicas[:1], holders, map[topology.NodeID]bool{1: true}).describeOutage(),
+		"start one with an empty data directory and run `jubilee node accept-loss 2 3`")
+}
