@@ -7,6 +7,7 @@ This entry builds on [storage-recovery.md](storage-recovery.md) and on rules R1 
 1. Kill node 3, commit 100 keys, erase nodes 1 and 2, and start all three. The shard continued from node 3 and returned 100 stale values,
    although two replicas knew that they had lost their data.
 2. Giving up a node took `--lost-nodes` and two restarts. Only the restarted node ignored the lost one, and the lost one had to be erased before it returned.
+3. Kill one node and restart a second: no shard served until the first returned. Among 400 nodes, one is always down.
 
 ## Detecting a loss
 
@@ -41,4 +42,60 @@ best running node. No quorum commits it. It spreads like any other, because the 
 | Force two voters | Chosen. |
 
 The first version reported a replica as voting from the joint configuration that promotes it. `wait-stoppable` then allowed the stop of a voter that the joint
-configuration still needed, which the test on real processes showed. Such a replica now reports the role `learner`.
+configuration still needed, which the test on real processes showed. Such a replica, like a demoted one, now reports the role `recovering`, which also holds back `/readyz`.
+
+## Restarting while a node is down
+
+Three requirements cannot all hold on three nodes:
+
+1. With C down, A and B serve after B restarts.
+2. With A cut off, B and C serve, whatever happened before.
+3. B's disk may be an old copy.
+
+Cut off C and copy B's disk. Reconnect C, cut off A, and let B and C commit a write (2). Cut off C, restore B (3) and reconnect A. A and B now
+see exactly what they see in case 1, and lose the write. So C must lose its vote before 1 can hold, and the choice is when.
+
+| Rule | Why |
+|---|---|
+| R13. A leader demotes a voter whose node has sent nothing for 6 s, through a joint configuration, and promotes it once it is current. | The argument for moves covers both steps. Nothing in it depends on why the leader changes the voters. |
+| R14. A follower tells its leader of a voter that asks it for a pre-vote. | One cut link must not cost that voter its vote. |
+| R15. A restarted one of two voters also asks the learners, unless the other voter has finished its own recovery. It waits 2 s for them, and without limit if either voter is incomplete. | Both disks may be copies from the demotion. |
+
+With two voters, R11 also counts a log that ends before the configuration's entry, because that entry needed both.
+
+*One bad disk.* Every commit and every later configuration needed both voters, so the other one reports them. *Two bad disks.* Before R13, the pair waited for C.
+It still does if a copy is empty or from before the demotion (R11, R15), or from after the promotion (R3). If both are from the demotion, a running C
+answers with its later generation. If C is silent too, the pair cannot be told from requirement 1, and serves old data. That is the one case that R13 adds.
+
+| Option | Costs availability when | Verdict |
+|---|---|---|
+| Never demote | Any second node restarts during an outage, however long | The problem |
+| Demote after 2 s, as moves do | A pause or partition of 2 s is followed by the loss of another node. Every ordinary restart also changes the configuration. | Too eager |
+| Demote only after a refused connection | The host has lost power, and so refuses nothing | Free, since a restarted C needs both reports anyway, but it misses the main case |
+| Record the outage with witnesses outside the group | There are three nodes, or the witnesses are down. A quorum without A must first reach them. | A second consensus protocol |
+| Trust a disk after a clean shutdown | A node is killed | Unsafe: that is the usual kind of old copy |
+| Demote after 6 s | See below | Chosen. It leaves 4 s of the 10 s target for an election and two commits. |
+
+The options were compared by reasoning. These orders of faults still stop a shard, until the missing node returns or `accept-loss` names it:
+
+| Order of faults | Before R13 |
+|---|---|
+| C stops, and B restarts within about 6 s | The same |
+| C is down for 6 s, A stops, and C restarts | The same |
+| C is paused or cut off from both for 6 s, and A stops before C has caught up | B and C served |
+
+## Simulation
+
+`TestSimulation` runs the production replica, session, log and engine code of three to five nodes, one event at a time. A model of the rules
+would have been faster, but would not test the code. A simulation of whole nodes on a fake clock does not replay, because their goroutines race.
+So it starts none of a node's loops: each tick, frame, log sync, apply and worker start is an event with a seeded delay. `TestSimulationReplaysASeed` compares a hash of all frames of two runs.
+
+It checks a linearizable register, one leader per term, one term per applied index, one configuration per generation, progress without an operator, and equal replicas.
+It has one shard, and no I/O errors or corrupt files; the tests of `storagetest` cover those.
+
+## Review
+
+A second model reviewed the argument by reading, and found two defects.
+
+- The command ranked learners with voters. It could leave out a running voter, which then formed a quorum with the returning node. Two complete voters now come first.
+- An accepted loss can move a shard's epoch back. Nodes that held a copy of its settledTs from a later epoch would have ignored newer ones, and stopped collecting status records. Copies are now ordered by settledTs first.

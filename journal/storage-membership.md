@@ -61,7 +61,8 @@ three have forgotten the move, and none has a table that records it. That takes 
 
 A silent voter that the table no longer lists is demoted *first*: {A,B,C} becomes {A,B} with learner C, and only then D is added. With C dead, the
 quorum was A and B anyway. Now B can restart during the rebuild with A's report alone, and D can recover at all. C keeps its data until D votes. The price: if C was
-merely cut off, it cannot stand in for A or B until a leader has promoted it again. So a voter that the table still lists is never demoted.
+merely cut off, it cannot stand in for A or B until a leader has promoted it again. So a voter that the table still lists was
+at first never demoted. [storage-lost-replicas.md](storage-lost-replicas.md) changed that, and replaced `--lost-nodes`.
 
 ## Options
 

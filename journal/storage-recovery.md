@@ -1,6 +1,7 @@
 # How a restarted replica becomes safe
 
 This entry assumes three fixed replicas. [storage-membership.md](storage-membership.md) extends it to moves.
+[storage-lost-replicas.md](storage-lost-replicas.md) replaces its handling of a node that stays down, of `LostNodes` and of two lost disks.
 
 ## Problem
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -102,6 +103,8 @@ type Config struct {
 
 	// deferredApplyRate is the operations per second above which followers apply beside the Raft loop.
 	deferredApplyRate float64
+	// wrapWorker, if set, lets a simulation decide when each goroutine of an incarnation starts.
+	wrapWorker func(lifetime context.Context, work func() error) func() error
 }
 
 func (c *Config) applyDefaults() {

@@ -127,6 +127,9 @@ func (inc *incarnation) closeDisk() {
 
 // startWorker runs work in a goroutine that ends before the disk is closed. An error ends the incarnation.
 func (inc *incarnation) startWorker(work func() error) {
+	if inc.config.wrapWorker != nil {
+		work = inc.config.wrapWorker(inc.lifetime, work)
+	}
 	inc.workers.Go(func() {
 		if err := work(); err != nil {
 			inc.stop(err)

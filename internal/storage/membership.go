@@ -36,6 +36,8 @@ func (inc *incarnation) handleNotice(s *session, hosted *hostedShard, notice *st
 		inc.learnConfiguration(hosted, notice.Configuration)
 	}
 	switch r, peer := inc.findReplicaPeer(s, notice.Shard); {
+	case peer != nil && r.findPeer(notice.LiveNode) != nil:
+		r.findPeer(notice.LiveNode).indirectReceiveTick = inc.tickCount
 	case notice.Configuration.Generation < hosted.configuration.Generation:
 		s.sendNotice(hosted)
 	case !notice.IsReportRequest:

@@ -39,10 +39,10 @@ func (r *replica) planConfiguration() *configuration {
 		}
 		return nil
 	case version < c.PlacementVersion:
-		return nil
+		return r.planVoterChange(c.Voters) // An old table moves nothing, but nodes still fail and return.
 	}
 	assigned := r.getAssignedNodes()
-	if r.description.IsSettled && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) }) {
+	if r.description.IsSettled && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) || r.isNodeDown(id) }) {
 		return nil
 	}
 	next := cmp.Or(r.planVoterChange(assigned), r.planLearnerChange(assigned))
@@ -75,6 +75,9 @@ func (r *replica) planVoterChange(assigned []NodeID) *configuration {
 			if r.isSilent(leaving) {
 				candidates = append(candidates, remaining)
 			}
+		}
+		if index := slices.IndexFunc(c.Voters, r.isNodeDown); index >= 0 {
+			candidates = append(candidates, subtractNodes(c.Voters, c.Voters[index:index+1]))
 		}
 	}
 	if index := slices.IndexFunc(candidates, r.areCurrent); index >= 0 {

@@ -71,9 +71,8 @@ type hostedShard struct {
 	status ShardStatus
 }
 
-// Open locks the data directory and starts the node. It does not wait for peers. If the directory
-// is this node's but the disk fails, the node starts out of service and keeps trying to reopen it.
-func Open(config Config) (*Node, error) {
+// newNode locks the data directory. It starts no goroutine.
+func newNode(config Config) (*Node, error) {
 	config.applyDefaults()
 	if err := config.validateFields(); err != nil {
 		return nil, fmt.Errorf("open storage node: %w", err)
@@ -98,9 +97,19 @@ func Open(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
 	}
 	n.directory = directory
+	return n, nil
+}
+
+// Open locks the data directory and starts the node. It does not wait for peers. If the directory
+// is this node's but the disk fails, the node starts out of service and keeps trying to reopen it.
+func Open(config Config) (*Node, error) {
+	n, err := newNode(config)
+	if err != nil {
+		return nil, err
+	}
 	first, err := openIncarnation(n)
 	if errors.Is(err, errIncompatible) || errors.Is(err, raftlog.ErrUnsupportedFormat) || (isCorruption(err) && !n.canRebuild()) {
-		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", config.DataDirectory, err), directory.lock.Close())
+		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", config.DataDirectory, err), n.directory.lock.Close())
 	}
 	n.current.Store(first)
 	go n.superviseIncarnations(first, err)

@@ -89,7 +89,8 @@ func (r *replica) sendReport(peer *replicaPeer, requesterIncarnations []uint64) 
 	frame := peer.session.getFrame(messageOverheadBytes)
 	frame.Reports = append(frame.Reports, &storagepb.StateReport{
 		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
-		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(), IsIncomplete: r.isIncomplete(),
+		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
+		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp,
 	})
 }
 
@@ -152,10 +153,9 @@ func (r *replica) listMissingReports() []NodeID {
 	var absent, unusable []NodeID
 	for _, peer := range r.peers {
 		switch {
-		case !r.isWitness(peer) || r.hasUsableReport(peer):
-		case r.getReport(peer) == nil:
+		case r.getReport(peer) == nil && (r.isWitness(peer) || r.needsLearnerReports()):
 			absent = append(absent, peer.session.peer)
-		default:
+		case r.isWitness(peer) && !r.hasUsableReport(peer):
 			unusable = append(unusable, peer.session.peer)
 		}
 	}
@@ -168,7 +168,7 @@ func (r *replica) listMissingReports() []NodeID {
 // advanceRecovery requests reports. It runs on every tick until the replica has caught up.
 func (r *replica) advanceRecovery() {
 	for _, peer := range r.peers {
-		if r.isWitness(peer) && (r.raft == nil || !r.hasUsableReport(peer)) {
+		if r.raft == nil || (r.isWitness(peer) && !r.hasUsableReport(peer)) {
 			r.requestReport(peer.session)
 		}
 	}

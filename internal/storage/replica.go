@@ -96,6 +96,8 @@ type replicaPeer struct {
 	isLost bool
 	// heardTick is the tick of its last Raft message, or zero.
 	heardTick uint64
+	// indirectReceiveTick is the tick at which a follower last reported a message from it.
+	indirectReceiveTick uint64
 	// acceptedTerm is the term of its last append response, or zero if that was a rejection. In any other
 	// term Raft is probing its log, and probeTick is the tick of the last heartbeat response that was used.
 	acceptedTerm, probeTick uint64
@@ -209,6 +211,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 	message := decodeRaftMessage(peer.session.peer, inc.config.NodeID, encoded)
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		r.reportLiveCandidate(peer)
 		if !r.canVoteFor(position{Index: encoded.Index, Term: encoded.LogTerm}) {
 			return
 		}
@@ -332,24 +335,17 @@ func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
 
 func (r *replica) publishStatus() {
 	status := ShardStatus{
-		Shard: int(r.shard), Role: RoleFollower, Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
+		Shard: int(r.shard), Role: r.getRole(), Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
 		CommitIndex: r.dispatchedIndex, AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
 		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.isIncomplete(),
 	}
 	if r.raft != nil {
 		status.CommitIndex = r.raft.BasicStatus().GetCommit()
 	}
-	switch {
-	case r.leadership != nil:
-		status.Role, status.Progress = RoleLeader, r.leadership.progress
-	case !r.recovery.isCaughtUp:
-		status.Role, status.WaitingFor, status.IsAwaitingBootstrap = RoleRecovering, r.listMissingReports(), r.recovery.isAwaitingBootstrap
-		status.IsQuorumIncomplete = r.recovery.isQuorumIncomplete
-		if !r.isVoter {
-			status.Role = RoleLearner
-		}
-	case !isFullVoter(r.configuration, r.incarnation.config.NodeID):
-		status.Role = RoleLearner
+	if r.leadership != nil {
+		status.Progress = r.leadership.progress
+	} else if !r.recovery.isCaughtUp {
+		status.WaitingFor, status.IsAwaitingBootstrap, status.IsQuorumIncomplete = r.listMissingReports(), r.recovery.isAwaitingBootstrap, r.recovery.isQuorumIncomplete
 	}
 	r.hosted.publishStatus(status, r.incarnation.config)
 }

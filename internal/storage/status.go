@@ -14,16 +14,30 @@ type Role string
 const (
 	// RoleFailed means that the disk failed and the node is trying to reopen it.
 	RoleFailed Role = "failed"
-	// RoleRecovering means that the replica has not yet established that its state is current. It
-	// does not vote, serve or count toward a quorum.
+	// RoleRecovering means that the replica has not yet established that its state is current, or that it
+	// was demoted while its node was down. The shard does not yet tolerate the loss of another replica.
 	RoleRecovering Role = "recovering"
 	// RoleFollower is a voting replica that is not the leader.
 	RoleFollower Role = "follower"
-	// RoleLearner is a replica that receives the log but does not have a full vote: it is being added or removed.
+	// RoleLearner is a fourth or further replica, which receives the log: it is being added or removed.
 	RoleLearner Role = "learner"
 	// RoleLeader is the Raft leader.
 	RoleLeader Role = "leader"
 )
+
+func (r *replica) getRole() Role {
+	hasFullVote := isFullVoter(r.configuration, r.incarnation.config.NodeID)
+	switch {
+	case r.leadership != nil:
+		return RoleLeader
+	case !hasFullVote && len(r.configuration.Members) > replicaCount:
+		return RoleLearner
+	case !hasFullVote || !r.recovery.isCaughtUp:
+		return RoleRecovering
+	default:
+		return RoleFollower
+	}
+}
 
 // ShardStatus describes this node's replica of one shard.
 type ShardStatus struct {

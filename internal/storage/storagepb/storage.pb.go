@@ -909,7 +909,9 @@ type ConfigurationNotice struct {
 	// The sender is recovering and requests a StateReport.
 	IsReportRequest bool `protobuf:"varint,3,opt,name=is_report_request,json=isReportRequest,proto3" json:"is_report_request,omitempty"`
 	// In a request: the incarnation that the sender has accepted for each member.
-	Incarnations  []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// From a follower to its leader: a voter that has just asked the follower for a pre-vote.
+	LiveNode      uint64 `protobuf:"varint,5,opt,name=live_node,json=liveNode,proto3" json:"live_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +974,13 @@ func (x *ConfigurationNotice) GetIncarnations() []uint64 {
 	return nil
 }
 
+func (x *ConfigurationNotice) GetLiveNode() uint64 {
+	if x != nil {
+		return x.LiveNode
+	}
+	return 0
+}
+
 // StateReport tells a recovering replica the state of the sender's replica.
 type StateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -987,7 +996,9 @@ type StateReport struct {
 	// The voters of the next configuration, if the sender's log holds one.
 	ProposedVoters []uint64 `protobuf:"varint,7,rep,packed,name=proposed_voters,json=proposedVoters,proto3" json:"proposed_voters,omitempty"`
 	// The sender knows that its log may lack entries that it has acknowledged.
-	IsIncomplete  bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The sender has finished its own recovery, so its configuration is not from an old copy of its disk.
+	IsCaughtUp    bool `protobuf:"varint,9,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1085,13 @@ func (x *StateReport) GetProposedVoters() []uint64 {
 func (x *StateReport) GetIsIncomplete() bool {
 	if x != nil {
 		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *StateReport) GetIsCaughtUp() bool {
+	if x != nil {
+		return x.IsCaughtUp
 	}
 	return false
 }
@@ -1406,12 +1424,13 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc4\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xe1\x01\n" +
 	"\x13ConfigurationNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11is_report_request\x18\x03 \x01(\bR\x0fisReportRequest\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\"\x9d\x02\n" +
+	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
+	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\"\xbf\x02\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1423,7 +1442,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0fproposed_voters\x18\a \x03(\x04R\x0eproposedVoters\x12#\n" +
-	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\"\xb8\x02\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12 \n" +
+	"\fis_caught_up\x18\t \x01(\bR\n" +
+	"isCaughtUp\"\xb8\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +

@@ -877,6 +877,11 @@ func (m *ConfigurationNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LiveNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LiveNode))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Incarnations) > 0 {
 		for iNdEx := len(m.Incarnations) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -943,6 +948,16 @@ func (m *StateReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCaughtUp {
+		i--
+		if m.IsCaughtUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsIncomplete {
 		i--
@@ -1573,6 +1588,9 @@ func (m *ConfigurationNotice) SizeVT() (n int) {
 	if len(m.Incarnations) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Incarnations)*8)) + len(m.Incarnations)*8
 	}
+	if m.LiveNode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LiveNode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1610,6 +1628,9 @@ func (m *StateReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsIncomplete {
+		n += 2
+	}
+	if m.IsCaughtUp {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3965,6 +3986,25 @@ func (m *ConfigurationNotice) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnations", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveNode", wireType)
+			}
+			m.LiveNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LiveNode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4277,6 +4317,26 @@ func (m *StateReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCaughtUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCaughtUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,8 @@ package placementtest
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/tools/localcluster"
 )
 
 func TestErasedMajorityStaysDownUntilTheLossIsAccepted(t *testing.T) {
@@ -62,4 +65,20 @@ func TestNodeThatMissesAFullRestartIsFencedAndRejoins(t *testing.T) {
 	c.runNodeCommand("wait-stoppable", 1)
 	require.NoError(t, c.getNode(1).Kill())
 	c.checkMarkers(c.client)
+}
+
+func TestTwoNodesRestartWhileTheThirdIsDown(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	require.NoError(t, c.getNode(3).Kill())
+	c.waitForStatus("node 3 is demoted", func(status *admin.ClusterStatus) bool {
+		replicas := status.Nodes[0].Status.GetReplicas()
+		return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica *admin.ReplicaStatus) bool { return len(replica.Learners) == 0 })
+	})
+	c.addMarkers()
+	for _, stopNode := range []func(*localcluster.Node) error{(*localcluster.Node).Kill, (*localcluster.Node).Stop} {
+		require.NoError(t, errors.Join(stopNode(c.getNode(1)), stopNode(c.getNode(2)), c.getNode(1).Start(), c.getNode(2).Start()))
+		c.checkMarkers(c.client)
+	}
+	require.NoError(t, c.getNode(3).Start())
+	c.runNodeCommand("wait-balanced")
 }

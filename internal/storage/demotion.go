@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// A restarted replica needs the reports of all other voters. So a leader demotes a voter whose node is down,
+// and the other two can restart without it. journal/storage-lost-replicas.md has the argument and the costs.
+const (
+	// nodeTimeoutTicks is the time without a message from a node after which its voters are demoted. A demoted replica
+	// cannot replace another voter until it has caught up, so this exceeds an ordinary restart, pause or partition.
+	nodeTimeoutTicks = 12 * electionTicks
+	// learnerReportTimeoutTicks is how long two restarted voters wait for the reports of their learners.
+	learnerReportTimeoutTicks = 4 * electionTicks
+)
+
+// isNodeDown reports whether neither this leader nor a follower has had a message from the node for nodeTimeoutTicks.
+func (r *replica) isNodeDown(id NodeID) bool {
+	peer := r.findPeer(id)
+	return r.isSilent(id) && r.incarnation.tickCount > max(peer.session.heardTick, peer.indirectReceiveTick)+nodeTimeoutTicks
+}
+
+// reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is
+// cut, that voter must keep its vote, to elect a successor should the leader fail.
+func (r *replica) reportLiveCandidate(candidate *replicaPeer) {
+	if leader := r.findPeer(r.leader); leader != nil && leader != candidate {
+		frame := leader.session.getFrame(messageOverheadBytes)
+		frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{Shard: r.shard, Configuration: r.configuration, LiveNode: candidate.session.peer})
+	}
+}
+
+// needsLearnerReports guards two voters that have both restarted. Both disks may be copies from before the promotion of
+// a learner, which then knows a later generation. They give up on that report after a timeout, unless one has lost data.
+func (r *replica) needsLearnerReports() bool {
+	if r.raft != nil || !r.isVoter || !hasTwoVoters(r.configuration) {
+		return false
+	}
+	other := r.peers[slices.IndexFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter })]
+	report := r.getReport(other)
+	return !report.GetIsCaughtUp() && (r.isIncomplete() || report.GetIsIncomplete() || r.incarnation.tickCount <= other.startTick+learnerReportTimeoutTicks)
+}

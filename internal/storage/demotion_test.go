@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// demoteThirdNode crashes node 3, and waits until the other two have stored its demotion.
+func (s *simulation) demoteThirdNode() {
+	s.waitUntilConverged()
+	s.crashNodes(s.nodes[2])
+	s.runForDuration(10 * time.Second)
+	require.Equal(s.t, []NodeID{1, 2}, s.history.latest.Voters)
+}
+
+// requireNoLeader runs for a minute of simulated time.
+func (s *simulation) requireNoLeader() {
+	s.runForDuration(time.Second)
+	expectedCount := len(s.history.leaders)
+	s.runForDuration(time.Minute)
+	require.Len(s.t, s.history.leaders, expectedCount, "terms with a leader")
+	require.False(s.t, slices.ContainsFunc(s.nodes, func(node *simulatedNode) bool { return node.getStatus().Role == RoleLeader }))
+}
+
+func TestTwoReplicasRestartWhileTheThirdIsDown(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		for _, nodes := range [][]*simulatedNode{s.nodes[:1], s.nodes[1:2], s.nodes[:2]} {
+			s.restartNodes(nodes...)
+			s.waitForWrite(5 * time.Second)
+		}
+		s.replaceDisk(s.nodes[0], -1)
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
+func TestOldCopiesFromADemotionWaitForTheThirdReplica(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		s.copyDisks()
+		s.waitUntilConverged()
+		s.crashNodes(s.nodes...)
+		s.replaceDisk(s.nodes[0], 0)
+		s.replaceDisk(s.nodes[1], 0)
+		s.runForDuration(1500 * time.Millisecond)
+	})
+}
+
+// Node 1 is an old copy from the demotion. Node 2 can tell that it has lost data, so the pair is not two intact replicas.
+func TestIncompleteVoterAndRestartedVoterWaitForTheThirdReplica(t *testing.T) {
+	for _, imageIndex := range []int{-1, 0} {
+		runSimulation(t, 0, func(s *simulation) {
+			s.waitUntilConverged()
+			s.copyDisks()
+			s.demoteThirdNode()
+			s.copyDisks()
+			s.waitUntilConverged()
+			s.crashNodes(s.nodes...)
+			s.replaceDisk(s.nodes[0], 1)
+			s.replaceDisk(s.nodes[1], imageIndex)
+			s.requireNoLeader()
+			require.Equal(s.t, []NodeID{3}, s.nodes[0].getStatus().WaitingFor)
+		})
+	}
+}
+
+func TestVoterThatReachesOnlyAFollowerKeepsItsVote(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilConverged()
+		require.True(s.t, s.nodes[0].getStatus().IsReadyLeader)
+		s.partitionNodes(s.nodes[:1], s.nodes[2:])
+		s.runForDuration(time.Minute)
+		s.crashNodes(s.nodes[0])
+		s.waitForWrite(3 * time.Second)
+	})
+}
+
+func TestLeaderWithoutATableDemotesAndPromotesAVoter(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.placement.Version = 2
+		s.demoteThirdNode()
+		s.restartNodes(s.nodes...) // They forget the table.
+		s.runUntil("node 3 votes", progressTimeout, func() bool { return s.nodes[2].getStatus().Role == RoleFollower })
+		s.crashNodes(s.nodes[0])
+		s.runForDuration(10 * time.Second)
+		require.Equal(s.t, []NodeID{2, 3}, s.history.latest.Voters)
+	})
+}

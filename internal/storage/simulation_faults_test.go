@@ -1,0 +1,243 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// simulatedFaults receive all nodes in random order. A fault lasts until a later one replaces or removes it.
+var simulatedFaults = []struct {
+	name   string
+	weight int
+	inject func(s *simulation, nodes []*simulatedNode)
+}{
+	{"remove all faults", 5, func(s *simulation, _ []*simulatedNode) { s.removeFaults() }},
+	{"recover", 3, func(s *simulation, _ []*simulatedNode) { s.removeFaults(); s.waitForWrite(progressTimeout) }},
+	{"lossy messages", 2, func(s *simulation, _ []*simulatedNode) { s.network.isLossy = true }},
+	{"isolate", 5, func(s *simulation, nodes []*simulatedNode) { s.partitionNodes(nodes[:1], nodes[1:]) }},
+	{"cut one link", 2, func(s *simulation, nodes []*simulatedNode) { s.partitionNodes(nodes[:1], nodes[1:2]) }},
+	{"block outgoing", 1, func(s *simulation, nodes []*simulatedNode) { s.blockLinks(nodes[:1], nodes) }},
+	{"block incoming", 1, func(s *simulation, nodes []*simulatedNode) { s.blockLinks(nodes, nodes[:1]) }},
+	{"pause", 2, func(s *simulation, nodes []*simulatedNode) {
+		nodes[0].resumeTime = time.Now().Add(s.drawDuration(10 * time.Second))
+	}},
+	{"slow disk", 2, func(_ *simulation, nodes []*simulatedNode) { nodes[0].syncLatency = 500 * time.Millisecond }},
+	{"crash", 2, func(s *simulation, nodes []*simulatedNode) { s.crashNodes(nodes[0]) }},
+	{"restart", 5, func(s *simulation, nodes []*simulatedNode) { s.restartNodes(nodes[:1+s.random.IntN(len(nodes))]...) }},
+	{"lose one disk", 6, (*simulation).loseOneDisk},
+	{"move", 4, (*simulation).reassignShard},
+	{"restart during an outage", 1, (*simulation).restartDuringOutage},
+	{"lose two disks of three current ones", 1, (*simulation).loseTwoRedundantDisks},
+	{"erase two disks", 1, (*simulation).eraseTwoDisks},
+	{"fence a running node", 1, (*simulation).fenceRunningNode},
+}
+
+func (s *simulation) injectRandomFaults() {
+	var candidates []int
+	for index, fault := range simulatedFaults {
+		candidates = append(candidates, slices.Repeat([]int{index}, fault.weight)...)
+	}
+	// The first election survives a power failure at any instant.
+	s.runForDuration(s.drawDuration(200 * time.Millisecond))
+	s.restartNodes(s.nodes...)
+	s.waitUntilConverged()
+	for range 30 {
+		fault, nodes := simulatedFaults[candidates[s.random.IntN(len(candidates))]], slices.Clone(s.nodes)
+		s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+		s.copyDisks()
+		s.logEvent("fault %q, nodes %d, %d, %d", fault.name, nodes[0].id, nodes[1].id, nodes[2].id)
+		fault.inject(s, nodes)
+		s.runUntilNextFault()
+	}
+}
+
+// runUntilNextFault often returns just after an election or a change of configuration, where most rules apply.
+func (s *simulation) runUntilNextFault() {
+	countChanges := func() int { return len(s.history.leaders) + len(s.history.configurations) }
+	if s.random.IntN(2) == 0 {
+		expectedCount, deadline := countChanges()+1+s.random.IntN(2), time.Now().Add(s.drawDuration(12*time.Second))
+		s.runUntil("the next fault", progressTimeout, func() bool { return countChanges() >= expectedCount || time.Now().After(deadline) })
+	}
+	s.runForDuration(s.drawDuration(time.Millisecond << s.random.IntN(13)))
+}
+
+func (s *simulation) copyDisks() {
+	for _, node := range s.nodes {
+		node.images = append(node.images, node.disk.TakeImage())
+	}
+}
+
+func (s *simulation) removeFaults() {
+	s.network = simulatedNetwork{}
+	for _, node := range s.nodes {
+		node.syncLatency = 2 * time.Millisecond
+		node.startProcess()
+	}
+	s.deliverPlacement(s.nodes)
+}
+
+func (s *simulation) blockLinks(senders, recipients []*simulatedNode) {
+	for _, sender := range senders {
+		for _, recipient := range recipients {
+			s.network.blockedLinks = append(s.network.blockedLinks, [2]NodeID{sender.id, recipient.id})
+		}
+	}
+}
+
+// partitionNodes replaces all blocked links.
+func (s *simulation) partitionNodes(first, second []*simulatedNode) {
+	s.network.blockedLinks = nil
+	s.blockLinks(first, second)
+	s.blockLinks(second, first)
+}
+
+// crashNodes reports the broken connections to about half of the other nodes.
+func (s *simulation) crashNodes(nodes ...*simulatedNode) {
+	for _, node := range nodes {
+		node.crashProcess()
+		for _, other := range s.nodes {
+			if s.random.IntN(2) == 0 {
+				other.scheduleStep(s.drawDuration(simulatedTick), func() { other.incarnation.node.HandlePeerLoss(node.id) })
+			}
+		}
+	}
+}
+
+func (s *simulation) restartNodes(nodes ...*simulatedNode) {
+	s.crashNodes(nodes...)
+	for _, node := range nodes {
+		node.startProcess()
+	}
+}
+
+// replaceDisk restarts node with an empty disk, or with the copy at imageIndex if that is not negative.
+func (s *simulation) replaceDisk(node *simulatedNode, imageIndex int) {
+	s.logEvent("node %d restarts with disk image %d", node.id, imageIndex)
+	s.crashNodes(node)
+	if node.disk.Wipe(); imageIndex >= 0 {
+		node.disk.Restore(node.images[imageIndex])
+	}
+	node.startProcess()
+}
+
+// loseOneDisk stays within what the store tolerates without an operator: one node at a time lacks data that it had synced.
+func (s *simulation) loseOneDisk(nodes []*simulatedNode) {
+	if s.dataLossNode == nil || s.hasRecovered(s.dataLossNode) {
+		s.dataLossNode = nodes[0]
+	}
+	imageCount := len(s.dataLossNode.images)
+	s.replaceDisk(s.dataLossNode, []int{-1, s.random.IntN(imageCount), imageCount - 2}[s.random.IntN(3)])
+}
+
+// reassignShard replaces up to two of the assigned nodes, and tells some nodes.
+func (s *simulation) reassignShard(nodes []*simulatedNode) {
+	assignment := Assignment{Replicas: slices.Clone(s.placement.Shards[0].Replicas)}
+	for _, node := range nodes[:2] {
+		if !slices.Contains(assignment.Replicas, node.id) {
+			assignment.Replicas[s.random.IntN(replicaCount)] = node.id
+		}
+	}
+	if slices.Reverse(assignment.Replicas); s.random.IntN(2) == 0 {
+		assignment.Configuration = describeConfiguration(s.history.latest).Encoded
+	}
+	s.logEvent("assign nodes %v", assignment.Replicas)
+	s.placement = Placement{Version: s.placement.Version + 1, Shards: []Assignment{assignment}}
+	s.deliverPlacement(nodes[s.random.IntN(2):])
+}
+
+func (s *simulation) deliverPlacement(nodes []*simulatedNode) {
+	for _, node := range nodes {
+		if node.incarnation != nil {
+			require.NoError(s.t, node.incarnation.node.SetPlacement(s.placement))
+			node.isPlacementCurrent = true
+		}
+	}
+}
+
+// selectConvergedVoters ends all faults and pauses, and returns the three voters in the order of nodes.
+func (s *simulation) selectConvergedVoters(nodes []*simulatedNode) []*simulatedNode {
+	s.removeFaults()
+	for _, node := range nodes {
+		s.runForDuration(time.Until(node.resumeTime))
+	}
+	s.waitUntilConverged()
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *simulatedNode) bool { return node.getReplica() == nil })
+}
+
+// restartDuringOutage checks that a node that has been down for 10 s delays a restart of the other two by less than 5 s.
+func (s *simulation) restartDuringOutage(nodes []*simulatedNode) {
+	s.removeFaults()
+	s.runForDuration(maxLateDelay) // A late message of the node would restart its timeout.
+	voters := s.selectConvergedVoters(nodes)
+	s.crashNodes(voters[0])
+	s.runForDuration(10 * time.Second)
+	s.restartNodes(voters[1+s.random.IntN(2):]...)
+	s.waitForWrite(5 * time.Second)
+}
+
+// loseTwoRedundantDisks checks that one reachable disk with all writes is enough. The two copies are from the same instant.
+func (s *simulation) loseTwoRedundantDisks(nodes []*simulatedNode) {
+	if len(s.nodes) > replicaCount {
+		return // Together with a former replica, two old copies can form a stale group.
+	}
+	voters := s.selectConvergedVoters(nodes)
+	imageIndex := s.random.IntN(len(voters[0].images))
+	s.replaceDisk(voters[0], imageIndex)
+	s.replaceDisk(voters[1], []int{-1, imageIndex}[s.random.IntN(2)])
+	s.acceptLossIfBlocked(false)
+}
+
+// eraseTwoDisks checks that the shard either keeps every write or stays down. The first node may be partly rebuilt.
+func (s *simulation) eraseTwoDisks(nodes []*simulatedNode) {
+	voters := s.selectConvergedVoters(nodes)
+	s.partitionNodes(voters[:1], voters[1:])
+	s.runUntilNextFault()
+	s.replaceDisk(voters[1], -1)
+	s.network.blockedLinks, s.network.isLossy, voters[0].syncLatency = nil, s.random.IntN(2) == 0, time.Second
+	s.runForDuration(s.drawDuration(time.Millisecond << s.random.IntN(11)))
+	s.replaceDisk(voters[2], -1)
+	s.restartNodes(voters[:s.random.IntN(3)]...)
+	s.acceptLossIfBlocked(true)
+}
+
+// acceptLossIfBlocked acts as the operator if the shard reports an incomplete quorum instead of serving.
+func (s *simulation) acceptLossIfBlocked(mayLoseWrites bool) {
+	s.removeFaults()
+	s.runForDuration(3 * time.Second)
+	if slices.ContainsFunc(s.nodes, func(node *simulatedNode) bool { return node.getStatus().IsQuorumIncomplete }) {
+		survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool { return node.getReplica() == nil })
+		slices.SortStableFunc(survivors, func(a, b *simulatedNode) int {
+			return comparePositions(b.getReplica().log.last, a.getReplica().log.last)
+		})
+		if mayLoseWrites {
+			s.register.observedCount, s.register.writeIDs = 1, nil
+			clear(s.history.appliedTerms)
+		}
+		s.forceConfiguration(survivors[0], survivors[1])
+	}
+	s.waitUntilConverged()
+}
+
+// fenceRunningNode checks that no write is lost if the operator gives up a node that still reaches the second voter.
+func (s *simulation) fenceRunningNode(nodes []*simulatedNode) {
+	voters := s.selectConvergedVoters(nodes)
+	s.partitionNodes(voters[:1], voters[1:])
+	s.runUntilNextFault()
+	s.forceConfiguration(voters[0], voters[1])
+	s.runForDuration(s.drawDuration(2 * time.Second))
+	s.partitionNodes(voters[:1], voters[2:])
+	s.runUntilNextFault()
+	s.waitUntilConverged()
+}
+
+func (s *simulation) forceConfiguration(source, secondVoter *simulatedNode) {
+	s.logEvent("force voters %d and %d", source.id, secondVoter.id)
+	clear(s.history.leaders)
+	source.runStep(func() {
+		require.NoError(s.t, source.incarnation.forceConfiguration(ForcedConfiguration{
+			ExpectedGeneration: source.getReplica().configuration.Generation, SecondVoter: secondVoter.id, RequestTime: time.Now(),
+		}))
+	})
+}

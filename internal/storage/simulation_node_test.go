@@ -1,0 +1,192 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/faultfs"
+)
+
+// simulatedNode runs the production handlers of one node, with its real log and engine on an in-memory disk. It
+// starts none of the node's loops: each of their steps is an event of the simulation.
+type simulatedNode struct {
+	simulation *simulation
+	id         NodeID
+	disk       *faultfs.Disk
+	images     []faultfs.Image
+	// incarnation is nil while the node is down.
+	incarnation *incarnation
+	// applier is that of the latest replica. It outlives the replica, which it deletes.
+	applier   *applier
+	logWrites *mailbox[[]logWrite]
+	// resumeTime is the end of a pause.
+	resumeTime  time.Time
+	syncLatency time.Duration
+	// isTaskScheduled has an element for each queue whose consumer is busy.
+	isTaskScheduled    map[any]bool
+	isPlacementCurrent bool
+	// outbox holds the frames of the current step by recipient, because the sessions are flushed in map order.
+	outbox map[NodeID][][]byte
+}
+
+func (n *simulatedNode) Send(to NodeID, message []byte) {
+	n.outbox[to] = append(n.outbox[to], bytes.Clone(message))
+}
+
+func (n *simulatedNode) startProcess() {
+	s := n.simulation
+	if n.incarnation != nil {
+		return
+	}
+	node, err := newNode(Config{
+		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{{1, 2, 3}}, Network: n,
+		IsPlacementCurrent: func(int) bool { return n.isPlacementCurrent }, MayStartEmpty: func() bool { return s.register.observedCount == 0 },
+		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10, KeyCacheBytes: 64 << 10,
+		wrapWorker: n.delayWorker,
+	})
+	require.NoError(s.t, err)
+	n.incarnation, err = openIncarnation(node)
+	require.NoError(s.t, err)
+	n.incarnation.id = s.random.Uint64() | 1
+	node.current.Store(n.incarnation)
+	n.resumeTime, n.isTaskScheduled, n.outbox = time.Time{}, map[any]bool{}, map[NodeID][][]byte{}
+	n.isPlacementCurrent, n.logWrites = s.placement.Version == 0, newMailbox[[]logWrite]()
+	n.scheduleDiskOperations()
+	n.runStep(func() { n.incarnation.reconcileReplica(node.shards[0]) })
+	n.scheduleTick(s.drawDuration(simulatedTick))
+}
+
+// crashProcess drops the log writes that have not been synced.
+func (n *simulatedNode) crashProcess() {
+	inc := n.incarnation
+	if inc == nil {
+		return
+	}
+	n.incarnation, n.applier = nil, nil
+	require.NoError(n.simulation.t, n.disk.Crash(faultfs.DropUnsynced, nil))
+	inc.stop(nil)
+	inc.workers.Wait()
+	inc.closeDisk()
+}
+
+func (n *simulatedNode) scheduleTick(delay time.Duration) {
+	n.scheduleStep(delay, func() {
+		n.incarnation.handleTick()
+		n.scheduleTick(simulatedTick)
+	})
+}
+
+// scheduleStep runs action on the current process after delay, or at the end of its pause.
+func (n *simulatedNode) scheduleStep(delay time.Duration, action func()) {
+	inc := n.incarnation
+	n.simulation.scheduleEvent(delay, func() {
+		if n.incarnation == inc {
+			n.runStep(action)
+		}
+	})
+}
+
+// runStep runs action and the events that it causes, and schedules the resulting frames and disk operations.
+func (n *simulatedNode) runStep(action func()) {
+	inc := n.incarnation
+	if inc == nil {
+		return
+	}
+	if remaining := time.Until(n.resumeTime); remaining > 0 {
+		n.scheduleStep(remaining, action)
+		return
+	}
+	action()
+	for _, event := range inc.events.takeAll() {
+		event()
+		synctest.Wait() // It may have woken a goroutine that sends a snapshot.
+	}
+	inc.processReplicas()
+	for _, s := range inc.sessions {
+		s.flushFrame()
+	}
+	n.scheduleDiskOperations()
+	for _, recipient := range n.simulation.nodes {
+		for _, message := range n.outbox[recipient.id] {
+			n.simulation.sendMessage(n, recipient, message)
+		}
+	}
+	clear(n.outbox)
+	n.simulation.checkInvariants(n)
+}
+
+func (n *simulatedNode) scheduleDiskOperations() {
+	inc := n.incarnation
+	if len(inc.queuedWrites) > 0 {
+		n.logWrites.pushLazily(inc.queuedWrites)
+		inc.queuedWrites = nil
+	}
+	scheduleConsumer(n, n.logWrites, inc.writeLog)
+	scheduleConsumer(n, inc.flushes, runTasks)
+	for len(inc.diskReads.loads) > 0 {
+		read := <-inc.diskReads.loads
+		n.scheduleStep(n.drawDiskLatency(), func() { require.NoError(n.simulation.t, loadKeys([]diskRead{read})) })
+	}
+	if r := inc.replicas[0]; r != nil {
+		n.applier = r.applier
+		r.applier.stop() // Its goroutine ends at once.
+	}
+	if n.applier != nil {
+		scheduleConsumer(n, n.applier.tasks, runTasks)
+	}
+}
+
+// scheduleConsumer replaces the goroutine that consumes queue.
+func scheduleConsumer[T any](n *simulatedNode, queue *mailbox[T], handle func([]T) error) {
+	if n.isTaskScheduled[queue] {
+		return
+	}
+	if items := queue.takeAll(); len(items) > 0 {
+		n.isTaskScheduled[queue] = true
+		n.scheduleStep(n.drawDiskLatency(), func() {
+			require.NoError(n.simulation.t, handle(items))
+			delete(n.isTaskScheduled, queue)
+		})
+	}
+}
+
+func (n *simulatedNode) drawDiskLatency() time.Duration {
+	return n.simulation.drawDuration(n.syncLatency)
+}
+
+// delayWorker makes a goroutine of the node start in a step of its own, while nothing else runs.
+func (n *simulatedNode) delayWorker(lifetime context.Context, work func() error) func() error {
+	start := make(chan struct{})
+	n.scheduleStep(n.drawDiskLatency(), func() {
+		close(start)
+		synctest.Wait()
+	})
+	return func() error {
+		select {
+		case <-start:
+			return work()
+		case <-lifetime.Done():
+			return nil
+		}
+	}
+}
+
+// getReplica returns nil if the node is down or has no replica.
+func (n *simulatedNode) getReplica() *replica {
+	if n.incarnation == nil {
+		return nil
+	}
+	return n.incarnation.replicas[0]
+}
+
+// getStatus returns the zero status if the node is down or has no replica.
+func (n *simulatedNode) getStatus() ShardStatus {
+	if n.incarnation == nil {
+		return ShardStatus{}
+	}
+	return n.incarnation.node.shards[0].getStatus()
+}
