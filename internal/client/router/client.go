@@ -116,6 +116,9 @@ func (c *Client) GetConnectionError(shard int) error {
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	DecodeFrames(connection, frames, func(replies []*message.Message) {
 		c.table.Observe(connection.GetPeer().NodeID, replies)
+		if slices.ContainsFunc(replies, c.namesUnknownOwner) {
+			c.follower.RequestRefresh()
+		}
 		c.receiver.ReceiveReplies(replies)
 	})
 	var relayed []*message.Message
@@ -134,6 +137,12 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 			c.follower.Receive(connection, frame.Payload)
 		}
 	}
+}
+
+// namesUnknownOwner reports whether reply redirects to a node that, by the client's table, does not hold the shard.
+func (c *Client) namesUnknownOwner(reply *message.Message) bool {
+	owner, current := reply.GetFailure().GetOwnerNode(), c.table.GetPlacement()
+	return owner != 0 && int(reply.Shard) < current.GetShardCount() && !slices.Contains(current.GetHolders(int(reply.Shard)), owner)
 }
 
 func (c *Client) handlePlacementChange(next *topology.Placement) {

@@ -27,6 +27,9 @@ const (
 	minPollInterval = 250 * time.Millisecond
 	// maxUnansweredPolls is the number of consecutive unanswered polls after which the seeds are asked.
 	maxUnansweredPolls = 3
+	// maxOlderPolls is the number of polls during which a client hears only of older tables before it adopts
+	// one. The cluster has then lost its table, and counts the versions again.
+	maxOlderPolls = 12
 	// requestInterval is the least time between two requests that announcements cause.
 	requestInterval = 50 * time.Millisecond
 	// fetchWidth is the number of addresses that Fetch dials at a time, and fetchTimeout its limit for each.
@@ -61,6 +64,9 @@ type Follower struct {
 	announcer           atomic.Pointer[transport.Connection]
 	announcements       chan struct{}
 	unansweredPollCount atomic.Int32
+	// olderPollCount is 0, or 1 plus the number of polls since the first of consecutive messages with an older version.
+	olderPollCount atomic.Int32
+	isClient       bool
 
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -69,11 +75,12 @@ type Follower struct {
 // NewFollower returns a Follower whose table changes only through Install and Fetch, until Start.
 func NewFollower(config FollowerConfig) *Follower {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.GetNeighbors == nil {
+	isClient := config.GetNeighbors == nil
+	if isClient {
 		config.GetNeighbors = func() []topology.NodeID { return nil }
 	}
 	f := &Follower{
-		config: config, cancel: func() {},
+		config: config, isClient: isClient, cancel: func() {},
 		received: make(chan []byte, 1), refreshRequests: make(chan struct{}, 1), announcements: make(chan struct{}, 1),
 	}
 	f.current.Store(config.Initial)
@@ -107,11 +114,13 @@ func (f *Follower) GetError() error {
 
 // Install makes next the current table, unless that is at least as new. It refuses the table of a
 // cluster with another configuration.
-func (f *Follower) Install(next *topology.Placement) error {
+func (f *Follower) Install(next *topology.Placement) error { return f.installTable(next, false) }
+
+func (f *Follower) installTable(next *topology.Placement, mayBeOlder bool) error {
 	f.installMutex.Lock()
 	defer f.installMutex.Unlock()
 	current := f.GetPlacement()
-	if err := CheckCompatible(current, next); err != nil || next.GetVersion() <= current.GetVersion() {
+	if err := CheckCompatible(current, next); err != nil || next.GetVersion() <= current.GetVersion() && !mayBeOlder {
 		return err
 	}
 	f.config.Transport.SetNodes(next)
@@ -175,11 +184,16 @@ func (f *Follower) Receive(connection *transport.Connection, payload []byte) *to
 		return nil
 	}
 	f.unansweredPollCount.Store(0)
+	if received.Version >= current.GetVersion() {
+		f.olderPollCount.Store(0)
+	} else if f.isClient {
+		f.olderPollCount.CompareAndSwap(0, 1)
+		f.RequestRefresh()
+	}
 	switch {
-	case received.Version <= current.GetVersion():
 	case len(received.Table) > 0:
 		offerValue(f.received, received.Table)
-	default:
+	case received.Version > current.GetVersion():
 		f.announcer.Store(connection)
 		offerValue(f.announcements, struct{}{})
 	}
@@ -203,7 +217,11 @@ func (f *Follower) runInstaller(ctx context.Context) {
 	for {
 		select {
 		case encoded := <-f.received:
-			if err := f.InstallEncoded(encoded); err != nil {
+			next, err := topology.DecodePlacement(encoded)
+			if err == nil {
+				err = f.installTable(next, f.olderPollCount.Swap(0) > maxOlderPolls)
+			}
+			if err != nil {
 				f.recordError(err)
 			}
 		case <-announcements:
@@ -237,7 +255,7 @@ func (f *Follower) runPoller(ctx context.Context) {
 		if neighbors := f.config.GetNeighbors(); len(neighbors) > 0 {
 			f.config.Transport.Send(neighbors[rand.N(len(neighbors))], transport.ChannelPlacement, f.NewRequest(), nil)
 		} else if len(nodes) > 0 {
-			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.NewRequest(), nil)
+			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.newPoll(), nil)
 		}
 		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
 			f.unansweredPollCount.Store(0)
@@ -247,6 +265,14 @@ func (f *Follower) runPoller(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// newPoll returns NewRequest, or after maxOlderPolls a request for any table.
+func (f *Follower) newPoll() *topologypb.Message {
+	if count := f.olderPollCount.Load(); count > 0 && f.olderPollCount.CompareAndSwap(count, count+1) && count >= maxOlderPolls {
+		return &topologypb.Message{RequestsTable: true}
+	}
+	return f.NewRequest()
 }
 
 // Fetch asks the seeds, and then the nodes of the configuration file, until one answers.

@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+)
+
+func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
+	t.Parallel()
+	cluster := transporttest.NewCluster(t, 3, 3)
+	newFollower := func(identity credentials.Identity, initial *topology.Placement) (follower *Follower) {
+		certificate, err := credentials.Load(cluster.Config, identity)
+		require.NoError(t, err)
+		network := transport.New(transport.Config{Cluster: cluster.Config, Credentials: certificate, Handler: func(connection *transport.Connection, frames []transport.Frame) {
+			for _, frame := range frames {
+				follower.Receive(connection, frame.Payload)
+			}
+		}})
+		t.Cleanup(network.Close)
+		return NewFollower(FollowerConfig{Cluster: cluster.Config, Initial: initial, Transport: network})
+	}
+	initial := topology.NewPlacement(cluster.Config)
+	newFollower(credentials.Identity{Role: credentials.RoleStorage, NodeID: 1}, initial).config.Transport.Serve(cluster.TakeListener(t, 1))
+	table := proto.CloneOf(initial.GetTable())
+	table.Version = 10
+	lost, err := topology.NewPlacementFromTable(table)
+	require.NoError(t, err)
+	client := newFollower(credentials.Identity{Role: credentials.RoleClient}, lost)
+	client.Start()
+	defer client.Close()
+	require.Eventually(t, func() bool {
+		client.RequestRefresh()
+		return client.GetPlacement().GetVersion() == initial.GetVersion()
+	}, time.Minute, 10*time.Millisecond)
+}
