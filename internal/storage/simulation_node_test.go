@@ -55,7 +55,7 @@ func (n *simulatedNode) startProcess() {
 	node.current.Store(n.incarnation)
 	n.resumeTime, n.isTaskScheduled, n.outbox = time.Time{}, map[any]bool{}, map[NodeID][][]byte{}
 	n.isPlacementCurrent, n.logWrites = s.placement.Version == 0, newMailbox[[]logWrite]()
-	n.scheduleDiskOperations()
+	n.adoptApplier()
 	n.runStep(func() { n.incarnation.reconcileReplica(node.shards[0]) })
 	n.scheduleTick(s.drawDuration(simulatedTick))
 }
@@ -131,10 +131,6 @@ func (n *simulatedNode) scheduleDiskOperations() {
 		read := <-inc.diskReads.loads
 		n.scheduleStep(n.drawDiskLatency(), func() { require.NoError(n.simulation.t, loadKeys([]diskRead{read})) })
 	}
-	if r := inc.replicas[0]; r != nil {
-		n.applier = r.applier
-		r.applier.stop() // Its goroutine ends at once.
-	}
 	if n.applier != nil {
 		scheduleConsumer(n, n.applier.tasks, runTasks)
 	}
@@ -160,6 +156,9 @@ func (n *simulatedNode) drawDiskLatency() time.Duration {
 
 // delayWorker makes a goroutine of the node start in a step of its own, while nothing else runs.
 func (n *simulatedNode) delayWorker(lifetime context.Context, work func() error) func() error {
+	if n.adoptApplier() {
+		return func() error { return nil } // The first worker of a new replica would consume the applier's tasks.
+	}
 	start := make(chan struct{})
 	n.scheduleStep(n.drawDiskLatency(), func() {
 		close(start)
@@ -173,6 +172,16 @@ func (n *simulatedNode) delayWorker(lifetime context.Context, work func() error)
 			return nil
 		}
 	}
+}
+
+// adoptApplier reports whether the node has a new replica.
+func (n *simulatedNode) adoptApplier() bool {
+	r := n.getReplica()
+	if r == nil || r.applier == n.applier {
+		return false
+	}
+	n.applier = r.applier
+	return true
 }
 
 // getReplica returns nil if the node is down or has no replica.
