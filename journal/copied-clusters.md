@@ -24,14 +24,16 @@ The same cause had three more effects:
 | Compare hashes of the first three nodes' addresses | Works while the original is down, but mistakes aliases for a copy. |
 
 The handshake uses the last two together. A connection between nodes costs one more TLS handshake, and a request costs nothing. A client names
-the last node that it reached, and the next node dials back only if all three hashes differ. The client's own addresses are not compared, since
+a node that it has reached, and the next node dials that one back only if a hash differs. The client's own addresses are not compared, since
 they may be translated.
 
-A node that does not answer at its address is accepted if one hash matches. That is a node that has moved, or a copy whose original is down, and
+A node that does not answer at its address is accepted if one member's hash matches. That is a node that has moved, or a copy whose original is down, and
 both are a restart with a possibly old disk. If the original was only paused, safety does not rest on addresses: a Raft session refuses to
 change to an incarnation that has already exchanged reports with this node, and that incarnation must recover again.
 
 A wrong guess: that this rule stops only the duplicate. If the peer has restarted meanwhile, the two sides are symmetric, and both recover again.
+
+The first version let any equal hash admit a client. A model's review found that a copy keeps the address of a removed node, which disabled the check.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,10 +81,16 @@ func (t *Transport) getReferenceProcess(purpose purpose) nodeProcess {
 	if purpose == purposeNode {
 		return t.getOwnProcess()
 	}
+	// Only a running process can be verified. The latest connection is the least likely to be stale.
+	if connections := t.listConnections(isNode); purpose == purposeClient && len(connections) > 0 {
+		return slices.MaxFunc(connections, func(a, b *Connection) int { return cmp.Compare(a.id, b.id) }).session.Load().peerProcess
+	}
 	t.identity.mutex.Lock()
 	defer t.identity.mutex.Unlock()
 	return t.identity.lastPeer
 }
+
+func isNode(process nodeProcess) bool { return process.Node != 0 }
 
 // probeAddress returns the process that answers as node at address.
 func (t *Transport) probeAddress(ctx context.Context, node NodeID, address string) (nodeProcess, error) {
@@ -100,8 +107,8 @@ func (t *Transport) probeAddress(ctx context.Context, node NodeID, address strin
 // verifyProcess runs on the accepting side. claimed is the dialling process, or the last peer of a client.
 func (t *Transport) verifyProcess(ctx context.Context, claimed nodeProcess, purpose purpose) verdict {
 	deployment, destination := t.identity.deployment.Load(), t.getDestination(claimed.Node)
-	isIncluded := deployment.Includes(claimed.Deployment)
-	if purpose == purposeProbe || purpose == purposeClient && isIncluded {
+	hasOverlap := deployment.Overlaps(claimed.Deployment)
+	if purpose == purposeProbe || purpose == purposeClient && deployment.MatchesAll(claimed.Deployment) {
 		return verdictSameDeployment
 	}
 	if destination != nil {
@@ -109,14 +116,17 @@ func (t *Transport) verifyProcess(ctx context.Context, claimed nodeProcess, purp
 		switch actual, err := t.probeAddress(ctx, claimed.Node, address); {
 		case err == nil && actual.ProcessID == claimed.ProcessID: // Other addresses are aliases.
 			return verdictSameDeployment
-		case err == nil && isIncluded && deployment.Includes(actual.Deployment):
+		case purpose == purposeClient && err == nil && actual.Deployment != claimed.Deployment: // A restart keeps the addresses.
+			return verdictOtherDeployment
+		case purpose == purposeClient:
+		case err == nil && hasOverlap && deployment.Overlaps(actual.Deployment):
 			return verdictDuplicateNode
-		case isIncluded:
+		case hasOverlap:
 			t.config.Logger.Warn("a storage node has connected, but does not answer at its address; if it has moved, run `jubilee node set-address`",
 				"peer_node_id", claimed.Node, "address", address, "error", err)
 		}
 	}
-	if isIncluded {
+	if hasOverlap {
 		return verdictSameDeployment
 	}
 	return verdictOtherDeployment
@@ -130,7 +140,7 @@ func (v verdict) getError(node NodeID) error {
 	case verdictDuplicateNode:
 		return fmt.Errorf("%w: another process answers at the address of node %d; stop one, or give a new node its own ID with `jubilee node add`", ErrDuplicateNode, node)
 	default:
-		return fmt.Errorf("%w: it has other addresses for the first %d storage nodes; to copy a cluster, restore a backup into a new one",
+		return fmt.Errorf("%w: it has other addresses for the first %d storage nodes; after moving a node, run `jubilee node set-address`; to copy a cluster, restore a backup into a new one",
 			ErrOtherDeployment, topology.ReplicaCount)
 	}
 }
@@ -141,11 +151,10 @@ func (t *Transport) acceptDeployment(peer nodeProcess, address string, claimed n
 	t.identity.mutex.Lock()
 	defer t.identity.mutex.Unlock()
 	last, cluster := t.identity.lastPeer, t.config.Cluster
-	isSame := last.Node == 0 || topology.Deployment{ID: last.Deployment}.Includes(peer.Deployment) ||
-		answer == verdictSameDeployment && claimed.Deployment == last.Deployment
+	isSame := last.Node == 0 || last.Deployment == peer.Deployment || claimed.Node != 0 && answer == verdictSameDeployment
 	if !isSame {
 		isConfigured := slices.Contains(cluster.Seeds, address) || slices.ContainsFunc(cluster.StorageNodes, func(node topology.Node) bool { return node.Address == address })
-		if !isConfigured || claimed != last || len(t.listConnections(func(other nodeProcess) bool { return other.Deployment == last.Deployment })) > 0 {
+		if !isConfigured || claimed != last || len(t.listConnections(isNode)) > 0 {
 			return verdictOtherDeployment.getError(peer.Node)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
@@ -79,4 +80,27 @@ func TestAliasesOfAllAddressesAreOneDeployment(t *testing.T) {
 	}
 	require.NoError(t, <-results)
 	require.NoError(t, <-results)
+}
+
+func TestClientOfAPartialCopyIsRefusedWhileTheOriginalAnswers(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	startNode(t, cluster, 1)
+	startNode(t, cluster, 2)
+	copied := copyCluster(t, cluster, 1)
+	startNode(t, copied, 1)
+	client := startClient(t, copied)
+	require.NoError(t, client.dialNode(t, 1))
+	require.ErrorIs(t, client.dialNode(t, 2), ErrOtherDeployment)
+}
+
+func TestAddressOfARemovedNodeDoesNotAdmitACopy(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 4, 1)
+	table := topology.NewPlacement(cluster.Config).GetTable()
+	table.Nodes[0].State, table.Shards[0].Replicas = topologypb.Node_REMOVED, []NodeID{2, 3, 4}
+	placement, err := topology.NewPlacementFromTable(table)
+	require.NoError(t, err)
+	withPlacement := func(config *Config) { config.Placement = placement }
+	require.NoError(t, cluster.TakeListener(t, 2).Close())
+	startNode(t, cluster, 4, withPlacement)
+	require.ErrorIs(t, startNode(t, copyCluster(t, cluster, 2, 3), 2, withPlacement).dialNode(t, 4), ErrOtherDeployment)
 }
