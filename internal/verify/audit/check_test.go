@@ -152,7 +152,10 @@ var anomalies = []struct {
 		deletion.DeletesRegister = true
 		b.addRead(newSetRead("a", x, deletion)).Sets[0].Register = &registerRead{Writer: x.Number, Version: "2"}
 	}},
-	{"overdrawn pair", "write-skew", func(b *historyBuilder, _, _ *transaction) { b.addRead().Accounts = []account{{0, -2, 0}, {1, 1, 0}} }},
+	{"overdrawn pair", "write-skew", func(b *historyBuilder, _, _ *transaction) {
+		b.addRead().Accounts = []account{{0, -2, 0, 0}, {1, 1, 0, 0}}
+	}},
+	{"quota above its bound", "exceeded-bound", func(b *historyBuilder, _, _ *transaction) { b.addRead().Accounts = []account{{Quota: maxQuota + 1}} }},
 	{"money lost", "wrong-total", func(b *historyBuilder, _, _ *transaction) { b.addRead().Accounts = make([]account, accountCount) }},
 	{"card with the old list", "contractor-leak", func(b *historyBuilder, _, _ *transaction) { b.addRead().Board = &boardRead{true, true, true} }},
 	{"half a removal", "partial-removal", func(b *historyBuilder, _, _ *transaction) { b.addRead().Board = &boardRead{IsMember: true} }},

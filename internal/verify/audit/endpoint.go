@@ -82,6 +82,8 @@ type write struct {
 	SetField    *field        `json:"setField,omitempty"`
 	DeleteField *field        `json:"deleteField,omitempty"`
 	AddCounter  *counterDelta `json:"addCounter,omitempty"`
+	// isBounded limits the result of AddCounter to maxQuota in either direction. Only the library supports it.
+	isBounded bool
 }
 
 type put struct {
