@@ -47,6 +47,10 @@ func (o *overlay) setEntry(entry *record.Entry) {
 
 func getEncodedBytes(entry *record.Entry) int { return item.GetEntryBytes(entry) + encodedEntryBytes }
 
+func sumEncodedBytes(state *item.Item) int {
+	return state.SumEntryBytes() + encodedEntryBytes*state.CountEntries()
+}
+
 func getChunkKey(key string, run *record.ChunkRun, index uint32) string {
 	return record.GetChunkKey(record.ChunkID{Key: key, Epoch: run.Epoch, SerialNumber: run.SerialNumber, Index: index})
 }
@@ -85,7 +89,7 @@ func (c *chunkState) splitEntries(state *item.Item) ([]*record.ChunkRun, []*reco
 // has too many entries. An item that is only ever replaced whole is never spilled.
 func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	state := k.base.GetItem()
-	itemBytes := state.SumEntryBytes() + encodedEntryBytes*state.CountEntries()
+	itemBytes := sumEncodedBytes(state)
 	if footprint.IsWhole() || itemBytes <= a.config.MaxInlineBytes/2 {
 		k.chunks = nil
 		return

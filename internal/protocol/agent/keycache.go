@@ -36,6 +36,8 @@ type keyState struct {
 	chunks        *chunkState
 	// unsettled holds the versions that may be unresolved in the store, or in a CAS in flight (G5).
 	unsettled []*version
+	// intent is the record that lists the key, or nil (G10).
+	intent *intent
 
 	storeVersion kv.Version
 	storedEpoch  uint64
@@ -172,6 +174,7 @@ func (a *Agent) updateResidency(k *keyState) {
 	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.isTombstonePinned(k)); {
 	case isIdle && k.idleList == nil:
 		a.activeKeys.removeNode(&k.node)
+		a.unlistKey(k)
 		a.addIdleKey(k)
 	case !isIdle && k.idleList != nil:
 		k.leaveIdleList()

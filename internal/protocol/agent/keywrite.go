@@ -68,6 +68,7 @@ func (a *Agent) writeKeys() {
 		}
 	}
 	a.keysToWrite = resetSlice(a.keysToWrite)
+	a.writeIntent()
 }
 
 func (a *Agent) writeKey(k *keyState) {
@@ -77,6 +78,9 @@ func (a *Agent) writeKey(k *keyState) {
 	if len(data.Versions) == 0 && k.storeVersion == 0 { // The key's versions ended before their first CAS.
 		a.completeWrite(k, k.markWrittenVersions())
 		return
+	}
+	if len(data.Versions) > 0 {
+		a.listKey(k) // G10
 	}
 	k.startedWrites++
 	k.writingRuns = data.ChunkRuns

@@ -36,6 +36,7 @@ func (a *Agent) readShardForTakeover() {
 			return
 		}
 		a.clock.Observe(shard.CeilingTs + 1)
+		shard.HasIntents = shard.HasIntents || shard.Epoch == 0 // G10
 		shard.Epoch, shard.Owner = shard.Epoch+1, a.config.Owner
 		shard.CeilingTs = a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLead)
 		takeover := kv.Operation{Kind: kv.CompareAndSwap, Key: record.ShardKey, ExpectedVersion: result.Version, Value: record.Encode(shard)}
@@ -56,11 +57,12 @@ func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 	a.startCollector()
 }
 
-// copyShard returns a copy that shares the immutable Settled and SnapshotPins.
+// copyShard returns a copy that shares the messages in shard, which are immutable.
 func copyShard(shard *record.Shard) *record.Shard {
 	return &record.Shard{
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, Settled: shard.Settled,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring,
+		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan,
 	}
 }
 

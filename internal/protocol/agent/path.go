@@ -61,6 +61,9 @@ const (
 	pathStatusDeleted
 	pathScanCompleted
 	pathScanFoundDelayedCAS
+	pathIntentStored
+	pathIntentDeleted
+	pathChunksCompacted
 	pathItemSpilled
 	pathOverlaySpilled
 	pathSpillAbandoned
@@ -146,6 +149,9 @@ var pathNames = [pathCount]string{
 	pathStatusDeleted:             "G7 status record deleted",
 	pathScanCompleted:             "G8 scan completed",
 	pathScanFoundDelayedCAS:       "G8 scan found a changed record",
+	pathIntentStored:              "G10 intent record stored",
+	pathIntentDeleted:             "G10 intent record deleted",
+	pathChunksCompacted:           "L1 log rewritten by a scan",
 	pathItemSpilled:               "L1 item spilled",
 	pathOverlaySpilled:            "L1 overlay spilled",
 	pathSpillAbandoned:            "L1 spill abandoned",

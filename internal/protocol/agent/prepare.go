@@ -234,7 +234,7 @@ func (p *prepareKey) findFailedCondition() *message.FailedCondition {
 
 func (r *prepareRequest) waitForWrites() bool {
 	for index := range r.keys {
-		if key := &r.keys[index]; key.key.completedWrites < key.requiredWrite {
+		if key := &r.keys[index]; key.key.completedWrites < key.requiredWrite || key.requiredWrite != 0 && key.key.hasPendingIntent() {
 			r.setBlocker(key.key, nil)
 			key.key.writeWatchers = append(key.key.writeWatchers, &r.task)
 			return false

@@ -8,10 +8,6 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// scanPausePerRecord limits the repeated scans of a shard to 1,000 records per second on average. With
-// ScanInterval alone, a shard of 10 GB would be read from disk half of the time.
-const scanPausePerRecord = time.Millisecond
-
 // scan visits a range of the store one page at a time (G8).
 type scan struct {
 	task
@@ -20,9 +16,11 @@ type scan struct {
 	pageInterval time.Duration
 	// visit handles one entry. It returns false to be called again when the scan is next woken.
 	visit func(s *scan, entry kv.Entry) bool
-	done  func()
+	// finishPage, if set, runs after each page. It may change pageInterval.
+	finishPage func(entries []kv.Entry)
+	done       func()
 
-	unvisited []kv.Entry
+	entries, unvisited []kv.Entry
 	// hasPage reports that a page is in progress, and hasMore that another follows it.
 	hasPage, hasMore bool
 	// pins keeps the keys of the page in the cache, and deletionCount counts its CASes in flight.
@@ -31,15 +29,22 @@ type scan struct {
 }
 
 func (a *Agent) startScan(start, end string, pageInterval time.Duration, visit func(*scan, kv.Entry) bool, done func()) {
-	s := &scan{agent: a, pageInterval: pageInterval, visit: visit, done: done}
-	s.runner, s.request = s, kv.ScanRequest{Start: start, End: end, Limit: a.config.ScanPageSize}
+	s := a.newScan(start, end, visit, done)
+	s.pageInterval = pageInterval
 	s.readPage()
+}
+
+// newScan returns a scan that readPage starts.
+func (a *Agent) newScan(start, end string, visit func(*scan, kv.Entry) bool, done func()) *scan {
+	s := &scan{agent: a, visit: visit, done: done}
+	s.runner, s.request = s, kv.ScanRequest{Start: start, End: end, Limit: a.config.ScanPageSize}
+	return s
 }
 
 func (s *scan) readPage() {
 	s.agent.scanPage(s.request, func(page kv.ScanResult) {
 		s.unvisited, s.hasPage, s.hasMore = append([]kv.Entry(nil), page.Entries...), true, page.HasMore
-		if page.HasMore {
+		if s.entries = page.Entries; page.HasMore {
 			s.request.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
 		}
 		s.agent.wakeTask(&s.task)
@@ -62,7 +67,10 @@ func (s *scan) makeProgress() {
 	for _, k := range s.pins { // The order has no effect.
 		k.pinCount--
 	}
-	s.hasPage, s.pins = false, nil
+	if s.finishPage != nil {
+		s.finishPage(s.entries)
+	}
+	s.hasPage, s.pins, s.entries = false, nil, nil
 	if s.hasMore {
 		s.agent.scheduleAfter(s.pageInterval, s.readPage)
 	} else if s.done != nil {
@@ -97,40 +105,6 @@ func (s *scan) deleteEntry(entry kv.Entry, onMismatch func()) {
 		s.deletionCount--
 		s.agent.wakeTask(&s.task)
 	})
-}
-
-// scanDataRecords loads every record that has versions or a tombstone, then collects chunks, and
-// repeats after ScanInterval, or later on a large shard.
-func (a *Agent) scanDataRecords() {
-	visitCount := 0
-	visit := func(s *scan, entry kv.Entry) bool {
-		visitCount++
-		return a.visitDataRecord(s, entry)
-	}
-	a.startScan(record.DataKeyPrefix, record.DataKeyEnd, a.config.ScanPageInterval, visit, func() {
-		a.countPath(pathScanCompleted)
-		a.isScanned = true
-		a.collectPreImages()
-		a.startScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, a.config.ScanPageInterval, a.visitChunk, func() {
-			a.scheduleAfter(max(a.config.ScanInterval, time.Duration(visitCount)*scanPausePerRecord), a.scanDataRecords)
-		})
-	})
-}
-
-func (a *Agent) visitDataRecord(s *scan, entry kv.Entry) bool {
-	key := entry.Key[len(record.DataKeyPrefix):]
-	if s.pins[key] == nil {
-		var data record.Data
-		if !a.decodeRecord(entry.Key, entry.Value, &data) || data.Exists && len(data.Versions) == 0 {
-			return true
-		}
-		// A key with work finds a delayed CAS when its own CAS fails. One without must be told.
-		if k := a.keys[key]; k != nil && !k.hasWork() && k.storeVersion != entry.Version {
-			a.countPath(pathScanFoundDelayedCAS)
-			a.reloadKey(k)
-		}
-	}
-	return s.waitForKey(key) != nil
 }
 
 // collectRun deletes the chunks of run that the item no longer needs.

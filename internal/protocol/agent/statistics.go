@@ -21,7 +21,7 @@ const (
 // Statistics describes the state of an Agent.
 type Statistics struct {
 	Epoch uint64
-	// IsScanned reports that the first scan has ended. Before that, the counts are lower bounds.
+	// IsScanned reports that the versions of earlier owners are loaded. Before that, the counts are lower bounds.
 	IsScanned bool
 	// TentativeVersions counts the versions that are not durably folded or removed.
 	TentativeVersions, Tombstones, UndecidedAttempts, PendingRequests, CachedKeys, CachedStatuses int
@@ -48,7 +48,7 @@ type HotKey struct {
 func (a *Agent) GetStatistics() Statistics {
 	statistics := Statistics{
 		Epoch:           a.getEpoch(),
-		IsScanned:       a.isScanned,
+		IsScanned:       a.isScanned(),
 		PendingRequests: len(a.requests),
 		CachedKeys:      len(a.keys),
 		CachedStatuses:  len(a.statuses),

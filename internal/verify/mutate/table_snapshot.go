@@ -39,7 +39,7 @@ var snapshotMutations = []mutation{
 		"if !a.shouldYieldPin(k, blocker) {", "if true {"),
 	newMutation("S6.keepPinned", "snapshots", "protocol/agent/preimage.go",
 		"case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || ", "case "),
-	newMutation("S6.lateWrites", "snapshots", "protocol/agent/scan.go",
+	newMutation("S6.lateWrites", "snapshots", "protocol/agent/periodicscan.go",
 		"a.collectPreImages()", ""),
 	newMutation("S6.aboveCeiling", "TestRaceDeposedAgentKeepsPreImagesOfLaterPin", "protocol/agent/preimage.go",
 		" || snapshotTs > a.storedShard.CeilingTs:", ":"),

@@ -69,6 +69,9 @@ func formatStoreKey(key string) string {
 	case record.ChunkKeyPrefix:
 		id, _ := record.ParseChunkKey(key)
 		return fmt.Sprintf("chunk(%s %d.%d.%d)", id.Key, id.Epoch, id.SerialNumber, id.Index)
+	case record.IntentKeyPrefix:
+		epoch, serialNumber, _ := record.ParseIntentKey(key)
+		return fmt.Sprintf("intent(%d.%d)", epoch, serialNumber)
 	case record.DataKeyPrefix:
 		return "data(" + key[1:] + ")"
 	case record.PreImageKeyPrefix:
@@ -96,6 +99,8 @@ func formatStoredValue(key string, value []byte) string {
 		decoded = &record.Data{}
 	case record.PreImageKeyPrefix:
 		decoded = &record.Item{}
+	case record.IntentKeyPrefix:
+		decoded = &record.Intent{}
 	default:
 		decoded = &record.Shard{}
 	}

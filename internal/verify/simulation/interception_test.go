@@ -133,18 +133,24 @@ func (b *heldBatch) executeNow() func() {
 // submit lets the batch proceed.
 func (b *heldBatch) submit() { b.host.storeClient.Submit(b.batch, b.done) }
 
-// holdNextScan takes the next scan of the data records of shard out of transit, and returns a
-// function that lets it proceed.
+// holdNextScan takes the scans with which the next agent of shard finds versions out of transit, and returns a
+// function that lets them proceed.
 func (s *scenario) holdNextScan(shard int) func() {
-	var submit func()
+	var submissions []func()
+	isReleased, nextIndex := false, len(s.hosts[shard])
 	s.interceptScan = func(host *agentHost, request kv.ScanRequest, done func(kv.ScanResult, error)) bool {
-		if submit != nil || host != s.getNewestHost(shard) || request.Start != record.DataKeyPrefix {
+		if isReleased || slices.Index(s.hosts[shard], host) != nextIndex || request.End != record.IntentKeyEnd && request.End != record.DataKeyEnd {
 			return false
 		}
-		submit = func() { host.storeClient.Scan(request, done) }
+		submissions = append(submissions, func() { host.storeClient.Scan(request, done) })
 		return true
 	}
-	return func() { submit() }
+	return func() {
+		isReleased = true
+		for _, submit := range submissions {
+			submit()
+		}
+	}
 }
 
 // holdShardRecord waits for the next CAS of the shard record by the agent of shard, and takes it

@@ -124,7 +124,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)
 	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)
-	config.ScanInterval = chooseMilliseconds(s, 20, 100)
+	config.ScanInterval = chooseMilliseconds(s, 20, 100, 100, 600) // Frequent scans hide missing intent records.
 	config.ScanPageInterval = chooseMilliseconds(s, 0, 2)
 	config.ScanPageSize = choose(s, 1, 2, 3, 64)
 	config.MaxPendingRequests = choose(s, 3, unlimited, unlimited, unlimited, unlimited, unlimited)

@@ -46,6 +46,8 @@ type simulation struct {
 	interceptMessage func(envelope) bool
 	interceptBatch   func(*agentHost, kv.Batch, func([]kv.Result, error)) bool
 	interceptScan    func(*agentHost, kv.ScanRequest, func(kv.ScanResult, error)) bool
+
+	unresolvedWrites []unresolvedWrite
 }
 
 func newSimulation(s *scheduler, p parameters) *simulation {
@@ -87,6 +89,7 @@ func (s *simulation) observeWrite(key *storedKey, value []byte) {
 	switch prefix := key.key[:1]; {
 	case prefix == record.StatusKeyPrefix && value != nil:
 		s.oracle.recordStatusWrite(parseStatusKey(key.key), decodeValue[record.Status](s, value))
+		s.trackCommittedVersions(s.oracle.getTransaction(parseStatusKey(key.key)))
 	case prefix == record.DataKeyPrefix:
 		s.checkChunks(key.key[1:], key.shard)
 	case prefix == record.PreImageKeyPrefix && value != nil:
@@ -95,6 +98,7 @@ func (s *simulation) observeWrite(key *storedKey, value []byte) {
 		id, _ := record.ParseChunkKey(key.key)
 		s.checkChunks(id.Key, key.shard)
 	}
+	s.checkIntents()
 	if value == nil {
 		// An agent that resumes now holds a view of records that have since been collected.
 		s.resumeAgents(key.shard, 0.1)

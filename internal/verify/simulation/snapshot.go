@@ -15,6 +15,9 @@ func favorSnapshots(s *scheduler, p *parameters) {
 	choose(s, collectQuickly, favorTakeovers, favorDeposedAgents, favorExceptions, favorSessions, favorChunks, favorPartition)(s, p)
 	p.snapshotReaderCount, p.keyCount = choose(s, 1, 2, 3), choose(s, 2, 3, 6)
 	p.maxSkew, p.staleRequests = min(p.maxSkew, chooseMilliseconds(s, 1, 20)), allRequests
+	if s.drawChance(0.3) { // A key that waits for its pre-image then fills up (S6).
+		p.agentConfig.MaxKeyVersions = 2
+	}
 	if s.drawChance(0.3) { // A status shard then counts as unreachable within the fault phase.
 		p.agentConfig.RequestTimeout = 10 * time.Millisecond
 	}

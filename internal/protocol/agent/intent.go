@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// maxIntentKeys bounds the keys that one hot key keeps listed.
+	maxIntentKeys = 128
+	// intentRotationPeriod is the lifetime of the intent records, in units of CollectInterval. It bounds how long the
+	// store keeps the records of a past peak, and the names of deleted keys.
+	intentRotationPeriod = 32
+)
+
+// intent is an intent record of this epoch (G10).
+type intent struct {
+	serialNumber uint64
+	storeKey     string
+	storeVersion kv.Version
+	// keyCount counts the keys that rely on the record. At 0 it may be overwritten.
+	keyCount int
+	// pendingKeys holds the keys of the next CAS, or of the one in flight.
+	pendingKeys      []*keyState
+	isVersionUnknown bool
+}
+
+// intentLog lists the keys that the next owner must load. journal/takeover-cost.md has the safety argument.
+type intentLog struct {
+	intents     []*intent // In ascending order of serialNumber.
+	freeIntents []*intent
+	// openIntent collects the keys of the current Flush.
+	openIntent          *intent
+	intentCount         uint64
+	isIntentScanRunning bool
+	scratchIntent       record.Intent
+}
+
+func (k *keyState) hasPendingIntent() bool { return k.intent != nil && len(k.intent.pendingKeys) > 0 }
+
+// listKey adds k to the intent record of the current Flush, unless another lists it.
+func (a *Agent) listKey(k *keyState) {
+	if k.intent != nil {
+		return
+	}
+	if a.openIntent == nil {
+		a.openIntent = a.allocateIntent()
+	}
+	k.intent = a.openIntent
+	k.intent.keyCount++
+	if k.intent.pendingKeys = append(k.intent.pendingKeys, k); len(k.intent.pendingKeys) == maxIntentKeys {
+		a.writeIntent()
+	}
+}
+
+// allocateIntent prefers the record that was freed last. Overwriting it needs no deletion, and the store has it in memory.
+func (a *Agent) allocateIntent() (allocated *intent) {
+	if last := len(a.freeIntents) - 1; last >= 0 {
+		allocated, a.freeIntents = a.freeIntents[last], a.freeIntents[:last]
+		return allocated
+	}
+	a.intentCount++
+	allocated = &intent{serialNumber: a.intentCount, storeKey: record.GetIntentKey(a.getEpoch(), a.intentCount)}
+	a.intents = append(a.intents, allocated)
+	return allocated
+}
+
+// writeIntent stores openIntent. Only this agent writes its key while it owns the shard, so a mismatch means success.
+func (a *Agent) writeIntent() {
+	written, value := a.openIntent, &a.scratchIntent
+	if written == nil {
+		return
+	}
+	a.countPath(pathIntentStored)
+	for _, k := range written.pendingKeys {
+		value.Keys = append(value.Keys, k.key)
+	}
+	a.encodeAndWriteRecord(written.storeKey, written.storeVersion, value, func(result kv.Result) {
+		for _, k := range written.pendingKeys {
+			a.wakeTasks(&k.writeWatchers)
+		}
+		written.storeVersion, written.isVersionUnknown, written.pendingKeys = result.Version, result.Mismatch, resetSlice(written.pendingKeys)
+		a.freeUnusedIntent(written)
+	})
+	a.openIntent, value.Keys = nil, resetSlice(value.Keys)
+}
+
+// unlistKey runs when k is idle.
+func (a *Agent) unlistKey(k *keyState) {
+	if k.intent != nil {
+		k.intent.keyCount--
+		a.freeUnusedIntent(k.intent)
+		k.intent = nil
+	}
+}
+
+func (a *Agent) freeUnusedIntent(candidate *intent) {
+	if candidate.keyCount == 0 && len(candidate.pendingKeys) == 0 && !candidate.isVersionUnknown {
+		a.freeIntents = append(a.freeIntents, candidate)
+	}
+}
+
+// rotateIntents deletes the intent records of earlier owners and the agent's own stored ones, each once
+// its keys are idle or listed again.
+func (a *Agent) rotateIntents() {
+	if a.isIntentScanRunning {
+		return
+	}
+	for k := range a.activeKeys.iterateValues() {
+		if !k.hasPendingIntent() {
+			k.intent = nil
+		}
+	}
+	a.intents = slices.DeleteFunc(a.intents, func(own *intent) bool { return len(own.pendingKeys) == 0 })
+	a.freeIntents, a.isIntentScanRunning = nil, true
+	s := a.newScan(record.IntentKeyPrefix, record.IntentKeyEnd, a.visitIntent, func() { a.isIntentScanRunning, a.hasLoadedIntents = false, true })
+	s.request.Limit, s.pageInterval = a.getSmallPageSize(), a.config.ScanPageInterval
+	s.readPage()
+}
+
+func (a *Agent) visitIntent(s *scan, entry kv.Entry) bool {
+	epoch, serialNumber, err := record.ParseIntentKey(entry.Key)
+	if err != nil {
+		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
+	}
+	_, isInUse := slices.BinarySearchFunc(a.intents, serialNumber, func(own *intent, target uint64) int { return cmp.Compare(own.serialNumber, target) })
+	var listed record.Intent
+	if !a.verifyEpoch(epoch) || isInUse && epoch == a.getEpoch() || !a.decodeRecord(entry.Key, entry.Value, &listed) {
+		return true
+	}
+	isReplaced := true
+	for _, key := range listed.Keys {
+		isReplaced = s.waitUntilListed(key) && isReplaced
+	}
+	if isReplaced {
+		a.countPath(pathIntentDeleted)
+		s.deleteEntry(entry, nil)
+	}
+	return isReplaced
+}
+
+// waitUntilListed reports whether key is loaded, and is idle or in a stored intent record that is in use.
+// Otherwise the scan is woken when it may be.
+func (s *scan) waitUntilListed(key string) bool {
+	k := s.waitForKey(key)
+	if k == nil {
+		return false
+	}
+	if s.agent.updateResidency(k); k.idleList != nil {
+		return true
+	}
+	if s.agent.listKey(k); k.hasPendingIntent() {
+		k.writeWatchers = append(k.writeWatchers, &s.task)
+	}
+	return !k.hasPendingIntent()
+}
