@@ -67,6 +67,19 @@ The figures are from the latency model: `go test ./internal/verify/simulation -r
   outcomes, so such reads would validate forever. It would also have to be stored. Validating in the conditional commit (V4) keeps originTs one commit latency old, and changes no data record.
 - **Validating with ReadAt** at the same snapshot proves nothing: T1 is above the snapshot.
 
+## Cost on real processes
+
+`jubilee bench --workload boards --keys 300000 --rate 30000 --duration 15s --warmup 3s` ran six storage nodes on an otherwise idle 32-core AMD EPYC, three times
+alternately. The two builds differ only in V1 to V7. No run had a failure or a violation.
+
+| | CPU per transaction, µs | Reads in one round | Commit p99, ms |
+|---|---|---|---|
+| Before | 434, 405, 407 | 98.3%, 98.6%, 98.6% | 51, 31, 30 |
+| After | 415, 425, 404 | 98.6% in all | 30, 31, 29 |
+
+The median CPU is 1.9% higher, which is within the range. A new client needs two rounds for a read of several shards, and one more Prepare round for a conditional commit, until each of those shards has answered it once.
+After that a quiet client reads in one round, unless a key was written within the read's latency plus 0.4% of the time since the shard's last reply, or has been written since that reply and the shard has a new owner.
+
 ## Why some writes must wait
 
 If whole transactions fit within a client's round trip, each validation of two hot keys finds a write that may have been submitted after the other key was read. Without V5 the read in
