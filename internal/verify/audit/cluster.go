@@ -146,6 +146,13 @@ func (c *cluster) waitForRecovery(ctx context.Context) error {
 	return c.waitForStatus(ctx, "--no-status-records", func(status clusterStatus) bool { return slices.Equal(status.Shards, expected) })
 }
 
+// waitForService waits until every shard serves, with any number of replicas.
+func (c *cluster) waitForService(ctx context.Context) error {
+	return c.waitForStatus(ctx, "--no-status-records", func(status clusterStatus) bool {
+		return len(status.Shards) == c.shardCount && !slices.ContainsFunc(status.Shards, func(shard shardStatus) bool { return !shard.IsServing })
+	})
+}
+
 // waitForCollection waits until the idle cluster has collected its metadata.
 func (c *cluster) waitForCollection(ctx context.Context, includesStatusRecords bool) error {
 	err := c.waitForStatus(ctx, "--status-records", func(status clusterStatus) bool {

@@ -48,25 +48,37 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 			return i.corruptFile(n)
 		})
 	},
-	// Every node starts without its data directory, and must serve nothing until the directories are back.
-	"unmount-all": func(i *injector, nodes []*node) {
-		i.restartNodes(syscall.SIGKILL, nodes, func(n *node) error { return os.Rename(n.DataDirectory, n.DataDirectory+".copy") })
-		time.Sleep(2 * i.maxStepTime)
-		i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
+	"unmount-all": (*injector).unmountDisks,
+	// The third node lacks the last writes of the two that start without their directories.
+	"unmount-majority": func(i *injector, nodes []*node) {
+		i.stopNodes(syscall.SIGKILL, nodes[2:3])
+		i.sleepOneStep()
+		i.stopNodes(syscall.SIGKILL, nodes[:2])
+		i.startNodes(nodes[2:3])
+		i.unmountDisks(nodes[:2])
 	},
 	"old-copy": func(i *injector, nodes []*node) { i.restoreOldCopies(nodes[:1]) },
-	// Writes reach only A and B. A dies, B returns with an old copy, C returns, and A returns last.
 	"old-majority": func(i *injector, nodes []*node) {
-		a, b, c := nodes[0:1], nodes[1:2], nodes[2:3]
-		i.restartNodes(syscall.SIGKILL, b, saveCopy)
-		i.waitForRecovery()
-		i.stopNodes(syscall.SIGKILL, c)
-		i.sleepOneStep()
-		i.stopNodes(syscall.SIGKILL, a)
-		i.restartNodes(syscall.SIGKILL, b, restoreCopy)
-		i.startNodes(c)
-		i.sleepOneStep()
-		i.startNodes(a)
+		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
+		i.startOutdatedMajority(nodes[0:1], nodes[1:2], nodes[2:3])
+	},
+	// The first two nodes must resume without the third. The copy from that time then has only them as voters.
+	"long-outage": func(i *injector, nodes []*node) {
+		i.stopNodes(syscall.SIGKILL, nodes[2:3])
+		time.Sleep(demotionTime)
+		i.stopNodes(syscall.SIGKILL, nodes[:1])
+		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
+		if i.startNodes(nodes[:1]); i.err == nil {
+			i.err = i.cluster.waitForService(i.faultContext)
+		}
+		i.startNodes(nodes[2:3])
+		i.startOutdatedMajority(nodes[2:3], nodes[1:2], nodes[0:1])
+	},
+	// A node resumes without knowing that it has lost its votes, while another restarts.
+	"long-pause": func(i *injector, nodes []*node) {
+		i.applyToNodes(nodes[:1], (*node).Pause)
+		time.Sleep(demotionTime)
+		i.restartNodes(syscall.SIGKILL, nodes[1:2], func(*node) error { return nodes[0].Resume() })
 	},
 	"messages": func(i *injector, nodes []*node) {
 		i.runWithMessageFaults(nodes, i.newLossyFaults(), func() {
@@ -94,6 +106,8 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 const (
 	untoleratedFault    = "restore-all"
 	messageFaultTimeout = 10 * time.Second
+	// demotionTime is the outage after which, by docs/guarantees.md, the other replicas can restart without a node.
+	demotionTime = 10 * time.Second
 )
 
 func selectFaults(names []string) ([]string, error) {
@@ -212,6 +226,27 @@ func (i *injector) pauseNodes(nodes []*node) {
 	i.sleepOneStep()
 	i.sleepOneStep()
 	i.applyToNodes(nodes, (*node).Resume)
+}
+
+// unmountDisks runs nodes without their data directories. No shard may serve old data until those are back.
+func (i *injector) unmountDisks(nodes []*node) {
+	i.restartNodes(syscall.SIGKILL, nodes, func(n *node) error { return errors.Join(saveCopy(n), n.Wipe()) })
+	time.Sleep(2 * i.maxStepTime)
+	i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
+}
+
+// startOutdatedMajority lets writes reach only current and rolledBack. It then stops current, restarts rolledBack with
+// its saved copy, starts lagging, and starts current last.
+func (i *injector) startOutdatedMajority(current, rolledBack, lagging []*node) {
+	i.waitForRecovery()
+	i.stopNodes(syscall.SIGKILL, lagging)
+	i.sleepOneStep()
+	i.stopNodes(syscall.SIGKILL, current)
+	i.restartNodes(syscall.SIGKILL, rolledBack, restoreCopy)
+	i.startNodes(lagging)
+	i.sleepOneStep()
+	i.sleepOneStep()
+	i.startNodes(current)
 }
 
 func (i *injector) restoreOldCopies(nodes []*node) {
