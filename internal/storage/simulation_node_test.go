@@ -45,8 +45,9 @@ func (n *simulatedNode) startProcess() {
 	node, err := newNode(Config{
 		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{{1, 2, 3}}, Network: n,
 		IsPlacementCurrent: func(int) bool { return n.isPlacementCurrent }, MayStartEmpty: func() bool { return s.register.observedCount == 0 },
-		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10, KeyCacheBytes: 64 << 10,
-		wrapWorker: n.delayWorker,
+		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
+		KeyCacheBytes: 16 << 20, // The engine draws the size at which a full table is flushed from the global source.
+		wrapWorker:    n.delayWorker,
 	})
 	require.NoError(s.t, err)
 	n.incarnation, err = openIncarnation(node)
@@ -101,9 +102,10 @@ func (n *simulatedNode) runStep(action func()) {
 		return
 	}
 	action()
+	synctest.Wait() // An action or event can wake a goroutine that sends a snapshot.
 	for _, event := range inc.events.takeAll() {
 		event()
-		synctest.Wait() // It may have woken a goroutine that sends a snapshot.
+		synctest.Wait()
 	}
 	inc.processReplicas()
 	for _, s := range inc.sessions {
@@ -160,10 +162,7 @@ func (n *simulatedNode) delayWorker(lifetime context.Context, work func() error)
 		return func() error { return nil } // The first worker of a new replica would consume the applier's tasks.
 	}
 	start := make(chan struct{})
-	n.scheduleStep(n.drawDiskLatency(), func() {
-		close(start)
-		synctest.Wait()
-	})
+	n.scheduleStep(n.drawDiskLatency(), func() { close(start) })
 	return func() error {
 		select {
 		case <-start:
