@@ -37,13 +37,13 @@ var (
 	// ErrInvalidToken means that a session token is malformed, forged or from another cluster. Such
 	// an error also matches ErrInvalidArgument.
 	ErrInvalidToken = token.ErrInvalid
-	// ErrOverloaded means that the client or a shard is at capacity. The call had no effect; retry
+	// ErrOverloaded means that the client, a shard or a key is at capacity. The call had no effect; retry
 	// it after a backoff.
 	ErrOverloaded = writer.ErrOverloaded
 	// ErrShardUnavailable means that a shard gave no result in time; see [ShardError]. It says
 	// nothing about the outcome of a commit.
 	ErrShardUnavailable = writer.ErrShardUnavailable
-	// ErrConflict means that conflicts forced retries until the deadline.
+	// ErrConflict means that the call waited for, or was retried because of, other transactions until its deadline.
 	ErrConflict = writer.ErrConflict
 	// ErrUnsettledCommit means that a commit did not start, because the session has an earlier
 	// commit with an unknown outcome that could not be settled; see [UnsettledCommitError].
@@ -57,7 +57,8 @@ var (
 // The details of an error, for errors.As with a pointer to the type.
 type (
 	// ConditionError has the Index, Key and Name of the false condition. If AfterID is not zero, that
-	// transaction is not committed, and Index is its index in AfterTransactionIDs.
+	// transaction is not committed, and Index is its index in AfterTransactionIDs. If IsCounterBound is
+	// set, Index is that of an [AddCounterWithin] among the writes.
 	ConditionError = writer.ConditionError
 	// ShardError has the Shard that gave no result and, if another shard was waiting for it, the
 	// BlockedKey.

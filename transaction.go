@@ -142,6 +142,8 @@ func (s *Snapshot) runClosure(closure func() error) error {
 //
 // In a Transaction, a read of named Fields conflicts only with writes to those names, as long as one
 // of them exists. Otherwise Item.Exists depends on every write to the key; GetField avoids that.
+// A FieldRange conflicts with changes up to its last name, and with the deletion of the next entry.
+// The last page conflicts with changes of all later names.
 func (s *Snapshot) GetItems(ctx context.Context, reads ...KeyRead) ([]Item, error) {
 	return s.readItems(ctx, reads, true)
 }

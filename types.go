@@ -87,7 +87,7 @@ type Item struct {
 	Key    string
 	Exists bool
 	// Version changes with every write of the item. After a read of named Fields it can trail
-	// concurrent writes to other names, and inside RunTransaction it is then 0.
+	// concurrent writes to other names. Inside RunTransaction it is 0 unless the whole item was read.
 	Version  Version
 	Value    []byte
 	Fields   map[string][]byte
@@ -111,7 +111,7 @@ type ReadRequest struct {
 	// Conditions are evaluated in the same snapshot. If one is false, the read returns no item.
 	Conditions []Condition
 	// ReserveFor, if not zero, is the ID of a commit that will follow at once with conditions on Keys. The
-	// read waits for its turn on them, and then briefly holds off other writes. RunTransaction does this by itself.
+	// read waits for a lock on them, which briefly blocks younger transactions. RunTransaction does this by itself.
 	ReserveFor TransactionID
 }
 

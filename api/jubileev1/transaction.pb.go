@@ -89,7 +89,7 @@ type ReadRequest struct {
 	Conditions []*Condition   `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Keys       []*KeySelector `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Optional: the ID of a commit that will follow at once with conditions on `keys`. The read waits for
-	// its turn on them, and then briefly holds off other writes. Use it to retry after a conflict.
+	// a lock on them, which briefly blocks younger transactions. Use it to retry after a conflict.
 	ReserveForTransactionId string `protobuf:"bytes,4,opt,name=reserve_for_transaction_id,json=reserveForTransactionId,proto3" json:"reserve_for_transaction_id,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -989,9 +989,12 @@ func (x *DeleteField) GetField() string {
 
 // AddCounter creates the key if it is absent. A counter starts at 0.
 type AddCounter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       string                 `protobuf:"bytes,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	Delta         int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Counter string                 `protobuf:"bytes,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	Delta   int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	// If the sum would be below minimum or above maximum, the commit fails as a failed condition.
+	Minimum       *int64 `protobuf:"varint,3,opt,name=minimum,proto3,oneof" json:"minimum,omitempty"`
+	Maximum       *int64 `protobuf:"varint,4,opt,name=maximum,proto3,oneof" json:"maximum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1039,20 @@ func (x *AddCounter) GetCounter() string {
 func (x *AddCounter) GetDelta() int64 {
 	if x != nil {
 		return x.Delta
+	}
+	return 0
+}
+
+func (x *AddCounter) GetMinimum() int64 {
+	if x != nil && x.Minimum != nil {
+		return *x.Minimum
+	}
+	return 0
+}
+
+func (x *AddCounter) GetMaximum() int64 {
+	if x != nil && x.Maximum != nil {
+		return *x.Maximum
 	}
 	return 0
 }
@@ -1549,13 +1566,16 @@ func (x *Rejection) GetIsFinal() bool {
 // FailedCondition is the error detail of `failed_precondition`.
 type FailedCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index in `conditions`, or in `after_transaction_ids` if `after_transaction_id` is set.
+	// The index in `conditions`, in `after_transaction_ids` if `after_transaction_id` is set, or in
+	// `writes` if `is_counter_bound` is set.
 	Index              int32  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Key                string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Field              string `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
 	AfterTransactionId string `protobuf:"bytes,4,opt,name=after_transaction_id,json=afterTransactionId,proto3" json:"after_transaction_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An AddCounter would have left the counter `field` outside its bounds.
+	IsCounterBound bool `protobuf:"varint,5,opt,name=is_counter_bound,json=isCounterBound,proto3" json:"is_counter_bound,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FailedCondition) Reset() {
@@ -1614,6 +1634,13 @@ func (x *FailedCondition) GetAfterTransactionId() string {
 		return x.AfterTransactionId
 	}
 	return ""
+}
+
+func (x *FailedCondition) GetIsCounterBound() bool {
+	if x != nil {
+		return x.IsCounterBound
+	}
+	return false
 }
 
 // UnavailableShard is an error detail that names the shard that did not answer.
@@ -2213,11 +2240,17 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"#\n" +
 	"\vDeleteField\x12\x14\n" +
-	"\x05field\x18\x01 \x01(\tR\x05field\"<\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\"\x92\x01\n" +
 	"\n" +
 	"AddCounter\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\tR\acounter\x12\x14\n" +
-	"\x05delta\x18\x02 \x01(\x03R\x05delta\"\xf1\x01\n" +
+	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x1d\n" +
+	"\aminimum\x18\x03 \x01(\x03H\x00R\aminimum\x88\x01\x01\x12\x1d\n" +
+	"\amaximum\x18\x04 \x01(\x03H\x01R\amaximum\x88\x01\x01B\n" +
+	"\n" +
+	"\b_minimumB\n" +
+	"\n" +
+	"\b_maximum\"\xf1\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\x122\n" +
@@ -2249,12 +2282,13 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\":\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x19\n" +
-	"\bis_final\x18\x02 \x01(\bR\aisFinal\"\x81\x01\n" +
+	"\bis_final\x18\x02 \x01(\bR\aisFinal\"\xab\x01\n" +
 	"\x0fFailedCondition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05field\x18\x03 \x01(\tR\x05field\x120\n" +
-	"\x14after_transaction_id\x18\x04 \x01(\tR\x12afterTransactionId\"(\n" +
+	"\x14after_transaction_id\x18\x04 \x01(\tR\x12afterTransactionId\x12(\n" +
+	"\x10is_counter_bound\x18\x05 \x01(\bR\x0eisCounterBound\"(\n" +
 	"\x10UnavailableShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\"8\n" +
 	"\x0eExecuteRequest\x12&\n" +
@@ -2429,6 +2463,7 @@ func file_jubilee_v1_transaction_proto_init() {
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
+	file_jubilee_v1_transaction_proto_msgTypes[13].OneofWrappers = []any{}
 	file_jubilee_v1_transaction_proto_msgTypes[26].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),

@@ -18,6 +18,8 @@ export interface FailedCondition {
   readonly key: string;
   readonly field: string;
   readonly afterTransactionId: string;
+  /** Set if an `addCounterWithin` would have left the counter `field` outside its bounds. `index` is then in `writes`. */
+  readonly isCounterBound?: true;
 }
 
 interface ErrorDetails {

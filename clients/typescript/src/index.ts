@@ -3,7 +3,7 @@ export { JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.j
 export type { ErrorCode, FailedCondition } from "./errors.js";
 export type { Item } from "./item.js";
 export {
-  addCounter, deleteField, deleteKey, putItem, putValue, setField,
+  addCounter, addCounterWithin, deleteField, deleteKey, putItem, putValue, setField,
   requireFieldAbsent, requireFieldEquals, requireFieldExists, requireKeyAbsent, requireKeyExists, requireVersion,
 } from "./operations.js";
 export type { Bytes, Condition, ItemContent, KeyRead, Write } from "./operations.js";

@@ -97,6 +97,14 @@ export function addCounter(key: string, counter: string, delta: bigint): Write {
   return newWrite(key, { case: "addCounter", value: { counter: checkName(counter), delta } });
 }
 
+/** `addCounter`, but the commit fails with `failed_precondition` unless the sum is at least `minimum` and at most `maximum`. */
+export function addCounterWithin(key: string, counter: string, delta: bigint, minimum: bigint, maximum: bigint): Write {
+  if (typeof minimum !== "bigint" || typeof maximum !== "bigint") {
+    throw new JubileeError("invalid_argument", `minimum ${String(minimum)} and maximum ${String(maximum)} must be bigints`);
+  }
+  return newWrite(key, { case: "addCounter", value: { counter: checkName(counter), delta, minimum, maximum } });
+}
+
 /** Holds if the item has `version`. The version read from an absent key requires it to be absent. */
 export function requireVersion(key: string, version: string): Condition {
   return newCondition(key, { case: "versionEquals", value: version });

@@ -58,7 +58,10 @@ function convertCallError(error: api.CallError): JubileeError {
   const code = definiteCodes.includes(error.code) ? (error.code as ErrorCode) : "unavailable";
   const failed = error.failedCondition;
   return new JubileeError(code, error.message, {
-    failedCondition: failed && { index: failed.index, key: failed.key, field: failed.field, afterTransactionId: failed.afterTransactionId },
+    failedCondition: failed && {
+      index: failed.index, key: failed.key, field: failed.field, afterTransactionId: failed.afterTransactionId,
+      ...(failed.isCounterBound && { isCounterBound: true }),
+    },
     unavailableShard: error.unavailableShard?.shard,
   });
 }

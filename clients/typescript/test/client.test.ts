@@ -72,6 +72,17 @@ test("fields and counters iterate in name order, however they are selected", asy
   }
 });
 
+test("concurrent bounded additions fill a quota exactly", async () => {
+  const writes = [jubilee.addCounter("tickets", "count", 1n), jubilee.addCounterWithin("seats", "taken", 1n, 0n, 3n)];
+  const results = await Promise.allSettled(Array.from({ length: 8 }, () => client.newSession().commit({ writes })));
+  assert.equal(results.filter((result) => result.status === "fulfilled").length, 3);
+  await assert.rejects(client.newSession().commit({ writes }), {
+    name: "NotCommittedError", failedCondition: { index: 1, key: "seats", field: "taken", afterTransactionId: "", isCounterBound: true },
+  });
+  assert.equal((await client.newSession().read({ keys: ["tickets"] }))[0].counters.get("count"), 3n);
+  assert.throws(() => jubilee.addCounterWithin("seats", "taken", 1n, 0n, undefined as unknown as bigint), { code: "invalid_argument" });
+});
+
 test("an ID commits once and has one outcome", async () => {
   const session = client.newSession();
   const request = { transactionId: await client.newTransactionId("once"), writes: [jubilee.addCounter("once", "count", 1n)] };

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
@@ -60,7 +62,7 @@ func convertWrite(write *jubileev1.Write) (jubilee.Write, error) {
 	case *jubileev1.Write_DeleteField:
 		return jubilee.DeleteField(key, kind.DeleteField.GetField()), nil
 	case *jubileev1.Write_AddCounter:
-		return jubilee.AddCounter(key, kind.AddCounter.GetCounter(), kind.AddCounter.GetDelta()), nil
+		return convertAddition(key, kind.AddCounter), nil
 	}
 	return jubilee.Write{}, fmt.Errorf(
 		"%w: a write needs one of put, delete, setField, deleteField and addCounter", jubilee.ErrInvalidArgument)
@@ -133,4 +135,12 @@ func convertOutcome(result jubilee.OutcomeResult) (outcome jubileev1.Outcome, ve
 		return jubileev1.Outcome_OUTCOME_EXPIRED, ""
 	}
 	return jubileev1.Outcome_OUTCOME_UNDECIDED, ""
+}
+
+func convertAddition(key string, addition *jubileev1.AddCounter) jubilee.Write {
+	if addition == nil || addition.Minimum == nil && addition.Maximum == nil {
+		return jubilee.AddCounter(key, addition.GetCounter(), addition.GetDelta())
+	}
+	minimum, maximum := cmp.Or(addition.Minimum, new(int64(math.MinInt64))), cmp.Or(addition.Maximum, new(int64(math.MaxInt64)))
+	return jubilee.AddCounterWithin(key, addition.Counter, addition.Delta, *minimum, *maximum)
 }

@@ -49,7 +49,7 @@ func convertError(err error) *connect.Error { return newAPIError(GetErrorCode(er
 // getErrorDetails describes the library error that apiError wraps. At most one result is not nil.
 func getErrorDetails(apiError *connect.Error) (*jubileev1.FailedCondition, *jubileev1.UnavailableShard) {
 	if condition, isConditionError := errors.AsType[*jubilee.ConditionError](apiError); isConditionError && apiError.Code() == connect.CodeFailedPrecondition {
-		failed := &jubileev1.FailedCondition{Index: int32(condition.Index), Key: condition.Key, Field: condition.Name}
+		failed := &jubileev1.FailedCondition{Index: int32(condition.Index), Key: condition.Key, Field: condition.Name, IsCounterBound: condition.IsCounterBound}
 		if condition.AfterID != (jubilee.TransactionID{}) {
 			failed.AfterTransactionId = condition.AfterID.String()
 		}
