@@ -43,6 +43,7 @@ func appendString[S string | []byte](buffer []byte, data S) []byte {
 type commandEncoder struct {
 	command, deltaBuffer []byte
 	deltas               delta.Encoder
+	bases                engine.RecordBuffer
 }
 
 func (e *commandEncoder) startCommand() { e.command = append(e.command[:0], commandVersion) }

@@ -59,7 +59,7 @@ func (r *replica) proposeWrites() {
 			break
 		}
 		count++
-		if r.applier.store.FindCached(&waiting.keys) {
+		if r.applier.store.BorrowCached(&waiting.keys, &encoder.bases) {
 			l.evaluateBatch(p, waiting, encoder)
 		} else {
 			r.queueDiskRead(waiting)
@@ -109,7 +109,7 @@ func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *com
 		}
 		switch {
 		case !isMutation(operation):
-			batch.results[index] = found.GetResult()
+			batch.results[index] = found.Retain().GetResult()
 			continue
 		case found.GetVersion() != operation.ExpectedVersion:
 			batch.results[index].Mismatch = true

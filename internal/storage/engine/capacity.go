@@ -14,11 +14,13 @@ type TableLimits struct {
 }
 
 // SetLimits changes the limits of the table, and evicts about maxEvictedBytes at most to approach them.
+// Only this method releases the memory of evicted records, a little in each call.
 func (s *Shard) SetLimits(limits TableLimits, maxEvictedBytes int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.table.TableLimits = limits
 	s.table.enforceLimits(maxEvictedBytes)
+	s.table.releaseMemory()
 }
 
 // GetTableBytes returns the memory that the table uses.

@@ -12,6 +12,9 @@ import (
 // maxPacedFlushDuration is the time after which a flush stops yielding to requests.
 const maxPacedFlushDuration = time.Second
 
+// smallRecordBytes bounds the appended records that a flush evicts.
+const smallRecordBytes = 160
+
 // drawFlushFraction keeps shards and nodes with equal write rates from flushing at the same times.
 func drawFlushFraction() float64 { return 0.35 + 0.25*rand.Float64() }
 
@@ -28,7 +31,7 @@ func (s *Shard) Flush() error {
 		s.mutex.Unlock()
 		return nil
 	}
-	records := s.table.startFlush()
+	listRecords := s.table.startFlush()
 	s.state, s.newKeys, s.flushingKeys, s.flushFraction = nil, &keySet{}, s.newKeys, drawFlushFraction()
 	s.mutex.Unlock()
 
@@ -36,7 +39,7 @@ func (s *Shard) Flush() error {
 		return e.isFlushUrgent.Load() || time.Since(job.startTime) > maxPacedFlushDuration
 	})}}
 	defer flush.writer.discardFiles()
-	if err := flush.writeRecords(sortRecords(records)); err != nil {
+	if err := flush.writeRecords(sortRecords(listRecords())); err != nil {
 		return e.recordFailure(err)
 	}
 	runs := flush.writer.takeRuns(0)
@@ -95,7 +98,7 @@ func (f *tableFlush) writeRecords(records []Record) error {
 		if count := len(f.firstKeys); !isDeletion && (count == 0 || f.firstKeys[count-1][0] != key[0]) {
 			f.firstKeys = append(f.firstKeys, strings.Clone(key))
 		}
-		if isDeletion || (len(record) < recordOverheadBytes && f.previous.isAfterLastKey(key)) {
+		if isDeletion || (len(record) < smallRecordBytes && f.previous.isAfterLastKey(key)) {
 			f.unlikelyKeys = append(f.unlikelyKeys, strings.Clone(key))
 		}
 	}

@@ -14,8 +14,7 @@ const (
 
 // Record is the state of one key in one allocation without pointers: the length of the key, the
 // key, the version and the value. Version 0 means that the key is absent. A record is immutable once
-// its value has been appended, so readers and flushes share it without a copy. Its memory is reused
-// only if no reader has received it; see ApplyPrivate.
+// its value has been appended.
 type Record []byte
 
 // absentRecord stands for any key that is known to be absent and is not in the table.
@@ -61,3 +60,6 @@ func (r Record) GetResult() kv.Result {
 	}
 	return kv.Result{}
 }
+
+// Retain returns an equal record that does not use the memory of a RecordBuffer.
+func (r Record) Retain() Record { return copyRecord(r, nil) }

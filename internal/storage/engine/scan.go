@@ -115,8 +115,8 @@ func (s *Shard) mergePage(iterator *mergingIterator, request kv.ScanRequest) (pa
 			}
 		}
 		s.mutex.Lock()
-		if cached := s.table.findSlot(key, hashKey(key)); cached.record != nil {
-			found, cached.isPrivate = cached.record.GetResult(), false
+		if cached := s.table.findSlot(key, hashKey(key)); cached.isUsed() {
+			found = copyRecord(s.table.arena.getRecord(cached.cell), nil).GetResult()
 		}
 		s.mutex.Unlock()
 		if found.Version == 0 {

@@ -14,9 +14,9 @@ type Shard struct {
 	engine *Engine
 	number uint32
 
-	// pool belongs to the caller of Apply, and mergeRatio to the engine's merger.
-	pool       recordPool
-	mergeRatio float64
+	// The buffers belong to the caller of Apply, and mergeRatio to the engine's merger.
+	baseBuffer, writeBuffer RecordBuffer
+	mergeRatio              float64
 
 	// filePermit has an element while a goroutine changes the files. See lockFiles.
 	filePermit chan struct{}
@@ -59,7 +59,9 @@ type Lookup struct {
 	Record Record
 	// IsRecentWrite reports that the other replicas probably have Record in memory.
 	IsRecentWrite bool
-	hash          uint32
+	// isInArena marks, within findCached, a Record that is not yet a copy.
+	isInArena bool
+	hash      uint32
 }
 
 // LookupSet is a batch of lookups. It remembers what Load has read, so that a later FindCached
@@ -80,6 +82,19 @@ func (l *LookupSet) AddKey(key string) {
 
 // FindCached sets each lookup to the current state of its key, and returns false if any needs Load.
 func (s *Shard) FindCached(set *LookupSet) bool {
+	if set.IsBorrowed {
+		return s.BorrowCached(set, &s.baseBuffer)
+	}
+	return s.findCached(set, nil)
+}
+
+// BorrowCached is FindCached without allocations. If it returns true, set is valid only until the next use of buffer.
+func (s *Shard) BorrowCached(set *LookupSet, buffer *RecordBuffer) bool {
+	buffer.releaseRecords()
+	return s.findCached(set, buffer)
+}
+
+func (s *Shard) findCached(set *LookupSet, buffer *RecordBuffer) bool {
 	s.engine.budget.countRequest()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -90,59 +105,61 @@ func (s *Shard) FindCached(set *LookupSet) bool {
 	for index := range set.Lookups {
 		lookup := &set.Lookups[index]
 		switch found := s.table.findSlot(lookup.Key, lookup.hash); {
-		case found.record != nil:
-			lookup.Record, lookup.IsRecentWrite = found.record, s.table.isRecentWrite(found)
+		case found.isUsed():
+			lookup.Record, lookup.IsRecentWrite, lookup.isInArena = s.table.arena.getRecord(found.cell), s.table.isRecentWrite(found), true
 			if !set.IsForWrite && found.readCount < maxReadCount {
 				found.readCount++
 			}
-			found.isPrivate = found.isPrivate && set.IsBorrowed
 		case s.files.isAfterLastKey(lookup.Key):
 			lookup.Record, lookup.IsRecentWrite = absentRecord, false
 		case lookup.Record == nil || set.generation != s.generation:
 			lookup.Record, lookup.IsRecentWrite, isComplete = nil, false, false
 		}
 	}
-	set.generation = s.generation
+	if set.generation = s.generation; !isComplete {
+		buffer = nil
+	}
+	for index := range set.Lookups {
+		if lookup := &set.Lookups[index]; lookup.isInArena {
+			lookup.Record, lookup.isInArena = copyRecord(lookup.Record, buffer), false
+		}
+	}
 	return isComplete
 }
 
 // Apply atomically stores records, in order, together with state, which must not be nil.
-func (s *Shard) Apply(records []Record, state []byte) { s.applyRecords(records, state, false) }
-
-// AllocateRecord is NewRecord for ApplyPrivate. It must not overlap a call of Apply.
-func (s *Shard) AllocateRecord(key string, version kv.Version, valueBytes int) Record {
-	return startRecord(s.pool.takeBuffer(keyLengthBytes+len(key)+versionBytes+valueBytes), key, version)
-}
-
-// ApplyPrivate is Apply for records to which the caller keeps no reference. AllocateRecord reuses the
-// memory of those that are replaced before anything reads them, as most records of a follower are.
-func (s *Shard) ApplyPrivate(records []Record, state []byte) { s.applyRecords(records, state, true) }
-
-func (s *Shard) applyRecords(records []Record, state []byte, isPrivate bool) {
+func (s *Shard) Apply(records []Record, state []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for chunk := range slices.Chunk(records, prefetchCount) {
-		s.applyChunk(chunk, isPrivate)
+		s.applyChunk(chunk)
 	}
 	s.state = state
+}
+
+// AllocateRecord is NewRecord for ApplyPrivate. It must not overlap a call of Apply.
+func (s *Shard) AllocateRecord(key string, version kv.Version, valueBytes int) Record {
+	return startRecord(s.writeBuffer.takeBytes(keyLengthBytes+len(key)+versionBytes+valueBytes), key, version)
+}
+
+// ApplyPrivate is Apply for records from AllocateRecord, which then reuses their memory.
+func (s *Shard) ApplyPrivate(records []Record, state []byte) {
+	s.Apply(records, state)
+	s.writeBuffer.releaseRecords()
 }
 
 // prefetchCount is the number of writes whose cache misses overlap.
 const prefetchCount = 32
 
-func (s *Shard) applyChunk(records []Record, isPrivate bool) {
+func (s *Shard) applyChunk(records []Record) {
 	var lookups [prefetchCount]Lookup
 	for index, record := range records {
 		lookups[index].hash = hashKey(record.GetKey())
 	}
 	s.table.prefetchRecords(lookups[:len(records)])
 	for index, record := range records {
-		previous, isUnused := s.table.putDirty(record, lookups[index].hash, isPrivate)
-		if (previous == nil || previous.GetVersion() == 0) && record.GetVersion() != 0 {
+		if wasPresent := s.table.putDirty(record, lookups[index].hash); !wasPresent && record.GetVersion() != 0 {
 			s.newKeys.addKey(record.GetKey())
-		}
-		if isUnused {
-			s.pool.releaseRecord(previous, s.table.ShareBytes)
 		}
 	}
 }

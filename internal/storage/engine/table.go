@@ -1,12 +1,17 @@
 package engine
 
-import "hash/maphash"
+import (
+	"bytes"
+	"hash/maphash"
+)
 
 const (
 	// recordOverheadBytes approximates the slots and the allocation padding of one record.
-	recordOverheadBytes = 160
+	recordOverheadBytes = 96
 	minSlotCount        = 16
 	maxReadCount        = 3
+	// maxMoveCount bounds the records that one call of releaseMemory moves.
+	maxMoveCount = 256
 	// maxExtraEvictedBytes bounds what an insertion evicts in addition to its own size.
 	maxExtraEvictedBytes = 32 << 10
 	// clockStride is odd, so the clock hand visits every slot. A hand that moved to the adjacent slot
@@ -24,8 +29,9 @@ func hashKey(key string) uint32 { return uint32(maphash.String(hashSeed, key)) }
 
 func getRecordBytes(record Record) int { return recordOverheadBytes + len(record) }
 
+// slot has no pointer, so the garbage collector does not scan the table.
 type slot struct {
-	record Record // Nil in an empty slot.
+	cell // Unused in an empty slot.
 	// sequence numbers the records in the order in which they became dirty. It is 0 for a record that
 	// was read from the files.
 	sequence uint64
@@ -34,8 +40,6 @@ type slot struct {
 	writeEpoch uint16
 	// readCount is the number of passes of the clock hand that the record survives.
 	readCount uint8
-	// isPrivate reports that only the table, a flush and the caller of Apply have had access to record.
-	isPrivate bool
 }
 
 // recordTable is a write-back cache: a hash table with linear probing and CLOCK eviction. A record is
@@ -46,6 +50,7 @@ type slot struct {
 type recordTable struct {
 	TableLimits
 
+	arena                   arena
 	slots                   []slot
 	recordCount, totalBytes int
 	clockHand               uint32
@@ -55,7 +60,9 @@ type recordTable struct {
 	epochBytes int
 
 	// dirty holds the records with the sequences after flushingSequence. Those through cleanSequence are clean.
-	dirty                           []Record
+	dirty []cell
+	// replacedCells are free once the flush in progress has read them.
+	replacedCells                   []cell
 	flushingSequence, cleanSequence uint64
 	dirtyBytes, flushingBytes       int
 
@@ -72,7 +79,7 @@ func (t *recordTable) getMask() uint32 { return uint32(len(t.slots) - 1) }
 // findIndex returns the index of the slot of key, or of the empty slot in which to insert it.
 func (t *recordTable) findIndex(key string, hash uint32) uint32 {
 	for index, mask := hash, t.getMask(); ; index++ {
-		if s := &t.slots[index&mask]; s.record == nil || (s.hash == hash && s.record.GetKey() == key) {
+		if s := &t.slots[index&mask]; !s.isUsed() || (s.hash == hash && t.arena.getRecord(s.cell).GetKey() == key) {
 			return index & mask
 		}
 	}
@@ -83,7 +90,7 @@ func (t *recordTable) findSlot(key string, hash uint32) *slot {
 }
 
 func (t *recordTable) evictIfClean(key string) {
-	if index := t.findIndex(key, hashKey(key)); t.slots[index].record != nil && t.slots[index].sequence <= t.cleanSequence {
+	if index := t.findIndex(key, hashKey(key)); t.slots[index].isUsed() && t.slots[index].sequence <= t.cleanSequence {
 		t.removeSlot(index)
 	}
 }
@@ -99,10 +106,12 @@ func (t *recordTable) prefetchRecords(lookups []Lookup) {
 	for index := range lookups {
 		hash := lookups[index].hash
 		probe := hash
-		for t.slots[probe&mask].record != nil && t.slots[probe&mask].hash != hash {
+		for t.slots[probe&mask].isUsed() && t.slots[probe&mask].hash != hash {
 			probe++
 		}
-		records[index] = t.slots[probe&mask].record
+		if s := &t.slots[probe&mask]; s.isUsed() {
+			records[index] = t.arena.getRecord(s.cell)
+		}
 	}
 	t.prefetchSum = sum + loadFirstBytes(records[:len(lookups)])
 }
@@ -124,44 +133,75 @@ func (t *recordTable) isRecentWrite(s *slot) bool {
 	return s.sequence != 0 && t.writeEpoch-s.writeEpoch <= recentEpochCount
 }
 
+// copyRecord returns a record that stays valid while the table changes. buffer may be nil.
+func copyRecord(stored Record, buffer *RecordBuffer) Record {
+	switch {
+	case len(stored) > maxCellBytes:
+		return stored
+	case buffer == nil:
+		return bytes.Clone(stored)
+	default:
+		return append(buffer.takeBytes(len(stored)), stored...)
+	}
+}
+
 // putClean caches a record from the files unless its key is present, and returns the key's record.
 func (t *recordTable) putClean(record Record, hash uint32) Record {
 	s := t.findSlot(record.GetKey(), hash)
-	if s.record != nil {
-		s.isPrivate = false
-		return s.record
+	if s.isUsed() {
+		return copyRecord(t.arena.getRecord(s.cell), nil)
 	}
-	*s = slot{record: record, hash: hash}
+	*s = slot{cell: t.arena.storeRecord(record, t.ShareBytes), hash: hash}
 	t.recordCount++
 	t.totalBytes += getRecordBytes(record)
 	t.enforceLimits(getRecordBytes(record) + maxExtraEvictedBytes)
 	return record
 }
 
-// putDirty stores a written record. It returns the record that it replaces, or nil, and whether nothing
-// refers to that any more.
-func (t *recordTable) putDirty(record Record, hash uint32, isPrivate bool) (previous Record, isUnused bool) {
-	s := t.findSlot(record.GetKey(), hash)
-	isFlushing := s.sequence > t.cleanSequence && s.sequence <= t.flushingSequence
-	previous, isUnused = s.record, s.isPrivate && !isFlushing
-	if previous == nil {
-		t.recordCount++
-	} else {
-		t.totalBytes -= getRecordBytes(previous)
+// putDirty stores a written record, and reports whether it replaces one of a present key.
+func (t *recordTable) putDirty(record Record, hash uint32) (wasPresent bool) {
+	s, previousBytes := t.findSlot(record.GetKey(), hash), 0
+	if s.isUsed() {
+		previous := t.arena.getRecord(s.cell)
+		previousBytes, wasPresent = getRecordBytes(previous), previous.GetVersion() != 0
 	}
-	if s.sequence > t.flushingSequence {
-		t.dirty[s.sequence-t.flushingSequence-1] = record
-		t.dirtyBytes -= getRecordBytes(previous)
+	switch {
+	case !s.isUsed():
+		t.recordCount++
+	case s.sequence > t.cleanSequence && s.sequence <= t.flushingSequence:
+		t.replacedCells = append(t.replacedCells, s.cell)
+	default:
+		t.arena.freeCell(s.cell)
+	}
+	s.cell = t.arena.storeRecord(record, t.ShareBytes)
+	if t.totalBytes -= previousBytes; s.sequence > t.flushingSequence {
+		t.dirty[s.sequence-t.flushingSequence-1] = s.cell
+		t.dirtyBytes -= previousBytes
 	} else {
-		t.dirty = append(t.dirty, record)
+		t.dirty = append(t.dirty, s.cell)
 		s.sequence = t.flushingSequence + uint64(len(t.dirty))
 		t.advanceEpoch(getRecordBytes(record))
 	}
-	s.record, s.hash, s.writeEpoch, s.isPrivate = record, hash, t.writeEpoch, isPrivate
+	s.hash, s.writeEpoch = hash, t.writeEpoch
 	t.totalBytes += getRecordBytes(record)
 	t.dirtyBytes += getRecordBytes(record)
 	t.enforceLimits(getRecordBytes(record) + maxExtraEvictedBytes)
-	return previous, isUnused
+	return wasPresent
+}
+
+// releaseMemory moves some records so that the arena shrinks. No record may move while a flush reads them.
+func (t *recordTable) releaseMemory() {
+	if t.flushingSequence != t.cleanSequence {
+		return
+	}
+	t.arena.releaseChunks(maxMoveCount, func(key string) {
+		s := t.findSlot(key, hashKey(key))
+		previous := s.cell
+		s.cell = t.arena.storeRecord(t.arena.getRecord(previous), t.ShareBytes)
+		if t.arena.freeCell(previous); s.sequence > t.flushingSequence {
+			t.dirty[s.sequence-t.flushingSequence-1] = s.cell
+		}
+	})
 }
 
 func (t *recordTable) advanceEpoch(writtenBytes int) {
@@ -173,15 +213,26 @@ func (t *recordTable) advanceEpoch(writtenBytes int) {
 	}
 }
 
-// startFlush returns the dirty records, which stay in the table at least until finishFlush.
-func (t *recordTable) startFlush() []Record {
-	records := t.dirty
-	t.flushingSequence += uint64(len(records))
+// startFlush returns a function that lists the dirty records without access to the table. They are valid until finishFlush.
+func (t *recordTable) startFlush() (listRecords func() []Record) {
+	cells, arena := t.dirty, t.arena
+	t.flushingSequence += uint64(len(cells))
 	t.dirty, t.dirtyBytes, t.flushingBytes = nil, 0, t.dirtyBytes
-	return records
+	return func() []Record {
+		records := make([]Record, len(cells))
+		for index, c := range cells {
+			records[index] = arena.getRecord(c)
+		}
+		return records
+	}
 }
 
-func (t *recordTable) finishFlush() { t.cleanSequence, t.flushingBytes = t.flushingSequence, 0 }
+func (t *recordTable) finishFlush() {
+	for _, replaced := range t.replacedCells {
+		t.arena.freeCell(replaced)
+	}
+	t.cleanSequence, t.flushingBytes, t.replacedCells = t.flushingSequence, 0, nil
+}
 
 // enforceLimits grows the table, and evicts until it fits or maxEvictedBytes are free. Clean records
 // always get a quarter of the share, so that the clock hand finds one soon.
@@ -190,7 +241,7 @@ func (t *recordTable) enforceLimits(maxEvictedBytes int) {
 	for t.totalBytes > targetBytes {
 		t.clockHand += clockStride
 		switch s := &t.slots[t.clockHand&t.getMask()]; {
-		case s.record == nil || s.sequence > t.cleanSequence:
+		case !s.isUsed() || s.sequence > t.cleanSequence:
 		case s.readCount > 0:
 			s.readCount--
 		default:
@@ -207,7 +258,7 @@ func (t *recordTable) enforceLimits(maxEvictedBytes int) {
 func (t *recordTable) evictOldRecords(start, end int) {
 	for index := start; index < min(end, len(t.slots)); {
 		s := &t.slots[index]
-		if s.record != nil && s.sequence <= t.cleanSequence && (s.sequence == 0 || t.writeEpoch-s.writeEpoch > recentEpochCount+1) {
+		if s.isUsed() && s.sequence <= t.cleanSequence && (s.sequence == 0 || t.writeEpoch-s.writeEpoch > recentEpochCount+1) {
 			t.removeSlot(uint32(index)) // Another record may take the slot.
 		} else {
 			index++
@@ -218,9 +269,9 @@ func (t *recordTable) evictOldRecords(start, end int) {
 // removeSlot moves later slots back, so that no probe sequence contains an empty slot.
 func (t *recordTable) removeSlot(hole uint32) {
 	t.recordCount--
-	t.totalBytes -= getRecordBytes(t.slots[hole].record)
+	t.totalBytes -= recordOverheadBytes + t.arena.getLength(t.slots[hole].cell)
 	mask := t.getMask()
-	for index := (hole + 1) & mask; t.slots[index].record != nil; index = (index + 1) & mask {
+	for index := (hole + 1) & mask; t.slots[index].isUsed(); index = (index + 1) & mask {
 		if (index-t.slots[index].hash)&mask >= (index-hole)&mask {
 			t.slots[hole], hole = t.slots[index], index
 		}
@@ -233,11 +284,11 @@ func (t *recordTable) growSlots() {
 	t.slots = make([]slot, 2*len(previous))
 	mask := t.getMask()
 	for _, moved := range previous {
-		if moved.record == nil {
+		if !moved.isUsed() {
 			continue
 		}
 		index := moved.hash & mask
-		for t.slots[index].record != nil {
+		for t.slots[index].isUsed() {
 			index = (index + 1) & mask
 		}
 		t.slots[index] = moved
