@@ -2,18 +2,26 @@ package storage
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
 
 const (
-	// A node has loaderCount goroutines for cache misses, each of which overlaps the reads of up to
+	// A node has one goroutine for cache misses per coresPerLoader, each of which overlaps the reads of up to
 	// maxOverlappedLoads requests, and scannerCount goroutines for scans.
-	loaderCount        = 2
+	coresPerLoader     = 4
 	maxOverlappedLoads = 32
 	scannerCount       = 4
+	// A disk read by itself takes three times the CPU of one in a batch. So a loader with more than minBatchedKeyRate keys
+	// per second waits for about loadBatchKeyCount, and at most maxLoadDelay. journal/sorted-runs.md has the measurements.
+	minBatchedKeyRate = 1500
+	loadBatchKeyCount = 32
+	maxLoadDelay      = 2 * time.Millisecond
+	loadRateWindow    = 100 * time.Millisecond
 	// maxQueuedReads bounds the requests that wait for them. Further ones fail at once.
 	maxQueuedReads = 1 << 14
 )
@@ -72,8 +80,10 @@ func (r *replica) queueDiskRead(waiting *request) {
 }
 
 func (inc *incarnation) startReaders() {
-	for range loaderCount {
-		inc.startWorker(func() error { return inc.consumeReads(inc.diskReads.loads, maxOverlappedLoads, loadKeys) })
+	for range (runtime.GOMAXPROCS(0) + coresPerLoader - 1) / coresPerLoader {
+		inc.startWorker(func() error {
+			return inc.consumeReads(inc.diskReads.loads, maxOverlappedLoads, new(loader).loadAndPause)
+		})
 	}
 	for range scannerCount {
 		inc.startWorker(func() error { return inc.consumeReads(inc.diskReads.scans, 1, scanKeys) })
@@ -116,6 +126,39 @@ func scanKeys(reads []diskRead) error {
 		}
 	}
 	return nil
+}
+
+// loader measures the rate of the keys that one goroutine loads.
+type loader struct {
+	windowStartTime time.Time
+	keyCount        int
+	// interval is the least time between two batches that are not full.
+	interval time.Duration
+}
+
+// countBatch returns the time after startTime at which the next batch may start.
+func (l *loader) countBatch(startTime time.Time, keyCount int) time.Duration {
+	l.keyCount += keyCount
+	if elapsed := startTime.Sub(l.windowStartTime); elapsed >= loadRateWindow {
+		if l.interval = 0; float64(l.keyCount) >= minBatchedKeyRate*elapsed.Seconds() {
+			l.interval = min(elapsed*loadBatchKeyCount/time.Duration(l.keyCount), maxLoadDelay)
+		}
+		l.windowStartTime, l.keyCount = startTime, 0
+	}
+	if keyCount >= loadBatchKeyCount {
+		return 0
+	}
+	return l.interval
+}
+
+func (l *loader) loadAndPause(reads []diskRead) error {
+	startTime, keyCount := time.Now(), 0
+	for _, read := range reads {
+		keyCount += len(read.request.operations)
+	}
+	err := loadKeys(reads)
+	time.Sleep(time.Until(startTime.Add(l.countBatch(startTime, keyCount))))
+	return err
 }
 
 func loadKeys(reads []diskRead) error {

@@ -10,6 +10,8 @@ import (
 // sortedRun is an immutable sequence of files with ascending, disjoint key ranges. It has at least one.
 type sortedRun struct {
 	files []*tableFile
+	// onlyFile is nil if there are several.
+	onlyFile *tableFile
 	// level is the number of partial merges that the records have passed.
 	level     uint32
 	sizeBytes int64
@@ -17,6 +19,9 @@ type sortedRun struct {
 
 func newSortedRun(level uint32, files []*tableFile) *sortedRun {
 	run := &sortedRun{files: files, level: level}
+	if len(files) == 1 {
+		run.onlyFile = files[0]
+	}
 	for _, file := range files {
 		run.sizeBytes += file.getSizeBytes()
 	}
@@ -26,6 +31,16 @@ func newSortedRun(level uint32, files []*tableFile) *sortedRun {
 // listFilesFrom returns the files that have a key at or after key.
 func (r *sortedRun) listFilesFrom(key string) []*tableFile {
 	return r.files[sort.Search(len(r.files), func(index int) bool { return r.files[index].lastKey >= key }):]
+}
+
+// getCachedFilter returns the filter of all keys of the run, or nil.
+func (r *sortedRun) getCachedFilter() keyFilter {
+	if r.onlyFile != nil {
+		if index := r.onlyFile.cachedIndex.Load(); index != nil {
+			return index.filter
+		}
+	}
+	return nil
 }
 
 func sumRunBytes(runs []*sortedRun) (sizeBytes int64) {

@@ -16,7 +16,7 @@ const (
 	oldestRunBitsPerKey = 10
 )
 
-// keyFilter is a Bloom filter in which all bits of a key are in one cache line. It takes hashes, so that a
+// keyFilter is a Bloom filter in which all bits of a key are in one line of 64 bytes. It takes hashes, so that a
 // lookup hashes its key once for all runs.
 type keyFilter []byte
 

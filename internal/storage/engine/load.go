@@ -49,7 +49,7 @@ func (s *Shard) StartLoad(set *LookupSet) Load {
 			continue
 		}
 		p := probe{lookup: lookup, hash: hashForFilter(lookup.Key), olderRuns: load.files.runs}
-		if p.locateNextBlock() != nil {
+		if prefetchFilters(p.olderRuns, p.hash); p.locateNextBlock() != nil {
 			break // Finish returns the engine's failure.
 		}
 		if load.probes = append(load.probes, p); p.reader.tableFile != nil {
@@ -60,10 +60,28 @@ func (s *Shard) StartLoad(set *LookupSet) Load {
 	return load
 }
 
+// prefetchFilters loads the filter lines of hash in one short loop, so that the processor waits for them together.
+//
+//go:noinline
+func prefetchFilters(runs []*sortedRun, hash uint64) (sum byte) {
+	for _, run := range runs {
+		if filter := run.getCachedFilter(); filter != nil {
+			line, _ := filter.selectLine(hash)
+			sum += line[0] + line[filterLineBytes-1]
+		}
+	}
+	return sum
+}
+
 func (p *probe) locateNextBlock() (err error) {
 	for key := p.lookup.Key; len(p.olderRuns) > 0; {
-		files := p.olderRuns[0].listFilesFrom(key)
-		if p.olderRuns = p.olderRuns[1:]; len(files) == 0 || key < files[0].firstKey {
+		run := p.olderRuns[0]
+		p.olderRuns = p.olderRuns[1:]
+		if filter := run.getCachedFilter(); filter != nil && !filter.mayContain(p.hash) {
+			continue
+		}
+		files := run.listFilesFrom(key)
+		if len(files) == 0 || key < files[0].firstKey {
 			continue
 		}
 		if p.reader, err = files[0].getSharedReader(); err != nil {

@@ -150,6 +150,8 @@ func (s *Shard) commitMerge(inputs []*sortedRun, writer *runWriter, level uint32
 		}
 		next.runs = slices.Concat(next.runs[:start], writer.takeRuns(level), next.runs[start+len(inputs):])
 	}
+	s.engine.options.Logger.Debug("merged sorted runs", "shard_id", s.number, "run_count", len(inputs), "is_full_merge", writer.isOldest,
+		"read_bytes", writer.job.readBytes, "duration", time.Since(writer.job.startTime))
 	next.purgeTime = cmp.Or(purgeTime, next.purgeTime)
 	return true, s.commitManifest(next, nil)
 }

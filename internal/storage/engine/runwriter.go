@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// defaultFileBytes is the size at which a table file ends. Its index is cached as a unit, and a merge keeps it or not.
+	// defaultFileBytes is the size at which a file of the oldest run ends. Its index is cached as a unit, and a merge keeps it or not.
 	defaultFileBytes = 16 << 20
 	// writeBufferBytes is the size of a write, and writebackBytes that of the steps in which the disk receives a file.
 	writeBufferBytes = 256 << 10
@@ -91,7 +91,7 @@ func (w *runWriter) startFile(firstKey string) error {
 
 func (w *runWriter) finishFullBlock() error {
 	w.sealBlock()
-	if w.current.BlockBytes+int64(len(w.buffer)) >= w.shard.engine.options.fileBytes {
+	if w.current.BlockBytes+int64(len(w.buffer)) >= w.getFileBytes() {
 		return w.finishFile()
 	}
 	if len(w.buffer) < writeBufferBytes {
@@ -99,6 +99,14 @@ func (w *runWriter) finishFullBlock() error {
 	}
 	w.current.BlockBytes += int64(len(w.buffer))
 	return w.writeBuffer()
+}
+
+// getFileBytes lets most flushes write one file, whose filter a lookup probes without a search.
+func (w *runWriter) getFileBytes() int64 {
+	if w.isOldest {
+		return w.shard.engine.options.fileBytes
+	}
+	return 4 * w.shard.engine.options.fileBytes
 }
 
 func (w *runWriter) sealBlock() {
