@@ -676,7 +676,9 @@ type NodeStatus struct {
 	// User and system time of the process.
 	CpuSeconds    float64 `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ResidentBytes uint64  `protobuf:"varint,4,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	// What the process has read from and written to disks, as the operating system counts it.
+	// The device of the data directory, and its traffic since the machine started.
+	DiskDevice       string `protobuf:"bytes,62,opt,name=disk_device,json=diskDevice,proto3" json:"disk_device,omitempty"`
+	DiskReadCount    uint64 `protobuf:"varint,63,opt,name=disk_read_count,json=diskReadCount,proto3" json:"disk_read_count,omitempty"`
 	DiskReadBytes    uint64 `protobuf:"varint,60,opt,name=disk_read_bytes,json=diskReadBytes,proto3" json:"disk_read_bytes,omitempty"`
 	DiskWrittenBytes uint64 `protobuf:"varint,61,opt,name=disk_written_bytes,json=diskWrittenBytes,proto3" json:"disk_written_bytes,omitempty"`
 	// 0 while the node has no estimate of the cluster time.
@@ -763,6 +765,20 @@ func (x *NodeStatus) GetCpuSeconds() float64 {
 func (x *NodeStatus) GetResidentBytes() uint64 {
 	if x != nil {
 		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskDevice() string {
+	if x != nil {
+		return x.DiskDevice
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDiskReadCount() uint64 {
+	if x != nil {
+		return x.DiskReadCount
 	}
 	return 0
 }
@@ -1655,7 +1671,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xd7\b\n" +
+	"durationMs\"\xa0\t\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1663,7 +1679,10 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0euptime_seconds\x18\x02 \x01(\x01R\ruptimeSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
-	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\x12&\n" +
+	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\x12\x1f\n" +
+	"\vdisk_device\x18> \x01(\tR\n" +
+	"diskDevice\x12&\n" +
+	"\x0fdisk_read_count\x18? \x01(\x04R\rdiskReadCount\x12&\n" +
 	"\x0fdisk_read_bytes\x18< \x01(\x04R\rdiskReadBytes\x12,\n" +
 	"\x12disk_written_bytes\x18= \x01(\x04R\x10diskWrittenBytes\x12&\n" +
 	"\x0fcluster_time_ms\x18\x05 \x01(\x03R\rclusterTimeMs\x120\n" +

@@ -739,6 +739,22 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReadCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.DiskDevice) > 0 {
+		i -= len(m.DiskDevice)
+		copy(dAtA[i:], m.DiskDevice)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiskDevice)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.DiskWrittenBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskWrittenBytes))
 		i--
@@ -1964,6 +1980,13 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DiskWrittenBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskWrittenBytes))
+	}
+	l = len(m.DiskDevice)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiskReadCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskReadCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4253,6 +4276,57 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskWrittenBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskDevice", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskDevice = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadCount", wireType)
+			}
+			m.DiskReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"jubilee.example/jubilee/internal/base/procstat"
+	"jubilee.example/jubilee/internal/base/diskstat"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -49,7 +49,8 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 	if n.config.External.Store != nil {
 		status.DiskError, status.StoreError = "", status.DiskError
 	}
-	status.DiskReadBytes, status.DiskWrittenBytes = procstat.ReadDiskBytes(os.Getpid())
+	disk := diskstat.ReadCounters(n.config.DataDirectory)
+	status.DiskDevice, status.DiskReadCount, status.DiskReadBytes, status.DiskWrittenBytes = disk.Device, disk.ReadCount, disk.ReadBytes, disk.WrittenBytes
 	n.addMembershipStatus(status)
 	status.Certificates, status.Key = n.getCertificateStatus(), n.getKeyStatus(ctx, options.GetKey())
 	if status.ClusterTimeMs != 0 {

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
-	"jubilee.example/jubilee/internal/base/procstat"
+	"jubilee.example/jubilee/internal/base/diskstat"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 )
@@ -25,8 +26,6 @@ type processCPU struct {
 	isKnown bool
 	// runID changes when seconds starts again from zero.
 	runID uint32
-	// These count the disk traffic of the current run of the node.
-	diskReadBytes, diskWrittenBytes uint64
 }
 
 // cpuSample holds the CPU time of all processes at one instant, in the order of the configuration.
@@ -34,6 +33,8 @@ type cpuSample struct {
 	time                       time.Time
 	benchSeconds               float64
 	storageNodes, coordinators []processCPU
+	// disks holds the devices of the storage nodes, by host and number. Nodes can share one.
+	disks map[string]diskstat.Counters
 	// shards is set for a cluster that is not temporary.
 	shards []admin.ShardReport
 }
@@ -47,7 +48,7 @@ func readOwnCPUSeconds() float64 {
 // sampleCPU reads the nodes of a temporary cluster from the operating system, and the storage nodes
 // of any other from their status. Coordinators have no status.
 func (r *runner) sampleCPU(ctx context.Context) cpuSample {
-	sample := cpuSample{time: time.Now(), benchSeconds: readOwnCPUSeconds()}
+	sample := cpuSample{time: time.Now(), benchSeconds: readOwnCPUSeconds(), disks: map[string]diskstat.Counters{}}
 	if r.options.GetServerCPUTime != nil {
 		cpuTime, err := r.options.GetServerCPUTime()
 		sample.storageNodes = []processCPU{{name: "servers", seconds: cpuTime.Seconds(), isKnown: err == nil}}
@@ -56,6 +57,7 @@ func (r *runner) sampleCPU(ctx context.Context) cpuSample {
 	c := r.cluster
 	if c.local != nil {
 		sample.storageNodes = convertSlice(c.local.StorageNodes, readLocalCPU)
+		sample.disks["local"] = diskstat.ReadCounters(getParentDirectory(&r.options))
 		sample.coordinators = convertSlice(c.local.Coordinators, readLocalCPU)
 		return sample
 	}
@@ -67,9 +69,15 @@ func (r *runner) sampleCPU(ctx context.Context) cpuSample {
 		return processCPU{
 			name: fmt.Sprintf("storage-%d", node.ID), seconds: node.Status.GetCpuSeconds(),
 			isKnown: node.Status != nil, runID: node.Status.GetProcessId(),
-			diskReadBytes: node.Status.GetDiskReadBytes(), diskWrittenBytes: node.Status.GetDiskWrittenBytes(),
 		}
 	})
+	for _, node := range status.Nodes {
+		if host, _, _ := net.SplitHostPort(node.Address); node.Status != nil {
+			sample.disks[host+" "+node.Status.DiskDevice] = diskstat.Counters{
+				ReadCount: node.Status.DiskReadCount, ReadBytes: node.Status.DiskReadBytes, WrittenBytes: node.Status.DiskWrittenBytes,
+			}
+		}
+	}
 	for _, node := range c.config.Coordinators {
 		sample.coordinators = append(sample.coordinators, processCPU{name: fmt.Sprintf("coordinator-%d", node.ID)})
 	}
@@ -83,7 +91,6 @@ func readLocalCPU(node *localcluster.Node) processCPU {
 	if process, err := procfs.NewProc(node.GetPID()); isRunning && err == nil {
 		stat, err := process.Stat()
 		cpu.seconds, cpu.isKnown = cpu.seconds+stat.CPUTime(), err == nil
-		cpu.diskReadBytes, cpu.diskWrittenBytes = procstat.ReadDiskBytes(node.GetPID())
 	}
 	return cpu
 }
@@ -97,8 +104,6 @@ func subtractSamples(after, before cpuSample) CPUUsage {
 			switch {
 			case first.isKnown && last.isKnown && first.runID == last.runID:
 				seconds += last.seconds - first.seconds
-				usage.diskReadBytes += last.diskReadBytes - min(first.diskReadBytes, last.diskReadBytes)
-				usage.diskWrittenBytes += last.diskWrittenBytes - min(first.diskWrittenBytes, last.diskWrittenBytes)
 				continue
 			case first.isKnown && last.isKnown: // Only the run since the restart is known.
 				seconds += last.seconds
@@ -106,6 +111,13 @@ func subtractSamples(after, before cpuSample) CPUUsage {
 			usage.NotCounted = append(usage.NotCounted, last.name)
 		}
 		return seconds
+	}
+	for name, last := range after.disks {
+		if first, isKnown := before.disks[name]; isKnown { // A reboot resets the counters.
+			usage.disks.ReadCount += last.ReadCount - min(first.ReadCount, last.ReadCount)
+			usage.disks.ReadBytes += last.ReadBytes - min(first.ReadBytes, last.ReadBytes)
+			usage.disks.WrittenBytes += last.WrittenBytes - min(first.WrittenBytes, last.WrittenBytes)
+		}
 	}
 	usage.StorageNodes = subtractNodes(after.storageNodes, before.storageNodes)
 	usage.Coordinators = subtractNodes(after.coordinators, before.coordinators)

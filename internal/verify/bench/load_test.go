@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/base/diskstat"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/verify/history"
@@ -179,14 +180,17 @@ func TestSettlementWaitsForTheClusterButNotUntilExpiry(t *testing.T) {
 func TestCPUOfUnknownAndRestartedNodesIsNamed(t *testing.T) {
 	actual := subtractSamples(cpuSample{
 		benchSeconds: 5, time: time.Time{}.Add(2 * time.Second),
-		storageNodes: []processCPU{{"steady", 7, true, 1, 30, 90}, {"restarted", 2, true, 2, 0, 0}, {"silent", 0, false, 0, 0, 0}},
+		storageNodes: []processCPU{{"steady", 7, true, 1}, {"restarted", 2, true, 2}, {"silent", 0, false, 0}},
+		disks:        map[string]diskstat.Counters{"steady": {ReadCount: 11, ReadBytes: 30, WrittenBytes: 90}, "new": {ReadCount: 5}},
 	}, cpuSample{
 		benchSeconds: 1,
-		storageNodes: []processCPU{{"steady", 4, true, 1, 10, 50}, {"restarted", 9, true, 1, 1, 1}, {"silent", 3, true, 1, 1, 1}},
+		storageNodes: []processCPU{{"steady", 4, true, 1}, {"restarted", 9, true, 1}, {"silent", 3, true, 1}},
+		disks:        map[string]diskstat.Counters{"steady": {ReadCount: 1, ReadBytes: 10, WrittenBytes: 50}},
 	})
-	assert.Equal(t, CPUUsage{Bench: 4, StorageNodes: 5, NotCounted: []string{"restarted", "silent"}, diskReadBytes: 20, diskWrittenBytes: 40,
+	assert.Equal(t, CPUUsage{Bench: 4, StorageNodes: 5, NotCounted: []string{"restarted", "silent"},
+		disks: diskstat.Counters{ReadCount: 10, ReadBytes: 20, WrittenBytes: 40},
 		Nodes: &NodeLoad{NodeCount: 1, MedianCores: 1.5, BusiestCores: 1.5, BusiestName: "steady"}}, actual)
-	assert.Equal(t, StorageCost{500_000, 2, 8}, actual.getStorageCost(10, 5))
+	assert.Equal(t, StorageCost{500_000, 1, 2, 8}, actual.getStorageCost(10, 5))
 }
 
 func TestClosedLoopKeepsItsConcurrency(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/diskstat"
 	"jubilee.example/jubilee/internal/verify/faults"
 	"jubilee.example/jubilee/internal/verify/history"
 )
@@ -94,12 +95,14 @@ type CPUUsage struct {
 	NotCounted []string  `json:"not_counted,omitempty"`
 	Nodes      *NodeLoad `json:"nodes,omitempty"`
 
-	diskReadBytes, diskWrittenBytes uint64
+	disks diskstat.Counters
 }
 
-// StorageCost is what all storage nodes together spent on one transaction. The disk figures need Linux.
+// StorageCost is what all storage nodes together spent on one transaction. The disk figures need Linux, and
+// include the other users of their devices.
 type StorageCost struct {
 	CPUMicrosecondsPerTransaction float64 `json:"cpu_microseconds_per_transaction"`
+	DiskReadsPerTransaction       float64 `json:"disk_reads_per_transaction"`
 	DiskReadBytesPerTransaction   float64 `json:"disk_read_bytes_per_transaction"`
 	DiskWrittenBytesPerCommit     float64 `json:"disk_written_bytes_per_commit"`
 }
@@ -107,8 +110,9 @@ type StorageCost struct {
 func (u CPUUsage) getStorageCost(transactionCount, commitCount int64) StorageCost {
 	return StorageCost{
 		CPUMicrosecondsPerTransaction: 1e6 * u.StorageNodes / float64(max(transactionCount, 1)),
-		DiskReadBytesPerTransaction:   float64(u.diskReadBytes) / float64(max(transactionCount, 1)),
-		DiskWrittenBytesPerCommit:     float64(u.diskWrittenBytes) / float64(max(commitCount, 1)),
+		DiskReadsPerTransaction:       float64(u.disks.ReadCount) / float64(max(transactionCount, 1)),
+		DiskReadBytesPerTransaction:   float64(u.disks.ReadBytes) / float64(max(transactionCount, 1)),
+		DiskWrittenBytesPerCommit:     float64(u.disks.WrittenBytes) / float64(max(commitCount, 1)),
 	}
 }
 
@@ -217,8 +221,9 @@ func (r *Result) formatPhase() string {
 	if len(r.CPU.NotCounted) > 0 {
 		addRow("", "not fully counted: %s", strings.Join(r.CPU.NotCounted, ", "))
 	}
-	addRow("storage", "%.0f µs of CPU and %.1f KB of disk reads per transaction, %.1f KB of disk writes per commit",
-		r.StorageCost.CPUMicrosecondsPerTransaction, r.StorageCost.DiskReadBytesPerTransaction/1000, r.StorageCost.DiskWrittenBytesPerCommit/1000)
+	addRow("storage", "%.0f µs of CPU and %.2f disk reads (%.1f KB) per transaction, %.1f KB of disk writes per commit",
+		r.StorageCost.CPUMicrosecondsPerTransaction, r.StorageCost.DiskReadsPerTransaction,
+		r.StorageCost.DiskReadBytesPerTransaction/1000, r.StorageCost.DiskWrittenBytesPerCommit/1000)
 	if r.Scenario != nil {
 		r.Scenario.addRows(addRow)
 	}
