@@ -73,13 +73,13 @@ func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 		defer cancel()
 		status := raft.SnapshotFailure
 		isFinalRound := func(index uint64) bool { return r.finishRound(ctx, transfer, index) }
-		err := r.readRounds(isFinalRound, func(chunk *storagepb.SnapshotChunk) bool {
+		err := r.readRounds(isFinalRound, func(chunk *storagepb.SnapshotChunk) (uint64, bool) {
 			chunk.Term, chunk.TransferNumber = term, transfer.number
 			ack := r.deliverChunk(ctx, peer, transfer, chunk)
 			if ack.GetIsComplete() {
 				status = raft.SnapshotFinish
 			}
-			return !ack.GetIsComplete() && ack.GetChunkCount() > 0
+			return ack.GetAppliedIndex(), !ack.GetIsComplete() && ack.GetChunkCount() > 0
 		})
 		inc.events.pushItem(func() { inc.activeTransferCount-- })
 		if status == raft.SnapshotFinish && transfer.roundNumber > 0 {
@@ -119,18 +119,19 @@ func (r *replica) finishRound(ctx context.Context, transfer *snapshotTransfer, i
 
 // readSnapshot is readRounds with one round.
 func (r *replica) readSnapshot(consume func(*storagepb.SnapshotChunk) bool) error {
-	return r.readRounds(func(uint64) bool { return true }, consume)
+	return r.readRounds(func(uint64) bool { return true }, func(chunk *storagepb.SnapshotChunk) (uint64, bool) { return 0, consume(chunk) })
 }
 
 // readRounds passes the applied state to consume in chunks, until it returns false. It then passes the later changes,
-// until isFinalRound accepts the applied index of a round. It is safe for concurrent use.
-func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(*storagepb.SnapshotChunk) bool) error {
+// until isFinalRound accepts the applied index of a round. If the receiver of the first chunk has an earlier state, the others
+// have only the changes since then, provided that the engine can tell those. It is safe for concurrent use.
+func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(*storagepb.SnapshotChunk) (receiverIndex uint64, shouldContinue bool)) error {
 	reader, err := r.applier.store.NewSnapshotReader()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	for sequenceNumber := uint64(0); ; sequenceNumber++ {
+	for sequenceNumber, isIncremental := uint64(0), false; ; sequenceNumber++ {
 		state, stateErr := decodeShardState(reader.State)
 		page, err := reader.ReadPage(int(r.incarnation.config.SnapshotChunkBytes))
 		if err = cmp.Or(stateErr, err); err == nil && !page.HasMore && !isFinalRound(state.GetApplied().GetIndex()) {
@@ -139,12 +140,19 @@ func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(
 		if err != nil {
 			return err
 		}
-		chunk := &storagepb.SnapshotChunk{Shard: r.shard, SequenceNumber: sequenceNumber, State: state, IsLast: !page.HasMore}
+		chunk := &storagepb.SnapshotChunk{Shard: r.shard, SequenceNumber: sequenceNumber, State: state, IsLast: !page.HasMore, IsIncremental: isIncremental}
 		for _, entry := range page.Entries {
 			chunk.Records = append(chunk.Records, &storagepb.SnapshotRecord{Key: []byte(entry.Key), Version: uint64(entry.Version), Value: entry.Value})
 		}
-		if !consume(chunk) || chunk.IsLast {
+		receiverIndex, shouldContinue := consume(chunk)
+		if !shouldContinue || chunk.IsLast {
 			return nil
+		}
+		if sequenceNumber == 0 {
+			isIncremental = reader.RestartFromKnownState(func(encoded []byte) bool {
+				base, err := decodeShardState(encoded)
+				return err == nil && base.GetApplied().GetIndex() <= receiverIndex
+			})
 		}
 	}
 }
@@ -248,8 +256,9 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 type incomingSnapshot struct {
 	term, transferNumber uint64
 	// index is the applied index of the current round.
-	index       uint64
-	roundNumber int
+	index         uint64
+	roundNumber   int
+	isIncremental bool
 	// writer is nil, and chunkCount zero, unless the transfer is in progress.
 	writer     *engine.SnapshotWriter
 	chunkCount uint64
@@ -263,7 +272,7 @@ func (s *incomingSnapshot) discardFiles() {
 }
 
 func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.SnapshotAck, error) {
-	ack := &storagepb.SnapshotAck{Shard: chunk.Shard, TransferNumber: chunk.TransferNumber}
+	ack := &storagepb.SnapshotAck{Shard: chunk.Shard, TransferNumber: chunk.TransferNumber, AppliedIndex: a.appliedIndex.Load()}
 	incoming, index := &a.incoming, chunk.State.GetApplied().GetIndex()
 	order := cmp.Or(cmp.Compare(chunk.Term, incoming.term), cmp.Compare(chunk.TransferNumber, incoming.transferNumber))
 	if ack.IsComplete = index <= a.appliedIndex.Load(); ack.IsComplete || order < 0 {
@@ -277,6 +286,10 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	if incoming.writer == nil || chunk.SequenceNumber != incoming.chunkCount {
 		ack.ChunkCount = incoming.chunkCount
 		return ack, nil
+	}
+	if chunk.IsIncremental && !incoming.isIncremental {
+		incoming.writer.Discard()
+		incoming.writer, incoming.isIncremental = a.store.NewIncrementalWriter(encodeMessage(chunk.State)), true
 	}
 	if index != incoming.index {
 		incoming.index, incoming.roundNumber = index, incoming.roundNumber+1
@@ -304,6 +317,7 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	a.configuration = chunk.State.Configuration
 	a.appliedIndex.Store(index)
 	node.installedSnapshotCount.Add(1)
-	node.config.Logger.Info("installed a snapshot", "shard_id", chunk.Shard, "applied_index", index)
+	node.config.Logger.Info("installed a snapshot", "shard_id", chunk.Shard, "applied_index", index,
+		"is_incremental", incoming.isIncremental, "round_count", incoming.roundNumber+1)
 	return ack, nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/kv"
@@ -47,4 +48,29 @@ func TestSnapshotFinishesAfterTheLogHasBeenTruncatedPastIt(t *testing.T) {
 		transferCount++
 	}
 	require.Equal(t, 1, transferCount)
+}
+
+func TestFollowerBehindTheLogReceivesOnlyTheChangedKeys(t *testing.T) {
+	c := startCluster(t, 1, slowDownElections, func(config *Config) { config.KeyCacheBytes = 1 << 20 })
+	c.createKeys(0, "old", 100)
+	require.NoError(t, c.nodes[1].Load().Purge(t.Context()))
+	c.createKeys(0, "shared", 10)
+	c.waitUntilIdentical()
+	disk := c.crashNode(3)
+	version := c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "old50"}).Version
+	c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "old50", ExpectedVersion: version})
+	c.createKeys(0, "new", 90)
+	c.waitUntil("the log has passed the follower", func() bool { return c.getStatus(1).Shards[0].FirstIndex > 120 })
+	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
+		frame, _ := decodeFrame(message)
+		for _, chunk := range frame.GetSnapshotChunks() {
+			for _, record := range chunk.Records {
+				assert.NotEqual(t, "old99", string(record.Key))
+			}
+		}
+		return true
+	}))
+	c.startNode(3, disk)
+	c.waitUntil("node 3 has installed a snapshot", func() bool { return c.getStatus(3).InstalledSnapshotCount == 1 })
+	c.waitUntilIdentical()
 }

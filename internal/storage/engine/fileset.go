@@ -15,10 +15,12 @@ type sortedRun struct {
 	// level is the number of partial merges that the records have passed.
 	level     uint32
 	sizeBytes int64
+	// If baseState is not nil, this run and the newer ones hold every change since that state.
+	baseState []byte
 }
 
-func newSortedRun(level uint32, files []*tableFile) *sortedRun {
-	run := &sortedRun{files: files, level: level}
+func newSortedRun(level uint32, baseState []byte, files []*tableFile) *sortedRun {
+	run := &sortedRun{files: files, level: level, baseState: baseState}
 	if len(files) == 1 {
 		run.onlyFile = files[0]
 	}

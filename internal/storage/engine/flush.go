@@ -35,14 +35,14 @@ func (s *Shard) Flush() error {
 	s.state, s.newKeys, s.flushingKeys, s.flushFraction = nil, &keySet{}, s.newKeys, drawFlushFraction()
 	s.mutex.Unlock()
 
-	flush := tableFlush{previous: previous, writer: runWriter{shard: s, job: e.startJob(context.Background(), func(job *backgroundJob) bool {
+	flush := tableFlush{previous: previous, writer: runWriter{shard: s, baseState: previous.state, job: e.startJob(context.Background(), func(job *backgroundJob) bool {
 		return e.isFlushUrgent.Load() || time.Since(job.startTime) > maxPacedFlushDuration
 	})}}
 	defer flush.writer.discardFiles()
 	if err := flush.writeRecords(sortRecords(listRecords())); err != nil {
 		return e.recordFailure(err)
 	}
-	runs := flush.writer.takeRuns(0)
+	runs := flush.writer.takeRuns()
 	next := manifest{runs: slices.Concat(runs, previous.runs), state: state, purgeTime: previous.purgeTime}
 	if err := s.commitManifest(next, func() { s.finishFlush(manifest{runs: runs, state: state}, flush.firstKeys) }); err != nil {
 		return err

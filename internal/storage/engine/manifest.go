@@ -72,7 +72,7 @@ func (e *Engine) writeFile(path string, data []byte) error {
 func (s *Shard) encodeManifest(contents *manifest) []byte {
 	stored := &storagepb.Manifest{State: contents.state, PurgeTimeMs: contents.purgeTime.UnixMilli()}
 	for _, run := range contents.runs {
-		storedRun := &storagepb.SortedRun{Level: run.level}
+		storedRun := &storagepb.SortedRun{Level: run.level, BaseState: run.baseState}
 		for _, file := range run.files {
 			storedRun.Files = append(storedRun.Files, file.TableFile)
 		}
@@ -127,7 +127,7 @@ func (s *Shard) decodeManifest(data []byte) (manifest, error) {
 		if len(files) == 0 {
 			return manifest{}, errMalformedManifest
 		}
-		contents.runs = append(contents.runs, newSortedRun(run.Level, files))
+		contents.runs = append(contents.runs, newSortedRun(run.Level, run.BaseState, files))
 	}
 	return contents, nil
 }

@@ -46,7 +46,7 @@ func (s *Shard) mergeFlushedRuns(job *backgroundJob, purgeTime time.Time) (isCom
 	defer files.releaseFiles()
 	defer writer.discardFiles()
 	if !files.mayHaveObsoleteRecords() {
-		return s.commitMerge(nil, writer, 0, purgeTime)
+		return s.commitMerge(nil, writer, purgeTime)
 	}
 	job.startSlice()
 	newer := newMergingIterator(files.runs[:len(files.runs)-1], "", "", job)
@@ -59,7 +59,7 @@ func (s *Shard) mergeFlushedRuns(job *backgroundJob, purgeTime time.Time) (isCom
 	if err := writer.copyRemainingRecords(newer); err != nil {
 		return false, err
 	}
-	return s.commitMerge(files.runs, writer, 0, purgeTime)
+	return s.commitMerge(files.runs, writer, purgeTime)
 }
 
 // mergeFile adds the records of file, and those of newer through its last key. It keeps the file if no newer record
@@ -129,18 +129,19 @@ func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
 	if len(inputs) == 0 {
 		return nil
 	}
+	writer.level, writer.baseState = inputs[0].level+1, inputs[len(inputs)-1].baseState
 	source := newMergingIterator(inputs, "", "", job)
 	defer source.closeFiles()
 	if err := writer.copyRemainingRecords(source); err != nil {
 		return err
 	}
-	_, err := s.commitMerge(inputs, writer, inputs[0].level+1, time.Time{})
+	_, err := s.commitMerge(inputs, writer, time.Time{})
 	return err
 }
 
 // commitMerge replaces the adjacent runs inputs by the files of writer, unless a snapshot or a deletion has removed
 // them. A zero purgeTime keeps the present one.
-func (s *Shard) commitMerge(inputs []*sortedRun, writer *runWriter, level uint32, purgeTime time.Time) (isCommitted bool, err error) {
+func (s *Shard) commitMerge(inputs []*sortedRun, writer *runWriter, purgeTime time.Time) (isCommitted bool, err error) {
 	defer s.lockFiles()()
 	next := s.getManifest()
 	if len(inputs) > 0 {
@@ -148,7 +149,7 @@ func (s *Shard) commitMerge(inputs []*sortedRun, writer *runWriter, level uint32
 		if start < 0 {
 			return false, nil
 		}
-		next.runs = slices.Concat(next.runs[:start], writer.takeRuns(level), next.runs[start+len(inputs):])
+		next.runs = slices.Concat(next.runs[:start], writer.takeRuns(), next.runs[start+len(inputs):])
 	}
 	s.engine.options.Logger.Debug("merged sorted runs", "shard_id", s.number, "run_count", len(inputs), "is_full_merge", writer.isOldest,
 		"read_bytes", writer.job.readBytes, "duration", time.Since(writer.job.startTime))

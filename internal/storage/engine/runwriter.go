@@ -29,6 +29,9 @@ type runWriter struct {
 	job   *backgroundJob
 	// isOldest selects compression and the smaller filter. Most records of a newer run are rewritten soon.
 	isOldest bool
+	// level and baseState are those of the sortedRun.
+	level     uint32
+	baseState []byte
 
 	files []*tableFile
 	// createdNames lists the files that discardFiles removes.
@@ -166,11 +169,11 @@ func (w *runWriter) keepFile(file *tableFile) error {
 }
 
 // takeRuns passes the finished files to the caller, as one run or, if there is no file, as none.
-func (w *runWriter) takeRuns(level uint32) []*sortedRun {
+func (w *runWriter) takeRuns() []*sortedRun {
 	if w.createdNames = nil; len(w.files) == 0 {
 		return nil
 	}
-	return []*sortedRun{newSortedRun(level, w.files)}
+	return []*sortedRun{newSortedRun(w.level, w.baseState, w.files)}
 }
 
 // discardFiles deletes the files that takeRuns has not taken. StartWriting deletes any that remain.

@@ -19,8 +19,8 @@ type SnapshotReader struct {
 	job      *backgroundJob
 	iterator *mergingIterator
 	// files holds what the current round reads.
-	files        []*fileSet
-	isLaterRound bool
+	files            []*fileSet
+	isReadingChanges bool
 	// flushes holds the output of each later flush, from the oldest to the newest. The shard's mutex guards it.
 	flushes []*fileSet
 }
@@ -52,6 +52,21 @@ func (r *SnapshotReader) startIterator() {
 	r.iterator = newMergingIterator(runs, "", "", r.job)
 }
 
+// RestartFromKnownState replaces the first round by the changes since the latest state that isKnown accepts. They lead
+// from that state, and from any later one, to State. It returns false and has no effect if the runs do not reach back that far.
+func (r *SnapshotReader) RestartFromKnownState(isKnown func(state []byte) bool) bool {
+	if r.isReadingChanges {
+		return false
+	}
+	runs := r.files[0].runs
+	oldest := slices.IndexFunc(runs, func(run *sortedRun) bool { return run.baseState != nil && isKnown(run.baseState) })
+	if r.isReadingChanges = oldest >= 0; r.isReadingChanges {
+		r.iterator.closeFiles()
+		r.iterator = newMergingIterator(runs[:oldest+1], "", "", r.job)
+	}
+	return r.isReadingChanges
+}
+
 // StartNextRound flushes the shard, and continues with what has changed since the current round, which must have been read
 // to its end. It returns false if nothing has, or if the shard has been replaced or deleted before any change.
 func (r *SnapshotReader) StartNextRound() (hasChanges bool, err error) {
@@ -59,7 +74,7 @@ func (r *SnapshotReader) StartNextRound() (hasChanges bool, err error) {
 		return false, err
 	}
 	r.takeFlushes()
-	r.isLaterRound = true
+	r.isReadingChanges = true
 	r.startIterator()
 	return len(r.files) > 0, nil
 }
@@ -84,7 +99,7 @@ func (r *SnapshotReader) releaseFiles() {
 func (r *SnapshotReader) ReadPage(maxBytes int) (page kv.ScanResult, err error) {
 	r.job.startSlice()
 	for pageBytes := 0; ; r.iterator.advanceToNextKey() {
-		if !r.isLaterRound {
+		if !r.isReadingChanges {
 			r.iterator.skipDeletions()
 		}
 		if page.HasMore = r.iterator.record != nil; !page.HasMore || pageBytes >= maxBytes {
@@ -108,15 +123,21 @@ func (r *SnapshotReader) Close() {
 
 // SnapshotWriter writes each round of a SnapshotReader as a run that no manifest lists yet.
 type SnapshotWriter struct {
-	state     []byte
-	startTime time.Time
-	rounds    []*runWriter
-	record    Record
+	state         []byte
+	startTime     time.Time
+	rounds        []*runWriter
+	record        Record
+	isIncremental bool
 }
 
 // NewSnapshotWriter starts the first round, whose state is state.
 func (s *Shard) NewSnapshotWriter(state []byte) *SnapshotWriter {
 	return &SnapshotWriter{state: state, startTime: time.Now(), rounds: []*runWriter{{shard: s, job: s.engine.startSnapshotJob(), isOldest: true}}}
+}
+
+// NewIncrementalWriter is NewSnapshotWriter for the changes that a reader returns after RestartFromKnownState.
+func (s *Shard) NewIncrementalWriter(state []byte) *SnapshotWriter {
+	return &SnapshotWriter{state: state, rounds: []*runWriter{{shard: s, job: s.engine.startSnapshotJob()}}, isIncremental: true}
 }
 
 func (w *SnapshotWriter) getCurrentRound() *runWriter { return w.rounds[len(w.rounds)-1] }
@@ -147,13 +168,22 @@ func (s *Shard) InstallSnapshot(writer *SnapshotWriter) error {
 	if err := writer.getCurrentRound().finishFile(); err != nil {
 		return err
 	}
+	if writer.isIncremental {
+		if err := s.Flush(); err != nil {
+			return err
+		}
+	}
 	defer s.lockFiles()()
 	next := s.engine.newEmptyManifest()
 	if next.state = writer.state; writer.startTime.Before(next.purgeTime) {
 		next.purgeTime = writer.startTime
 	}
 	for _, round := range slices.Backward(writer.rounds) {
-		next.runs = append(next.runs, round.takeRuns(0)...)
+		next.runs = append(next.runs, round.takeRuns()...)
+	}
+	if writer.isIncremental {
+		current := s.getManifest()
+		next.runs, next.purgeTime = append(next.runs, current.runs...), current.purgeTime
 	}
 	return s.commitManifest(next, s.resetMemory)
 }

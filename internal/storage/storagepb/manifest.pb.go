@@ -91,8 +91,10 @@ func (x *Manifest) GetPurgeTimeMs() int64 {
 type SortedRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of partial merges that its records have passed.
-	Level         uint32       `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
-	Files         []*TableFile `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Level uint32       `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	Files []*TableFile `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	// If not empty, this run and the newer ones hold every change since this state.
+	BaseState     []byte `protobuf:"bytes,3,opt,name=base_state,json=baseState,proto3" json:"base_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *SortedRun) GetLevel() uint32 {
 func (x *SortedRun) GetFiles() []*TableFile {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *SortedRun) GetBaseState() []byte {
+	if x != nil {
+		return x.BaseState
 	}
 	return nil
 }
@@ -235,10 +244,12 @@ const file_jubilee_storage_v1_manifest_proto_rawDesc = "" +
 	"\bManifest\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x121\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1d.jubilee.storage.v1.SortedRunR\x04runs\x12\"\n" +
-	"\rpurge_time_ms\x18\x03 \x01(\x03R\vpurgeTimeMs\"V\n" +
+	"\rpurge_time_ms\x18\x03 \x01(\x03R\vpurgeTimeMs\"u\n" +
 	"\tSortedRun\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x123\n" +
-	"\x05files\x18\x02 \x03(\v2\x1d.jubilee.storage.v1.TableFileR\x05files\"\xc4\x01\n" +
+	"\x05files\x18\x02 \x03(\v2\x1d.jubilee.storage.v1.TableFileR\x05files\x12\x1d\n" +
+	"\n" +
+	"base_state\x18\x03 \x01(\fR\tbaseState\"\xc4\x01\n" +
 	"\tTableFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vblock_bytes\x18\x02 \x01(\x03R\n" +

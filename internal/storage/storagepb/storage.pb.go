@@ -1107,6 +1107,8 @@ type SnapshotChunk struct {
 	State          *ShardState       `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Records        []*SnapshotRecord `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
 	IsLast         bool              `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The records are changes to the receiver's own state. The first such chunk replaces all earlier ones.
+	IsIncremental bool `protobuf:"varint,9,opt,name=is_incremental,json=isIncremental,proto3" json:"is_incremental,omitempty"`
 	// The generation of the sender's configuration.
 	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1192,6 +1194,13 @@ func (x *SnapshotChunk) GetIsLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetIsIncremental() bool {
+	if x != nil {
+		return x.IsIncremental
+	}
+	return false
+}
+
 func (x *SnapshotChunk) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -1199,7 +1208,8 @@ func (x *SnapshotChunk) GetGeneration() uint64 {
 	return 0
 }
 
-// SnapshotRecord is one key of a snapshot. Keys are in ascending order throughout a transfer.
+// SnapshotRecord is one key of a snapshot. Keys are in ascending order among the chunks with one state.
+// Version 0 is a deletion.
 type SnapshotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1271,8 +1281,10 @@ type SnapshotAck struct {
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The time that the receiver's rate limit asks the sender to wait before the next chunk.
 	DelayNanoseconds int64 `protobuf:"varint,5,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The receiver has the effects of the entries through this index.
+	AppliedIndex  uint64 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotAck) Reset() {
@@ -1336,6 +1348,13 @@ func (x *SnapshotAck) GetIsComplete() bool {
 func (x *SnapshotAck) GetDelayNanoseconds() int64 {
 	if x != nil {
 		return x.DelayNanoseconds
+	}
+	return 0
+}
+
+func (x *SnapshotAck) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1444,7 +1463,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0fproposed_voters\x18\a \x03(\x04R\x0eproposedVoters\x12#\n" +
 	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12 \n" +
 	"\fis_caught_up\x18\t \x01(\bR\n" +
-	"isCaughtUp\"\xb8\x02\n" +
+	"isCaughtUp\"\xdf\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1452,14 +1471,15 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0fsequence_number\x18\x04 \x01(\x04R\x0esequenceNumber\x124\n" +
 	"\x05state\x18\x05 \x01(\v2\x1e.jubilee.storage.v1.ShardStateR\x05state\x12<\n" +
 	"\arecords\x18\x06 \x03(\v2\".jubilee.storage.v1.SnapshotRecordR\arecords\x12\x17\n" +
-	"\ais_last\x18\a \x01(\bR\x06isLast\x12\x1e\n" +
+	"\ais_last\x18\a \x01(\bR\x06isLast\x12%\n" +
+	"\x0eis_incremental\x18\t \x01(\bR\risIncremental\x12\x1e\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\"R\n" +
 	"\x0eSnapshotRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xbb\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xe0\x01\n" +
 	"\vSnapshotAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ftransfer_number\x18\x02 \x01(\x04R\x0etransferNumber\x12\x1f\n" +
@@ -1467,7 +1487,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"chunkCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12+\n" +
-	"\x11delay_nanoseconds\x18\x05 \x01(\x03R\x10delayNanosecondsB4Z2jubilee.example/jubilee/internal/storage/storagepbb\x06proto3"
+	"\x11delay_nanoseconds\x18\x05 \x01(\x03R\x10delayNanoseconds\x12#\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndexB4Z2jubilee.example/jubilee/internal/storage/storagepbb\x06proto3"
 
 var (
 	file_jubilee_storage_v1_storage_proto_rawDescOnce sync.Once
