@@ -23,6 +23,13 @@ func applyPrivateValue(shard *Shard, key string, version kv.Version) {
 	shard.ApplyPrivate([]Record{record}, []byte("state"))
 }
 
+func countUsedCells(shard *Shard) (count int) {
+	for _, class := range shard.table.arena.classes {
+		count += len(class.isFree) - class.freeCount
+	}
+	return count
+}
+
 func getArenaBytes(shard *Shard) (sizeBytes int) {
 	for _, class := range shard.table.arena.classes {
 		for _, chunk := range class.chunks {

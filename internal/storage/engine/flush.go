@@ -16,7 +16,7 @@ const maxPacedFlushDuration = time.Second
 const smallRecordBytes = 160
 
 // drawFlushFraction keeps shards and nodes with equal write rates from flushing at the same times.
-func drawFlushFraction() float64 { return 0.35 + 0.25*rand.Float64() }
+func drawFlushFraction() float64 { return 0.35 + 0.15*rand.Float64() }
 
 // Flush makes every completed Apply durable. It writes the dirty records as a new run.
 func (s *Shard) Flush() error {

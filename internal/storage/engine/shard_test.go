@@ -62,6 +62,8 @@ func TestShardMatchesModelAtEveryCapacity(t *testing.T) {
 				shard.Apply([]Record{append(NewRecord(key, written.Version, len(written.Value)), written.Value...)}, []byte("state"))
 				model[key] = written
 				require.LessOrEqual(t, shard.table.totalBytes, capacityBytes+shard.table.dirtyBytes)
+				shard.SetLimits(shard.table.TableLimits, 0)
+				require.Equal(t, shard.table.recordCount, countUsedCells(shard))
 			case choice < 90:
 				for _, set := range []*LookupSet{newLookupSet(key, drawKey()), retained} {
 					if !shard.FindCached(set) {

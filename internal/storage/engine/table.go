@@ -270,6 +270,7 @@ func (t *recordTable) evictOldRecords(start, end int) {
 func (t *recordTable) removeSlot(hole uint32) {
 	t.recordCount--
 	t.totalBytes -= recordOverheadBytes + t.arena.getLength(t.slots[hole].cell)
+	t.arena.freeCell(t.slots[hole].cell)
 	mask := t.getMask()
 	for index := (hole + 1) & mask; t.slots[index].isUsed(); index = (index + 1) & mask {
 		if (index-t.slots[index].hash)&mask >= (index-hole)&mask {
