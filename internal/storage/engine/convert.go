@@ -38,14 +38,31 @@ func encodePebblePrefix(shard uint32, tag byte) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, shard), tag)
 }
 
-// convertPebbleFiles copies the shards that an earlier attempt has not. It leaves Pebble's files unchanged.
-func (e *Engine) convertPebbleFiles() error {
+// pebbleShard is a shard that has not been converted.
+type pebbleShard struct {
+	*Shard
+	database *pebble.DB
+	// iterator is at the key of storedState.
+	iterator    *pebble.Iterator
+	storedState []byte
+}
+
+// visitPebbleShards calls visit for each shard that has not been converted, in ascending order.
+func (e *Engine) visitPebbleShards(visit func(pebbleShard) error) error {
+	var firstShard uint32
+	for _, shard := range e.listShards() {
+		if shard.getManifest().state != nil {
+			firstShard = max(firstShard, shard.number+1)
+		}
+	}
 	database, err := pebble.Open(e.options.Directory, &pebble.Options{
-		FS: e.fs, ReadOnly: true, MaxOpenFiles: e.options.MaxOpenFiles, Logger: pebbleLogger{e.options.Logger},
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // The default ends the process.
+		FS: e.fs, ReadOnly: true, Logger: pebbleLogger{e.options.Logger},
+		MaxOpenFiles:            1,                                                                         // Pebble raises it to its minimum. A deleted file keeps its space while it is open.
+		DisableConsistencyCheck: firstShard > 0,                                                            // The tables of the converted shards are empty.
+		EventListener:           &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // The default ends the process.
 	})
 	if err == nil {
-		err = errors.Join(e.convertShards(database), database.Close())
+		err = errors.Join(e.iteratePebbleShards(database, firstShard, visit), database.Close())
 	}
 	if _, isIOError := errors.AsType[syscall.Errno](err); isIOError && !errors.Is(err, fs.ErrNotExist) {
 		return e.recordFailure(err)
@@ -53,8 +70,8 @@ func (e *Engine) convertPebbleFiles() error {
 	return e.recordCorruption(err)
 }
 
-func (e *Engine) convertShards(database *pebble.DB) (err error) {
-	iterator, err := database.NewIter(nil)
+func (e *Engine) iteratePebbleShards(database *pebble.DB, firstShard uint32, visit func(pebbleShard) error) (err error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: encodePebblePrefix(firstShard, pebbleStateTag)})
 	if err != nil {
 		return err
 	}
@@ -64,24 +81,55 @@ func (e *Engine) convertShards(database *pebble.DB) (err error) {
 			return errors.New("a shard of the Pebble database has no state")
 		}
 		shard := e.getShard(binary.BigEndian.Uint32(iterator.Key()))
-		if shard.getManifest().state == nil {
-			if err := shard.convertKeys(iterator); err != nil {
-				return err
-			}
-			e.options.Logger.Info("converted a replica to the current format", "shard_id", shard.number, "size_bytes", sumRunBytes(shard.files.runs))
+		state, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if err := visit(pebbleShard{shard, database, iterator, bytes.Clone(state)}); err != nil {
+			return err
 		}
 		isValid = iterator.SeekGE(encodePebblePrefix(shard.number, pebbleEndTag))
 	}
 	return nil
 }
 
-// convertKeys requires that iterator is at the state of the shard.
-func (s *Shard) convertKeys(iterator *pebble.Iterator) error {
-	state, err := iterator.ValueAndErr()
+// convertShard needs disk space for one more copy of the shard.
+func (s pebbleShard) convertShard() error {
+	if err := s.copyKeys(); err != nil {
+		return err
+	}
+	e := s.engine
+	e.options.Logger.Info("converted a replica to the current format", "shard_id", s.number, "size_bytes", sumRunBytes(s.getManifest().runs))
+	levels, err := s.database.SSTables()
 	if err != nil {
 		return err
 	}
-	writer := s.NewSnapshotWriter(bytes.Clone(state))
+	isNeeded := map[string]bool{} // The tables that an excision leaves can share one file.
+	for _, table := range slices.Concat(levels...) {
+		name := table.BackingSSTNum.String() + ".sst"
+		isNeeded[name] = isNeeded[name] || bytes.Compare(table.Largest.UserKey, encodePebblePrefix(s.number, pebbleEndTag)) > 0
+	}
+	for name := range isNeeded {
+		if !isNeeded[name] {
+			err = errors.Join(err, e.emptyFile(e.getPath(name)))
+		}
+	}
+	return err
+}
+
+// emptyFile keeps the name, because Pebble cannot list its tables while one is missing.
+func (e *Engine) emptyFile(path string) error {
+	if info, err := e.fs.Stat(path); err != nil || info.Size() == 0 {
+		return err
+	}
+	if err := e.writeFile(path+".new", nil); err != nil {
+		return err
+	}
+	return e.fs.Rename(path+".new", path)
+}
+
+func (s pebbleShard) copyKeys() error {
+	iterator, writer := s.iterator, s.NewSnapshotWriter(s.storedState)
 	defer writer.Discard()
 	for prefix := encodePebblePrefix(s.number, pebbleDataTag); iterator.Next() && bytes.HasPrefix(iterator.Key(), prefix); {
 		value, err := iterator.ValueAndErr()

@@ -58,6 +58,9 @@ type Engine struct {
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
 
+	// pebbleStates holds the states of the shards that StartWriting will convert.
+	pebbleStates map[uint32][]byte
+
 	indexes indexCache
 	handles handleCache
 	budget  backgroundBudget

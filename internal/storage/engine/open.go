@@ -8,12 +8,12 @@ import (
 	"slices"
 )
 
-// Open reads the manifests, and converts the files of an earlier release. It deletes nothing, so that the caller can
-// verify the contents first. Only GetState and VerifyTables may precede StartWriting.
+// Open reads the manifests. It changes no file, so that the caller can verify the contents first.
+// Only GetState and VerifyTables may precede StartWriting.
 func Open(options Options) (*Engine, error) {
 	options.fileBytes = cmp.Or(options.fileBytes, defaultFileBytes)
 	e := &Engine{
-		options: options, fs: options.FS, shards: map[uint32]*Shard{}, obsoleteFiles: map[*tableFile]struct{}{},
+		options: options, fs: options.FS, shards: map[uint32]*Shard{}, pebbleStates: map[uint32][]byte{}, obsoleteFiles: map[*tableFile]struct{}{},
 		indexes:     indexCache{capacityBytes: options.IndexCacheBytes, files: map[*tableFile]struct{}{}},
 		handles:     handleCache{capacity: options.MaxOpenFiles, handles: map[*sharedHandle]struct{}{}},
 		mergePermit: make(chan struct{}, 1), mergeSignal: make(chan struct{}, 1), removalSignal: make(chan struct{}, 1),
@@ -54,7 +54,10 @@ func (e *Engine) loadDirectory() error {
 		}
 	}
 	if needsConversion(names) {
-		return e.convertPebbleFiles()
+		return e.visitPebbleShards(func(s pebbleShard) error {
+			e.pebbleStates[s.number] = s.storedState
+			return nil
+		})
 	}
 	return nil
 }
@@ -76,15 +79,24 @@ func (s *Shard) loadFiles(manifestName string, names []string) error {
 }
 
 // GetState returns the state in the files of a shard, or nil.
-func (e *Engine) GetState(number uint32) []byte { return e.getShard(number).getManifest().state }
+func (e *Engine) GetState(number uint32) []byte {
+	if state := e.pebbleStates[number]; state != nil {
+		return state
+	}
+	return e.getShard(number).getManifest().state
+}
 
-// StartWriting deletes the files that no manifest lists, and starts the background work.
+// StartWriting converts the files of an earlier release, deletes the files that no manifest lists, and starts the background work.
 func (e *Engine) StartWriting() error {
 	names, err := e.listDirectory()
 	if err != nil {
 		return err
 	}
 	if needsConversion(names) {
+		e.pebbleStates = nil
+		if err := e.visitPebbleShards(pebbleShard.convertShard); err != nil {
+			return err
+		}
 		if err := e.writeFile(e.getPath(convertedMarkerName), nil); err != nil {
 			return err
 		}
