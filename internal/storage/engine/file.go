@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -125,6 +126,15 @@ type blockBuffer struct {
 	data, scratch []byte
 }
 
+var blockBuffers = sync.Pool{New: func() any { return &blockBuffer{} }}
+
+// releaseBuffer returns b to blockBuffers, unless a large value has made it grow.
+func (b *blockBuffer) releaseBuffer() {
+	if b.file = nil; max(cap(b.data), cap(b.scratch)) <= 2*maxReadBytes {
+		blockBuffers.Put(b)
+	}
+}
+
 // readBlock returns the payload of a block, which is valid until the next use of buffer. Unless buffer has the
 // block, it reads at least minReadBytes.
 func (r fileReader) readBlock(block int, buffer *blockBuffer, minReadBytes int64) ([]byte, error) {
@@ -132,7 +142,7 @@ func (r fileReader) readBlock(block int, buffer *blockBuffer, minReadBytes int64
 	if buffer.file != r.tableFile || start < buffer.offset || end > buffer.offset+int64(len(buffer.data)) {
 		length := max(end-start, min(minReadBytes, r.BlockBytes-start))
 		if int64(cap(buffer.data)) < length {
-			buffer.data = make([]byte, max(length, min(2*targetBlockBytes, r.BlockBytes)))
+			buffer.data = make([]byte, max(length, min(maxReadBytes, r.BlockBytes)))
 		}
 		buffer.file, buffer.offset, buffer.data = nil, start, buffer.data[:length]
 		if err := r.readFully(buffer.data, start); err != nil {

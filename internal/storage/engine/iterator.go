@@ -22,7 +22,7 @@ type runIterator struct {
 	files         []*tableFile
 	reader        fileReader
 	nextBlock     int
-	buffer        blockBuffer
+	buffer        *blockBuffer
 	payload       []byte
 	consumedBytes int64
 }
@@ -56,11 +56,11 @@ func (r *runIterator) advanceTo(start string) (err error) {
 
 func (r *runIterator) readNextBlock() (err error) {
 	start, end := r.reader.index.getBlockEnd(r.nextBlock-1), r.reader.index.getBlockEnd(r.nextBlock)
-	if r.payload, err = r.reader.readBlock(r.nextBlock, &r.buffer, min(r.consumedBytes, maxReadBytes)); err != nil {
+	if r.payload, err = r.reader.readBlock(r.nextBlock, r.buffer, min(r.consumedBytes, maxReadBytes)); err != nil {
 		return err
 	}
 	if r.buffer.offset == start && r.consumedBytes >= maxReadBytes {
-		_ = r.reader.handle.Prefetch(start+int64(len(r.buffer.data)), maxReadBytes) // The read reports any error.
+		r.prefetchBlocks(maxReadBytes)
 	}
 	r.nextBlock++
 	if r.consumedBytes += end - start; r.job == nil {
@@ -72,9 +72,17 @@ func (r *runIterator) readNextBlock() (err error) {
 	return r.job.yieldToRequests()
 }
 
+// prefetchBlocks asks the operating system for at least sizeBytes after the buffer. It rounds the end up, so that
+// most calls of a slow iterator start no read.
+func (r *runIterator) prefetchBlocks(sizeBytes int64) {
+	start := r.buffer.offset + int64(len(r.buffer.data))
+	_ = r.reader.handle.Prefetch(start, (start+sizeBytes)/maxReadBytes*maxReadBytes+maxReadBytes-start) // The read reports any error.
+}
+
 func (r *runIterator) openNextFile(start string) (err error) {
 	r.closeFile()
 	file := r.files[0]
+	r.buffer = blockBuffers.Get().(*blockBuffer)
 	if r.files, r.nextBlock = r.files[1:], 0; r.job == nil {
 		r.reader, err = file.getSharedReader()
 	} else {
@@ -90,7 +98,10 @@ func (r *runIterator) closeFile() {
 	if r.job != nil && r.reader.handle != nil {
 		_ = r.reader.handle.Close() // It was only read.
 	}
-	r.reader = fileReader{}
+	if r.buffer != nil {
+		r.buffer.releaseBuffer()
+	}
+	r.reader, r.buffer = fileReader{}, nil
 }
 
 // iteratorHeap implements heap.Interface. Its first element has the least key, and among those the newest run.
@@ -122,8 +133,8 @@ type mergingIterator struct {
 	previousKey []byte
 }
 
-// newMergingIterator starts at the first key in [start, end). An empty end means no upper bound. Unless job is nil,
-// the caller must call closeFiles.
+// newMergingIterator starts at the first key in [start, end). An empty end means no upper bound.
+// The caller must call closeFiles.
 func newMergingIterator(runs []*sortedRun, start, end string, job *backgroundJob) *mergingIterator {
 	m := &mergingIterator{end: end}
 	for age, run := range runs {

@@ -1,14 +1,6 @@
 package engine
 
-import (
-	"bytes"
-	"sync"
-)
-
-// maxPooledBufferBytes keeps the buffer of a large value out of blockBuffers.
-const maxPooledBufferBytes = 64 << 10
-
-var blockBuffers = sync.Pool{New: func() any { return &blockBuffer{} }}
+import "bytes"
 
 // Load is the search of the files for the keys of a LookupSet that are not in memory.
 type Load struct {
@@ -127,9 +119,7 @@ func (l *Load) Finish() (err error) {
 			return err
 		}
 	}
-	if buffer.file = nil; cap(buffer.data)+cap(buffer.scratch) <= maxPooledBufferBytes {
-		blockBuffers.Put(buffer)
-	}
+	buffer.releaseBuffer()
 	s := l.shard
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

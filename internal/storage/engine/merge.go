@@ -72,11 +72,10 @@ func (w *runWriter) mergeFile(file *tableFile, newer *mergingIterator) error {
 	if !hasOverlap && !file.HasDeletions && file.BlockBytes >= w.shard.engine.options.fileBytes/2 {
 		return w.keepFile(file)
 	}
-	oldest := &runIterator{files: []*tableFile{file}, job: w.job, buffer: w.inputBuffer, consumedBytes: maxReadBytes}
+	oldest := &runIterator{files: []*tableFile{file}, job: w.job, consumedBytes: maxReadBytes}
 	defer oldest.closeFile()
 	for {
 		if err := oldest.advanceTo(""); oldest.record == nil {
-			w.inputBuffer = oldest.buffer
 			return err
 		}
 		if err := w.copyRecordsBefore(newer, oldest.key); err != nil {

@@ -45,8 +45,6 @@ type runWriter struct {
 	// The payload of the open block is buffer[blockStart:].
 	buffer, compressed           []byte
 	blockStart, uncompressedDebt int
-	// inputBuffer is reused by the calls of mergeFile.
-	inputBuffer blockBuffer
 }
 
 // addRecord copies record. Keys must be added in ascending order.

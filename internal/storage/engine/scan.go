@@ -70,7 +70,13 @@ func (s *Shard) Scan(request kv.ScanRequest) (kv.ScanResult, error) {
 	files := s.acquireFiles()
 	defer files.releaseFiles()
 	iterator := s.seekFirstPresentKey(files, request.Start, request.End)
+	defer iterator.closeFiles()
 	page := s.mergePage(iterator, request)
+	if page.HasMore && iterator.err == nil {
+		for _, input := range iterator.inputs {
+			input.prefetchBlocks(input.consumedBytes) // The next page probably needs as much.
+		}
+	}
 	return page, iterator.err
 }
 
