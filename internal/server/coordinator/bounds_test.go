@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 )
 
@@ -21,7 +20,7 @@ func TestCounterBoundsAreOptionalAndInclusive(t *testing.T) {
 			{`"delta": "5", "minimum": "0"`, 0},
 			{`"delta": "1", "minimum": "3", "maximum": "3"`, 0},
 		} {
-			_, err := s.callCommit(uuid.Must(uuid.NewV7()).String(), `{"writes": [{"key": "quota", "addCounter": {"counter": "seats", ` + test.addition + `}}]}`)
+			_, err := s.callCommit(newTransactionID(), `{"writes": [{"key": "quota", "addCounter": {"counter": "seats", `+test.addition+`}}]}`)
 			if test.expectedCode == 0 {
 				require.NoError(s, err, test.addition)
 			} else {

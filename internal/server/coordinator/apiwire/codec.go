@@ -161,7 +161,7 @@ func validateWireFormat(data []byte, descriptor protoreflect.MessageDescriptor, 
 				return errTooManyElements
 			}
 		}
-		if oneof := field.ContainingOneof(); oneof != nil {
+		if oneof := field.ContainingOneof(); oneof != nil && !oneof.IsSynthetic() {
 			if hasOneofMember {
 				return fmt.Errorf("oneof %s is set twice", oneof.FullName())
 			}
