@@ -129,7 +129,7 @@ func (r *replica) isHandoverAllowed() bool {
 // handleLeadershipRequest refuses if both replicas consider themselves preferred. One has an old table, and
 // they would pass the leadership back and forth. It also refuses during a snapshot, which would start again.
 func (r *replica) handleLeadershipRequest(peer *replicaPeer, term uint64) {
-	if !r.isPreferred && !r.isSendingSnapshot() && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 && r.isReturnBalanced(peer) {
+	if !r.isPreferred && !r.isSendingSnapshot() && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 && r.takeReturn(peer) {
 		r.startHandover(peer.session.peer)
 	}
 }

@@ -11,7 +11,10 @@ const (
 	// maxRoundTrip caps a sample, so that one long stall does not outweigh all others.
 	maxRoundTrip = 250 * time.Millisecond
 	// minRoundTripSamples is the number of samples below which there is no estimate.
-	minRoundTripSamples = 16
+	minRoundTripSamples = 8
+	maxDelayRepeats     = 2
+	// baselineSmoothing is the number of estimates over which the baseline follows a longer round trip.
+	baselineSmoothing = 64
 )
 
 // roundTripMeter measures the round trips between two Raft loops, from the timestamps that each frame
@@ -20,6 +23,10 @@ const (
 type roundTripMeter struct {
 	// peerTime is the timestamp of the peer's last frame, or zero once that has been echoed.
 	peerTime, receiveTime uint64
+	// baseline is the least recent sample, in seconds. delay is the last result of takeDelay.
+	baseline    float64
+	delay       time.Duration
+	repeatCount int
 	// The remaining fields cover the samples since takeDelay, in seconds.
 	count, sum, squareSum, minimum float64
 }
@@ -45,13 +52,21 @@ func (m *roundTripMeter) observeFrame(frame *storagepb.Frame, now uint64) {
 	m.count, m.sum, m.squareSum = m.count+1, m.sum+sample, m.squareSum+sample*sample
 }
 
-// takeDelay returns the root mean square of the samples' excess over the least one, which weights stalls
-// and ignores distance. It discards the samples.
-func (m *roundTripMeter) takeDelay() (delay time.Duration, isKnown bool) {
-	if isKnown = m.count >= minRoundTripSamples; isKnown {
-		meanSquare := (m.squareSum-2*m.minimum*m.sum)/m.count + m.minimum*m.minimum
-		delay = time.Duration(math.Sqrt(max(meanSquare, 0)) * float64(time.Second))
+// takeDelay returns the root mean square of the samples' excess over the baseline, which weights stalls and
+// ignores distance, and discards the samples. With too few, it repeats its last result, and then returns zero.
+func (m *roundTripMeter) takeDelay() time.Duration {
+	if m.count >= minRoundTripSamples {
+		if m.delay == 0 {
+			m.baseline = m.minimum
+		}
+		m.baseline = min(m.minimum, m.baseline+(m.minimum-m.baseline)/baselineSmoothing)
+		meanSquare := (m.squareSum-2*m.baseline*m.sum)/m.count + m.baseline*m.baseline
+		m.delay = max(time.Duration(math.Sqrt(max(meanSquare, 0))*float64(time.Second)), time.Microsecond)
+	} else if m.repeatCount++; m.repeatCount <= maxDelayRepeats {
+		return m.delay
+	} else {
+		m.delay = 0
 	}
-	m.count, m.sum, m.squareSum = 0, 0, 0
-	return delay, isKnown
+	m.count, m.sum, m.squareSum, m.repeatCount = 0, 0, 0, 0
+	return m.delay
 }

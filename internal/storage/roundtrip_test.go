@@ -26,16 +26,21 @@ func TestDelayIgnoresDistanceClockOffsetAndHoldingTime(t *testing.T) {
 		}
 	}
 	exchangeFrames(minRoundTripSamples-1, 0)
-	_, isKnown := local.takeDelay()
-	require.False(t, isKnown)
+	require.Zero(t, local.takeDelay())
 
 	exchangeFrames(100, 0)
-	delay, isKnown := local.takeDelay()
-	require.True(t, isKnown)
+	delay := local.takeDelay()
+	require.Positive(t, delay)
 	require.Less(t, delay, 10*time.Microsecond)
 
 	exchangeFrames(75, 0)
 	exchangeFrames(25, 40_000)
-	delay, _ = local.takeDelay()
-	require.InEpsilon(t, 20*time.Millisecond, delay, 0.001)
+	require.InEpsilon(t, 20*time.Millisecond, local.takeDelay(), 0.001)
+
+	// A standing queue delays every sample. The result lasts while a stalled peer yields too few.
+	exchangeFrames(100, 40_000)
+	for range 1 + maxDelayRepeats {
+		require.InEpsilon(t, 40*time.Millisecond, local.takeDelay(), 0.02)
+	}
+	require.Zero(t, local.takeDelay())
 }

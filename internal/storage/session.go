@@ -38,7 +38,7 @@ type session struct {
 	refusedIncarnation uint64
 	peerLoad           nodeLoad
 	roundTrips         roundTripMeter
-	// heardTick is the tick of the last accepted frame, and refusalTick that of the last one without acceptsLeaders.
+	// heardTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.
 	heardTick, refusalTick uint64
 	fragmentState
 

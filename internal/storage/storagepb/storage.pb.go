@@ -370,13 +370,17 @@ type Frame struct {
 	RequestRate    uint32 `protobuf:"varint,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	AcceptsLeaders bool   `protobuf:"varint,9,opt,name=accepts_leaders,json=acceptsLeaders,proto3" json:"accepts_leaders,omitempty"`
 	// The sender's queueing delay, which it estimates from the two timestamps. See roundtrip.go.
-	DelayUs       uint32         `protobuf:"varint,10,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
-	SendTimeUs    uint64         `protobuf:"varint,11,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
-	EchoTimeUs    uint64         `protobuf:"varint,12,opt,name=echo_time_us,json=echoTimeUs,proto3" json:"echo_time_us,omitempty"`
-	Fragments     []*Fragment    `protobuf:"bytes,13,rep,name=fragments,proto3" json:"fragments,omitempty"`
-	FragmentAcks  []*FragmentAck `protobuf:"bytes,14,rep,name=fragment_acks,json=fragmentAcks,proto3" json:"fragment_acks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DelayUs      uint32         `protobuf:"varint,10,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	SendTimeUs   uint64         `protobuf:"varint,11,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
+	EchoTimeUs   uint64         `protobuf:"varint,12,opt,name=echo_time_us,json=echoTimeUs,proto3" json:"echo_time_us,omitempty"`
+	Fragments    []*Fragment    `protobuf:"bytes,13,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	FragmentAcks []*FragmentAck `protobuf:"bytes,14,rep,name=fragment_acks,json=fragmentAcks,proto3" json:"fragment_acks,omitempty"`
+	// See nodeLoad in loadpolicy.go.
+	IsEligible      bool   `protobuf:"varint,17,opt,name=is_eligible,json=isEligible,proto3" json:"is_eligible,omitempty"`
+	SlowRequestRate uint32 `protobuf:"varint,18,opt,name=slow_request_rate,json=slowRequestRate,proto3" json:"slow_request_rate,omitempty"`
+	SlowDelayUs     uint32 `protobuf:"varint,19,opt,name=slow_delay_us,json=slowDelayUs,proto3" json:"slow_delay_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -505,6 +509,27 @@ func (x *Frame) GetFragmentAcks() []*FragmentAck {
 		return x.FragmentAcks
 	}
 	return nil
+}
+
+func (x *Frame) GetIsEligible() bool {
+	if x != nil {
+		return x.IsEligible
+	}
+	return false
+}
+
+func (x *Frame) GetSlowRequestRate() uint32 {
+	if x != nil {
+		return x.SlowRequestRate
+	}
+	return 0
+}
+
+func (x *Frame) GetSlowDelayUs() uint32 {
+	if x != nil {
+		return x.SlowDelayUs
+	}
+	return 0
 }
 
 // Fragment is one part of an encoded Frame that holds a large entry or snapshot chunk. See fragment.go.
@@ -1389,7 +1414,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12D\n" +
-	"\rrebuild_floor\x18\x04 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\frebuildFloor\"\xfc\x05\n" +
+	"\rrebuild_floor\x18\x04 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\frebuildFloor\"\xed\x06\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1407,7 +1432,11 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fecho_time_us\x18\f \x01(\x04R\n" +
 	"echoTimeUs\x12:\n" +
 	"\tfragments\x18\r \x03(\v2\x1c.jubilee.storage.v1.FragmentR\tfragments\x12D\n" +
-	"\rfragment_acks\x18\x0e \x03(\v2\x1f.jubilee.storage.v1.FragmentAckR\ffragmentAcks\"x\n" +
+	"\rfragment_acks\x18\x0e \x03(\v2\x1f.jubilee.storage.v1.FragmentAckR\ffragmentAcks\x12\x1f\n" +
+	"\vis_eligible\x18\x11 \x01(\bR\n" +
+	"isEligible\x12*\n" +
+	"\x11slow_request_rate\x18\x12 \x01(\rR\x0fslowRequestRate\x12\"\n" +
+	"\rslow_delay_us\x18\x13 \x01(\rR\vslowDelayUs\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +

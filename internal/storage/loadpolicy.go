@@ -1,0 +1,230 @@
+package storage
+
+import (
+	"slices"
+	"time"
+)
+
+// Durations are in samples of 250 ms. journal/leader-balancing.md explains the values.
+const (
+	// A node is slow if each of its last delayWindowSamples delays exceeds slowDelayRatio times the delay of a
+	// peer, plus slowDelayMargin. A garbage collection or a flush is shorter.
+	delayWindowSamples = 4
+	slowDelayRatio     = 2
+	slowDelayMargin    = 3 * time.Millisecond
+	// A node that is not slow hands a shard only to a peer whose predicted delay is at most maxRecipientDelayRatio
+	// times its own, plus slowDelayMargin.
+	maxRecipientDelayRatio = 1.25
+
+	// A slow point expires after minBackoffSamples to twice that. The bound grows by backoffFactor whenever the
+	// node is slow again within maxRelapseSamples of an expiry.
+	minBackoffSamples = 40
+	maxBackoffSamples = 1280
+	backoffFactor     = 4
+	maxRelapseSamples = 240
+
+	// These intervals let a recipient measure its new shards and report their effect before the next move.
+	evacuationIntervalSamples = 4
+	moveIntervalSamples       = 12
+	// A node with a slow point takes at most maxStepBurst steps in succession, and then one per stepRefillSamples.
+	// If its peers have no capacity either, further moves only add interruptions.
+	maxStepBurst      = 5
+	stepRefillSamples = 120
+	// Unless one shard exceeds them, maxStepShare bounds the growth of a recipient's work in one interval, and
+	// maxReturnShare the part of the sender's rate that returns.
+	maxStepShare   = 0.4
+	maxReturnShare = 0.1
+
+	// A busy node moves a shard if the recipient then has less than maxRecipientShare of the sender's present
+	// rate. A shard returns to its preferred replica if that then has at most maxReturnRatio times the
+	// sender's present rate. The gap between them exceeds the noise of the samples.
+	maxRecipientShare = 0.75
+	maxReturnRatio    = 1.15
+	// minMovedShare is the share of a busy node's rate below which a shard does not repay a handover.
+	minMovedShare = 0.02
+	// idleShare of Config.MinBalancedRate is the rate of two nodes together below which their shards stay with the
+	// preferred replicas. It also stands for the work of a node that leads nothing.
+	idleShare = 0.5
+)
+
+// loadPoint is the delay of a node at a request rate.
+type loadPoint struct {
+	// requestRate is the sum over the shards that the node leads, per second.
+	requestRate float64
+	// delay is its queueing delay, or zero if that is unknown.
+	delay time.Duration
+}
+
+// nodeLoad is what a node tells its peers in each frame.
+type nodeLoad struct {
+	loadPoint
+	// slowPoint is zero, or the last point at which the node was slow. A node that has given up its leaders
+	// has a low delay, so only this tells what it can serve.
+	slowPoint loadPoint
+	// isEligible is false while the node closes or catches up, and after its disk has stalled.
+	isEligible bool
+	// acceptsLeaders is isEligible, unless the node has a slowPoint or a much higher rate than its peers.
+	acceptsLeaders bool
+	// addedRate is the rate of the shards that the holder of this report has since handed to the node.
+	addedRate float64
+}
+
+// leaderMove is a possible handover of one shard.
+type leaderMove struct {
+	shardRate float64
+	recipient *nodeLoad
+	// isDisplaced means that the present leader is not the preferred replica.
+	isDisplaced bool
+}
+
+// loadPolicy decides which leaders leave a node. It does no I/O and reads no clock.
+type loadPolicy struct {
+	nodeLoad
+	// minRate is Config.MinBalancedRate.
+	minRate float64
+	// jitter is random, so that nodes that became slow together take their shards back at different times.
+	jitter uint64
+
+	sampleCount uint64
+	// delays holds the last samples, the oldest first.
+	delays [delayWindowSamples]time.Duration
+	// hasDisplacedShard restricts the evacuation of this sample to such shards. They may be why the node is slow,
+	// and its own would pass the overload on to further nodes.
+	hasDisplacedShard bool
+	// moveSample is the sample of the last handover, and expirySample that at which slowPoint ends or ended.
+	moveSample, expirySample, backoffSamples uint64
+	// surgeSample is the last one with a jump of the rate. A new leader first receives a burst of retransmissions.
+	surgeSample uint64
+	// refillSample is the one at which the node has maxStepBurst steps again.
+	refillSample uint64
+	// movedRate is the sum over the handovers since the last interval without any.
+	movedRate float64
+}
+
+// addSample records the load of this node in the last interval.
+func (p *loadPolicy) addSample(sample loadPoint, peers []*nodeLoad) {
+	p.sampleCount++
+	copy(p.delays[:], p.delays[1:])
+	p.delays[delayWindowSamples-1], p.hasDisplacedShard = sample.delay, false
+	var delaySum time.Duration
+	for _, delay := range p.delays {
+		delaySum += delay
+	}
+	if sample.requestRate > maxReturnRatio*p.requestRate {
+		p.surgeSample = p.sampleCount
+	}
+	p.loadPoint = loadPoint{sample.requestRate, delaySum / delayWindowSamples}
+	if slices.ContainsFunc(peers, p.isSlowerThan) {
+		p.recordSlowPoint()
+	} else if p.sampleCount >= p.expirySample {
+		p.slowPoint = loadPoint{}
+	}
+	isHot := p.requestRate >= p.minRate && !slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.requestRate >= maxRecipientShare*p.requestRate })
+	p.acceptsLeaders = p.isEligible && p.slowPoint.delay == 0 && !isHot
+}
+
+func (p *loadPolicy) recordSlowPoint() {
+	switch {
+	case p.slowPoint.delay != 0:
+	case p.expirySample != 0 && p.sampleCount < p.expirySample+maxRelapseSamples:
+		p.backoffSamples = min(backoffFactor*p.backoffSamples, maxBackoffSamples)
+	default:
+		p.backoffSamples = minBackoffSamples
+	}
+	p.slowPoint, p.expirySample = p.loadPoint, p.sampleCount+p.backoffSamples+p.jitter%p.backoffSamples
+}
+
+// isSlowerThan is false for idle nodes, because a bulk load has few requests and long delays.
+func (p *loadPolicy) isSlowerThan(peer *nodeLoad) bool {
+	return peer.delay > 0 && slices.Min(p.delays[:]) > slowDelayRatio*peer.delay+slowDelayMargin && !p.isIdleWith(peer)
+}
+
+func (p *loadPolicy) isIdleWith(peer *nodeLoad) bool {
+	return p.requestRate+peer.requestRate <= idleShare*p.minRate
+}
+
+func (m leaderMove) getRecipientRate() float64 {
+	return m.recipient.requestRate + m.recipient.addedRate + m.shardRate
+}
+
+// predictDelay returns the delay of the recipient after move. It assumes that delay grows with the square of the
+// work, and that a node is slow again near its slowPoint.
+func (p *loadPolicy) predictDelay(move leaderMove) time.Duration {
+	peer, baseRate := move.recipient, idleShare*p.minRate
+	growth := (baseRate + move.getRecipientRate()) / max(baseRate+peer.requestRate, 1)
+	delay := time.Duration(growth * growth * float64(peer.delay))
+	if move.getRecipientRate() >= maxRecipientShare*peer.slowPoint.requestRate {
+		return max(delay, peer.slowPoint.delay)
+	}
+	return delay
+}
+
+// isRecipientFast reports whether the recipient of move is about as fast as this node, and has no slowPoint in reach.
+func (p *loadPolicy) isRecipientFast(move leaderMove) bool {
+	peer := move.recipient
+	return float64(peer.delay) <= maxRecipientDelayRatio*float64(p.delay)+float64(slowDelayMargin) &&
+		(peer.slowPoint.delay == 0 || move.getRecipientRate() < maxRecipientShare*peer.slowPoint.requestRate)
+}
+
+func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
+	peer := move.recipient
+	isWithinStep := peer.addedRate == 0 || peer.addedRate+move.shardRate <= maxStepShare*(idleShare*p.minRate+peer.requestRate) || move.getRecipientRate() <= p.minRate
+	return isWithinStep && p.isSlowerThan(peer) &&
+		min(p.delay, p.delays[delayWindowSamples-1]) > slowDelayRatio*p.predictDelay(move)+slowDelayMargin
+}
+
+func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
+	return p.requestRate >= p.minRate && p.sampleCount >= p.surgeSample+moveIntervalSamples && move.shardRate >= minMovedShare*p.requestRate &&
+		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move)
+}
+
+// takeMove returns the index of the move to start, or -1. After each sample the caller repeats it, without the
+// shards that have moved. A slow node starts several moves at once, and a busy node one.
+func (p *loadPolicy) takeMove(moves []leaderMove) (bestIndex int) {
+	elapsedSamples := p.sampleCount - p.moveSample
+	isLimitedStep := elapsedSamples > 0 && p.slowPoint.delay != 0
+	if isLimitedStep && p.refillSample > p.sampleCount+(maxStepBurst-1)*stepRefillSamples {
+		return -1
+	}
+	bestIndex, bestPeakRate := -1, 0.0
+	p.hasDisplacedShard = p.hasDisplacedShard || slices.ContainsFunc(moves, func(move leaderMove) bool { return move.isDisplaced && p.reducesPeakDelay(move) })
+	for index, move := range moves {
+		mayEvacuate := (move.isDisplaced || !p.hasDisplacedShard) && (elapsedSamples == 0 || elapsedSamples >= evacuationIntervalSamples)
+		if mayEvacuate && p.reducesPeakDelay(move) || elapsedSamples >= moveIntervalSamples && p.reducesPeakLoad(move) {
+			peakRate := max(p.requestRate-move.shardRate, move.getRecipientRate())
+			if bestIndex < 0 || peakRate < bestPeakRate || peakRate == bestPeakRate && move.getRecipientRate() < moves[bestIndex].getRecipientRate() {
+				bestIndex, bestPeakRate = index, peakRate
+			}
+		}
+	}
+	if bestIndex >= 0 {
+		p.recordMove(moves[bestIndex])
+		if isLimitedStep {
+			p.refillSample = max(p.refillSample, p.sampleCount) + stepRefillSamples
+		}
+	}
+	return bestIndex
+}
+
+// takeReturn reports whether move, whose recipient is the preferred replica, may start.
+func (p *loadPolicy) takeReturn(move leaderMove) bool {
+	if p.isIdleWith(move.recipient) {
+		return true
+	}
+	if p.sampleCount >= p.moveSample+evacuationIntervalSamples {
+		p.movedRate = 0
+	}
+	isWithinStep := p.movedRate == 0 || p.movedRate+move.shardRate <= maxReturnShare*p.requestRate
+	if !move.recipient.isEligible || !isWithinStep || !p.isRecipientFast(move) ||
+		move.getRecipientRate() > max(maxReturnRatio*p.requestRate, maxRecipientShare*p.minRate) {
+		return false
+	}
+	p.recordMove(move)
+	return true
+}
+
+func (p *loadPolicy) recordMove(move leaderMove) {
+	p.moveSample, p.requestRate = p.sampleCount, max(p.requestRate-move.shardRate, 0)
+	move.recipient.addedRate += move.shardRate
+	p.movedRate += move.shardRate
+}
