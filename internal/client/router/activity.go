@@ -8,16 +8,16 @@ import (
 )
 
 const (
-	// minSilenceThreshold is how long a node with dense traffic must leave a request unanswered, and send no
+	// minReplyTimeout is how long a node with dense traffic must leave a request unanswered, and send no
 	// other reply, for a timeout to count against it.
-	minSilenceThreshold = 50 * time.Millisecond
-	// With sparse traffic, one slow request is silence. The threshold therefore grows by silentGapCount mean
-	// gaps between replies, up to maxNormalSilence.
-	silentGapCount   = 4
-	maxNormalSilence = 450 * time.Millisecond
-	// initialNormalSilence applies until the first replies, and covers the handshake.
-	initialNormalSilence = 200 * time.Millisecond
-	maxProbeInterval     = time.Second
+	minReplyTimeout = 50 * time.Millisecond
+	// With sparse traffic, one slow request delays all replies. The timeout therefore grows by replyGapCount mean
+	// gaps between replies, up to maxExpectedReplyInterval.
+	replyGapCount            = 4
+	maxExpectedReplyInterval = 450 * time.Millisecond
+	// initialExpectedReplyInterval applies until the first replies, and covers the handshake.
+	initialExpectedReplyInterval = 200 * time.Millisecond
+	maxProbeInterval             = time.Second
 	// gapSmoothing is the number of replies over which the gap is averaged.
 	gapSmoothing = 8
 )
@@ -28,33 +28,35 @@ type activity struct {
 	node      topology.NodeID
 	repliedAt atomic.Int64
 	// unansweredAt is the time of the first request after repliedAt, or 0.
-	unansweredAt  atomic.Int64
-	normalSilence atomic.Int64
+	unansweredAt          atomic.Int64
+	expectedReplyInterval atomic.Int64
 	// probedAt is the time of the latest copy that the node got as a suspect.
 	probedAt atomic.Int64
 }
 
 func newActivity(node topology.NodeID) *activity {
 	created := &activity{node: node}
-	created.normalSilence.Store(int64(initialNormalSilence))
+	created.expectedReplyInterval.Store(int64(initialExpectedReplyInterval))
 	return created
 }
 
 func (a *activity) recordReply(now time.Duration) {
-	gap, mean := now-time.Duration(a.repliedAt.Swap(int64(now))), a.getNormalSilence()
-	a.normalSilence.Store(int64(mean + (min(silentGapCount*max(gap, 0), maxNormalSilence)-mean)/gapSmoothing))
+	gap, mean := now-time.Duration(a.repliedAt.Swap(int64(now))), a.getExpectedReplyInterval()
+	a.expectedReplyInterval.Store(int64(mean + (min(replyGapCount*max(gap, 0), maxExpectedReplyInterval)-mean)/gapSmoothing))
 	a.unansweredAt.Store(0)
 }
 
-func (a *activity) getNormalSilence() time.Duration { return time.Duration(a.normalSilence.Load()) }
-
-func (a *activity) getSilenceThreshold() time.Duration {
-	return minSilenceThreshold + a.getNormalSilence()
+func (a *activity) getExpectedReplyInterval() time.Duration {
+	return time.Duration(a.expectedReplyInterval.Load())
 }
 
-// takeProbe reports whether a suspect may get a copy of a request. The interval grows with its silence.
+func (a *activity) getReplyTimeout() time.Duration {
+	return minReplyTimeout + a.getExpectedReplyInterval()
+}
+
+// takeProbe reports whether a suspect may get a copy of a request. The interval grows with the time since its last reply.
 func (a *activity) takeProbe(now time.Duration) bool {
-	probedAt, interval := a.probedAt.Load(), a.getSilenceThreshold()
+	probedAt, interval := a.probedAt.Load(), a.getReplyTimeout()
 	if unansweredAt := time.Duration(a.unansweredAt.Load()); unansweredAt != 0 {
 		interval = max(interval, min((now-unansweredAt)/2, maxProbeInterval))
 	}

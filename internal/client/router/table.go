@@ -117,14 +117,14 @@ func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Ba
 // GetLeader is Router.GetLeader.
 func (t *Table) GetLeader(shard int) (topology.NodeID, time.Duration) {
 	leader := t.shards[shard].leader.Load()
-	return leader.node, leader.getNormalSilence()
+	return leader.node, leader.getExpectedReplyInterval()
 }
 
-// isSilent also keeps two moves of a route that timeouts cause a silence threshold apart.
+// isSilent also keeps two moves of a route that timeouts cause a reply timeout apart.
 func (t *Table) isSilent(current *route) bool {
 	target := t.view.Load().getActivity(current.target)
 	unansweredAt := time.Duration(target.unansweredAt.Load())
-	return unansweredAt != 0 && t.getElapsed()-max(current.changedAt, unansweredAt) >= target.getSilenceThreshold()
+	return unansweredAt != 0 && t.getElapsed()-max(current.changedAt, unansweredAt) >= target.getReplyTimeout()
 }
 
 // findNextReplica returns the first reachable replica after the target, preferring one that is not

@@ -50,7 +50,7 @@ func (fakeNetwork) CheckPath(topology.NodeID) {}
 
 const (
 	firstCopy, afterTimeout = false, true
-	denseThreshold          = minSilenceThreshold + time.Microsecond
+	denseThreshold          = minReplyTimeout + time.Microsecond
 )
 
 // expectDestinations sends a request for shard 0.
@@ -145,7 +145,7 @@ func TestTimeoutKeepsATargetThatAnswersOtherShards(t *testing.T) {
 	f.expectDestinations(afterTimeout, 1)
 }
 
-func TestSilenceThresholdFollowsTheTraffic(t *testing.T) {
+func TestReplyTimeoutFollowsTheTraffic(t *testing.T) {
 	for gap, expected := range map[time.Duration]time.Duration{
 		time.Millisecond: 54 * time.Millisecond, 50 * time.Millisecond: 250 * time.Millisecond, time.Minute: 500 * time.Millisecond,
 	} {

@@ -257,7 +257,7 @@ type candidateMove struct {
 	target          *nodeState
 }
 
-func (p *planner) getDonor(move candidateMove) *nodeState {
+func (p *planner) getSourceNode(move candidateMove) *nodeState {
 	return p.replicas[move.shard][move.position]
 }
 
@@ -271,12 +271,12 @@ func (p *planner) canStart(target *nodeState) bool {
 
 // applyMove starts a move, or gives the shard's move in progress another target.
 func (p *planner) applyMove(move candidateMove) {
-	shard, donor := p.table.Shards[move.shard], p.getDonor(move)
+	shard, sourceNode := p.table.Shards[move.shard], p.getSourceNode(move)
 	if shard.Move == nil {
-		shard.Move = &topologypb.Move{Source: donor.Id}
+		shard.Move = &topologypb.Move{Source: sourceNode.Id}
 		p.freeMoveCount--
-	} else if donor.Id != shard.Move.Source && !slices.Contains(shard.Move.AbandonedTargets, donor.Id) {
-		shard.Move.AbandonedTargets = append(shard.Move.AbandonedTargets, donor.Id)
+	} else if sourceNode.Id != shard.Move.Source && !slices.Contains(shard.Move.AbandonedTargets, sourceNode.Id) {
+		shard.Move.AbandonedTargets = append(shard.Move.AbandonedTargets, sourceNode.Id)
 	}
 	shard.Move.Target, shard.Move.Version = move.target.Id, p.table.Version
 	keepInitialReplicas(shard)

@@ -17,16 +17,16 @@ func (p *planner) evacuateNodes() (isEvacuated bool) {
 			if position < 0 || p.table.Shards[shard].Move != nil {
 				continue
 			}
-			donor := p.replicas[shard][position]
-			target := p.getSuccessor(donor)
+			sourceNode := p.replicas[shard][position]
+			target := p.getSuccessor(sourceNode)
 			if target == nil || slices.Contains(p.replicas[shard][:], target) {
 				target = p.chooseTarget(shard, position)
 			}
 			switch {
 			case target == nil:
-				p.notePendingWork("no node in service can take the replica of shard %d from node %d", shard, donor.Id)
+				p.notePendingWork("no node in service can take the replica of shard %d from node %d", shard, sourceNode.Id)
 			case !target.IsInService:
-				p.notePendingWork("node %d, which replaces node %d, is not in service", target.Id, donor.Id)
+				p.notePendingWork("node %d, which replaces node %d, is not in service", target.Id, sourceNode.Id)
 			case !p.hasQuorum(shard):
 				p.notePendingWork("shard %d cannot move, because fewer than 2 of its replicas vote", shard)
 			// Until its move starts, a replica that is out of service keeps the other two from restarting.
@@ -79,19 +79,19 @@ func countZones(replicas [topology.ReplicaCount]*nodeState) (zoneCount int) {
 // a move from a pair with few shards in common to one with many.
 func (p *planner) getPeerCost(move candidateMove) int {
 	const pairCost = 1 << 20
-	donor, cost := p.getDonor(move), 0
+	sourceNode, cost := p.getSourceNode(move), 0
 	for _, peer := range p.replicas[move.shard] {
-		if peer == donor {
+		if peer == sourceNode {
 			continue
 		}
-		donorCount, targetCount := donor.sharedCounts[peer], move.target.sharedCounts[peer]
+		sourceCount, targetCount := sourceNode.sharedCounts[peer], move.target.sharedCounts[peer]
 		if targetCount == 0 {
 			cost += pairCost
 		}
-		if donorCount == 1 {
+		if sourceCount == 1 {
 			cost -= pairCost
 		}
-		cost += donorCount - targetCount
+		cost += sourceCount - targetCount
 	}
 	return cost
 }
@@ -152,7 +152,7 @@ func (p *planner) balanceReplicas() {
 		if slices.MaxFunc(p.nodes, compareLoad).replicaCount < target.replicaCount+2 || isAnyWaiting && target.replicaCount >= p.meanReplicaCount {
 			return
 		}
-		move, isFound := p.chooseDonor(target)
+		move, isFound := p.chooseSourceNode(target)
 		if isFound && p.canStart(target) {
 			if p.table.Shards[move.shard].Move == nil {
 				p.applyMove(move)
@@ -169,24 +169,24 @@ func (p *planner) balanceReplicas() {
 	}
 }
 
-// chooseDonor returns the best move that improves the balance by giving target a replica. It costs a
+// chooseSourceNode returns the best move that improves the balance by giving target a replica. It costs a
 // shard a zone only to relieve a node above its capacity.
-func (p *planner) chooseDonor(target *nodeState) (best candidateMove, isFound bool) {
+func (p *planner) chooseSourceNode(target *nodeState) (best candidateMove, isFound bool) {
 	var bestCost [3]int
 	for shard := range p.replicas {
-		for position, donor := range p.replicas[shard] {
-			if donor.replicaCount < target.replicaCount+2 || slices.Contains(p.replicas[shard][:], target) || !p.isMovable(shard) {
+		for position, sourceNode := range p.replicas[shard] {
+			if sourceNode.replicaCount < target.replicaCount+2 || slices.Contains(p.replicas[shard][:], target) || !p.isMovable(shard) {
 				continue
 			}
-			if donor.Id == p.table.Shards[shard].Move.GetTarget() {
+			if sourceNode.Id == p.table.Shards[shard].Move.GetTarget() {
 				continue
 			}
 			move := candidateMove{shard, position, target}
 			zoneGain := p.getZoneGain(move)
-			if zoneGain < 0 && (donor.replicaCount <= p.capacity || target.replicaCount >= p.capacity) {
+			if zoneGain < 0 && (sourceNode.replicaCount <= p.capacity || target.replicaCount >= p.capacity) {
 				continue
 			}
-			cost := [...]int{-zoneGain, -donor.replicaCount, p.getPeerCost(move)}
+			cost := [...]int{-zoneGain, -sourceNode.replicaCount, p.getPeerCost(move)}
 			if !isFound || slices.Compare(cost[:], bestCost[:]) < 0 {
 				best, bestCost, isFound = move, cost, true
 			}
