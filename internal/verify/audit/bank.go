@@ -74,8 +74,8 @@ func (c *client) runBankStep(ctx context.Context) {
 	s := c.newSubmission(ctx, formatAccountKey(source))
 	if c.drawPercent(20) {
 		s.body.Writes = []write{
-			{Key: formatAccountKey(source), AddCounter: &counterDelta{creditName, -1}},
-			{Key: formatAccountKey(destination), AddCounter: &counterDelta{creditName, 1}},
+			{Key: formatAccountKey(source), AddCounter: &counterDelta{Counter: creditName, Delta: -1}},
+			{Key: formatAccountKey(destination), AddCounter: &counterDelta{Counter: creditName, Delta: 1}},
 		}
 		c.submitCommit(ctx, s)
 		return
@@ -93,12 +93,12 @@ func (c *client) transferQuotas(ctx context.Context, indexes []int) {
 	var calls sync.WaitGroup
 	delta := selectElement(c.random, []int64{-1, 1})
 	for _, index := range indexes[1:4] {
-		s, library, timeout := c.newSubmission(ctx, ""), selectElement(c.random, c.libraries), c.selectTimeout()
+		s, target, timeout := c.newSubmission(ctx, ""), c.selectEndpoint(), c.selectTimeout()
 		s.body.Writes = []write{
-			{Key: formatAccountKey(indexes[0]), AddCounter: &counterDelta{quotaName, -delta}, isBounded: true},
-			{Key: formatAccountKey(index), AddCounter: &counterDelta{quotaName, delta}, isBounded: true},
+			{Key: formatAccountKey(indexes[0]), AddCounter: &counterDelta{quotaName, -delta, -maxQuota, maxQuota}},
+			{Key: formatAccountKey(index), AddCounter: &counterDelta{quotaName, delta, -maxQuota, maxQuota}},
 		}
-		calls.Go(func() { c.recordCommit(ctx, library, timeout, s) })
+		calls.Go(func() { c.recordCommit(ctx, target, timeout, s) })
 	}
 	calls.Wait()
 }

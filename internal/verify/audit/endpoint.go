@@ -82,8 +82,6 @@ type write struct {
 	SetField    *field        `json:"setField,omitempty"`
 	DeleteField *field        `json:"deleteField,omitempty"`
 	AddCounter  *counterDelta `json:"addCounter,omitempty"`
-	// isBounded limits the result of AddCounter to maxQuota in either direction. Only the library supports it.
-	isBounded bool
 }
 
 type put struct {
@@ -94,6 +92,8 @@ type put struct {
 type counterDelta struct {
 	Counter string `json:"counter"`
 	Delta   int64  `json:"delta,string"`
+	Minimum int64  `json:"minimum,string,omitempty"`
+	Maximum int64  `json:"maximum,string,omitempty"`
 }
 
 type item struct {

@@ -175,8 +175,8 @@ func convertWrite(w write) jubilee.Write {
 		return jubilee.SetField(w.Key, w.SetField.Field, w.SetField.Value)
 	case w.DeleteField != nil:
 		return jubilee.DeleteField(w.Key, w.DeleteField.Field)
-	case w.isBounded:
-		return jubilee.AddCounterWithin(w.Key, w.AddCounter.Counter, w.AddCounter.Delta, -maxQuota, maxQuota)
+	case w.AddCounter != nil && w.AddCounter.Maximum != 0:
+		return jubilee.AddCounterWithin(w.Key, w.AddCounter.Counter, w.AddCounter.Delta, w.AddCounter.Minimum, w.AddCounter.Maximum)
 	case w.AddCounter != nil:
 		return jubilee.AddCounter(w.Key, w.AddCounter.Counter, w.AddCounter.Delta)
 	}

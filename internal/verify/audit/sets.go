@@ -216,7 +216,7 @@ func (c *client) addSetWrites(s submission, keys []string) submission {
 	value := formatValue(member)
 	for _, key := range t.SetKeys {
 		s.body.Writes = append(s.body.Writes,
-			write{Key: key, SetField: &field{Field: member, Value: value}}, write{Key: key, AddCounter: &counterDelta{counterName, 1}})
+			write{Key: key, SetField: &field{Field: member, Value: value}}, write{Key: key, AddCounter: &counterDelta{Counter: counterName, Delta: 1}})
 		if hasRegister(key) && t.DeletesRegister {
 			s.body.Writes = append(s.body.Writes, write{Key: key + registerSuffix, Delete: &struct{}{}})
 		} else if hasRegister(key) {
