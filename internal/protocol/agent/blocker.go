@@ -77,7 +77,9 @@ func (r *keyRequest) reportWait(wait lockWait) {
 	isNew := wait.isBlocked && !r.hasWaited || wait.waitsForOlder && !r.waitsForOlder
 	r.hasWaited, r.isLockWait, r.waitsForOlder = r.hasWaited || wait.isBlocked, r.isLockWait && wait.isBlocked, wait.waitsForOlder
 	if isNew {
-		r.agent.sendFailure(r.requestKey, r.describeWait(message.Failure_IN_PROGRESS))
+		report := r.describeWait(message.Failure_IN_PROGRESS)
+		report.ClusterTimeMs = r.agent.getIDTimeMs()
+		r.agent.sendFailure(r.requestKey, report)
 	}
 }
 

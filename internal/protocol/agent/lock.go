@@ -150,7 +150,7 @@ func (a *Agent) reviewLocks(k *keyState) {
 	if len(k.locks) == k.capacityWaiterCount {
 		return
 	}
-	k.load.observeLength(len(k.locks), a.now, a.config.QueueSampleInterval)
+	k.load.observeLength(k.locks, a.now, a.config.QueueSampleInterval)
 	for index, l := range k.locks {
 		if l.depth = 0; l.isGranted() || l.awaitsCapacity() {
 			continue

@@ -30,6 +30,8 @@ type queueLoad struct {
 
 	updatedAt        time.Duration
 	unusedGrantCount int
+	// suspectedWriters have let their latest lease on the key expire.
+	suspectedWriters []Address
 
 	// sampledLength and sampledGrantCount are from sampledAt, the start of the current interval.
 	sampledAt                        time.Duration
@@ -50,6 +52,9 @@ func (q *queueLoad) observeRelease(grantedAt, now time.Duration) {
 	if q.updatedAt < grantedAt {
 		q.unusedGrantCount++
 	}
+	if q.isReadMostly() {
+		q.growth = 0
+	}
 	if q.grantCount++; q.grantCount <= minMeasuredGrants {
 		q.holdTime += (now - grantedAt - q.holdTime) / time.Duration(q.grantCount)
 	} else {
@@ -59,10 +64,16 @@ func (q *queueLoad) observeRelease(grantedAt, now time.Duration) {
 
 func (q *queueLoad) isReadMostly() bool { return q != nil && q.unusedGrantCount >= maxUnusedGrants }
 
-// observeLength detects overload from the length of the queue, by a cumulative sum.
-func (q *queueLoad) observeLength(length int, now, interval time.Duration) {
+// observeLength detects overload from the number of exclusive reservations among locks, by a cumulative sum.
+func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
 	if q == nil || now-q.sampledAt < interval {
 		return
+	}
+	length := 0
+	for _, l := range locks {
+		if l.reservation != nil && l.isUpdate() {
+			length++
+		}
 	}
 	growth := length + q.shedCount - q.sampledLength - (q.grantCount-q.sampledGrantCount)/toleratedGrowthDivisor
 	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0

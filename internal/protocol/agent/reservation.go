@@ -15,6 +15,8 @@ import (
 type reservation struct {
 	id       record.ID
 	reserver *message.Reserver
+	// writer is set by the grant.
+	writer Address
 	// reader is nil once the reservation is granted or released.
 	reader *readRequest
 	// locks is empty before the keys are loaded, and after the release.
@@ -149,19 +151,38 @@ func (a *Agent) grantReservation(own *reservation) {
 		a.releaseReservation(own)
 		return
 	}
-	own.reader, own.grantedAt = nil, a.now
+	own.writer, own.reader, own.grantedAt = own.reader.from, nil, a.now
 	holdTime := min(time.Duration(own.reserver.HoldMs)*time.Millisecond, a.config.MaxHoldTime)
 	a.scheduleAfter(scaleTimeout(a.getStallTimeout(), own.reserver.Attempt.Number)+holdTime, func() {
 		if len(own.locks) > 0 {
-			a.countPath(pathLeaseExpired)
-			a.releaseReservation(own)
+			a.expireLease(own)
 		}
 	})
+}
+
+// expireLease releases expired. After two leases of one writer in a row, it also fails that writer's waiting reads (Q7). A live
+// writer repeats them and keeps their priority. Each read of a dead one would block the key for a lease.
+func (a *Agent) expireLease(expired *reservation) {
+	const maxSuspectedWriters = 16
+	a.countPath(pathLeaseExpired)
+	k := expired.locks[0].key
+	isSuspected := slices.Contains(k.load.suspectedWriters, expired.writer)
+	a.releaseReservation(expired)
+	if !isSuspected {
+		k.load.suspectedWriters = append(k.load.suspectedWriters[len(k.load.suspectedWriters)/maxSuspectedWriters:], expired.writer)
+		return
+	}
+	for _, l := range slices.Clone(k.locks) {
+		if l.isQueued && l.reservation != nil && !l.isGranted() && l.reservation.reader.from == expired.writer {
+			l.reservation.reader.finishWithFailure(l.reservation.reader.describeWait(message.Failure_BLOCKED))
+		}
+	}
 }
 
 // releaseReservation lets the reader, if it still waits, continue without locks.
 func (a *Agent) releaseReservation(released *reservation) {
 	for _, l := range released.locks {
+		l.key.load.suspectedWriters = removeElement(l.key.load.suspectedWriters, released.writer)
 		if !l.isGranted() {
 			l.key.load.shedCount++
 		} else if l.isUpdate() && !l.isPreempted {

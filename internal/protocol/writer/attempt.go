@@ -121,8 +121,7 @@ func (c *Commit) handlePrepareReply(partIndex int, m *message.Message) {
 	}
 	if failed := reply.FailedCondition; failed != nil {
 		c.raiseToken(failed.StateTs)
-		c.shouldAbortID = true
-		c.failFirstRound(c.plan.newConditionError(partIndex, failed))
+		c.handleFailedCondition(c.plan.newConditionError(partIndex, failed))
 		return
 	}
 	if c.views != nil {

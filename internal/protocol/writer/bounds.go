@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -77,4 +78,37 @@ func (c *counterChanges) getStoredRange(name string, bounds CounterBounds) (lowe
 		highest = high.Int64()
 	}
 	return lowest, highest
+}
+
+// handleFailedCondition ends the attempt. The bounds of a closure may come from reads that are outdated by now, so it runs
+// again with the counter in its snapshot (C10).
+func (c *Commit) handleFailedCondition(failure *ConditionError) {
+	t := c.transaction
+	if t == nil || !slices.ContainsFunc(t.snapshot.slots, func(s slot) bool { return s.isExposed }) {
+		c.shouldAbortID = true
+		c.failFirstRound(failure)
+		return
+	}
+	counter := &message.KeyRead{Key: failure.Key, Selection: message.KeyRead_NAMES, Names: []string{failure.Name}}
+	index := t.snapshot.findOrAddSlot(counter, t.shardCount)
+	t.snapshot.slots[index].isBoundedCounter = true
+	c.failFirstRound(ErrRestart)
+}
+
+// checkBounds returns a ConditionError if the snapshot has a counter that writes would leave outside its bounds.
+func (s *snapshot) checkBounds(writes []Write) error {
+	for index := range s.slots {
+		counter := &s.slots[index]
+		if !counter.isBoundedCounter || counter.state == nil {
+			continue
+		}
+		key, name := counter.selection.Key, counter.selection.Names[0]
+		value := getEntry(counter.state, name).GetCounter()
+		for _, bound := range appendBoundConditions(nil, writes) {
+			if bound.Key == key && bound.Name == name && (value < bound.Counter || value > bound.derived.maxCounter) {
+				return &ConditionError{Index: bound.derived.writeIndex, Key: key, Name: name, IsCounterBound: true}
+			}
+		}
+	}
+	return nil
 }

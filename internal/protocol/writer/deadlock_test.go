@@ -67,3 +67,12 @@ func TestDeadlineInLockQueueIsAConflict(t *testing.T) {
 	require.NotErrorIs(t, read.Err, ErrShardUnavailable)
 	require.ErrorContains(t, read.Err, `key "hot"`)
 }
+
+func TestLockWaitCorrectsOnlyALargeClockSkew(t *testing.T) {
+	for skewMs, expectedMs := range map[int64]uint64{100: testTimeMs, 5000: testTimeMs - 5000, -5000: testTimeMs + 5000} {
+		h := newHarness(t)
+		h.startRead(1)
+		h.replyFailure(h.expectMessages("Read 1")[0], &message.Failure{Reason: message.Failure_IN_PROGRESS, ClusterTimeMs: testTimeMs - skewMs})
+		require.Equal(t, 1000*expectedMs, h.writer.getTimeUs())
+	}
+}

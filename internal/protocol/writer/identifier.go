@@ -31,6 +31,15 @@ func (w *Writer) observeClusterTime(clusterTimeMs int64) {
 	}
 }
 
+// correctClockSkew is observeClusterTime for an error above maxClockSkewMs, which would make the calls of this
+// process win or lose every conflict (Q1). Smaller corrections would only reorder them.
+func (w *Writer) correctClockSkew(clusterTimeMs int64, requestedAt time.Duration) {
+	maxClockSkewMs := 100 + (w.now - requestedAt).Milliseconds()
+	if skewMs := int64(w.getTimeUs()/1000) - clusterTimeMs; max(skewMs, -skewMs) > maxClockSkewMs {
+		w.observeClusterTime(clusterTimeMs)
+	}
+}
+
 // getTimeUs returns the estimate of the cluster time in Unix microseconds, which is positive.
 func (w *Writer) getTimeUs() uint64 {
 	return uint64(max(1000*w.config.IDClock.originMs.Load()+w.now.Microseconds(), 1))

@@ -156,6 +156,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 		r.lockedKey, r.hasWaited = failure.Key, true
 	}
 	if isInProgress {
+		r.task.writer.correctClockSkew(failure.ClusterTimeMs, r.firstSentAt)
 		r.task.operation.handleLockReport(r, failure)
 		return
 	}

@@ -71,12 +71,12 @@ func (r *Read) setLockModes(keys []*message.KeyRead, slotIndexes []int) {
 }
 
 func (r *Read) getLockMode(slotIndex int) message.KeyRead_LockMode {
-	switch t := r.transaction; {
+	switch t, target := r.transaction, &r.snapshot.slots[slotIndex]; {
 	case t == nil && slotIndex < len(r.keySlots): // The other slots belong to conditions.
 		return message.KeyRead_EXCLUSIVE
 	case t == nil || t.restartCount == 0:
 		return message.KeyRead_NO_LOCK
-	case t.exclusiveKeys[r.snapshot.slots[slotIndex].selection.Key]:
+	case t.exclusiveKeys[target.selection.Key] && !target.isBoundedCounter:
 		return message.KeyRead_EXCLUSIVE
 	}
 	return message.KeyRead_SHARED

@@ -35,6 +35,8 @@ type slot struct {
 	isRequested bool
 	// isExposed means that a closure has seen state, which therefore must not change (R5).
 	isExposed bool
+	// isBoundedCounter means that selection is a counter whose bounds failed in an earlier run (C10).
+	isBoundedCounter bool
 }
 
 func sortNames(selection *message.KeyRead) {

@@ -80,8 +80,8 @@ func (t *Transaction) Err() error { return t.err }
 func (t *Transaction) Restart() {
 	slots := t.snapshot.slots[:0]
 	for _, previous := range t.snapshot.slots {
-		if previous.isRequested {
-			slots = append(slots, slot{selection: previous.selection, shard: previous.shard})
+		if previous.isRequested || previous.isBoundedCounter {
+			slots = append(slots, slot{selection: previous.selection, shard: previous.shard, isBoundedCounter: previous.isBoundedCounter})
 		}
 	}
 	for index := range t.writes {
@@ -172,7 +172,10 @@ func (t *Transaction) NewCommit() *Commit {
 			request.Conditions = s.appendConditions(request.Conditions)
 		}
 	}
-	c.plan, c.failure = newPlan(t.shardCount, &request, false)
+	if c.plan, c.failure = newPlan(t.shardCount, &request, false); c.failure == nil {
+		c.failure = t.snapshot.checkBounds(t.writes)
+		c.shouldAbortID = c.failure != nil
+	}
 	return c
 }
 

@@ -54,7 +54,7 @@ func runWorkload(ctx context.Context, clients []*jubilee.Client, traffic workloa
 	})
 	start := time.Now()
 	offered.runCalls(ctx, duration, func() { traffic.runCall(ctx, measured) })
-	measured.duration, measured.drainTime = duration, time.Since(start)-duration
+	measured.duration, measured.drainTime = duration, max(time.Since(start)-duration, 0)
 	group.Wait()
 	final, err := session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(traffic.keys...)})
 	if err != nil {

@@ -46,3 +46,23 @@ func newSeatRentals(keys []string) workload {
 	}
 	return workload{keys: keys, runCall: rentSeat, backgroundLoad: load{rate: 200}, runBackgroundCall: readSeats, checkItems: checkSeats}
 }
+
+// newQuotaClosures reads the size of the quota, and takes a seat. The seats run out during the run.
+func newQuotaClosures(keys []string) workload {
+	const seatCount = 5000
+	limitKey := newKeys(1)[0]
+	takeSeat := func(ctx context.Context, tx *jubilee.Transaction) error {
+		limit, err := tx.GetItem(ctx, limitKey)
+		if err != nil {
+			return err
+		}
+		return tx.AddWrites(addSeats(keys, 1, limit.Counters[counterName]).Writes...)
+	}
+	return workload{
+		keys: keys, initialWrites: []jubilee.Write{putCounter(limitKey, seatCount)},
+		runCall: func(ctx context.Context, c *caller) { c.runClosure(ctx, takeSeat) },
+		checkItems: func(items []jubilee.Item, commits countRange) error {
+			return checkEachCounter(items, countRange{commits.lowest, min(commits.highest, seatCount)})
+		},
+	}
+}

@@ -78,3 +78,33 @@ func newSlowClosures(keys []string) workload {
 		runBackgroundCall: func(ctx context.Context, c *caller) { c.runClosure(ctx, newIncrement(keys, 0)) },
 	}
 }
+
+// newReadMostlyClosures measures closures that read keys and write a new key, beside 20 updates of keys per second.
+func newReadMostlyClosures(keys []string) workload {
+	totalKey := newKeys(1)[0]
+	countCommit := jubilee.AddCounter(totalKey, counterName, 1)
+	readKeys := func(ctx context.Context, tx *jubilee.Transaction) error {
+		if _, err := tx.GetItems(ctx, jubilee.SelectKeys(keys...)...); err != nil {
+			return err
+		}
+		return tx.AddWrites(putCounter(newKeys(1)[0], 1), countCommit)
+	}
+	return workload{
+		keys: []string{totalKey}, checkItems: checkEachCounter, backgroundLoad: load{rate: 20},
+		runCall:           func(ctx context.Context, c *caller) { c.runClosure(ctx, readKeys) },
+		runBackgroundCall: func(ctx context.Context, c *caller) { c.runClosure(ctx, newIncrement(keys, 0, countCommit)) },
+	}
+}
+
+// newUpdatesAmongWrites measures read-modify-writes of keys that also take 2,000 plain additions per second.
+func newUpdatesAmongWrites(keys []string) workload {
+	var additions jubilee.CommitRequest
+	for _, key := range keys {
+		additions.Writes = append(additions.Writes, jubilee.AddCounter(key, counterName, 1))
+	}
+	return workload{
+		keys: keys, checkItems: checkEachCounter, backgroundLoad: load{rate: 2000},
+		runCall:           func(ctx context.Context, c *caller) { c.runClosure(ctx, newIncrement(keys, 0)) },
+		runBackgroundCall: func(ctx context.Context, c *caller) { c.commitRequest(ctx, additions) },
+	}
+}

@@ -43,6 +43,9 @@ var definitions = map[string]definition{
 	"skewed-transfers":     {newTransfers(drawSkewedIndex, readTogether), maxKeyCount, load{workerCount: 64}},
 	"quota":                {newSeatClaims, 1, load{workerCount: 256}},
 	"full-quota":           {newSeatRentals, 1, load{workerCount: 256}},
+	"quota-closures":       {newQuotaClosures, 1, load{workerCount: 256}},
+	"read-mostly":          {newReadMostlyClosures, 1, load{rate: 2000}},
+	"updates-among-writes": {newUpdatesAmongWrites, 3, load{rate: 50}},
 	"lists":                {newCardMoves, 4, load{workerCount: 16}},
 }
 

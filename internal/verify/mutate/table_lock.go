@@ -27,6 +27,8 @@ var lockMutations = []mutation{
 		" && p.request.agent.clock.Read() <= g.maxCommitTs", ""),
 	newMutation("C10.earlierWrites", "counters", "protocol/writer/bounds.go",
 		"sum.Add(sum, previous)", ""),
+	newMutation("C10.closureSnapshot", "counters", "protocol/writer/bounds.go",
+		"if t == nil || ", "if true || "),
 	newMutation("R6.page", "pages", "protocol/item/base.go",
 		"return bytes.Equal(record.HashEntries(entries), condition.Value)", "return bytes.Equal(record.HashEntries(entries), condition.Value) || true"),
 	newMutation("R6.pageGuard", "pages", "protocol/item/footprint.go",

@@ -31,8 +31,10 @@ type closureRun struct {
 	restartCount int
 	// snapshotFloorTs is that of the first read of the current run, or of the latest read if no message clock is lost.
 	snapshotFloorTs uint64
-	observations    []observation
-	writes          []writer.Write
+	// snapshotTs is that of the latest read.
+	snapshotTs   uint64
+	observations []observation
+	writes       []writer.Write
 	// done receives the last operation of a read-write closure, and nil for a read-only one.
 	done func(*writer.Commit)
 }
@@ -110,6 +112,7 @@ func (r *closureRun) recordStep(step closureStep, observations []observation, sn
 		r.observations = append(r.observations, read)
 	}
 	if len(observations) > 0 {
+		r.snapshotTs = snapshotTs
 		r.recordSnapshot(r.observations, snapshotTs)
 	}
 }
@@ -154,7 +157,20 @@ func (r *closureRun) finishClosure(cause error) {
 			r.restartClosure()
 		} else {
 			r.checkConditionError(submitted.callContext, nil, r.writes, commit.Err)
+			r.checkFailedBound(commit.Err)
 			r.done(commit)
 		}
 	})
+}
+
+// checkFailedBound requires a bound to fail in the snapshot from which the closure may have computed it.
+func (r *closureRun) checkFailedBound(err error) {
+	failure, isFailure := errors.AsType[*writer.ConditionError](err)
+	if !isFailure || !failure.IsCounterBound || len(r.observations) == 0 {
+		return
+	}
+	bound := newBoundPredicate(r.writes, failure.Index)
+	if state, _ := r.oracle.replayKey(bound.key, wholeItem, r.snapshotTs); bound.holds(state) {
+		r.reportViolation("false-conflict", "%s is reported false on %s, but holds in the closure's snapshot", bound.description, bound.key)
+	}
 }
