@@ -156,15 +156,19 @@ func (r *closureRun) finishClosure(cause error) {
 			r.countPath("client: closure restarted by its commit")
 			r.restartClosure()
 		} else {
-			r.checkConditionError(submitted.callContext, nil, r.writes, commit.Err)
-			r.checkFailedBound(commit.Err)
+			r.checkCommitError(submitted.callContext, commit.Err)
 			r.done(commit)
 		}
 	})
 }
 
-// checkFailedBound requires a bound to fail in the snapshot from which the closure may have computed it.
-func (r *closureRun) checkFailedBound(err error) {
+// checkCommitError requires a bound to fail in the snapshot from which the closure may have computed it. That snapshot
+// must be as recent as the run's first read.
+func (r *closureRun) checkCommitError(call callContext, err error) {
+	if len(r.observations) > 0 {
+		call = r.observations[0].callContext
+	}
+	r.checkConditionError(call, nil, r.writes, err)
 	failure, isFailure := errors.AsType[*writer.ConditionError](err)
 	if !isFailure || !failure.IsCounterBound || len(r.observations) == 0 {
 		return
