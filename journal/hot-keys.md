@@ -39,6 +39,8 @@ agents on one thread over a map, one run each on a busy machine.
 
 ## Reservations
 
+[One lock queue](lock-queue.md) has replaced the turns of this section and the next two.
+
 The first design had one queue per key. After any conflict, every closure that read the key joined it. It had three faults,
 all found by reading the requirement against the code:
 

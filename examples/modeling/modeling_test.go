@@ -134,10 +134,10 @@ func TestConcurrentChargesFillTheQuotaExactly(t *testing.T) {
 	var refusedCount atomic.Int32
 	for range 12 {
 		group.Go(func() error {
-			err := runTransaction(t, client.NewSession(), func(ctx context.Context, tx *jubilee.Transaction) error {
-				return chargeQuota(ctx, tx, "acme", "cards", 2, 10)
+			err := runTransaction(t, client.NewSession(), func(_ context.Context, tx *jubilee.Transaction) error {
+				return tx.AddWrites(chargeQuota("acme", "cards", 2, 10))
 			})
-			if errors.Is(err, errQuotaExceeded) {
+			if errors.Is(err, jubilee.ErrConditionFailed) {
 				refusedCount.Add(1)
 				return nil
 			}

@@ -1,21 +1,7 @@
 package modeling
 
-import (
-	"context"
-	"errors"
+import "jubilee.example/jubilee"
 
-	"jubilee.example/jubilee"
-)
-
-var errQuotaExceeded = errors.New("quota exceeded")
-
-func chargeQuota(ctx context.Context, tx *jubilee.Transaction, team, resource string, amount, limit int64) error {
-	items, err := tx.GetItems(ctx, jubilee.KeyRead{Key: "usage/" + team, Fields: []string{resource}})
-	if err != nil {
-		return err
-	}
-	if amount > limit-items[0].Counters[resource] {
-		return errQuotaExceeded
-	}
-	return tx.AddWrites(jubilee.AddCounter("usage/"+team, resource, amount))
+func chargeQuota(team, resource string, amount, limit int64) jubilee.Write {
+	return jubilee.AddCounterWithin("usage/"+team, resource, amount, 0, limit)
 }

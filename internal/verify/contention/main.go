@@ -2,6 +2,8 @@
 // that they leave.
 //
 //	go run ./internal/verify/contention --binary ./jubilee transfers lists
+//
+// docs/contention.md describes the workloads.
 package main
 
 import (

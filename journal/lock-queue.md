@@ -1,0 +1,67 @@
+# One lock queue per key
+
+## Problem
+
+Conflicting transactions waited for timers. Two read-modify-writes of the same keys each prepared first on some shards, and stayed deadlocked until the
+older one aborted the other after four commit latencies. Three mechanisms ordered waiters: Prepares by arrival, reservations ("turns") by ID, and
+"wide turns" by shard. A wait that crossed two of them had no order at all. Transfers among 10 accounts queued for seconds at 300/s, and a closure of 200 ms outlasted every turn.
+
+## Design
+
+Each key has one queue, ordered by the start time of the call ([Q1 to Q7](../docs/protocol.md#locks)). A lock is a read footprint and a write footprint, so conditions,
+writes and shared and exclusive reservations need one conflict test. A Prepare that meets no conflict never enters the queue.
+
+### Breaking deadlocks
+
+| Option | Verdict |
+|---|---|
+| The older waiter aborts the holder by a status CAS | Not built. It adds a query and a CAS to the winner's latency, and aborts holders that are not deadlocked. |
+| The younger waiter always retracts (wait-die) | Used only for a closure whose read is being overwritten, since it would fail anyway (Q3). For plain writes, nearly every wait would rewrite all their keys. |
+| The agent tells the holder's writer, which retracts only if it also waits for an older transaction | Chosen. It costs two notifications and no CAS. |
+
+`TestConflictsNeedNoTimeout` sets every timeout above the calls' deadline, and 1,200 mixed transactions on 8 keys still commit, each within 100 simulated ms.
+
+The ID was the first candidate for the priority. But an application may create it minutes before the call, for example in a form. A stream of such
+calls would preempt a slow closure forever.
+
+Two submissions of one ID needed no rule. At most one attempt commits, so their locks do not conflict (C3).
+
+### Overload
+
+A limit on the waiting time alone would refuse a program that starts 1,000 increments at once, which worked before. So the agent looks for sustained growth,
+with a cumulative sum. The rows are transfers among 10 accounts in the latency model, with commits of about 4 ms, from second 2 to 5 of the load. Eight workers reach 494/s there.
+
+| Version | 3,000/s offered: commits/s, p99 | 20,000/s offered |
+|---|---|---|
+| Growth of the queue's length; admit 100 ms of work | 267, 1,404 ms | 348, 4,779 ms |
+| Also count the waiters that leave without a grant (measured together with the adopted check below) | 371, 143 ms | 346, 166 ms |
+| Admit 25 ms | 524, 57 ms | 513, 55 ms |
+
+In the first version, the keys that detected overload first stopped the growth on the others, whose queues then stayed long. A short queue also raises the goodput:
+it admits the transfers of which both accounts are nearly free. In a long queue, a transfer holds one account while it waits for the other, and 256 workers reach only 413/s.
+
+Detection is slow near the capacity. At 600/s, the same interval had a p99 of 872 ms. A lower threshold would mistake the random walk of a closed loop over several keys for overload.
+
+## What failed
+
+- **Preempted locks inflated the hold time.** A burst of 100 closures was refused in part, because a few locks that older transactions had overtaken counted with their whole lease. They are no samples now.
+- **Waiting plain writes counted as growth.** `updates-among-writes` had 7 refusals at 50 closures/s. Only exclusive reservations count now.
+- **A closure's bound could fail on an outdated read.** A review by a model found it: the closure reads the limit 10, another transaction raises the limit and the counter, and the bound
+  fails although it holds in both serial orders. Such a closure now runs again, with the counter in its snapshot. The simulator checks that.
+
+## Pages
+
+A page commits with a digest of its range. It also tells the closure whether more entries follow, so the commit requires that the next entry still exists. Validating the gap up to that entry, as
+next-key locking does, would conflict with insertions that the page cannot see. The item's version is no longer validated, so the closure does not get it.
+
+## Bounded counters
+
+This is the escrow method. A guard holds the distance from the counter to each bound, less every addition that may be ordered before its own. It never gets slack back from an abort.
+That is conservative for one commit latency, and it keeps the argument short: each write that can precede the commit was committed at the evaluation, was undecided then, or was charged later.
+
+A validation (V4) reuses the first evaluation. A new one would always see newer additions, and a commit on two busy counters would never finish validating.
+
+## The lock hand-over
+
+A read that has waited for a lock adopts the ownership check of the previous holder's CAS (O7). In the model that raised one hot key from 253 to 281 commits/s.
+What remains is the Prepare CAS and the commit CAS in series. The next closure could start earlier only by seeing uncommitted data.
