@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
@@ -22,6 +23,8 @@ const (
 	loadBatchKeyCount = 32
 	maxLoadDelay      = 2 * time.Millisecond
 	loadRateWindow    = 100 * time.Millisecond
+	// Cache misses bypass the page cache if the files exceed minDirectDataRatio times the memory budget.
+	minDirectDataRatio = 6
 	// maxQueuedReads bounds the requests that wait for them. Further ones fail at once.
 	maxQueuedReads = 1 << 14
 )
@@ -81,9 +84,7 @@ func (r *replica) queueDiskRead(waiting *request) {
 
 func (inc *incarnation) startReaders() {
 	for range (runtime.GOMAXPROCS(0) + coresPerLoader - 1) / coresPerLoader {
-		inc.startWorker(func() error {
-			return inc.consumeReads(inc.diskReads.loads, maxOverlappedLoads, new(loader).loadAndPause)
-		})
+		inc.startWorker(inc.runLoader)
 	}
 	for range scannerCount {
 		inc.startWorker(func() error { return inc.consumeReads(inc.diskReads.scans, 1, scanKeys) })
@@ -151,21 +152,38 @@ func (l *loader) countBatch(startTime time.Time, keyCount int) time.Duration {
 	return l.interval
 }
 
-func (l *loader) loadAndPause(reads []diskRead) error {
-	startTime, keyCount := time.Now(), 0
-	for _, read := range reads {
-		keyCount += len(read.request.operations)
-	}
-	err := loadKeys(reads)
-	time.Sleep(time.Until(startTime.Add(l.countBatch(startTime, keyCount))))
-	return err
+func (inc *incarnation) runLoader() error {
+	var pacing loader
+	var direct *engine.DirectBatch
+	defer func() { direct.Close() }()
+	var sizeCheckTime time.Time
+	minDirectBytes := minDirectDataRatio * float64(memlimit.GetBudgetBytes())
+	return inc.consumeReads(inc.diskReads.loads, maxOverlappedLoads, func(reads []diskRead) error {
+		startTime, keyCount := time.Now(), 0
+		if startTime.Sub(sizeCheckTime) > time.Second {
+			if isLarge := float64(inc.engine.GetDiskBytes()) > minDirectBytes; !isLarge {
+				direct.Close()
+				direct = nil
+			} else if direct == nil {
+				direct = engine.NewDirectBatch()
+			}
+			sizeCheckTime = startTime
+		}
+		for _, read := range reads {
+			keyCount += len(read.request.operations)
+		}
+		err := loadKeys(reads, direct)
+		time.Sleep(time.Until(startTime.Add(pacing.countBatch(startTime, keyCount))))
+		return err
+	})
 }
 
-func loadKeys(reads []diskRead) error {
+func loadKeys(reads []diskRead, direct *engine.DirectBatch) error {
 	var loads [maxOverlappedLoads]engine.Load
 	for index, read := range reads {
-		loads[index] = read.replica.applier.store.StartLoad(&read.request.keys)
+		loads[index] = read.replica.applier.store.StartLoad(&read.request.keys, direct)
 	}
+	direct.ReadBlocks()
 	for index, read := range reads {
 		if err := loads[index].Finish(); err != nil {
 			return err

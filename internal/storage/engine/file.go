@@ -27,13 +27,13 @@ type tableFile struct {
 	// verificationTime is when this process wrote or last verified the file. It belongs to the verifier.
 	verificationTime time.Time
 	// referenceCount is the number of file sets that contain the file.
-	referenceCount atomic.Int64
-	sharedHandle   sharedHandle
+	referenceCount             atomic.Int64
+	sharedHandle, directHandle sharedHandle
 }
 
 func (s *Shard) newTableFile(stored *storagepb.TableFile) *tableFile {
 	f := &tableFile{TableFile: stored, shard: s, firstKey: string(stored.FirstKey), lastKey: string(stored.LastKeys[len(stored.LastKeys)-1])}
-	f.sharedHandle.file = f
+	f.sharedHandle.file, f.directHandle.file, f.directHandle.isDirect = f, f, true
 	return f
 }
 
@@ -89,7 +89,7 @@ func (f *tableFile) getSharedReader() (reader fileReader, err error) {
 // closeSharedReader requires that no reader uses the file any more.
 func (f *tableFile) closeSharedReader() {
 	f.shard.engine.indexes.removeIndex(f)
-	_ = f.sharedHandle.Close() // It cannot fail.
+	_, _ = f.sharedHandle.Close(), f.directHandle.Close() // They cannot fail.
 }
 
 func (r fileReader) readFully(buffer []byte, offset int64) error {

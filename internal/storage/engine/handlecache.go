@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/directio"
 )
 
 // fileHandle is the part of vfs.File that readers use.
@@ -24,6 +26,8 @@ type handleCache struct {
 // sharedHandle is a fileHandle that opens its file whenever it is used while closed.
 type sharedHandle struct {
 	file *tableFile
+	// isDirect reserves the handle for a DirectBatch.
+	isDirect bool
 	// mutex is held shared during a use of opened.
 	mutex  sync.RWMutex
 	opened vfs.File
@@ -53,9 +57,24 @@ func (h *sharedHandle) lockOpenFile() error {
 		if err != nil {
 			return err
 		}
+		if h.isDirect && opened.Fd() != vfs.InvalidFd {
+			directio.Enable(opened.Fd())
+		}
 		h.adoptFile(opened)
 	}
 	return nil
+}
+
+// tryLockOpenFile never waits, so a goroutine can lock several handles in any order.
+func (h *sharedHandle) tryLockOpenFile() bool {
+	if !h.mutex.TryRLock() {
+		return false
+	}
+	if h.opened == nil {
+		h.mutex.RUnlock()
+		return false
+	}
+	return true
 }
 
 func (h *sharedHandle) adoptFile(opened vfs.File) {

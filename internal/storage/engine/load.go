@@ -19,17 +19,20 @@ type probe struct {
 	block  int
 	// olderRuns follow the run of reader.
 	olderRuns []*sortedRun
+	// record is set if a DirectBatch has found it.
+	record Record
 }
 
 // Load sets each lookup to a state that its key had during the call.
 func (s *Shard) Load(set *LookupSet) error {
-	load := s.StartLoad(set)
+	load := s.StartLoad(set, nil)
 	return load.Finish()
 }
 
 // StartLoad asks the operating system to read one block for each key that is not in memory. One goroutine can thus
 // keep the reads of many loads in progress. It waits for the disk only to read an index. The caller must call Finish.
-func (s *Shard) StartLoad(set *LookupSet) Load {
+// Unless direct is nil, the reads are left to it.
+func (s *Shard) StartLoad(set *LookupSet, direct *DirectBatch) Load {
 	load := Load{shard: s, set: set}
 	if s.FindCached(set) {
 		return load
@@ -44,9 +47,9 @@ func (s *Shard) StartLoad(set *LookupSet) Load {
 		if prefetchFilters(p.olderRuns, p.hash); p.locateNextBlock() != nil {
 			break // Finish returns the engine's failure.
 		}
-		if load.probes = append(load.probes, p); p.reader.tableFile != nil {
-			start := p.reader.index.getBlockEnd(p.block - 1)
-			_ = p.reader.handle.Prefetch(start, p.reader.index.getBlockEnd(p.block)-start) // The read reports any error.
+		load.probes = append(load.probes, p)
+		if p.reader.tableFile != nil && !direct.addProbe(&load.probes[len(load.probes)-1]) {
+			_ = p.reader.handle.Prefetch(p.locateBytes()) // The read reports any error.
 		}
 	}
 	return load
@@ -88,8 +91,16 @@ func (p *probe) locateNextBlock() (err error) {
 	return nil
 }
 
+func (p *probe) locateBytes() (offset, length int64) {
+	offset = p.reader.index.getBlockEnd(p.block - 1)
+	return offset, p.reader.index.getBlockEnd(p.block) - offset
+}
+
 // readRecord reads a further block only after a false positive of a filter.
 func (p *probe) readRecord(buffer *blockBuffer) (Record, error) {
+	if p.record != nil {
+		return p.record, nil
+	}
 	for p.reader.tableFile != nil {
 		payload, err := p.reader.readBlock(p.block, buffer, 0)
 		if err != nil {

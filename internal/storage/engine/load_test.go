@@ -3,6 +3,9 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -115,7 +118,7 @@ func TestLoadDoesNotCacheARecordThatAFlushHasReplaced(t *testing.T) {
 	shard, _ := openUncachedShard(t)
 	shard.SetLimits(TableLimits{1 << 20, 1 << 20, 1 << 20}, 0)
 	key := formatUncachedKey(0)
-	load := shard.StartLoad(newLookupSet(key))
+	load := shard.StartLoad(newLookupSet(key), nil)
 	shard.Apply([]Record{NewRecord(key, 0, 0)}, []byte("state"))
 	require.NoError(t, shard.Flush())
 	require.NoError(t, load.Finish())
@@ -161,4 +164,31 @@ func TestFilterHasItsStatedRateOfFalsePositives(t *testing.T) {
 		require.EqualValues(t, keyCount, counts[0])
 		require.Less(t, counts[1]/keyCount, maxRate)
 	}
+}
+
+func TestDirectBatchFindsEveryKeyAndDetectsDamage(t *testing.T) {
+	engine, err := openEngine(vfs.Default, func(options *Options) { options.Directory, options.MaxOpenFiles = t.TempDir(), 30 })
+	require.NoError(t, err)
+	defer engine.Close()
+	m, direct := newModelShard(t, engine.OpenShard(1, 0), 1), NewDirectBatch()
+	defer direct.Close()
+	m.writeKeys(500, 0, 500)
+	require.NoError(t, m.Purge(t.Context()))
+	m.writeKeys(100, 0, 500)
+	require.NoError(t, m.Flush())
+	startLoad := func() Load {
+		dropTable(m.Shard)
+		defer direct.ReadBlocks()
+		return m.StartLoad(newLookupSet(slices.Collect(maps.Keys(m.model))...), direct)
+	}
+	load := startLoad()
+	require.Equal(t, direct != nil, slices.ContainsFunc(load.probes, func(p probe) bool { return p.record != nil }))
+	require.NoError(t, load.Finish())
+	for _, lookup := range load.set.Lookups {
+		require.Equal(t, m.model[lookup.Key], lookup.Record.GetResult())
+	}
+	file := m.getManifest().runs[0].files[0]
+	require.NoError(t, os.WriteFile(engine.getPath(file.getName()), make([]byte, file.getSizeBytes()), 0o600))
+	load = startLoad()
+	require.ErrorIs(t, load.Finish(), ErrCorrupt)
 }

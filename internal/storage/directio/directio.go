@@ -1,0 +1,19 @@
+// Package directio reads many ranges of files with two system calls, past the page cache. It works only on Linux.
+// It reports no error: the caller repeats a failed read in the ordinary way, which does.
+package directio
+
+const (
+	// MaxReadCount bounds the reads of one call of ReadAll, and MaxReadBytes the length of each.
+	MaxReadCount = 64
+	MaxReadBytes = 2 * alignmentBytes
+
+	alignmentBytes = 4 << 10
+)
+
+// Read is one range of a file on which Enable has been called.
+type Read struct {
+	Descriptor     uintptr
+	Offset, Length int64
+	// Data is nil if the read failed. It is valid until the next call of ReadAll.
+	Data []byte
+}

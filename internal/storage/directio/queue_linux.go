@@ -1,0 +1,86 @@
+package directio
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// controlBlock is struct iocb of linux/aio_abi.h. Its zero opcode is a read.
+type controlBlock struct {
+	readIndex              uint64
+	_                      [3]uint32
+	descriptor             uint32
+	buffer, length, offset uint64
+	_                      [2]uint64
+}
+
+// completion is struct io_event.
+type completion struct {
+	readIndex, _ uint64
+	result, _    int64
+}
+
+// slotBytes holds a read of MaxReadBytes at any offset.
+const slotBytes = MaxReadBytes + alignmentBytes
+
+// Queue is a context of the kernel's asynchronous I/O. It is not safe for concurrent use.
+type Queue struct {
+	// context is zero once the queue is closed.
+	context     uintptr
+	buffer      []byte
+	blocks      [MaxReadCount]controlBlock
+	pointers    [MaxReadCount]*controlBlock
+	completions [MaxReadCount]completion
+}
+
+// NewQueue returns nil if the kernel refuses asynchronous I/O.
+func NewQueue() *Queue {
+	q := &Queue{buffer: make([]byte, MaxReadCount*slotBytes+alignmentBytes)}
+	q.buffer = q.buffer[-uintptr(unsafe.Pointer(&q.buffer[0]))%alignmentBytes:]
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, MaxReadCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		return nil
+	}
+	return q
+}
+
+// Enable makes the reads of an open file bypass the page cache, if its file system can. Only a Queue may read it afterwards.
+func Enable(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT) }
+
+// ReadAll returns when all reads have ended.
+func (q *Queue) ReadAll(reads []Read) {
+	for index, read := range reads {
+		skippedBytes := read.Offset % alignmentBytes
+		q.blocks[index] = controlBlock{
+			readIndex: uint64(index), descriptor: uint32(read.Descriptor), offset: uint64(read.Offset - skippedBytes),
+			buffer: uint64(uintptr(unsafe.Pointer(&q.buffer[index*slotBytes]))),
+			length: min(uint64(skippedBytes+read.Length+alignmentBytes-1)/alignmentBytes*alignmentBytes, slotBytes),
+		}
+		q.pointers[index], reads[index].Data = &q.blocks[index], nil
+	}
+	pendingCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(reads)), uintptr(unsafe.Pointer(&q.pointers)))
+	if errno != 0 {
+		return
+	}
+	for pendingCount > 0 {
+		count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context, pendingCount, pendingCount, uintptr(unsafe.Pointer(&q.completions)), 0, 0)
+		if errno == unix.EINTR {
+			continue
+		} else if errno != 0 {
+			q.Close() // A later call must not receive the completions of this one.
+			return
+		}
+		for _, done := range q.completions[:count] {
+			if read := &reads[done.readIndex]; done.result >= read.Offset%alignmentBytes+read.Length {
+				read.Data = q.buffer[done.readIndex*slotBytes:][read.Offset%alignmentBytes:][:read.Length]
+			}
+		}
+		pendingCount -= count
+	}
+}
+
+// Close makes all later reads fail.
+func (q *Queue) Close() {
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // It fails only if the queue is closed.
+	q.context = 0
+}

@@ -1,0 +1,18 @@
+//go:build !linux
+
+package directio
+
+// Queue fails every read on this system.
+type Queue struct{}
+
+// NewQueue returns nil.
+func NewQueue() *Queue { return nil }
+
+// Enable has no effect.
+func Enable(uintptr) {}
+
+// ReadAll has no effect.
+func (*Queue) ReadAll([]Read) {}
+
+// Close has no effect.
+func (*Queue) Close() {}

@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/directio"
+)
+
+// DirectBatch reads the blocks of several loads together, past the page cache. That takes less CPU than reads through
+// it, unless it holds a large part of the files. It is not safe for concurrent use.
+type DirectBatch struct {
+	queue  *directio.Queue
+	probes []*probe
+	reads  []directio.Read
+}
+
+// NewDirectBatch returns nil if the system has no such reads. The methods of a nil batch have no effect.
+func NewDirectBatch() *DirectBatch {
+	if queue := directio.NewQueue(); queue != nil {
+		return &DirectBatch{queue: queue}
+	}
+	return nil
+}
+
+// Close releases the kernel's resources.
+func (b *DirectBatch) Close() {
+	if b != nil {
+		b.queue.Close()
+	}
+}
+
+// addProbe reports whether ReadBlocks will try to read the block of p.
+func (b *DirectBatch) addProbe(p *probe) bool {
+	handle := &p.reader.directHandle
+	if _, length := p.locateBytes(); b == nil || length > directio.MaxReadBytes || handle.lockOpenFile() != nil {
+		return false
+	}
+	defer handle.mutex.RUnlock()
+	if handle.opened.Fd() == vfs.InvalidFd {
+		return false
+	}
+	b.probes = append(b.probes, p)
+	return true
+}
+
+// ReadBlocks must precede Finish for the loads that were started with b. Finish repeats any read that fails here.
+func (b *DirectBatch) ReadBlocks() {
+	if b == nil {
+		return
+	}
+	buffer := blockBuffers.Get().(*blockBuffer)
+	defer buffer.releaseBuffer()
+	for probes := range slices.Chunk(b.probes, directio.MaxReadCount) {
+		probes = slices.DeleteFunc(probes, func(p *probe) bool { return !p.reader.directHandle.tryLockOpenFile() })
+		b.reads = b.reads[:0]
+		for _, p := range probes {
+			offset, length := p.locateBytes()
+			b.reads = append(b.reads, directio.Read{Descriptor: p.reader.directHandle.opened.Fd(), Offset: offset, Length: length})
+		}
+		b.queue.ReadAll(b.reads)
+		for index, p := range probes {
+			p.reader.directHandle.mutex.RUnlock()
+			payload, _ := decodeBlock(b.reads[index].Data, getChecksumSeed(p.reader.Number, b.reads[index].Offset), &buffer.scratch)
+			record, _ := findRecord(payload, p.lookup.Key)
+			p.record = slices.Clone(record)
+		}
+	}
+	clear(b.probes)
+	b.probes = b.probes[:0]
+}
