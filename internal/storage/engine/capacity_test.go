@@ -14,6 +14,7 @@ func TestSmallFollowerHoldsTheRecentWritesOfItsLeader(t *testing.T) {
 	const shareBytes, keyCount, valueBytes = 256 << 10, 5000, 300
 	limits := TableLimits{ShareBytes: shareBytes, CapacityBytes: shareBytes * 3 / 8, FollowerCapacityBytes: shareBytes * 3 / 8}
 	leader, follower := openTestShard(t, shareBytes), openTestShard(t, shareBytes)
+	follower.engine.mergePermit <- struct{}{} // A merge would flush too.
 	follower.SetLimits(limits, 0)
 	limits.CapacityBytes = 4 * shareBytes
 	leader.SetLimits(limits, 0)

@@ -41,25 +41,66 @@ func (s *Shard) mergeAllRuns(job *backgroundJob) error {
 	}
 }
 
+// mergeFlushedRuns replaces the oldest run in steps, so that the disk needs no room for a second copy of it. The newer
+// runs stay until the last step, and give the same contents over either form of the oldest.
 func (s *Shard) mergeFlushedRuns(job *backgroundJob, purgeTime time.Time) (isCommitted bool, err error) {
-	files, writer := s.acquireFiles(), &runWriter{shard: s, job: job, isOldest: true}
+	contents := s.getManifest()
+	if !contents.mayHaveObsoleteRecords() {
+		return s.commitMerge(nil, &runWriter{job: job}, purgeTime)
+	}
+	merge := fullMerge{Shard: s, job: job, runs: slices.Clone(contents.runs), purgeTime: purgeTime}
+	for isCommitted = true; isCommitted && err == nil && merge.runs != nil; {
+		isCommitted, err = merge.mergeNextFiles()
+	}
+	return isCommitted, err
+}
+
+// mergeStepFileCount is the number of files of the oldest run that one step of a fullMerge covers.
+const mergeStepFileCount = 16
+
+// fullMerge is a merge of all runs of a shard.
+type fullMerge struct {
+	*Shard
+	job       *backgroundJob
+	purgeTime time.Time
+	// runs is nil after the last step. The first mergedFileCount files of its last element hold the keys before nextKey.
+	runs            []*sortedRun
+	mergedFileCount int
+	nextKey         string
+}
+
+func (m *fullMerge) mergeNextFiles() (isCommitted bool, err error) {
+	files, writer, last := m.acquireFiles(), &runWriter{shard: m.Shard, job: m.job, isOldest: true}, len(m.runs)-1
 	defer files.releaseFiles()
 	defer writer.discardFiles()
-	if !files.mayHaveObsoleteRecords() {
-		return s.commitMerge(nil, writer, purgeTime)
+	if !slices.Contains(files.runs, m.runs[last]) {
+		return false, nil
 	}
-	job.startSlice()
-	newer := newMergingIterator(files.runs[:len(files.runs)-1], "", "", job)
+	m.job.startSlice()
+	newer := newMergingIterator(m.runs[:last], m.nextKey, "", m.job)
 	defer newer.closeFiles()
-	for _, file := range files.runs[len(files.runs)-1].files {
-		if err := writer.mergeFile(file, newer); err != nil {
+	remaining := m.runs[last].files[m.mergedFileCount:]
+	writer.files = slices.Clone(m.runs[last].files[:m.mergedFileCount])
+	for range min(len(remaining), mergeStepFileCount) {
+		if err := writer.mergeFile(remaining[0], newer); err != nil {
 			return false, err
 		}
+		m.nextKey, remaining = remaining[0].lastKey+"\x00", remaining[1:]
 	}
-	if err := writer.copyRemainingRecords(newer); err != nil {
+	if len(remaining) == 0 {
+		defer func() { m.runs = nil }()
+		if err := writer.finishBefore(newer, ""); err != nil {
+			return false, err
+		}
+		return m.commitMerge(m.runs, writer, m.purgeTime)
+	}
+	if err := writer.finishBefore(newer, m.nextKey); err != nil {
 		return false, err
 	}
-	return s.commitMerge(files.runs, writer, purgeTime)
+	m.mergedFileCount, writer.files = len(writer.files), append(writer.files, remaining...)
+	isCommitted, err = m.commitMerge(m.runs[last:], writer, time.Time{})
+	m.runs[last] = writer.run
+	return isCommitted, err
 }
 
 // mergeFile adds the records of file, and those of newer through its last key. It keeps the file if no newer record
@@ -103,9 +144,9 @@ func (w *runWriter) copyRecordsBefore(source *mergingIterator, end string) error
 	return source.err
 }
 
-// copyRemainingRecords also finishes the last file.
-func (w *runWriter) copyRemainingRecords(source *mergingIterator) error {
-	if err := w.copyRecordsBefore(source, ""); err != nil {
+// finishBefore is copyRecordsBefore followed by finishFile.
+func (w *runWriter) finishBefore(source *mergingIterator, end string) error {
+	if err := w.copyRecordsBefore(source, end); err != nil {
 		return err
 	}
 	return w.finishFile()
@@ -131,7 +172,7 @@ func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
 	writer.level, writer.baseState = inputs[0].level+1, inputs[len(inputs)-1].baseState
 	source := newMergingIterator(inputs, "", "", job)
 	defer source.closeFiles()
-	if err := writer.copyRemainingRecords(source); err != nil {
+	if err := writer.finishBefore(source, ""); err != nil {
 		return err
 	}
 	_, err := s.commitMerge(inputs, writer, time.Time{})

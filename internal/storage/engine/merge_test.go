@@ -64,7 +64,7 @@ func TestMergesAndCrashesKeepTheFlushedContents(t *testing.T) {
 	for seed := range uint64(3) {
 		disk, m := faultfs.NewDisk(seed), newModelShard(t, nil, seed)
 		for range 12 {
-			engine, err := openEngine(disk.GetFS(), func(options *Options) { options.IndexCacheBytes = 1000 })
+			engine, err := openEngine(disk.GetFS(), func(options *Options) { options.IndexCacheBytes, options.fileBytes = 1000, targetBlockBytes<<seed/2 })
 			require.NoError(t, err)
 			m.Shard = engine.OpenShard(1, 8<<10)
 			m.requireContents(m.Shard)
@@ -171,4 +171,23 @@ func TestBackgroundJobsShareOneBudgetOnlyWhileRequestsArrive(t *testing.T) {
 			require.InEpsilon(t, test.expected, time.Since(startTime), 0.05, name)
 		})
 	}
+}
+
+func TestFullMergeReleasesTheOldestRunInSteps(t *testing.T) {
+	m := newModelShard(t, openTestShard(t, 0), 1)
+	m.writeKeys(4000, 0, 4000)
+	require.NoError(t, m.Purge(t.Context()))
+	first := m.getManifest().runs[0].files[0]
+	m.writeKeys(2000, 0, 4400)
+	require.NoError(t, m.Flush())
+	merge, stepCount := fullMerge{Shard: m.Shard, job: m.engine.startMergeJob(t.Context()), runs: slices.Clone(m.getManifest().runs)}, 0
+	for ; merge.runs != nil; stepCount++ {
+		isCommitted, err := merge.mergeNextFiles()
+		require.NoError(t, err)
+		require.True(t, isCommitted)
+		require.Zero(t, first.referenceCount.Load())
+		m.requireContents(m.Shard)
+	}
+	require.Greater(t, stepCount, 1)
+	require.False(t, new(m.getManifest()).mayHaveObsoleteRecords())
 }

@@ -34,6 +34,8 @@ type runWriter struct {
 	baseState []byte
 
 	files []*tableFile
+	// run is set by takeRuns.
+	run *sortedRun
 	// createdNames lists the files that discardFiles removes.
 	createdNames []string
 	lastKey      []byte
@@ -171,7 +173,8 @@ func (w *runWriter) takeRuns() []*sortedRun {
 	if w.createdNames = nil; len(w.files) == 0 {
 		return nil
 	}
-	return []*sortedRun{newSortedRun(w.level, w.baseState, w.files)}
+	w.run = newSortedRun(w.level, w.baseState, w.files)
+	return []*sortedRun{w.run}
 }
 
 // discardFiles deletes the files that takeRuns has not taken. StartWriting deletes any that remain.
