@@ -57,7 +57,9 @@ type backgroundJob struct {
 	engine *Engine
 	ctx    context.Context
 	// isLate reports that the job must not pause. Its work still delays the other jobs.
-	isLate                    func(*backgroundJob) bool
+	isLate func(*backgroundJob) bool
+	// minPause slows a job that need not use the whole budget.
+	minPause                  time.Duration
 	startTime, sliceStartTime time.Time
 	// readBytes is what the iterators of the job have consumed.
 	readBytes int64
@@ -79,7 +81,7 @@ func (j *backgroundJob) startSlice() { j.sliceStartTime = time.Now() }
 func (j *backgroundJob) yieldToRequests() error {
 	if duration := time.Since(j.sliceStartTime); duration >= minSliceDuration {
 		if pause := j.engine.budget.chargeSlice(duration); pause > 0 && !j.isLate(j) {
-			_ = wait.ForDuration(j.ctx, pause)
+			_ = wait.ForDuration(j.ctx, max(pause, j.minPause))
 		}
 		j.startSlice()
 	}

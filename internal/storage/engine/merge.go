@@ -16,7 +16,7 @@ func (s *Shard) Purge(ctx context.Context) error {
 	return s.waitForRemovals(ctx)
 }
 
-// runMerge lets the engine run one merge at a time, so that the disk needs room for only one more copy of a shard.
+// runMerge lets the engine run one merge at a time.
 func (s *Shard) runMerge(ctx context.Context, merge func(*backgroundJob) error) error {
 	select {
 	case s.engine.mergePermit <- struct{}{}:

@@ -17,8 +17,9 @@ const (
 	minMergedRunCount = 8
 	// Above maxRunCount, a shard merges some of its newer runs. Each run costs a lookup one probe of a filter.
 	maxRunCount = 64
-	// A merge reads at least mergeSpeedFactor times what the node flushes meanwhile. At minMergeRatio, 3 keeps up.
-	mergeSpeedFactor = 6
+	// A merge reads at least mergeSpeedFactor times what the node flushes meanwhile, times the square of the highest
+	// score. At minMergeRatio, 3 keeps up.
+	mergeSpeedFactor = 3
 )
 
 func drawMergeRatio() float64 { return minMergeRatio * (1 + rand.Float64()) }
@@ -26,22 +27,44 @@ func drawMergeRatio() float64 { return minMergeRatio * (1 + rand.Float64()) }
 // runMerger performs the merges that are due until the engine is closed or fails.
 func (e *Engine) runMerger() {
 	for e.lifetime.Err() == nil {
-		var err error
-		if shard, delay := e.planPurge(); delay <= 0 {
-			err = shard.runMerge(e.lifetime, shard.mergeAllRuns)
-		} else if shard, merge := e.selectMerge(); shard != nil {
-			err = shard.runMerge(e.lifetime, merge)
-		} else {
+		purged, delay := e.planPurge()
+		selected := e.selectMerge()
+		if delay <= 0 {
+			selected.shard, selected.isFull = purged, true
+		} else if selected.score <= 1 {
 			select {
 			case <-e.lifetime.Done():
 			case <-e.mergeSignal:
 			case <-time.After(delay):
 			}
+			continue
 		}
-		if err != nil && e.lifetime.Err() == nil {
+		if err := selected.shard.runMerge(e.lifetime, selected.mergeRuns); err != nil && e.lifetime.Err() == nil {
 			_ = e.recordCorruption(err) // An I/O error would have been recorded first, so this one concerns the contents.
 		}
 	}
+}
+
+// mergeCandidate is a merge that is due if its score exceeds 1.
+type mergeCandidate struct {
+	shard  *Shard
+	isFull bool
+	score  float64
+}
+
+// mergeRuns is no faster than the purges and the flushes require, unless the node is idle.
+func (c mergeCandidate) mergeRuns(job *backgroundJob) error {
+	e := c.shard.engine
+	speedFactor, initialFlushedBytes := mergeSpeedFactor*c.score*c.score*max(1, minMergeRatio/e.getMaxMergeRatio()), e.flushedBytes.Load()
+	isPurgeLate := job.isLate
+	job.minPause, job.isLate = maxPause, func(job *backgroundJob) bool {
+		return isPurgeLate(job) || float64(job.readBytes) < speedFactor*float64(e.flushedBytes.Load()-initialFlushedBytes)
+	}
+	if !c.isFull {
+		return c.shard.mergeLargestLevel(job)
+	}
+	c.shard.mergeRatio = drawMergeRatio()
+	return c.shard.mergeAllRuns(job)
 }
 
 // planPurge returns the shard that was purged least recently, and the longest delay after which every shard can still be
@@ -69,9 +92,9 @@ func (e *Engine) planPurge() (first *Shard, delay time.Duration) {
 	return first, delay
 }
 
-// selectMerge returns the merge that is most overdue by size or by the number of runs, or nil.
-func (e *Engine) selectMerge() (selected *Shard, merge func(*backgroundJob) error) {
-	highestScore, isFullMerge, maxRatio := 1.0, false, 0.0
+// selectMerge returns the merge that has the highest score by size or by the number of runs.
+func (e *Engine) selectMerge() (selected mergeCandidate) {
+	maxRatio := 0.0
 	for _, shard := range e.listShards() {
 		runs := shard.getManifest().runs
 		if len(runs) < minMergedRunCount {
@@ -83,17 +106,11 @@ func (e *Engine) selectMerge() (selected *Shard, merge func(*backgroundJob) erro
 		ratio := float64(sumRunBytes(runs[:len(runs)-1])) / float64(runs[len(runs)-1].sizeBytes)
 		// The random factor applies to minMergedRunCount too, which decides for a small shard.
 		sizeScore := min(ratio, minMergeRatio*float64(len(runs))/minMergedRunCount) / min(shard.mergeRatio, maxRatio)
-		if score := max(sizeScore, float64(len(runs))/maxRunCount); score > highestScore {
-			selected, highestScore, isFullMerge = shard, score, sizeScore > 1
+		if score := max(sizeScore, float64(len(runs))/maxRunCount); score > selected.score {
+			selected = mergeCandidate{shard: shard, isFull: sizeScore > 1, score: score}
 		}
 	}
-	if selected == nil {
-		return nil, nil
-	} else if !isFullMerge {
-		return selected, selected.mergeLargestLevel
-	}
-	selected.mergeRatio = drawMergeRatio()
-	return selected, selected.mergeAllRuns
+	return selected
 }
 
 // getMaxMergeRatio lets the newer runs take about half of the space that the oldest ones leave.
@@ -105,13 +122,10 @@ func (e *Engine) getMaxMergeRatio() float64 {
 	return max(float64(usage.AvailBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
 }
 
-// startMergeJob returns a job that is late if it falls behind the flushes, or behind twice the rate that planPurge assumes.
+// startMergeJob returns a job that is late unless it is a quarter faster than planPurge assumes.
 func (e *Engine) startMergeJob(ctx context.Context) *backgroundJob {
-	minBytesPerSecond := 4 * float64(e.GetDiskBytes()) / e.options.PurgeInterval.Seconds()
-	speedFactor := mergeSpeedFactor * max(1, minMergeRatio/e.getMaxMergeRatio())
-	initialFlushedBytes := e.flushedBytes.Load()
+	minBytesPerSecond := 2.5 * float64(e.GetDiskBytes()) / e.options.PurgeInterval.Seconds()
 	return e.startJob(ctx, func(job *backgroundJob) bool {
-		flushedBytes := float64(e.flushedBytes.Load() - initialFlushedBytes)
-		return float64(job.readBytes) < max(speedFactor*flushedBytes, minBytesPerSecond*time.Since(job.startTime).Seconds())
+		return float64(job.readBytes) < minBytesPerSecond*time.Since(job.startTime).Seconds()
 	})
 }

@@ -15,8 +15,9 @@ import (
 const (
 	// verifierCount is the number of table files that VerifyTables reads at a time.
 	verifierCount = 4
-	// scrubBytesPerSecond bounds the mean rate of ScrubTables.
-	scrubBytesPerSecond = 16 << 20
+	// ScrubTables has the rate at which it reads all files in scrubSeconds, and at least minScrubBytesPerSecond.
+	scrubSeconds           = 3 * 3600
+	minScrubBytesPerSecond = 4 << 20
 )
 
 // listUnverifiedFiles returns the files that this process has not written or verified since minTime, newest first.
@@ -51,8 +52,9 @@ func (e *Engine) VerifyTables(timeout time.Duration) (skippedCount int64, err er
 // ScrubTables verifies, in the background budget, the files that were last written or verified more than maxAge ago.
 // Its calls must not overlap.
 func (e *Engine) ScrubTables(ctx context.Context, maxAge time.Duration) error {
+	bytesPerSecond := max(e.GetDiskBytes()/scrubSeconds, minScrubBytesPerSecond)
 	for _, file := range e.listUnverifiedFiles(time.Now().Add(-maxAge)) {
-		job, duration := e.startJob(ctx, isLateAfter(time.Minute)), time.Duration(file.getSizeBytes())*time.Second/scrubBytesPerSecond
+		job, duration := e.startJob(ctx, isLateAfter(time.Minute)), time.Duration(file.getSizeBytes())*time.Second/time.Duration(bytesPerSecond)
 		var err error
 		files := file.shard.acquireFiles()
 		if slices.Contains(slices.Collect(files.iterateFiles), file) {
