@@ -65,7 +65,7 @@ With two voters, R11 also counts a log that ends before the configuration's entr
 
 *One bad disk.* Every commit and every later configuration needed both voters, so the other one reports them. *Two bad disks.* Before R13, the pair waited for C.
 It still does if a copy is empty or from before the demotion (R11, R15), or from after the promotion (R3). If both are from the demotion, a running C
-answers with its later generation. If C is silent too, the pair cannot be told from requirement 1, and serves old data. That is the one case that R13 adds.
+answers with its later generation, or with an applied entry beyond both logs, which makes both voters incomplete. If C is silent too, the pair cannot be told from requirement 1, and serves old data. That is the one case that R13 adds.
 
 | Option | Costs availability when | Verdict |
 |---|---|---|
@@ -95,7 +95,8 @@ It has one shard, and no I/O errors or corrupt files; the tests of `storagetest`
 
 ## Review
 
-A second model reviewed the argument by reading, and found two defects.
+A second model reviewed the argument by reading, and found three defects.
 
 - The command ranked learners with voters. It could leave out a running voter, which then formed a quorum with the returning node. Two complete voters now come first.
 - An accepted loss can move a shard's epoch back. Nodes that held a copy of its settledTs from a later epoch would have ignored newer ones, and stopped collecting status records. Copies are now ordered by settledTs first.
+- Two old copies ignored a learner of the same generation that had applied later entries.

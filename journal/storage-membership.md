@@ -96,7 +96,7 @@ Each rule was removed alone with `go test -overlay`. The tests are in `internal/
 | R5 | `TestMovedShardWithoutAnyCopyDoesNotRestartEmpty` | An empty shard answers |
 | R6 | `TestFormerVoterGetsNoAnswerToItsCampaign` | Messages |
 | R7: old messages | `TestReplicaThatReturnsIgnoresTheMessagesOfItsPredecessor` | Raft panics |
-| R7: deletion first | `TestLostNodesUnblocksTheReplacementAfterASecondRestart` | The old replica is reused |
+| R7: deletion first | `TestForcedConfigurationUnblocksTheReplacementAfterASecondRestart` | The old replica is reused |
 | R8: a later configuration | `TestLeaderStepsDownOnHearingOfALaterConfiguration` | State |
 | R8: a restart | `TestRestartOfTheOnlyOtherVoterCommitsNothing` | A write is acknowledged from one disk |
 | R9: the caller; the table's nodes | `TestWipedInitialTrioDoesNotBootstrap` | The ghost answers |

@@ -48,6 +48,22 @@ func (r *replica) hasIncompleteQuorum() bool {
 	})
 }
 
+// detectLostCommit reports whether a learner has applied an entry beyond floor and beyond this voter's log. All
+// voters have then lost it, and this one records that it is incomplete.
+func (r *replica) detectLostCommit(floor position) bool {
+	if !r.isBlockingAllCommits() {
+		return false // The learner may merely have reported later than the voters.
+	}
+	for _, peer := range r.peers {
+		applied := decodePosition(r.getReport(peer).GetApplied())
+		if comparePositions(applied, floor) > 0 && comparePositions(applied, r.log.last) > 0 {
+			r.setRebuildFloor(applied)
+			return true
+		}
+	}
+	return false
+}
+
 // setRebuildFloor precedes the first entry of a rebuild, so that a restart does not take a partial log for a complete one.
 func (r *replica) setRebuildFloor(floor position) {
 	if floor != r.recovery.rebuildFloor {

@@ -31,10 +31,15 @@ func (r *replica) reportLiveCandidate(candidate *replicaPeer) {
 	}
 }
 
+// isBlockingAllCommits reports whether the replica is one of two voters, and has not joined Raft.
+func (r *replica) isBlockingAllCommits() bool {
+	return r.raft == nil && r.isVoter && hasTwoVoters(r.configuration)
+}
+
 // needsLearnerReports guards two voters that have both restarted. Both disks may be copies from before the promotion of
 // a learner, which then knows a later generation. They give up on that report after a timeout, unless one has lost data.
 func (r *replica) needsLearnerReports() bool {
-	if r.raft != nil || !r.isVoter || !hasTwoVoters(r.configuration) {
+	if !r.isBlockingAllCommits() {
 		return false
 	}
 	other := r.peers[slices.IndexFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter })]

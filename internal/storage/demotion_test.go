@@ -49,6 +49,27 @@ func TestOldCopiesFromADemotionWaitForTheThirdReplica(t *testing.T) {
 	})
 }
 
+// Node 3 has caught up as a learner, but is not promoted yet, so the generation has not changed.
+func TestOldCopiesStayDownIfALearnerHasAppliedALaterEntry(t *testing.T) {
+	runSimulation(t, 4, func(s *simulation) {
+		s.demoteThirdNode()
+		s.copyDisks()
+		s.waitForWrite(progressTimeout)
+		s.register.isClientPaused = true
+		s.removeFaults()
+		s.runUntil("node 3 has applied all entries", progressTimeout, func() bool { return s.nodes[2].getStatus().AppliedIndex == s.nodes[0].getStatus().LastIndex })
+		require.Equal(s.t, []NodeID{1, 2}, s.history.latest.Voters)
+		s.crashNodes(s.nodes[:2]...)
+		s.replaceDisk(s.nodes[0], 0)
+		s.replaceDisk(s.nodes[1], 0)
+		s.removeFaults()
+		s.register.isClientPaused = false
+		s.requireNoLeader()
+		require.True(s.t, s.nodes[0].getStatus().IsIncomplete && s.nodes[1].getStatus().IsIncomplete)
+		s.acceptLossIfBlocked(false)
+	})
+}
+
 // Node 1 is an old copy from the demotion. Node 2 can tell that it has lost data, so the pair is not two intact replicas.
 func TestIncompleteVoterAndRestartedVoterWaitForTheThirdReplica(t *testing.T) {
 	for _, imageIndex := range []int{-1, 0} {

@@ -90,7 +90,7 @@ func (r *replica) sendReport(peer *replicaPeer, requesterIncarnations []uint64) 
 	frame.Reports = append(frame.Reports, &storagepb.StateReport{
 		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
 		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
-		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp,
+		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, Applied: encodePosition(r.log.applied),
 	})
 }
 
@@ -221,7 +221,7 @@ func (r *replica) evaluateReports() {
 		r.incarnation.shouldRetainDamagedState = true
 	}
 	hasData := floor.Index > 0 || r.log.last.Index > 0
-	if hasData && r.hasIncompleteQuorum() {
+	if r.detectLostCommit(floor) || (hasData && r.hasIncompleteQuorum()) {
 		// A replica that has joined keeps its floor. It requests no further reports, so its result would go stale.
 		r.recovery.isQuorumIncomplete = r.raft == nil
 		r.logBlock("a majority of the replicas has lost its data; restore a data directory, or run `jubilee node accept-loss` to continue without it")

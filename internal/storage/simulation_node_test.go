@@ -46,8 +46,9 @@ func (n *simulatedNode) startProcess() {
 		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{{1, 2, 3}}, Network: n,
 		IsPlacementCurrent: func(int) bool { return n.isPlacementCurrent }, MayStartEmpty: func() bool { return s.register.observedCount == 0 },
 		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
-		KeyCacheBytes: 16 << 20, // The engine draws the size at which a full table is flushed from the global source.
-		wrapWorker:    n.delayWorker,
+		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.
+		KeyCacheBytes: 16 << 20, PurgeInterval: 1e6 * time.Hour,
+		wrapWorker: n.delayWorker,
 	})
 	require.NoError(s.t, err)
 	n.incarnation, err = openIncarnation(node)

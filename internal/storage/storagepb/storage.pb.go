@@ -1023,7 +1023,9 @@ type StateReport struct {
 	// The sender knows that its log may lack entries that it has acknowledged.
 	IsIncomplete bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The sender has finished its own recovery, so its configuration is not from an old copy of its disk.
-	IsCaughtUp    bool `protobuf:"varint,9,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
+	IsCaughtUp bool `protobuf:"varint,9,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
+	// The last entry that the sender has applied, which is therefore committed.
+	Applied       *LogPosition `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1121,13 @@ func (x *StateReport) GetIsCaughtUp() bool {
 		return x.IsCaughtUp
 	}
 	return false
+}
+
+func (x *StateReport) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
@@ -1478,7 +1487,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11is_report_request\x18\x03 \x01(\bR\x0fisReportRequest\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
-	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\"\xbf\x02\n" +
+	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\"\xfa\x02\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1492,7 +1501,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0fproposed_voters\x18\a \x03(\x04R\x0eproposedVoters\x12#\n" +
 	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12 \n" +
 	"\fis_caught_up\x18\t \x01(\bR\n" +
-	"isCaughtUp\"\xdf\x02\n" +
+	"isCaughtUp\x129\n" +
+	"\aapplied\x18\n" +
+	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\"\xdf\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1570,13 +1581,14 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	10, // 16: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
 	2,  // 17: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
 	0,  // 18: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 19: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	14, // 20: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	0,  // 19: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 20: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	14, // 21: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }
