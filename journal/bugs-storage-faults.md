@@ -13,7 +13,7 @@ with a single replica refused to start. We saw it only on the simulated disk.
 **Fix.** The engine's file system wrapper syncs the directory before and after it creates a marker. The second
 sync is needed because Pebble removes the old marker before its own directory sync.
 
-**Regression test.** `TestCrashAtEachOperationOfStartup` in `internal/storage/storagetest`.
+**Regression test.** `TestCrashAtEachOperationOfStartup` in `internal/storage`.
 
 ## A read error during a start crashed the process
 
@@ -51,7 +51,7 @@ and starts no file after 1.5 s. The regression test is `TestCorruptTableIsFoundB
 
 **Cause and fix.** See `failover-under-load.md`.
 
-**Regression test.** `TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends` in `internal/storage/storagetest`.
+**Regression test.** `TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends` in `internal/storage`.
 
 ## A lost node that returned with its old disk let writes commit on one disk
 

@@ -91,7 +91,7 @@ would have been faster, but would not test the code. A simulation of whole nodes
 So it starts none of a node's loops: each tick, frame, log sync, apply and worker start is an event with a seeded delay. `TestSimulationReplaysASeed` compares a hash of all frames of two runs.
 
 It checks a linearizable register, one leader per term, one term per applied index, one configuration per generation, progress without an operator, and equal replicas.
-It has one shard, and no I/O errors or corrupt files; the tests of `storagetest` cover those.
+It has one shard, and no I/O errors or corrupt files; the fault tests of whole nodes cover those.
 
 ## Review
 

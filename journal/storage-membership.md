@@ -82,15 +82,15 @@ for up to `LogRetentionBytes`. So a log that has seen a configuration change rep
 
 ## Evidence
 
-Each rule was removed alone with `go test -overlay`. The tests are in `internal/storage/storagetest`.
+Each rule was removed alone with `go test -overlay`. The tests are in `internal/storage`.
 
 | Removed | Failing test | Symptom |
 |---|---|---|
 | R1 | `TestReplicaAcceptsNoEntriesFromALaterGeneration` | State |
 | R2 | `TestJointConfigurationNeedsBothMajorities` | A read without the old majority |
 | R3: equal generations | `TestRecoveryDiscardsTheReportsOfAnEarlierGeneration` | State |
-| R3: learning from peers | `TestStaleTrioDoesNotServe` | No progress |
-| The tombstone | `TestStaleTrioDoesNotServe` | The ghost answers |
+| R3: learning from peers | `TestStaleGroupDoesNotServe` | No progress |
+| The tombstone | `TestStaleGroupDoesNotServe` | The ghost answers |
 | The configuration in the log; in the engine | `TestConfigurationSurvivesInTheLogAndInTheEngine` | State |
 | R4 | `TestRecoveryWaitsForALearnerWhosePromotionIsProposed` | State |
 | R5 | `TestMovedShardWithoutAnyCopyDoesNotRestartEmpty` | An empty shard answers |
@@ -99,7 +99,7 @@ Each rule was removed alone with `go test -overlay`. The tests are in `internal/
 | R7: deletion first | `TestForcedConfigurationUnblocksTheReplacementAfterASecondRestart` | The old replica is reused |
 | R8: a later configuration | `TestLeaderStepsDownOnHearingOfALaterConfiguration` | State |
 | R8: a restart | `TestRestartOfTheOnlyOtherVoterCommitsNothing` | A write is acknowledged from one disk |
-| R9: the caller; the table's nodes | `TestWipedInitialTrioDoesNotBootstrap` | The ghost answers |
+| R9: the caller; the table's nodes | `TestWipedInitialReplicasDoNotBootstrap` | The ghost answers |
 | R10: promotion; removal | `TestOldReplicaKeepsItsDataUntilThreeVotersAreCurrent` | State |
 | Demoting a silent voter | `TestDeadNodeBlocksNoRestartDuringOrAfterItsReplacement` | No progress |
 | The table version in the configuration | `TestLeaderWithAnOldTableDoesNotUndoAMove` | The move is undone |

@@ -4,7 +4,9 @@ package storage
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,23 +22,24 @@ import (
 )
 
 // startDiskCluster starts three nodes with default settings on the real file system.
-func startDiskCluster(b *testing.B, shardCount int) *testCluster {
-	c := newCluster(b, shardCount, Config{ClusterID: "benchmark"})
-	for _, id := range testNodeIDs {
-		c.startDiskNode(id)
-	}
-	c.waitUntilBalanced()
-	return c
+func startDiskCluster(b *testing.B, shardCount int, adjustments ...func(*Config)) *cluster {
+	directory := b.TempDir()
+	return startClusterWithOptions(b, clusterOptions{shardCount: shardCount, adjustConfig: func(config *Config) {
+		useRealFiles(config, filepath.Join(directory, fmt.Sprint(rand.Uint64()))) // Each start has an empty directory.
+		config.Network = directNetwork{config.Network.(*process)}
+		for _, adjust := range adjustments {
+			adjust(config)
+		}
+	}})
 }
 
-// startDiskNode starts a node with an empty directory.
-func (c *testCluster) startDiskNode(id NodeID) {
-	config := c.config
-	config.NodeID, config.Network, config.DataDirectory = id, testNetwork{cluster: c, from: id}, c.t.TempDir()
-	node, err := Open(config)
-	require.NoError(c.t, err)
-	c.nodes[id].Store(node)
-	c.t.Cleanup(func() { require.NoError(c.t, node.Close()) })
+// directNetwork omits the copy and the checks of each frame, which a benchmark would measure.
+type directNetwork struct{ *process }
+
+func (n directNetwork) Send(to NodeID, data []byte) {
+	if n.network.frameCount.Add(1); !n.network.isIsolated(n.id) && !n.network.isIsolated(to) {
+		n.network.receive(sentMessage{link: link{n.id, to}, data: data})
+	}
 }
 
 // newCreation returns a CAS that creates a random key of 40 bytes with a random value.
@@ -63,8 +66,8 @@ func BenchmarkSubmit(b *testing.B) {
 		for suffix, clientCount := range map[string]int{"/idle": 1, "/busy": 240} {
 			b.Run(name+suffix, func(b *testing.B) {
 				c := startDiskCluster(b, shardCount)
-				var frameCount, startedCount atomic.Int64
-				c.filter.Store(new(func(NodeID, NodeID, []byte) bool { return frameCount.Add(1) > 0 }))
+				var startedCount atomic.Int64
+				c.network.frameCount.Store(0)
 				latencies := make([]time.Duration, b.N)
 				var clients sync.WaitGroup
 				b.ResetTimer()
@@ -73,7 +76,7 @@ func BenchmarkSubmit(b *testing.B) {
 						shard := client % shardCount
 						for index := startedCount.Add(1) - 1; index < int64(b.N); index = startedCount.Add(1) - 1 {
 							start := time.Now()
-							results, err := executeOperations(c.nodes[c.config.Replicas[shard][0]].Load(), shard, newOperations()...)
+							results, err := executeOperations(c.getNode(c.replicas[shard][0]), shard, newOperations()...)
 							if latencies[index] = time.Since(start); err != nil || results[0].Mismatch {
 								b.Errorf("batch on shard %d has a mismatch or error %v", shard, err)
 								return
@@ -84,7 +87,7 @@ func BenchmarkSubmit(b *testing.B) {
 				clients.Wait()
 				b.StopTimer()
 				reportLatencies(b, latencies)
-				b.ReportMetric(float64(frameCount.Load())/float64(b.N), "frames/op")
+				b.ReportMetric(float64(c.network.frameCount.Load())/float64(b.N), "frames/op")
 			})
 		}
 	}
@@ -95,21 +98,21 @@ func BenchmarkSubmit(b *testing.B) {
 func BenchmarkSlowDisk(b *testing.B) {
 	for _, syncDelay := range []time.Duration{0, 50 * time.Millisecond} {
 		b.Run(syncDelay.String(), func(b *testing.B) {
-			c := newCluster(b, 3, Config{ClusterID: "benchmark", LogSegmentBytes: 1 << 20, LogRetentionBytes: 8 << 20})
-			c.startDiskNode(2)
-			c.startDiskNode(3)
-			c.config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
-					time.Sleep(syncDelay)
+			c := startDiskCluster(b, 3, func(config *Config) {
+				if config.LogSegmentBytes, config.LogRetentionBytes = 1<<20, 8<<20; config.NodeID != 1 {
+					return
 				}
-				return nil
-			}))
-			c.startDiskNode(1)
-			c.waitUntilBalanced()
+				config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+						time.Sleep(syncDelay)
+					}
+					return nil
+				}))
+			})
 			var latencies []time.Duration
 			for index := 0; b.Loop(); index++ {
 				start := time.Now()
-				_, err := executeOperations(c.nodes[index%3+1].Load(), index%3, newCreation(4<<10))
+				_, err := executeOperations(c.getNode(c.ids[index%3]), index%3, newCreation(4<<10))
 				require.NoError(b, err)
 				latencies = append(latencies, time.Since(start))
 			}
@@ -130,11 +133,11 @@ func BenchmarkFailover(b *testing.B) {
 	var worst time.Duration
 	for b.Loop() {
 		start := time.Now()
-		c.isIsolated[1].Store(true)
+		c.isolateNode(1)
 		c.createKeys(0, "key", 1)
 		worst = max(worst, time.Since(start))
 		b.StopTimer()
-		c.isIsolated[1].Store(false)
+		c.reconnectNode(1)
 		c.waitUntil("node 1 follows", func() bool { return c.getStatus(1).Shards[0].Role == RoleFollower })
 		c.waitUntilBalanced()
 		b.StartTimer()
@@ -152,16 +155,16 @@ func BenchmarkRebuild(b *testing.B) {
 		}
 		c.waitUntil("a node serves the batch", func() bool {
 			return slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
-				_, err := executeOperations(c.nodes[id].Load(), 0, operations...)
+				_, err := executeOperations(c.getNode(id), 0, operations...)
 				return err == nil
 			})
 		})
 	}
-	require.NoError(b, c.nodes[3].Load().Close())
+	c.closeNode(3)
 	b.SetBytes(1 << 20)
 	b.ResetTimer()
-	c.startDiskNode(3)
-	c.waitUntilCaughtUp(3)
+	c.startNodes(3)
+	c.waitUntilVoting(3)
 	b.StopTimer()
 	b.ReportMetric(float64(c.getStatus(3).InstalledSnapshotCount), "snapshots")
 }

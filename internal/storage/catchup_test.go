@@ -47,7 +47,7 @@ func TestCatchUpIsLimitedOnlyOnABusyNodeWithACurrentFollower(t *testing.T) {
 	c := startCluster(t, 1, slowDownElections)
 	c.createKeys(0, "key", 1)
 	isLimited := func(operationRate float64) bool {
-		inc, result := c.nodes[1].Load().current.Load(), make(chan bool)
+		inc, result := c.getNode(1).current.Load(), make(chan bool)
 		inc.events.pushItem(func() {
 			limiter := &inc.replicas[0].log.catchUp
 			limiter.admitRead()
@@ -59,7 +59,7 @@ func TestCatchUpIsLimitedOnlyOnABusyNodeWithACurrentFollower(t *testing.T) {
 	}
 	c.waitUntil("the limit applies", func() bool { return isLimited(minLimitedOperationRate) })
 	require.False(t, isLimited(minLimitedOperationRate-1))
-	c.isIsolated[2].Store(true)
-	c.isIsolated[3].Store(true)
+	c.isolateNode(2)
+	c.isolateNode(3)
 	c.waitUntil("the limit is lifted", func() bool { return !isLimited(minLimitedOperationRate) })
 }

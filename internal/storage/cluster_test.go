@@ -1,244 +1,318 @@
 package storage
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
-	"log/slog"
-	"os"
+	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
-	"jubilee.example/jubilee/kv"
 )
 
 const (
-	testTimeout = time.Minute
-	testTick    = 10 * time.Millisecond
-	// quietPeriod is several election timeouts. Tests observe that something does not happen during it.
-	quietPeriod   = 80 * testTick
-	testDirectory = "/data"
+	testTick        = 10 * time.Millisecond
+	electionTimeout = 10 * testTick
+	// quietPeriod is the simulated time during which a test observes that something does not happen.
+	quietPeriod = 8 * electionTimeout
+	// testTimeout bounds each wait for progress. It is reached only if the cluster is stuck.
+	testTimeout       = time.Minute
+	testDirectory     = "/data"
+	logRetentionBytes = 64 << 10
 )
 
-var testNodeIDs = []NodeID{1, 2, 3}
+// In a cluster of three, nodeA is the preferred leader of shard 0.
+const nodeA, nodeB, nodeC NodeID = 1, 2, 3
 
-// testCluster is three nodes with in-memory disks and a network that delivers at once or not at all.
-type testCluster struct {
-	t      testing.TB
-	config Config
-	disks  [4]*faultfs.Disk
-	// diskHooks run before each disk operation, and may block or fail it.
-	diskHooks  [4]atomic.Pointer[func(errorfs.Op) error]
-	nodes      [5]atomic.Pointer[Node]
-	isIsolated [5]atomic.Bool
-	// filter, if set, returns false to drop a message.
-	filter atomic.Pointer[func(from, to NodeID, message []byte) bool]
+var testNodeIDs = []NodeID{nodeA, nodeB, nodeC}
+
+// clusterOptions describes a cluster. The defaults are three nodes and one shard of three replicas.
+type clusterOptions struct {
+	nodeCount, shardCount int
+	seed                  uint64
+	adjustConfig          func(*Config)
+	// initialNodeCount, if set, is the number of nodes that have replicas at first.
+	initialNodeCount int
+	// hasConfigurationsInTable sets Assignment.Configuration.
+	hasConfigurationsInTable bool
 }
 
-type testNetwork struct {
-	cluster *testCluster
-	from    NodeID
+// cluster is an in-process cluster. Its logs and caches are tiny, so that a short test
+// rotates segments, flushes tables and needs snapshots.
+type cluster struct {
+	t       testing.TB
+	options clusterOptions
+	// replicas is the latest assignment of each shard. The test's goroutine owns it.
+	replicas, initialReplicas [][]NodeID
+	placementVersion          uint64
+	// observed holds the latest configuration of each shard that observeConfigurations has seen.
+	observed []Configuration
+	ids      []NodeID
+	machines map[NodeID]*machine
+	network  *network
 }
 
-func (n testNetwork) Send(to NodeID, message []byte) {
-	c := n.cluster
-	message = bytes.Clone(message) // A filter may retain it.
-	if filter := c.filter.Load(); c.isIsolated[n.from].Load() || c.isIsolated[to].Load() || (filter != nil && !(*filter)(n.from, to, message)) {
-		return
-	}
-	if node := c.nodes[to].Load(); node != nil {
-		node.Receive(n.from, message)
-	}
-}
-
-// newCluster returns a cluster without running nodes, in which shard s prefers node s%3+1.
-func newCluster(t testing.TB, shardCount int, config Config) *testCluster {
-	for shard := range NodeID(shardCount) {
-		config.Replicas = append(config.Replicas, []NodeID{shard%3 + 1, (shard+1)%3 + 1, (shard+2)%3 + 1})
-	}
-	return &testCluster{t: t, config: config}
-}
-
-// startCluster starts a cluster whose logs and caches are tiny.
-func startCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *testCluster {
-	t.Parallel()
-	return startSerialCluster(t, shardCount, adjustments...)
-}
-
-// startSerialCluster is startCluster for a test that cannot call t.Parallel, as within synctest.Test.
-func startSerialCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *testCluster {
-	c := newCluster(t, shardCount, Config{
-		ClusterID: "test", DataDirectory: testDirectory, TickInterval: testTick, RequestTimeout: testTimeout,
-		LogSegmentBytes: 8 << 10, LogRetentionBytes: 32 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 2 << 10,
-	})
-	for _, adjust := range adjustments {
-		adjust(&c.config)
-	}
-	t.Cleanup(func() {
-		for _, id := range testNodeIDs {
-			c.diskHooks[id].Store(nil)
+// startCluster starts a parallel test with three nodes, whose requests do not time out. Shard s prefers node s%3+1.
+func startCluster(t *testing.T, shardCount int, adjustments ...func(*Config)) *cluster {
+	markParallel(t)
+	return startClusterWithOptions(t, clusterOptions{shardCount: shardCount, adjustConfig: func(config *Config) {
+		config.RequestTimeout, config.LogSegmentBytes, config.LogRetentionBytes, config.SnapshotChunkBytes = testTimeout, 8<<10, 32<<10, 2<<10
+		for _, adjust := range adjustments {
+			adjust(config)
 		}
-		for _, id := range testNodeIDs {
-			c.crashNode(id)
-		}
-	})
-	for _, id := range testNodeIDs {
-		c.startNode(id, newDisk())
-	}
+	}})
+}
+
+// startClusterWithOptions starts a cluster, and waits until the preferred replica of each shard leads.
+func startClusterWithOptions(t testing.TB, options clusterOptions) *cluster {
+	c := newCluster(t, options)
+	c.startNodes(c.ids...)
 	c.waitUntilBalanced()
 	return c
 }
 
-func (c *testCluster) startNode(id NodeID, disk *faultfs.Disk) {
-	config := c.config
-	config.NodeID, config.Network = id, testNetwork{cluster: c, from: id}
-	config.FS = errorfs.Wrap(disk.GetFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if hook := c.diskHooks[id].Load(); hook != nil {
-			return (*hook)(operation)
-		}
-		return nil
-	}))
-	if testing.Verbose() {
-		config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("test", c.t.Name(), "node_id", id)
+// newCluster returns a cluster without running nodes.
+func newCluster(t testing.TB, options clusterOptions) *cluster {
+	options.nodeCount, options.shardCount = cmp.Or(options.nodeCount, 3), cmp.Or(options.shardCount, 1)
+	c := &cluster{t: t, options: options, replicas: make([][]NodeID, options.shardCount), machines: make(map[NodeID]*machine)}
+	c.network = &network{
+		receive: c.deliverMessage, reportErrorf: t.Errorf, random: rand.New(rand.NewPCG(options.seed, 1)),
+		blocked: make(map[link]bool), isolated: make(map[NodeID]bool), leaders: make(map[shardTerm]NodeID),
 	}
-	node, err := Open(config)
-	require.NoError(c.t, err)
-	c.disks[id] = disk
-	c.nodes[id].Store(node)
-	c.isIsolated[id].Store(false)
+	for index := range options.nodeCount {
+		id := NodeID(index + 1)
+		c.ids = append(c.ids, id)
+		c.machines[id] = &machine{id: id, disk: faultfs.NewDisk(options.seed<<8 | id)}
+	}
+	for shard := range c.replicas {
+		for offset := range min(3, options.nodeCount) {
+			c.replicas[shard] = append(c.replicas[shard], c.ids[(shard+offset)%cmp.Or(options.initialNodeCount, options.nodeCount)])
+		}
+	}
+	c.initialReplicas, c.observed = slices.Clone(c.replicas), make([]Configuration, options.shardCount)
+	t.Cleanup(func() {
+		for _, m := range c.machines {
+			m.diskHook.Store(nil)
+		}
+		c.crashNodes(faultfs.DropUnsynced, c.ids...)
+	})
+	return c
+}
+
+func (c *cluster) deliverMessage(delivered sentMessage) {
+	if current := c.machines[delivered.to].process.Load(); current != nil {
+		current.node.Receive(delivered.from, delivered.data)
+	}
+}
+
+// openNode starts a process for the node, unless it has one.
+func (c *cluster) openNode(id NodeID) (err error) {
+	m := c.machines[id]
+	if m.process.Load() != nil {
+		return nil
+	}
+	started := &process{id: id, network: c.network}
+	started.isPlacementCurrent.Store(c.placementVersion == 0)
+	config := Config{
+		ClusterID: "test", NodeID: id, DataDirectory: testDirectory, FS: m.getFS(), Replicas: c.initialReplicas, Network: started,
+		IsPlacementCurrent: func(int) bool { return started.isPlacementCurrent.Load() },
+		Logger:             m.newLogger(c.t),
+		TickInterval:       testTick, RequestTimeout: 5 * electionTimeout,
+		LogSegmentBytes: 16 << 10, LogRetentionBytes: logRetentionBytes,
+		BlockCacheBytes: 64 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 8 << 10,
+	}
+	if c.options.adjustConfig != nil {
+		c.options.adjustConfig(&config)
+	}
+	if started.node, err = Open(config); err == nil {
+		m.process.Store(started)
+	}
+	return err
+}
+
+// useRealFiles resets config to the default settings, with a data directory below directory.
+func useRealFiles(config *Config, directory string) {
+	*config = Config{
+		ClusterID: config.ClusterID, NodeID: config.NodeID, Replicas: config.Replicas, Network: config.Network,
+		DataDirectory: filepath.Join(directory, fmt.Sprint("node-", config.NodeID)),
+	}
+}
+
+func (c *cluster) startNodes(ids ...NodeID) {
+	c.t.Helper()
+	for _, id := range ids {
+		require.NoError(c.t, c.openNode(id), "start node %d", id)
+	}
 }
 
 func newDisk() *faultfs.Disk { return faultfs.NewDisk(0) }
 
-// copyDisk returns what the node's disk would hold after a power loss.
-func (c *testCluster) copyDisk(id NodeID) *faultfs.Disk {
-	disk := newDisk()
-	disk.Restore(c.disks[id].TakeImage())
-	return disk
+// startNode starts a node that is down on disk.
+func (c *cluster) startNode(id NodeID, disk *faultfs.Disk) {
+	c.t.Helper()
+	c.machines[id].disk = disk
+	c.startNodes(id)
 }
 
 // crashNode stops a node as a power loss would, and returns its disk.
-func (c *testCluster) crashNode(id NodeID) *faultfs.Disk {
-	c.isIsolated[id].Store(true)
-	disk := c.copyDisk(id)
-	if node := c.nodes[id].Swap(nil); node != nil {
-		require.NoError(c.t, node.Close())
-	}
+func (c *cluster) crashNode(id NodeID) *faultfs.Disk {
+	c.crashNodes(faultfs.DropUnsynced, id)
+	return c.machines[id].disk
+}
+
+// copyDisk returns what the node's disk would hold after a power loss.
+func (c *cluster) copyDisk(id NodeID) *faultfs.Disk {
+	disk := newDisk()
+	disk.Restore(c.machines[id].disk.TakeImage())
 	return disk
 }
 
-func (c *testCluster) getStatus(id NodeID) Status {
-	if node := c.nodes[id].Load(); node != nil {
-		return node.GetStatus()
+// crashNodes suspends the disks of all the nodes, and then cuts the nodes off at the same instant.
+func (c *cluster) crashNodes(mode faultfs.CrashMode, ids ...NodeID) {
+	var suspended, closed sync.WaitGroup
+	suspended.Add(len(ids))
+	for _, id := range ids {
+		closed.Go(func() {
+			var crashed *process
+			err := c.machines[id].disk.Crash(mode, func() {
+				suspended.Done()
+				suspended.Wait()
+				// A node that acknowledges before its sync does so during this interval. A simulated clock
+				// would not advance, because the node's disk operations wait for a mutex.
+				if !isClockSimulated() {
+					time.Sleep(testTick / 4)
+				}
+				if crashed = c.machines[id].process.Swap(nil); crashed != nil {
+					crashed.isDead.Store(true)
+				}
+			})
+			if crashed != nil {
+				err = cmp.Or(err, crashed.node.Close())
+			}
+			if err != nil {
+				c.t.Errorf("crash node %d: %v", id, err)
+			}
+		})
 	}
-	return Status{Shards: make([]ShardStatus, len(c.config.Replicas))}
+	closed.Wait()
 }
 
-func (c *testCluster) waitUntil(description string, condition func() bool) {
+// closeNode shuts a node down gracefully.
+func (c *cluster) closeNode(id NodeID) {
+	if current := c.machines[id].process.Load(); current != nil {
+		require.NoError(c.t, current.node.Close())
+		c.machines[id].process.Store(nil)
+	}
+}
+
+// pauseNode freezes the Raft loop of a running node until resume is first called.
+func (c *cluster) pauseNode(id NodeID) (resume func()) {
+	paused := c.machines[id].process.Load()
+	paused.pauseMutex.Lock()
+	resume = sync.OnceFunc(paused.pauseMutex.Unlock)
+	c.t.Cleanup(resume)
+	return resume
+}
+
+func (c *cluster) isolateNode(id NodeID)   { c.network.setIsolated(id, true) }
+func (c *cluster) reconnectNode(id NodeID) { c.network.setIsolated(id, false) }
+
+// getNode returns nil while the node is down.
+func (c *cluster) getNode(id NodeID) *Node {
+	if current := c.machines[id].process.Load(); current != nil {
+		return current.node
+	}
+	return nil
+}
+
+func (c *cluster) getStatus(id NodeID) Status { return c.machines[id].getStatus() }
+
+// removeFaults repairs the network and all disks, and starts the nodes that are down.
+func (c *cluster) removeFaults() {
+	c.network.setFilter(nil)
+	c.network.setFaults(messageFaults{})
+	c.network.unblockLinks()
+	c.setDiskFaults(faultfs.Faults{}, c.ids...)
+	c.startNodes(c.ids...)
+	c.deliverPlacement(c.ids...)
+}
+
+func (c *cluster) setDiskFaults(faults faultfs.Faults, ids ...NodeID) {
+	for _, id := range ids {
+		c.machines[id].disk.SetFaults(faults)
+	}
+}
+
+// listStateFiles returns the non-empty files of a node whose path contains pattern.
+func (c *cluster) listStateFiles(id NodeID, pattern string) []faultfs.File {
+	files := c.machines[id].disk.ListFiles(testDirectory + "/state")
+	return slices.DeleteFunc(files, func(file faultfs.File) bool { return file.SizeBytes == 0 || !strings.Contains(file.Path, pattern) })
+}
+
+func (c *cluster) describeNodes() string {
+	var description strings.Builder
+	for _, id := range c.ids {
+		fmt.Fprintf(&description, "node %d: %+v\n", id, c.machines[id].getStatus())
+	}
+	return description.String()
+}
+
+func (c *cluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout waiting until %s:\n%+v\n%+v\n%+v", description, c.getStatus(1), c.getStatus(2), c.getStatus(3))
+			c.t.Fatalf("timeout waiting until %s:\n%s", description, c.describeNodes())
 		}
 	}
 }
 
-func (c *testCluster) waitUntilCaughtUp(id NodeID) {
+func (c *cluster) waitUntilVoting(ids ...NodeID) {
 	c.t.Helper()
-	c.waitUntil(fmt.Sprintf("node %d has caught up", id), func() bool {
-		return !slices.ContainsFunc(c.getStatus(id).Shards, func(s ShardStatus) bool { return s.Role != RoleFollower && s.Role != RoleLeader })
+	for _, id := range ids {
+		c.waitUntil(fmt.Sprintf("node %d votes", id), c.machines[id].isVoting)
+	}
+}
+
+// waitForLeader waits until one of candidates is the ready leader of shard 0, and returns it.
+func (c *cluster) waitForLeader(candidates ...NodeID) *machine {
+	c.t.Helper()
+	index := -1
+	c.waitUntil(fmt.Sprintf("one of nodes %v leads", candidates), func() bool {
+		index = slices.IndexFunc(candidates, func(id NodeID) bool { return c.machines[id].getShardStatus(0).IsReadyLeader })
+		return index >= 0
 	})
+	return c.machines[candidates[index]]
 }
 
-func (c *testCluster) waitUntilBalanced() {
+func (c *cluster) waitUntilBalanced() {
 	c.t.Helper()
-	for _, id := range testNodeIDs {
-		c.waitUntilCaughtUp(id)
-	}
-	for shard, nodes := range c.config.Replicas {
-		c.waitUntil("the preferred replica leads", func() bool { return c.getStatus(nodes[0]).Shards[shard].IsReadyLeader })
+	c.waitUntilSettled()
+	for shard, ids := range c.replicas {
+		c.waitUntil(fmt.Sprintf("node %d leads shard %d", ids[0], shard), func() bool { return c.machines[ids[0]].getShardStatus(shard).IsReadyLeader })
 	}
 }
 
-// waitUntilIdentical waits until all replicas of each shard have applied the same entries, and compares them.
-func (c *testCluster) waitUntilIdentical() {
+// requireEqualReplicas waits until the replicas of each shard have applied the same entries, and
+// compares their contents.
+func (c *cluster) requireEqualReplicas() {
 	c.t.Helper()
-	for shard := range c.config.Replicas {
-		var indexes, hashes [3]uint64
-		c.waitUntil("the replicas have applied the same entries", func() bool {
-			for offset, id := range testNodeIDs {
+	for shard, ids := range c.replicas {
+		indexes, hashes := make([]uint64, len(ids)), make([]uint64, len(ids))
+		c.waitUntil(fmt.Sprintf("the replicas of shard %d have the same applied index", shard), func() bool {
+			for offset, id := range ids {
 				var err error
-				if indexes[offset], hashes[offset], err = c.nodes[id].Load().HashReplica(shard); err != nil {
+				if indexes[offset], hashes[offset], err = c.getNode(id).HashReplica(shard); err != nil {
 					return false
 				}
 			}
-			return indexes[0] == indexes[1] && indexes[1] == indexes[2]
+			return slices.Min(indexes) == slices.Max(indexes)
 		})
-		require.Equal(c.t, [3]uint64{hashes[0], hashes[0], hashes[0]}, hashes)
-	}
-}
-
-// requireUnavailable checks that no node serves shard 0 during quietPeriod.
-func (c *testCluster) requireUnavailable(ids ...NodeID) {
-	c.t.Helper()
-	for deadline := time.Now().Add(quietPeriod); time.Now().Before(deadline); time.Sleep(testTick) {
-		for _, id := range ids {
-			_, err := executeOperations(c.nodes[id].Load(), 0, kv.Operation{Kind: kv.Get, Key: "key"})
-			require.ErrorIs(c.t, err, kv.ErrUnavailable)
-		}
-	}
-}
-
-func executeOperations(store kv.Store, shard int, operations ...kv.Operation) (results []kv.Result, err error) {
-	var group sync.WaitGroup
-	group.Add(1)
-	store.Submit(shard, kv.Batch{Operations: operations}, func(actual []kv.Result, actualErr error) {
-		results, err = actual, actualErr
-		group.Done()
-	})
-	group.Wait()
-	return results, err
-}
-
-// executeOnLeader retries operation on the connected nodes until one serves it.
-func (c *testCluster) executeOnLeader(shard int, operation kv.Operation) (result kv.Result) {
-	c.t.Helper()
-	c.waitUntil("a node serves the operation", func() bool {
-		return slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
-			if c.isIsolated[id].Load() {
-				return false
-			}
-			results, err := executeOperations(c.nodes[id].Load(), shard, operation)
-			if err == nil {
-				result = results[0]
-			}
-			return err == nil
-		})
-	})
-	return result
-}
-
-func formatValue(key string) []byte { return fmt.Appendf(nil, "%-500s", key) }
-
-// createKeys creates count keys with prefix. A mismatch means that an earlier attempt applied.
-func (c *testCluster) createKeys(shard int, prefix string, count int) {
-	c.t.Helper()
-	for index := range count {
-		key := fmt.Sprint(prefix, index)
-		c.executeOnLeader(shard, kv.Operation{Kind: kv.CompareAndSwap, Key: key, Value: formatValue(key)})
-	}
-}
-
-func (c *testCluster) requireKeys(shard int, prefix string, count int) {
-	c.t.Helper()
-	for index := range count {
-		key := fmt.Sprint(prefix, index)
-		require.Equal(c.t, formatValue(key), c.executeOnLeader(shard, kv.Operation{Kind: kv.Get, Key: key}).Value)
+		require.Equal(c.t, slices.Min(hashes), slices.Max(hashes), "hashes %x of shard %d on nodes %v at index %d", hashes, shard, ids, indexes[0])
 	}
 }

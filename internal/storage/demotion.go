@@ -19,7 +19,7 @@ const (
 // isNodeDown reports whether neither this leader nor a follower has had a message from the node for nodeTimeoutTicks.
 func (r *replica) isNodeDown(id NodeID) bool {
 	peer := r.findPeer(id)
-	return r.isSilent(id) && r.incarnation.tickCount > max(peer.session.heardTick, peer.indirectReceiveTick)+nodeTimeoutTicks
+	return r.isUnresponsive(id) && r.incarnation.tickCount > max(peer.session.heardTick, peer.indirectReceiveTick)+nodeTimeoutTicks
 }
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is

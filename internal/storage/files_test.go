@@ -43,6 +43,7 @@ func TestOpeningADamagedDirectoryDestroysNothing(t *testing.T) {
 			}
 		}
 	}
+	c.machines[2].isCorruptionExpected.Store(true)
 	quarantinedCount := 0
 	for name, damage := range damages {
 		disk := newDisk()
@@ -50,7 +51,7 @@ func TestOpeningADamagedDirectoryDestroysNothing(t *testing.T) {
 		require.NoError(t, damage(disk))
 		expected := listDataFiles(disk, stateName)
 		c.startNode(2, disk)
-		require.NoError(t, c.nodes[2].Swap(nil).Close())
+		c.closeNode(2)
 		if actual := listDataFiles(disk, damagedPrefix+"1"); len(actual) > 0 {
 			if quarantinedCount++; !strings.Contains(name, "/log/") { // An intact log may reuse a spare segment.
 				expected = slices.DeleteFunc(expected, func(file faultfs.File) bool { return strings.HasPrefix(file.Path, "/log/") })

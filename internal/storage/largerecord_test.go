@@ -38,7 +38,7 @@ func BenchmarkLargeRecords(b *testing.B) {
 					for index := range b.N {
 						creation := kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint(index), Value: operation.Value}
 						if !slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
-							_, err := executeOperations(c.nodes[id].Load(), shard, creation)
+							_, err := executeOperations(c.getNode(id), shard, creation)
 							return err == nil
 						}) {
 							failureCount.Add(1)
@@ -58,7 +58,7 @@ func BenchmarkLargeRecords(b *testing.B) {
 func TestLargestValueIsRebuilt(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.TickInterval = 200 * time.Millisecond })
 	operation := newCreation(kv.MaxValueBytes)
-	c.executeOnLeader(0, operation)
+	c.executeOnShard(0, operation)
 	batchCount := 0
 	c.waitUntil("the leader has truncated its log", func() bool {
 		batchCount++ // The number of segments that the keys fill depends on how the log writer batches them.
@@ -67,7 +67,7 @@ func TestLargestValueIsRebuilt(t *testing.T) {
 	})
 	c.crashNode(2)
 	c.startNode(2, newDisk())
-	c.waitUntilCaughtUp(2)
-	c.waitUntilIdentical()
+	c.waitUntilVoting(2)
+	c.requireEqualReplicas()
 	require.NotZero(t, c.getStatus(2).InstalledSnapshotCount)
 }

@@ -22,9 +22,9 @@ func isServedLocally(node *Node) bool {
 func TestLeaseEndsBeforeAnotherLeaderServes(t *testing.T) {
 	c := startCluster(t, 1, enableLeaseReads, slowDownElections)
 	c.createKeys(0, "key", 1)
-	leader := c.nodes[1].Load()
+	leader := c.getNode(1)
 	c.waitUntil("node 1 has a lease", func() bool { return isServedLocally(leader) && leader.current.Load().replicas[0].hasLease() })
-	c.isIsolated[1].Store(true)
+	c.isolateNode(1)
 	// The Raft loop stops, so only the clock can end the lease.
 	resume := make(chan struct{})
 	defer close(resume)
@@ -40,7 +40,7 @@ func TestLeaseIsRevokedByHandoverAndByPeerRestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, enableLeaseReads, slowDownElections)
-			inc := c.nodes[1].Load().current.Load()
+			inc := c.getNode(1).current.Load()
 			hasLease := make(chan bool, 2)
 			inc.events.pushItem(func() {
 				r := inc.replicas[0]
@@ -60,6 +60,6 @@ func TestLeaseIsRevokedByHandoverAndByPeerRestart(t *testing.T) {
 
 func TestLeaseReadsAreOffByDefault(t *testing.T) {
 	c := startCluster(t, 1, slowDownElections)
-	c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "key"})
-	require.Nil(t, c.nodes[1].Load().current.Load().replicas[0].leaseEnd.Load())
+	c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "key"})
+	require.Nil(t, c.getNode(1).current.Load().replicas[0].leaseEnd.Load())
 }

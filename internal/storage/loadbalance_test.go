@@ -71,7 +71,7 @@ func TestLeadersLeaveANodeThatStalls(t *testing.T) {
 func checkLeadersLeaveANodeThatStalls(t *testing.T) {
 	const shardCount, slowNode = 6, 2
 	var isLoaded atomic.Bool
-	c := startSerialCluster(t, shardCount, func(config *Config) {
+	c := startCluster(t, shardCount, func(config *Config) {
 		config.MinBalancedRate = 100
 		config.TakeRequestCount = func(int) uint64 {
 			if isLoaded.Load() {
@@ -81,14 +81,12 @@ func checkLeadersLeaveANodeThatStalls(t *testing.T) {
 		}
 	})
 	var messageCount atomic.Int64
-	c.filter.Store(new(func(from, to NodeID, message []byte) bool { // Without jitter, a node reports no delay at all.
+	c.network.setFilter(func(sent sentMessage) bool { // Without jitter, a node reports no delay at all.
 		time.AfterFunc(time.Duration(1+messageCount.Add(1)%7)*20*time.Microsecond, func() {
-			if node := c.nodes[to].Load(); node != nil {
-				node.Receive(from, message)
-			}
+			c.deliverMessage(sent)
 		})
 		return false
-	}))
+	})
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer isLoaded.Store(false)
@@ -97,7 +95,7 @@ func checkLeadersLeaveANodeThatStalls(t *testing.T) {
 		for shard := range shardCount {
 			workers.Go(func() { // Read rounds supply the frames whose round trips are measured.
 				for ; isLoaded.Load(); time.Sleep(time.Millisecond) {
-					c.nodes[id].Load().Submit(shard, kv.Batch{Operations: []kv.Operation{{Kind: kv.Get, Key: "key"}}}, func([]kv.Result, error) {})
+					c.getNode(id).Submit(shard, kv.Batch{Operations: []kv.Operation{{Kind: kv.Get, Key: "key"}}}, func([]kv.Result, error) {})
 				}
 			})
 		}
@@ -107,12 +105,12 @@ func checkLeadersLeaveANodeThatStalls(t *testing.T) {
 	}
 	workers.Go(func() { // Each stall is well below the election timeout.
 		for ; isLoaded.Load(); time.Sleep(6 * testTick) {
-			c.nodes[slowNode].Load().current.Load().events.pushItem(func() { time.Sleep(3 * testTick) })
+			c.getNode(slowNode).current.Load().events.pushItem(func() { time.Sleep(3 * testTick) })
 		}
 	})
 	c.waitUntil("the slow node has given up its shards and accepts none", func() bool {
 		hasMoved := make(chan bool, 1)
-		inc := c.nodes[slowNode].Load().current.Load()
+		inc := c.getNode(slowNode).current.Load()
 		inc.events.pushItem(func() { hasMoved <- inc.balancer.moveSample != 0 && !inc.balancer.acceptsLeaders })
 		return <-hasMoved && !isSlowNodeLeader()
 	})

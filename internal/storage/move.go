@@ -72,7 +72,7 @@ func (r *replica) planVoterChange(assigned []NodeID) *configuration {
 					candidates = append(candidates, append(slices.Clone(remaining), id))
 				}
 			}
-			if r.isSilent(leaving) {
+			if r.isUnresponsive(leaving) {
 				candidates = append(candidates, remaining)
 			}
 		}
@@ -114,7 +114,7 @@ func (r *replica) areCurrent(nodes []NodeID) bool {
 	})
 }
 
-func (r *replica) isSilent(id NodeID) bool {
+func (r *replica) isUnresponsive(id NodeID) bool {
 	peer := r.findPeer(id)
 	return peer != nil && r.incarnation.tickCount > max(peer.heardTick, peer.startTick, r.leadership.startTick)+silentTicks
 }

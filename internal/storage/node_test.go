@@ -66,7 +66,7 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 		`contains "notes.txt"`:             func(c *Config) { c.DataDirectory = createDirectory("notes.txt") },
 		"format version 1":                 func(c *Config) { c.DataDirectory = createDirectory("jubilee-storage-v1-other") },
 		"holds shard 1":                    func(c *Config) { c.Replicas = [][]NodeID{{1}} },
-		"shard 1 has replicas [1]":         func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, testNetwork{} },
+		"shard 1 has replicas [1]":         func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, &process{} },
 		"expected 1 or 3 distinct":         func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
 		"parameter Network is nil":         func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 3}} },
 		"parameter KeyCacheBytes is -1":    func(c *Config) { c.KeyCacheBytes = -1 },
@@ -88,7 +88,7 @@ func TestOpenLeavesCorruptSingleReplicaInPlace(t *testing.T) {
 	config := newSingleNodeConfig(t)
 	config.FS, config.DataDirectory = disk.GetFS(), testDirectory
 	require.NoError(t, openSingleNode(t, config).Close())
-	corruptFiles(t, disk, "log", "segment")
+	corruptFileHeaders(t, disk, "log", "segment")
 	_, err := Open(config)
 	require.ErrorContains(t, err, "corrupt")
 	require.Empty(t, listDirectories(t, disk, damagedPrefix))
@@ -97,71 +97,68 @@ func TestOpenLeavesCorruptSingleReplicaInPlace(t *testing.T) {
 func TestLeadershipFailsOverAndReturns(t *testing.T) {
 	c := startCluster(t, 3)
 	c.createKeys(0, "key", 10)
-	c.isIsolated[1].Store(true)
-	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
+	c.isolateNode(1)
+	_, err := executeOperations(c.getNode(1), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 	require.NotContains(t, err.Error(), "RequestTimeout")
 	c.requireKeys(0, "key", 10)
-	c.isIsolated[1].Store(false)
+	c.reconnectNode(1)
 	c.waitUntilBalanced()
-	c.waitUntilIdentical()
-	require.Zero(t, c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "uncommitted"}).Version)
+	c.requireEqualReplicas()
+	require.Zero(t, c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "uncommitted"}).Version)
 }
 
 func TestNodeTakesNoLeadershipWhileAnotherShardCatchesUp(t *testing.T) {
-	c := startCluster(t, 2)
-	disk := c.crashNode(1)
-	c.createKeys(0, "key", 1)
-	c.createKeys(1, "key", 10)
-	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
-		frame, _ := decodeFrame(message)
-		frame.RaftMessages = slices.DeleteFunc(frame.RaftMessages, func(raftMessage *storagepb.RaftMessage) bool {
-			return to == 1 && raftMessage.Shard == 1 && len(raftMessage.Entries) > 0
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 2)
+		disk := c.crashNode(1)
+		c.createKeys(0, "key", 1)
+		c.createKeys(1, "key", 10)
+		dropAppends := func(sent sentMessage) bool {
+			sent.frame.RaftMessages = slices.DeleteFunc(sent.frame.RaftMessages, func(raftMessage *storagepb.RaftMessage) bool {
+				return sent.to == 1 && raftMessage.Shard == 1 && len(raftMessage.Entries) > 0
+			})
+			sent.frame.SnapshotChunks = slices.DeleteFunc(sent.frame.SnapshotChunks, func(chunk *storagepb.SnapshotChunk) bool { return chunk.Shard == 1 })
+			c.deliverMessage(sentMessage{link: sent.link, data: encodeFrame(nil, sent.frame)})
+			return false
+		}
+		c.network.setFilter(dropAppends)
+		c.startNode(1, disk)
+		c.waitUntil("shard 0 has caught up", func() bool { return c.getStatus(1).Shards[0].Role != RoleRecovering })
+		var hasRequested atomic.Bool
+		c.network.setFilter(func(sent sentMessage) bool {
+			for _, raftMessage := range sent.frame.RaftMessages {
+				hasRequested.CompareAndSwap(false, sent.from == 1 && raftpb.MessageType(raftMessage.Type) == raftpb.MsgTransferLeader)
+			}
+			return dropAppends(sent)
 		})
-		frame.SnapshotChunks = slices.DeleteFunc(frame.SnapshotChunks, func(chunk *storagepb.SnapshotChunk) bool { return chunk.Shard == 1 })
-		if node := c.nodes[to].Load(); node != nil {
-			node.Receive(from, encodeFrame(nil, frame))
-		}
-		return false
-	}))
-	c.startNode(1, disk)
-	c.waitUntil("shard 0 has caught up", func() bool { return c.getStatus(1).Shards[0].Role != RoleRecovering })
-	var hasRequested atomic.Bool
-	dropAppends := *c.filter.Load()
-	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
-		frame, _ := decodeFrame(message)
-		for _, raftMessage := range frame.RaftMessages {
-			hasRequested.CompareAndSwap(false, from == 1 && raftpb.MessageType(raftMessage.Type) == raftpb.MsgTransferLeader)
-		}
-		return dropAppends(from, to, message)
-	}))
-	time.Sleep(quietPeriod)
-	require.False(t, hasRequested.Load())
-	c.filter.Store(nil)
-	c.waitUntilBalanced()
+		advanceClock(t, quietPeriod)
+		require.False(t, hasRequested.Load())
+		c.network.setFilter(nil)
+		c.waitUntilBalanced()
+	})
 }
 
 func TestCloseHandsOverLeadership(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.TickInterval = 100 * time.Millisecond })
 	c.createKeys(0, "key", 10)
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	var hasTransferred atomic.Bool
-	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
-		frame, _ := decodeFrame(message)
-		for _, raftMessage := range frame.RaftMessages {
+	c.network.setFilter(func(sent sentMessage) bool {
+		for _, raftMessage := range sent.frame.RaftMessages {
 			hasTransferred.CompareAndSwap(false, raftpb.MessageType(raftMessage.Type) == raftpb.MsgTimeoutNow)
 		}
 		return true
-	}))
-	require.NoError(t, c.nodes[1].Load().Close())
+	})
+	require.NoError(t, c.getNode(1).Close())
 	require.True(t, hasTransferred.Load())
 	c.requireKeys(0, "key", 10)
 }
 
 // stallLog blocks the log writes of a node until the returned function is called.
-func (c *testCluster) stallLog(id NodeID) (resume func()) {
+func (c *cluster) stallLog(id NodeID) (resume func()) {
 	resumed := make(chan struct{})
-	c.diskHooks[id].Store(new(func(operation errorfs.Op) error { //nolint:unparam // The signature is that of a disk hook.
+	c.machines[id].diskHook.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The signature is that of a disk hook.
 		if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/") {
 			<-resumed
 		}
@@ -179,7 +176,7 @@ func TestOneStalledDiskDoesNotBlockTheGroup(t *testing.T) {
 			resume := c.stallLog(id)
 			c.createKeys(0, "key", 100)
 			resume()
-			c.waitUntilIdentical()
+			c.requireEqualReplicas()
 		})
 	}
 }
@@ -188,34 +185,31 @@ func TestWriteIsNotAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.RequestTimeout = quietPeriod })
 	c.stallLog(1)
 	c.stallLog(2)
-	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key"})
+	_, err := executeOperations(c.getNode(1), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key"})
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 }
 
 func TestShardWithoutQuorumDoesNotPinTheLog(t *testing.T) {
 	c := startCluster(t, 2)
-	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
-		frame, _ := decodeFrame(message)
-		kept := frame.RaftMessages[:0]
-		for _, raftMessage := range frame.RaftMessages {
+	c.network.setFilter(func(sent sentMessage) bool {
+		kept := sent.frame.RaftMessages[:0]
+		for _, raftMessage := range sent.frame.RaftMessages {
 			if raftMessage.Shard != 0 {
 				kept = append(kept, raftMessage)
 			}
 		}
-		frame.RaftMessages = kept
-		if node := c.nodes[to].Load(); node != nil {
-			node.Receive(from, encodeFrame(nil, frame))
-		}
+		sent.frame.RaftMessages = kept
+		c.deliverMessage(sentMessage{link: sent.link, data: encodeFrame(nil, sent.frame)})
 		return false
-	}))
-	_, err := executeOperations(c.nodes[1].Load(), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
+	})
+	_, err := executeOperations(c.getNode(1), 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "uncommitted"})
 	require.ErrorIs(t, err, kv.ErrUnavailable)
 	c.createKeys(1, "key", 300)
-	c.waitUntil("the log is within its limit", func() bool { return c.getStatus(1).LogBytes <= c.config.LogRetentionBytes })
-	c.filter.Store(nil)
+	c.waitUntil("the log is within its limit", func() bool { return c.getStatus(1).LogBytes <= c.getNode(1).config.LogRetentionBytes })
+	c.network.setFilter(nil)
 	c.startNode(1, c.crashNode(1))
 	c.waitUntilBalanced()
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	require.Zero(t, c.getStatus(1).DiskFailureCount)
 }
 
@@ -223,8 +217,8 @@ func TestSnapshotSurvivesMessageFaultsAndRestarts(t *testing.T) {
 	c := startCluster(t, 1)
 	c.createKeys(0, "key", 50)
 	disk := c.crashNode(3)
-	deleted := c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "key0"})
-	c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "key0", ExpectedVersion: deleted.Version})
+	deleted := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "key0"})
+	c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "key0", ExpectedVersion: deleted.Version})
 	c.createKeys(0, "later", 150)
 	for _, id := range []NodeID{1, 2} {
 		c.waitUntil("the log is truncated", func() bool { return c.getStatus(id).Shards[0].FirstIndex > 100 })
@@ -232,25 +226,24 @@ func TestSnapshotSurvivesMessageFaultsAndRestarts(t *testing.T) {
 	var mutex sync.Mutex
 	var chunkCount atomic.Int64
 	random := rand.New(rand.NewPCG(1, 1))
-	c.filter.Store(new(func(from, to NodeID, message []byte) bool {
-		frame, _ := decodeFrame(message)
-		if len(frame.SnapshotChunks)+len(frame.SnapshotAcks) == 0 {
+	c.network.setFilter(func(sent sentMessage) bool {
+		if len(sent.frame.SnapshotChunks)+len(sent.frame.SnapshotAcks) == 0 {
 			return true
 		}
-		chunkCount.Add(int64(len(frame.SnapshotChunks)))
+		chunkCount.Add(int64(len(sent.frame.SnapshotChunks)))
 		mutex.Lock()
 		defer mutex.Unlock()
-		if node := c.nodes[to].Load(); node != nil && random.IntN(4) == 0 {
-			time.AfterFunc(time.Duration(random.IntN(20))*time.Millisecond, func() { node.Receive(from, message) })
+		if node := c.getNode(sent.to); node != nil && random.IntN(4) == 0 {
+			time.AfterFunc(time.Duration(random.IntN(20))*time.Millisecond, func() { node.Receive(sent.from, sent.data) })
 		}
 		return random.IntN(5) > 0
-	}))
+	})
 	c.startNode(3, disk)
 	c.waitUntil("the transfer is in progress", func() bool { return chunkCount.Load() > 10 })
 	c.startNode(3, c.crashNode(3))
-	c.waitUntilCaughtUp(3)
+	c.waitUntilVoting(3)
 	c.startNode(3, c.crashNode(3))
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	require.Zero(t, c.getStatus(3).DiskFailureCount)
 }
 

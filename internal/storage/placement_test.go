@@ -24,14 +24,14 @@ func TestSetPlacementRefusesInvalidTables(t *testing.T) {
 		"Shards[0].Configuration: configuration": {{Replicas: testNodeIDs, Configuration: []byte("text")}},
 		"generation 1 is invalid":                {{Replicas: testNodeIDs, Configuration: encodeConfiguration(&configuration{Generation: 1, Voters: testNodeIDs})}},
 	} {
-		require.ErrorContains(t, c.nodes[1].Load().SetPlacement(Placement{Version: 1, Shards: shards}), expected)
+		require.ErrorContains(t, c.getNode(1).SetPlacement(Placement{Version: 1, Shards: shards}), expected)
 	}
 	err := openSingleNode(t, newSingleNodeConfig(t)).SetPlacement(Placement{Shards: []Assignment{{Replicas: []NodeID{1}}, {Replicas: []NodeID{2}}}})
 	require.ErrorContains(t, err, "cannot move")
 }
 
 func TestSetPlacementIgnoresAnOlderTable(t *testing.T) {
-	node := startCluster(t, 1).nodes[1].Load()
+	node := startCluster(t, 1).getNode(1)
 	for _, version := range []uint64{5, 4} {
 		require.NoError(t, node.SetPlacement(Placement{Version: version, Shards: []Assignment{{Replicas: testNodeIDs}}}))
 	}
@@ -40,7 +40,7 @@ func TestSetPlacementIgnoresAnOlderTable(t *testing.T) {
 
 func TestCacheSharesFollowTheShardCount(t *testing.T) {
 	c := startCluster(t, 2)
-	node := c.nodes[1].Load()
+	node := c.getNode(1)
 	waitForShares := func(expected ...int) {
 		c.waitUntil(fmt.Sprintf("the shares are %v", expected), func() bool {
 			inc, shares := node.current.Load(), make(chan []int)
@@ -58,9 +58,9 @@ func TestCacheSharesFollowTheShardCount(t *testing.T) {
 		shards := []Assignment{{Replicas: testNodeIDs}, {Replicas: testNodeIDs, Configuration: encodeConfiguration(next)}}
 		require.NoError(t, node.SetPlacement(Placement{Version: next.Generation, Shards: shards}))
 	}
-	totalBytes := int(c.config.KeyCacheBytes)
+	totalBytes := int(c.getNode(1).config.KeyCacheBytes)
 	waitForShares(totalBytes/2, totalBytes/2)
-	c.isIsolated[1].Store(true)
+	c.isolateNode(1)
 	removed := newSuccessor(newInitialConfiguration([]NodeID{2, 3}))
 	setConfiguration(removed)
 	waitForShares(totalBytes)
@@ -123,18 +123,15 @@ func TestFormat2DirectoriesOpenAndMove(t *testing.T) {
 	defer func() { require.NoError(t, archive.Close()) }()
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, archive))
-	c := newCluster(t, 2, Config{ClusterID: "test", TickInterval: testTick, RequestTimeout: testTimeout})
-	getPath := func(id NodeID) string { return filepath.Join(directory, fmt.Sprint("node-", id)) }
-	for id := NodeID(1); id <= 4; id++ {
-		config := c.config
-		config.NodeID, config.DataDirectory, config.Network = id, getPath(id), testNetwork{cluster: c, from: id}
-		node, err := Open(config)
+	c := startClusterWithOptions(t, clusterOptions{nodeCount: 4, initialNodeCount: 3, shardCount: 2, adjustConfig: func(config *Config) {
+		useRealFiles(config, directory)
+		config.TickInterval, config.RequestTimeout = testTick, testTimeout
+	}})
+	for _, id := range c.ids {
+		config := &c.getNode(id).config
+		identities, err := filepath.Glob(filepath.Join(config.DataDirectory, "jubilee-storage-*"))
 		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, node.Close()) })
-		c.nodes[id].Store(node)
-		identities, err := filepath.Glob(filepath.Join(getPath(id), "jubilee-storage-*"))
-		require.NoError(t, err)
-		require.Equal(t, []string{filepath.Join(getPath(id), formatIdentity(FormatVersion, &config))}, identities)
+		require.Equal(t, []string{filepath.Join(config.DataDirectory, formatIdentity(FormatVersion, config))}, identities)
 	}
 	requireAllKeys := func() {
 		for shard := range 2 {
@@ -144,7 +141,7 @@ func TestFormat2DirectoriesOpenAndMove(t *testing.T) {
 	}
 	requireAllKeys()
 	for id := NodeID(1); id <= 4; id++ {
-		require.NoError(t, c.nodes[id].Load().SetPlacement(Placement{Version: 1, Shards: []Assignment{{Replicas: []NodeID{2, 3, 4}}, {Replicas: []NodeID{3, 2, 4}}}}))
+		require.NoError(t, c.getNode(id).SetPlacement(Placement{Version: 1, Shards: []Assignment{{Replicas: []NodeID{2, 3, 4}}, {Replicas: []NodeID{3, 2, 4}}}}))
 	}
 	c.waitUntil("node 1 has no replica", func() bool { return len(c.getStatus(1).Shards) == 0 })
 	requireAllKeys()

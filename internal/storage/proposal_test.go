@@ -18,37 +18,38 @@ import (
 func slowDownElections(config *Config) { config.TickInterval = 200 * time.Millisecond }
 
 func TestProposalInFlightAffectsLaterWritesButNoResult(t *testing.T) {
-	c := startCluster(t, 1, slowDownElections)
-	leader := c.nodes[1].Load()
-	var droppedCount atomic.Int64
-	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
-		if bytes.Contains(message, []byte("first")) {
-			droppedCount.Add(1)
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1, slowDownElections)
+		leader := c.getNode(1)
+		var droppedCount atomic.Int64
+		c.network.setFilter(func(sent sentMessage) bool {
+			if bytes.Contains(sent.data, []byte("first")) {
+				droppedCount.Add(1)
+			}
+			return !slices.ContainsFunc(sent.frame.RaftMessages, func(m *storagepb.RaftMessage) bool { return len(m.Entries) > 0 })
+		})
+		submitCreation := func(value string) chan []kv.Result {
+			done := make(chan []kv.Result, 1)
+			operations := []kv.Operation{{Kind: kv.CompareAndSwap, Key: "key", Value: []byte(value)}, {Kind: kv.Get, Key: "key"}}
+			leader.Submit(0, kv.Batch{Operations: operations, HasFinalGet: true}, func(results []kv.Result, _ error) { done <- results })
+			return done
 		}
-		frame, _ := decodeFrame(message)
-		return !slices.ContainsFunc(frame.RaftMessages, func(m *storagepb.RaftMessage) bool { return len(m.Entries) > 0 })
-	}))
-	submitCreation := func(value string) chan []kv.Result {
-		done := make(chan []kv.Result, 1)
-		operations := []kv.Operation{{Kind: kv.CompareAndSwap, Key: "key", Value: []byte(value)}, {Kind: kv.Get, Key: "key"}}
-		leader.Submit(0, kv.Batch{Operations: operations, HasFinalGet: true}, func(results []kv.Result, _ error) { done <- results })
-		return done
-	}
-	firstDone := submitCreation("first")
-	c.waitUntil("the first batch is proposed", func() bool { return droppedCount.Load() > 0 })
-	secondDone := submitCreation("second")
-	time.Sleep(quietPeriod)
-	require.Empty(t, firstDone)
-	require.Empty(t, secondDone, "a mismatch against an uncommitted write was delivered")
-	require.Zero(t, c.executeOnLeader(0, kv.Operation{Kind: kv.GetRelaxed, Key: "key"}))
+		firstDone := submitCreation("first")
+		c.waitUntil("the first batch is proposed", func() bool { return droppedCount.Load() > 0 })
+		secondDone := submitCreation("second")
+		advanceClock(t, quietPeriod)
+		require.Empty(t, firstDone)
+		require.Empty(t, secondDone, "a mismatch against an uncommitted write was delivered")
+		require.Zero(t, c.executeOnShard(0, kv.Operation{Kind: kv.GetRelaxed, Key: "key"}))
 
-	c.filter.Store(nil)
-	first := <-firstDone
-	require.Len(t, first, 2)
-	expected := kv.Result{Version: first[0].Version, Value: []byte("first")}
-	require.Equal(t, expected, first[1])
-	require.Equal(t, []kv.Result{{Mismatch: true}, expected}, <-secondDone)
-	c.waitUntilIdentical()
+		c.network.setFilter(nil)
+		first := <-firstDone
+		require.Len(t, first, 2)
+		expected := kv.Result{Version: first[0].Version, Value: []byte("first")}
+		require.Equal(t, expected, first[1])
+		require.Equal(t, []kv.Result{{Mismatch: true}, expected}, <-secondDone)
+		c.requireEqualReplicas()
+	})
 }
 
 func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
@@ -57,25 +58,25 @@ func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
 	for index := range 4000 {
 		value = fmt.Append(value, index)
 	}
-	version := c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", Value: value}).Version
-	c.waitUntilIdentical() // Flushes each replica.
+	version := c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", Value: value}).Version
+	c.requireEqualReplicas() // Flushes each replica.
 	c.startNode(3, c.crashNode(3))
 	c.createKeys(0, "other", 1)
-	c.waitUntilIdentical() // The leader has finished probing node 3, which resends entries.
+	c.requireEqualReplicas() // The leader has finished probing node 3, which resends entries.
 
 	var hasSentValue atomic.Bool
 	unchanged := value[5000:6000]
-	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
-		hasSentValue.CompareAndSwap(false, bytes.Contains(message, unchanged))
+	c.network.setFilter(func(sent sentMessage) bool {
+		hasSentValue.CompareAndSwap(false, bytes.Contains(sent.data, unchanged))
 		return true
-	}))
+	})
 	for index := range 20 {
 		value = slices.Concat(value[100:], fmt.Append(nil, "suffix", index))
-		result := c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", ExpectedVersion: version, Value: value})
+		result := c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", ExpectedVersion: version, Value: value})
 		require.False(t, result.Mismatch)
 		version = result.Version
 	}
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	require.False(t, hasSentValue.Load(), "an unchanged range was replicated again")
 	require.Zero(t, c.getStatus(3).DiskFailureCount)
 }
@@ -83,10 +84,10 @@ func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
 func TestNewLeaderEvaluatesAgainstItsDeferredEntries(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.deferredApplyRate = -1 })
 	c.createKeys(0, "key", 3*maxDeferredApplies+1)
-	c.isIsolated[1].Store(true)
+	c.isolateNode(1)
 	for index := range 3*maxDeferredApplies + 1 {
-		require.True(t, c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("key", index)}).Mismatch)
+		require.True(t, c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("key", index)}).Mismatch)
 	}
-	c.isIsolated[1].Store(false)
-	c.waitUntilIdentical()
+	c.reconnectNode(1)
+	c.requireEqualReplicas()
 }

@@ -14,10 +14,10 @@ import (
 )
 
 // listFilesWithText returns the files of all nodes that contain text.
-func (c *testCluster) listFilesWithText(text string) (paths []string) {
+func (c *cluster) listFilesWithText(text string) (paths []string) {
 	for _, id := range testNodeIDs {
-		for _, listed := range c.disks[id].ListFiles(testDirectory) {
-			file, err := c.disks[id].GetFS().Open(listed.Path)
+		for _, listed := range c.machines[id].disk.ListFiles(testDirectory) {
+			file, err := c.machines[id].disk.GetFS().Open(listed.Path)
 			if err != nil {
 				continue // It has been deleted since.
 			}
@@ -33,18 +33,18 @@ func (c *testCluster) listFilesWithText(text string) (paths []string) {
 }
 
 // removeSecrets leaves deleted keys and a replaced value in table files, log segments and spare segments.
-func (c *testCluster) removeSecrets() {
+func (c *cluster) removeSecrets() {
 	const keyCount = 150
-	replaced := c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "replaced", Value: []byte("secret")})
+	replaced := c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "replaced", Value: []byte("secret")})
 	c.createKeys(0, "kept", 10)
 	c.createKeys(0, "secret", keyCount)
-	c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "replaced", ExpectedVersion: replaced.Version})
+	c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "replaced", ExpectedVersion: replaced.Version})
 	for index := range keyCount {
 		key := fmt.Sprint("secret", index)
-		version := c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: key}).Version
-		c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndDelete, Key: key, ExpectedVersion: version})
+		version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: key}).Version
+		c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndDelete, Key: key, ExpectedVersion: version})
 	}
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	require.NotEmpty(c.t, c.listFilesWithText("secret"))
 }
 
@@ -52,7 +52,7 @@ func TestPurgeRemovesDeletedValuesFromEveryFile(t *testing.T) {
 	c := startCluster(t, 1, slowDownElections)
 	c.removeSecrets()
 	for _, id := range testNodeIDs {
-		require.NoError(t, c.nodes[id].Load().Purge(t.Context()))
+		require.NoError(t, c.getNode(id).Purge(t.Context()))
 	}
 	require.Empty(t, c.listFilesWithText("secret"))
 	for _, id := range testNodeIDs {
@@ -64,7 +64,7 @@ func TestPurgeRemovesDeletedValuesFromEveryFile(t *testing.T) {
 func TestDeletedValuesLeaveEveryFileWithinThePurgeInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const purgeInterval = 20 * time.Second
-		c := startSerialCluster(t, 1, func(config *Config) { config.PurgeInterval = purgeInterval })
+		c := startCluster(t, 1, func(config *Config) { config.PurgeInterval = purgeInterval })
 		c.removeSecrets()
 		time.Sleep(purgeInterval / 2)
 		c.startNode(2, c.crashNode(2)) // A restart does not extend the interval.

@@ -123,9 +123,9 @@ func (r *replica) getReport(peer *replicaPeer) *storagepb.StateReport {
 	return peer.report
 }
 
-// isWitness reports whether recovery needs the report of peer. A learner whose promotion is in another log
+// isReportRequired reports whether recovery needs the report of peer. A learner whose promotion is in another log
 // may already be a candidate or a leader.
-func (r *replica) isWitness(peer *replicaPeer) bool {
+func (r *replica) isReportRequired(peer *replicaPeer) bool {
 	id := peer.session.peer
 	return peer.isVoter || slices.ContainsFunc(r.peers, func(other *replicaPeer) bool {
 		return slices.Contains(r.getReport(other).GetProposedVoters(), id)
@@ -133,14 +133,14 @@ func (r *replica) isWitness(peer *replicaPeer) bool {
 }
 
 // hasUsableReport requires that the peer had the same configuration, and had accepted the same incarnations,
-// as this replica when it reported. It can then receive nothing from an earlier incarnation of another witness.
+// as this replica when it reported. It can then receive nothing from an earlier incarnation of another replica whose report is required.
 func (r *replica) hasUsableReport(peer *replicaPeer) bool {
 	if len(r.getReport(peer).GetIncarnations()) != len(r.configuration.Members) {
 		return false
 	}
 	for index, incarnation := range r.listIncarnations() {
 		other := r.findPeer(r.configuration.Members[index].Node)
-		if peer.report.Incarnations[index] != incarnation && (other == nil || r.isWitness(other)) {
+		if peer.report.Incarnations[index] != incarnation && (other == nil || r.isReportRequired(other)) {
 			return false
 		}
 	}
@@ -153,9 +153,9 @@ func (r *replica) listMissingReports() []NodeID {
 	var absent, unusable []NodeID
 	for _, peer := range r.peers {
 		switch {
-		case r.getReport(peer) == nil && (r.isWitness(peer) || r.needsLearnerReports()):
+		case r.getReport(peer) == nil && (r.isReportRequired(peer) || r.needsLearnerReports()):
 			absent = append(absent, peer.session.peer)
-		case r.isWitness(peer) && !r.hasUsableReport(peer):
+		case r.isReportRequired(peer) && !r.hasUsableReport(peer):
 			unusable = append(unusable, peer.session.peer)
 		}
 	}
@@ -168,7 +168,7 @@ func (r *replica) listMissingReports() []NodeID {
 // advanceRecovery requests reports. It runs on every tick until the replica has caught up.
 func (r *replica) advanceRecovery() {
 	for _, peer := range r.peers {
-		if r.raft == nil || (r.isWitness(peer) && !r.hasUsableReport(peer)) {
+		if r.raft == nil || (r.isReportRequired(peer) && !r.hasUsableReport(peer)) {
 			r.requestReport(peer.session)
 		}
 	}

@@ -169,7 +169,7 @@ func (s *simulation) selectConvergedVoters(nodes []*simulatedNode) []*simulatedN
 // restartDuringOutage checks that a node that has been down for 10 s delays a restart of the other two by less than 5 s.
 func (s *simulation) restartDuringOutage(nodes []*simulatedNode) {
 	s.removeFaults()
-	s.runForDuration(maxLateDelay) // A late message of the node would restart its timeout.
+	s.runForDuration(maxSimulatedDelay) // A late message of the node would restart its timeout.
 	voters := s.selectConvergedVoters(nodes)
 	s.crashNodes(voters[0])
 	s.runForDuration(10 * time.Second)

@@ -27,8 +27,8 @@ var (
 
 const (
 	simulatedTick = 50 * time.Millisecond
-	// maxLateDelay lets restarts, elections and changes of configuration overtake a message.
-	maxLateDelay = 10 * time.Second
+	// maxSimulatedDelay lets restarts, elections and changes of configuration overtake a message.
+	maxSimulatedDelay = 10 * time.Second
 	// progressTimeout bounds each wait of a simulation without faults.
 	progressTimeout = time.Minute
 )
@@ -168,7 +168,7 @@ func (s *simulation) sendMessage(sender, recipient *simulatedNode, message []byt
 		maxDelay := 2 * time.Millisecond
 		if s.network.isLossy {
 			if maxDelay = simulatedTick; s.random.IntN(20) == 0 {
-				maxDelay = maxLateDelay
+				maxDelay = maxSimulatedDelay
 			}
 		}
 		s.scheduleEvent(s.drawDuration(maxDelay), func() {

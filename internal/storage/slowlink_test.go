@@ -24,7 +24,7 @@ const (
 
 // slowCluster has the default timeouts on a simulated clock. Each link delivers in order, at linkBytesPerSecond.
 type slowCluster struct {
-	*testCluster
+	*cluster
 	sentBytes   atomic.Int64
 	initialTerm uint64
 }
@@ -32,9 +32,12 @@ type slowCluster struct {
 func runWithSlowCluster(t *testing.T, logRetentionBytes int64, test func(*testing.T, *slowCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &slowCluster{testCluster: newCluster(t, 1, Config{
-			ClusterID: "test", DataDirectory: testDirectory, LogSegmentBytes: 8 << 10, LogRetentionBytes: logRetentionBytes,
-		})}
+		c := &slowCluster{cluster: newCluster(t, clusterOptions{adjustConfig: func(config *Config) {
+			*config = Config{
+				ClusterID: config.ClusterID, NodeID: config.NodeID, Replicas: config.Replicas, Network: config.Network, FS: config.FS,
+				DataDirectory: testDirectory, LogSegmentBytes: 8 << 10, LogRetentionBytes: logRetentionBytes,
+			}
+		}})}
 		var links [4][4]chan []byte
 		var group sync.WaitGroup
 		for _, from := range testNodeIDs {
@@ -45,11 +48,11 @@ func runWithSlowCluster(t *testing.T, logRetentionBytes int64, test func(*testin
 			}
 		}
 		t.Cleanup(group.Wait)
-		c.filter.Store(new(func(from, to NodeID, message []byte) bool {
-			c.sentBytes.Add(int64(len(message)))
-			links[from][to] <- message
+		c.network.setFilter(func(sent sentMessage) bool {
+			c.sentBytes.Add(int64(len(sent.data)))
+			links[sent.from][sent.to] <- sent.data
 			return false
-		}))
+		})
 		for _, id := range testNodeIDs {
 			c.startNode(id, newDisk())
 			defer c.crashNode(id)
@@ -63,7 +66,7 @@ func runWithSlowCluster(t *testing.T, logRetentionBytes int64, test func(*testin
 func (c *slowCluster) deliverSlowly(from, to NodeID, messages <-chan []byte) {
 	for message := range messages {
 		time.Sleep(time.Duration(len(message)) * time.Second / linkBytesPerSecond)
-		if node := c.nodes[to].Load(); node != nil {
+		if node := c.getNode(to); node != nil {
 			node.Receive(from, message)
 		}
 	}
@@ -77,11 +80,11 @@ func (c *slowCluster) interceptLeaderLog(kind errorfs.OpKind, hook func()) {
 		}
 		return nil
 	}
-	c.diskHooks[1].Store(new(intercept.MaybeError))
+	c.machines[1].diskHook.Store(new(intercept.MaybeError))
 }
 
 func (c *slowCluster) createLargeValue() {
-	results, err := executeOperations(c.nodes[1].Load(), 0, newCreation(slowValueBytes))
+	results, err := executeOperations(c.getNode(1), 0, newCreation(slowValueBytes))
 	require.NoError(c.t, err)
 	require.False(c.t, results[0].Mismatch)
 }
@@ -92,7 +95,7 @@ func (c *slowCluster) requireUndisturbed() {
 		expected := c.getStatus(1).Shards[0].AppliedIndex
 		return c.getStatus(2).Shards[0].AppliedIndex == expected && c.getStatus(3).Shards[0].AppliedIndex == expected
 	})
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	for _, id := range testNodeIDs {
 		require.Equal(c.t, c.initialTerm, c.getStatus(id).Shards[0].Term, "term of node %d", id)
 	}
@@ -147,10 +150,10 @@ func TestLargeSnapshotChunkOnASlowLinkIsSentOnce(t *testing.T) {
 		c.startNode(2, newDisk())
 		// Without node 3, the leader keeps its quorum only if node 2 receives heartbeats during the snapshot.
 		c.waitUntil("the empty replica follows the leader", func() bool { return c.getStatus(2).Shards[0].Leader == 1 })
-		c.isIsolated[3].Store(true)
-		c.waitUntilCaughtUp(2)
-		c.isIsolated[3].Store(false)
-		c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "key0"})
+		c.isolateNode(3)
+		c.waitUntilVoting(2)
+		c.reconnectNode(3)
+		c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "key0"})
 		c.requireUndisturbed()
 		require.EqualValues(t, 1, c.getStatus(2).InstalledSnapshotCount)
 	})

@@ -21,9 +21,8 @@ func TestSnapshotFinishesAfterTheLogHasBeenTruncatedPastIt(t *testing.T) {
 	var snapshotIndex atomic.Uint64
 	var transferNumbers sync.Map
 	isHeld.Store(true)
-	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
-		frame, _ := decodeFrame(message)
-		for _, chunk := range frame.GetSnapshotChunks() {
+	c.network.setFilter(func(sent sentMessage) bool {
+		for _, chunk := range sent.frame.GetSnapshotChunks() {
 			if chunk.SequenceNumber == 20 {
 				snapshotIndex.Store(chunk.State.Applied.Index)
 				transferNumbers.Store(chunk.TransferNumber, true)
@@ -31,18 +30,18 @@ func TestSnapshotFinishesAfterTheLogHasBeenTruncatedPastIt(t *testing.T) {
 			}
 		}
 		return true
-	}))
+	})
 	c.startNode(3, newDisk())
 	c.waitUntil("the transfer is in progress", func() bool { return snapshotIndex.Load() > 0 })
 	for index := range 100 {
 		key := fmt.Sprint("old", index)
-		version := c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: key}).Version
-		c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndDelete, Key: key, ExpectedVersion: version})
+		version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: key}).Version
+		c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndDelete, Key: key, ExpectedVersion: version})
 	}
-	c.createKeys(0, "new", int(catchUpRetentionFactor*c.config.LogRetentionBytes/400))
+	c.createKeys(0, "new", int(catchUpRetentionFactor*c.getNode(1).config.LogRetentionBytes/400))
 	c.waitUntil("the log has passed the snapshot", func() bool { return c.getStatus(1).Shards[0].FirstIndex > snapshotIndex.Load()+1 })
 	isHeld.Store(false)
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	transferCount := 0
 	for range transferNumbers.Range {
 		transferCount++
@@ -53,24 +52,23 @@ func TestSnapshotFinishesAfterTheLogHasBeenTruncatedPastIt(t *testing.T) {
 func TestFollowerBehindTheLogReceivesOnlyTheChangedKeys(t *testing.T) {
 	c := startCluster(t, 1, slowDownElections, func(config *Config) { config.KeyCacheBytes = 1 << 20 })
 	c.createKeys(0, "old", 100)
-	require.NoError(t, c.nodes[1].Load().Purge(t.Context()))
+	require.NoError(t, c.getNode(1).Purge(t.Context()))
 	c.createKeys(0, "shared", 10)
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 	disk := c.crashNode(3)
-	version := c.executeOnLeader(0, kv.Operation{Kind: kv.Get, Key: "old50"}).Version
-	c.executeOnLeader(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "old50", ExpectedVersion: version})
+	version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "old50"}).Version
+	c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "old50", ExpectedVersion: version})
 	c.createKeys(0, "new", 90)
 	c.waitUntil("the log has passed the follower", func() bool { return c.getStatus(1).Shards[0].FirstIndex > 120 })
-	c.filter.Store(new(func(_, _ NodeID, message []byte) bool {
-		frame, _ := decodeFrame(message)
-		for _, chunk := range frame.GetSnapshotChunks() {
+	c.network.setFilter(func(sent sentMessage) bool {
+		for _, chunk := range sent.frame.GetSnapshotChunks() {
 			for _, record := range chunk.Records {
 				assert.NotEqual(t, "old99", string(record.Key))
 			}
 		}
 		return true
-	}))
+	})
 	c.startNode(3, disk)
 	c.waitUntil("node 3 has installed a snapshot", func() bool { return c.getStatus(3).InstalledSnapshotCount == 1 })
-	c.waitUntilIdentical()
+	c.requireEqualReplicas()
 }

@@ -1,11 +1,10 @@
-package storagetest
+package storage
 
 import (
 	"fmt"
 	"testing"
 	"time"
 
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 )
 
@@ -16,7 +15,7 @@ func TestCrashAtEachOperationOfStartup(t *testing.T) {
 	for _, isFirstStart := range []bool{true, false} {
 		t.Run(fmt.Sprintf("first_start=%t", isFirstStart), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, clusterOptions{nodeCount: 1, adjustConfig: func(config *storage.Config) { config.TickInterval = time.Millisecond }})
+			c := startClusterWithOptions(t, clusterOptions{nodeCount: 1, adjustConfig: func(config *Config) { config.TickInterval = time.Millisecond }})
 			disk, expected := c.machines[nodeA].disk, "value"
 			c.writeValue(expected, nodeA)
 			c.crashNodes(faultfs.DropUnsynced, nodeA)

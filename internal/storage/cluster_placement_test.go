@@ -1,28 +1,26 @@
-package storagetest
+package storage
 
 import (
 	"fmt"
 	"slices"
 
 	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/storage"
 )
 
 // assignShard makes a new version of the table, which no node has yet.
-func (c *cluster) assignShard(shard int, ids ...nodeID) {
+func (c *cluster) assignShard(shard int, ids ...NodeID) {
 	c.replicas[shard] = ids
 	c.placementVersion++
 }
 
 // deliverPlacement gives the latest table to those of the nodes that are running. A node forgets it when it restarts.
-func (c *cluster) deliverPlacement(ids ...nodeID) {
+func (c *cluster) deliverPlacement(ids ...NodeID) {
 	if c.placementVersion == 0 {
 		return
 	}
-	placement := storage.Placement{Version: c.placementVersion}
+	placement := Placement{Version: c.placementVersion}
 	for shard, nodes := range c.replicas {
-		placement.Shards = append(placement.Shards, storage.Assignment{Replicas: nodes})
+		placement.Shards = append(placement.Shards, Assignment{Replicas: nodes})
 		if c.options.hasConfigurationsInTable {
 			placement.Shards[shard].Configuration = c.observed[shard].Encoded
 		}
@@ -36,13 +34,13 @@ func (c *cluster) deliverPlacement(ids ...nodeID) {
 }
 
 // startMove assigns shard 0 to the nodes, and tells all nodes.
-func (c *cluster) startMove(ids ...nodeID) {
+func (c *cluster) startMove(ids ...NodeID) {
 	c.assignShard(0, ids...)
 	c.deliverPlacement(c.ids...)
 }
 
 // moveShard moves shard 0, and waits until the running nodes have completed the move.
-func (c *cluster) moveShard(ids ...nodeID) {
+func (c *cluster) moveShard(ids ...NodeID) {
 	c.t.Helper()
 	c.startMove(ids...)
 	c.waitUntilBalanced()
@@ -65,18 +63,18 @@ func (c *cluster) observeConfigurations() {
 
 // hasRecovered reports whether the node runs exactly the replicas of the latest configurations, and
 // those that vote have finished their recovery.
-func (c *cluster) hasRecovered(id nodeID) bool {
+func (c *cluster) hasRecovered(id NodeID) bool {
 	c.observeConfigurations()
 	m := c.machines[id]
 	if m.process.Load() == nil || m.getStatus().DiskError != "" {
 		return false
 	}
 	for shard, latest := range c.observed {
-		status, expectedRoles := m.getShardStatus(shard), []storage.Role{""}
+		status, expectedRoles := m.getShardStatus(shard), []Role{""}
 		if slices.Contains(latest.Voters, id) {
-			expectedRoles = []storage.Role{storage.RoleFollower, storage.RoleLeader}
+			expectedRoles = []Role{RoleFollower, RoleLeader}
 		} else if slices.Contains(latest.Learners, id) {
-			expectedRoles = []storage.Role{storage.RoleLearner}
+			expectedRoles = []Role{RoleLearner}
 		}
 		if !slices.Contains(expectedRoles, status.Role) || (status.Role != "" && status.Configuration.Generation != latest.Generation) {
 			return false
@@ -90,19 +88,19 @@ func (c *cluster) waitUntilSettled() {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("the voters are %v", c.replicas), func() bool {
 		for _, id := range c.ids {
-			isAssigned := slices.ContainsFunc(c.replicas, func(ids []nodeID) bool { return slices.Contains(ids, id) })
+			isAssigned := slices.ContainsFunc(c.replicas, func(ids []NodeID) bool { return slices.Contains(ids, id) })
 			if !c.hasRecovered(id) && (isAssigned || c.machines[id].process.Load() != nil) {
 				return false
 			}
 		}
-		return slices.EqualFunc(c.observed, c.replicas, func(actual storage.Configuration, expected []nodeID) bool {
+		return slices.EqualFunc(c.observed, c.replicas, func(actual Configuration, expected []NodeID) bool {
 			return actual.IsSettled && slices.Equal(actual.Voters, slices.Sorted(slices.Values(expected)))
 		})
 	})
 }
 
 // waitForMembers waits until the node's configuration of shard 0 has these voters and learners.
-func (c *cluster) waitForMembers(id nodeID, voters, learners []nodeID) {
+func (c *cluster) waitForMembers(id NodeID, voters, learners []NodeID) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("node %d knows voters %v and learners %v", id, voters, learners), func() bool {
 		actual := c.machines[id].getShardStatus(0).Configuration
@@ -111,8 +109,8 @@ func (c *cluster) waitForMembers(id nodeID, voters, learners []nodeID) {
 }
 
 // splitNetwork separates the nodes from all others.
-func (c *cluster) splitNetwork(ids ...nodeID) {
-	others := slices.DeleteFunc(slices.Clone(c.ids), func(id nodeID) bool { return slices.Contains(ids, id) })
+func (c *cluster) splitNetwork(ids ...NodeID) {
+	others := slices.DeleteFunc(slices.Clone(c.ids), func(id NodeID) bool { return slices.Contains(ids, id) })
 	c.network.blockLinks(ids, others)
 	c.network.blockLinks(others, ids)
 }

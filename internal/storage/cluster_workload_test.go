@@ -1,11 +1,14 @@
-package storagetest
+package storage
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -79,7 +82,7 @@ func newScriptedSwap(expectedVersion kv.Version, value string) kv.Operation {
 }
 
 // executeOnLeader repeats operation until the leader among candidates completes it.
-func (c *cluster) executeOnLeader(operation kv.Operation, candidates ...nodeID) kv.Result {
+func (c *cluster) executeOnLeader(operation kv.Operation, candidates ...NodeID) kv.Result {
 	c.t.Helper()
 	var actual outcome
 	c.waitUntil(fmt.Sprintf("one of nodes %v completes an operation", candidates), func() bool {
@@ -90,7 +93,7 @@ func (c *cluster) executeOnLeader(operation kv.Operation, candidates ...nodeID) 
 }
 
 // writeValue sets the scripted key through the leader among candidates, and returns its version.
-func (c *cluster) writeValue(value string, candidates ...nodeID) kv.Version {
+func (c *cluster) writeValue(value string, candidates ...NodeID) kv.Version {
 	c.t.Helper()
 	var current kv.Result
 	c.waitUntil("the value is written", func() bool {
@@ -102,19 +105,70 @@ func (c *cluster) writeValue(value string, candidates ...nodeID) kv.Version {
 	return current.Version
 }
 
-func (c *cluster) requireValue(expected string, candidates ...nodeID) {
+func (c *cluster) requireValue(expected string, candidates ...NodeID) {
 	c.t.Helper()
 	require.Equal(c.t, expected, string(c.executeOnLeader(scriptedGet, candidates...).Value))
 }
 
-// requireNoService checks for several election timeouts that none of the nodes answers a request.
-func (c *cluster) requireNoService(ids ...nodeID) {
+// requireNoService checks for quietPeriod that none of the nodes answers a request.
+func (c *cluster) requireNoService(ids ...NodeID) {
 	c.t.Helper()
-	for deadline := time.Now().Add(8 * electionTimeout); time.Now().Before(deadline); time.Sleep(testTick) {
+	c.requireUnavailable(ids, scriptedGet, scriptedGetRelaxed, newScriptedSwap(0, "unexpected"))
+}
+
+// requireNoReads allows the relaxed reads of a leader that does not know that it was deposed.
+func (c *cluster) requireNoReads(ids ...NodeID) {
+	c.t.Helper()
+	c.requireUnavailable(ids, scriptedGet)
+}
+
+func (c *cluster) requireUnavailable(ids []NodeID, operations ...kv.Operation) {
+	c.t.Helper()
+	for deadline := time.Now().Add(quietPeriod); time.Now().Before(deadline); advanceClock(c.t, testTick) {
 		for _, id := range ids {
-			for _, operation := range []kv.Operation{scriptedGet, scriptedGetRelaxed, newScriptedSwap(0, "unexpected")} {
+			for _, operation := range operations {
 				require.ErrorIs(c.t, (<-c.machines[id].startOperation(operation)).err, kv.ErrUnavailable, "node %d", id)
 			}
 		}
+	}
+}
+
+func executeOperations(store kv.Store, shard int, operations ...kv.Operation) ([]kv.Result, error) {
+	return wait.ForCallback(context.Background(), func(done func([]kv.Result, error)) { store.Submit(shard, kv.Batch{Operations: operations}, done) })
+}
+
+// executeOnShard retries operation on the nodes that are not isolated until one serves it.
+func (c *cluster) executeOnShard(shard int, operation kv.Operation) kv.Result {
+	c.t.Helper()
+	var results []kv.Result
+	c.waitUntil("a node serves the operation", func() bool {
+		return slices.ContainsFunc(c.ids, func(id NodeID) bool {
+			if c.network.isIsolated(id) {
+				return false
+			}
+			var err error
+			results, err = executeOperations(c.machines[id], shard, operation)
+			return err == nil
+		})
+	})
+	return results[0]
+}
+
+func formatValue(key string) []byte { return fmt.Appendf(nil, "%-500s", key) }
+
+// createKeys creates count keys with prefix. A mismatch means that an earlier attempt applied.
+func (c *cluster) createKeys(shard int, prefix string, count int) {
+	c.t.Helper()
+	for index := range count {
+		key := fmt.Sprint(prefix, index)
+		c.executeOnShard(shard, kv.Operation{Kind: kv.CompareAndSwap, Key: key, Value: formatValue(key)})
+	}
+}
+
+func (c *cluster) requireKeys(shard int, prefix string, count int) {
+	c.t.Helper()
+	for index := range count {
+		key := fmt.Sprint(prefix, index)
+		require.Equal(c.t, formatValue(key), c.executeOnShard(shard, kv.Operation{Kind: kv.Get, Key: key}).Value)
 	}
 }

@@ -1,4 +1,4 @@
-package storagetest
+package storage
 
 import (
 	"sync/atomic"
@@ -17,8 +17,8 @@ func TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends(t *testing.T) {
 	c.writeValue("new", others...)
 	leader := c.waitForLeader(others...)
 
-	responses, appendCount := make(chan message, 1), 0
-	c.network.setFilter(func(sent message) bool {
+	responses, appendCount := make(chan sentMessage, 1), 0
+	c.network.setFilter(func(sent sentMessage) bool {
 		if sent.link == (link{lagging.id, leader.id}) && sent.hasRaftMessage(raftpb.MsgHeartbeatResp) && len(responses) == 0 {
 			responses <- sent
 		}
@@ -49,7 +49,7 @@ func TestSpuriousPeerLossesPreserveLinearizability(t *testing.T) {
 		lost := c.ids[round%3]
 		for _, id := range c.ids[:2+round%2] {
 			if id != lost {
-				c.machines[id].process.Load().node.HandlePeerLoss(lost)
+				c.getNode(id).HandlePeerLoss(lost)
 			}
 		}
 		time.Sleep(3 * testTick)
@@ -63,13 +63,13 @@ func TestSpuriousPeerLossesPreserveLinearizability(t *testing.T) {
 func TestPeerLossElectsWhileHeartbeatsArrive(t *testing.T) {
 	c, leader, followers, _ := startScriptedCluster(t)
 	var hasVoteRequest atomic.Bool
-	c.network.setFilter(func(sent message) bool {
+	c.network.setFilter(func(sent sentMessage) bool {
 		hasVoteRequest.CompareAndSwap(false, sent.hasRaftMessage(raftpb.MsgVote))
 		return true
 	})
 	c.waitUntil("a follower requests votes", func() bool {
 		for _, id := range followers {
-			c.machines[id].process.Load().node.HandlePeerLoss(leader.id)
+			c.getNode(id).HandlePeerLoss(leader.id)
 		}
 		return hasVoteRequest.Load()
 	})

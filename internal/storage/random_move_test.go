@@ -1,19 +1,17 @@
-package storagetest
+package storage
 
 import (
 	"slices"
 	"testing"
-
-	"jubilee.example/jubilee/internal/storage"
 )
 
 // TestRandomMoves reassigns shards during faults of every kind. Tables reach only some nodes, moves are
 // reverted or redirected midway, and old copies of disks are from before any number of moves.
 func TestRandomMoves(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		injector := newFaultInjector(startCluster(t, clusterOptions{
+		injector := newFaultInjector(startClusterWithOptions(t, clusterOptions{
 			seed: seed, nodeCount: 4 + int(seed%3), shardCount: 1 + int(seed/3%3), hasConfigurationsInTable: seed%2 == 0,
-			adjustConfig: func(config *storage.Config) { config.LeaseReads = *useLeaseReads },
+			adjustConfig: func(config *Config) { config.LeaseReads = *useLeaseReads },
 		}))
 		for range *faultCount {
 			injector.reassignRandomly()
@@ -44,6 +42,6 @@ func (f *faultInjector) reassignRandomly() {
 	f.t.Logf("assign shard %d to nodes %v", shard, ids)
 	f.observeConfigurations()
 	f.assignShard(shard, ids...)
-	f.deliverPlacement(slices.DeleteFunc(slices.Clone(f.ids), func(nodeID) bool { return f.random.IntN(4) == 0 })...)
+	f.deliverPlacement(slices.DeleteFunc(slices.Clone(f.ids), func(NodeID) bool { return f.random.IntN(4) == 0 })...)
 	f.sleepRandomly()
 }

@@ -1,4 +1,4 @@
-package storagetest
+package storage
 
 import (
 	"cmp"
@@ -13,23 +13,22 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv"
 )
 
 // dataLoss damages the disk of a node that is down. oldImage is an earlier copy of that disk.
-type dataLoss func(c *cluster, id nodeID, oldImage faultfs.Image)
+type dataLoss func(c *cluster, id NodeID, oldImage faultfs.Image)
 
-func wipeDisk(c *cluster, id nodeID, _ faultfs.Image) { c.machines[id].disk.Wipe() }
+func wipeDisk(c *cluster, id NodeID, _ faultfs.Image) { c.machines[id].disk.Wipe() }
 
-func restoreOldImage(c *cluster, id nodeID, oldImage faultfs.Image) {
+func restoreOldImage(c *cluster, id NodeID, oldImage faultfs.Image) {
 	c.machines[id].disk.Restore(oldImage)
 }
 
 // corruptFiles damages each file whose path contains pattern, at a fraction of its size.
 func corruptFiles(pattern string, fraction float64) dataLoss {
-	return func(c *cluster, id nodeID, _ faultfs.Image) {
+	return func(c *cluster, id NodeID, _ faultfs.Image) {
 		c.machines[id].isCorruptionExpected.Store(true)
 		files := c.listStateFiles(id, pattern)
 		require.NotEmpty(c.t, files, "files that match %q", pattern)
@@ -41,10 +40,10 @@ func corruptFiles(pattern string, fraction float64) dataLoss {
 
 // removeFiles deletes each file below the state directory whose path contains pattern.
 func removeFiles(pattern string) dataLoss {
-	return func(c *cluster, id nodeID, _ faultfs.Image) {
+	return func(c *cluster, id NodeID, _ faultfs.Image) {
 		c.machines[id].isCorruptionExpected.Store(true)
 		disk, removedCount := c.machines[id].disk, 0
-		for _, file := range disk.ListFiles(dataDirectory + "/state") {
+		for _, file := range disk.ListFiles(testDirectory + "/state") {
 			if strings.Contains(file.Path, pattern) {
 				require.NoError(c.t, disk.GetFS().Remove(file.Path))
 				removedCount++
@@ -104,39 +103,40 @@ func TestMissingFileIsRebuilt(t *testing.T) {
 // checkStalePair lets a write reach only A and B. Then A dies, B loses data, and C returns. B and C
 // are a majority without the write, so they must neither vote nor serve until A is back.
 func checkStalePair(t *testing.T, damage dataLoss, shouldRestartC bool) {
-	t.Parallel()
-	c := startCluster(t, clusterOptions{})
-	c.writeValue("old", c.ids...)
-	c.requireEqualReplicas()
-	oldImage := c.machines[nodeB].disk.TakeImage()
-	c.isolateNode(nodeC)
-	if shouldRestartC {
-		c.crashNodes(faultfs.DropUnsynced, nodeC)
-	}
-	c.writeValue("new", nodeA, nodeB)
-	c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
-	// An isolated C may consider itself the leader until its election timeout.
-	c.waitUntil("node C does not lead", func() bool { return c.machines[nodeC].getShardStatus(0).Role != storage.RoleLeader })
-	damage(c, nodeB, oldImage)
-
-	var hasVoted atomic.Bool
-	c.network.setFilter(func(sent message) bool {
-		if sent.from == nodeB && (sent.hasRaftMessage(raftpb.MsgVoteResp) || sent.hasRaftMessage(raftpb.MsgVote)) {
-			hasVoted.Store(true)
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOptions(t, clusterOptions{})
+		c.writeValue("old", c.ids...)
+		c.requireEqualReplicas()
+		oldImage := c.machines[nodeB].disk.TakeImage()
+		c.isolateNode(nodeC)
+		if shouldRestartC {
+			c.crashNodes(faultfs.DropUnsynced, nodeC)
 		}
-		return true
-	})
-	c.network.unblockLinks()
-	c.startNodes(nodeB, nodeC)
-	c.requireNoService(nodeB, nodeC)
-	require.False(t, hasVoted.Load(), "node B voted or campaigned")
+		c.writeValue("new", nodeA, nodeB)
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		// An isolated C may consider itself the leader until its election timeout.
+		c.waitUntil("node C does not lead", func() bool { return c.machines[nodeC].getShardStatus(0).Role != RoleLeader })
+		damage(c, nodeB, oldImage)
 
-	c.startNodes(nodeA)
-	c.requireValue("new", c.ids...)
-	c.waitUntilVoting(c.ids...)
-	c.requireEqualReplicas()
-	c.crashNodes(faultfs.DropUnsynced, nodeA)
-	c.requireValue("new", nodeB, nodeC)
+		var hasVoted atomic.Bool
+		c.network.setFilter(func(sent sentMessage) bool {
+			if sent.from == nodeB && (sent.hasRaftMessage(raftpb.MsgVoteResp) || sent.hasRaftMessage(raftpb.MsgVote)) {
+				hasVoted.Store(true)
+			}
+			return true
+		})
+		c.network.unblockLinks()
+		c.startNodes(nodeB, nodeC)
+		c.requireNoService(nodeB, nodeC)
+		require.False(t, hasVoted.Load(), "node B voted or campaigned")
+
+		c.startNodes(nodeA)
+		c.requireValue("new", c.ids...)
+		c.waitUntilVoting(c.ids...)
+		c.requireEqualReplicas()
+		c.crashNodes(faultfs.DropUnsynced, nodeA)
+		c.requireValue("new", nodeB, nodeC)
+	})
 }
 
 func TestOldCopyAndLaggingReplicaWaitForCurrentDisk(t *testing.T) {
@@ -149,7 +149,7 @@ func TestOldCopyAndLaggingReplicaWaitForCurrentDisk(t *testing.T) {
 // bound concerns the protocol's timers and not the speed of the machine.
 func TestRestartedReplicaVotesWithinFiveSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, clusterOptions{shardCount: 3, adjustConfig: func(config *storage.Config) {
+		c := startClusterWithOptions(t, clusterOptions{shardCount: 3, adjustConfig: func(config *Config) {
 			config.TickInterval, config.RequestTimeout = 0, 0
 		}})
 		// A crash sleeps while it holds a mutex. If a running node waits for it, the simulated clock stops.
@@ -157,7 +157,7 @@ func TestRestartedReplicaVotesWithinFiveSeconds(t *testing.T) {
 			defer c.closeNode(id)
 		}
 		c.network.setFaults(messageFaults{maxDelay: 10 * time.Millisecond})
-		for _, ids := range [][]nodeID{{nodeA}, {nodeB}, c.ids} {
+		for _, ids := range [][]NodeID{{nodeA}, {nodeB}, c.ids} {
 			value := fmt.Sprint(ids)
 			c.writeValue(value, c.ids...)
 			for _, id := range ids {
@@ -179,7 +179,7 @@ func TestRestartedReplicaVotesWithinFiveSeconds(t *testing.T) {
 func TestCorruptTableIsFoundBeforeTheReplicaVotes(t *testing.T) {
 	t.Parallel()
 	tickInterval := testTick
-	c := startCluster(t, clusterOptions{adjustConfig: func(config *storage.Config) {
+	c := startClusterWithOptions(t, clusterOptions{adjustConfig: func(config *Config) {
 		config.TickInterval, config.RequestTimeout = tickInterval, testTimeout
 		config.KeyCacheBytes, config.LogSegmentBytes, config.LogRetentionBytes = 0, 1<<20, 0
 	}})
@@ -195,7 +195,7 @@ func TestCorruptTableIsFoundBeforeTheReplicaVotes(t *testing.T) {
 	tickInterval = time.Hour
 	c.startNodes(nodeB)
 	c.waitUntil("node B reports the corruption", c.machines[nodeB].isCorruptionReported.Load)
-	require.Equal(t, storage.RoleFailed, c.machines[nodeB].getShardStatus(0).Role)
+	require.Equal(t, RoleFailed, c.machines[nodeB].getShardStatus(0).Role)
 
 	tickInterval = testTick
 	c.closeNode(nodeB)

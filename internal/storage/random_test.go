@@ -1,4 +1,4 @@
-package storagetest
+package storage
 
 import (
 	"flag"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -29,8 +28,8 @@ func TestRandomFaults(t *testing.T) {
 		if seed%4 == 0 {
 			options.nodeCount, options.shardCount = 5, 5
 		}
-		options.adjustConfig = func(config *storage.Config) { config.LeaseReads = *useLeaseReads }
-		injector := newFaultInjector(startCluster(t, options))
+		options.adjustConfig = func(config *Config) { config.LeaseReads = *useLeaseReads }
+		injector := newFaultInjector(startClusterWithOptions(t, options))
 		for range *faultCount {
 			injector.injectRandomFault()
 		}
@@ -42,7 +41,7 @@ func TestRandomFaults(t *testing.T) {
 // hold, and reports of lost connections. With the largest KeyCacheBytes, only the log causes flushes.
 func TestRandomFaultsWithCacheMisses(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c := startCluster(t, clusterOptions{seed: seed, shardCount: 1 + int(seed/4%2), adjustConfig: func(config *storage.Config) {
+		c := startClusterWithOptions(t, clusterOptions{seed: seed, shardCount: 1 + int(seed/4%2), adjustConfig: func(config *Config) {
 			config.LeaseReads, config.KeyCacheBytes = *useLeaseReads, []int64{1, 4 << 10, 16 << 10, 1 << 20}[seed%4]
 		}})
 		injector, config := newFaultInjector(c), c.newLoadConfig("warm/")
@@ -86,38 +85,38 @@ type faultInjector struct {
 	*cluster
 	workload *workload
 	random   *rand.Rand
-	images   map[nodeID][]faultfs.Image
+	images   map[NodeID][]faultfs.Image
 	// dataLossNode is the node that last lost data. If hasLatentCorruption is set, it may find the
 	// damage at any later time.
-	dataLossNode        nodeID
+	dataLossNode        NodeID
 	hasLatentCorruption bool
 }
 
 // newFaultInjector starts the workload of c.
 func newFaultInjector(c *cluster) *faultInjector {
-	return &faultInjector{cluster: c, workload: c.startWorkload(), random: rand.New(rand.NewPCG(c.options.seed, 2)), images: make(map[nodeID][]faultfs.Image)}
+	return &faultInjector{cluster: c, workload: c.startWorkload(), random: rand.New(rand.NewPCG(c.options.seed, 2)), images: make(map[NodeID][]faultfs.Image)}
 }
 
 var randomFaults = []struct {
 	name   string
 	weight int
-	inject func(*faultInjector, nodeID)
+	inject func(*faultInjector, NodeID)
 }{
-	{"remove all faults", 4, func(f *faultInjector, _ nodeID) { f.removeFaults(); f.workload.waitForProgress() }},
-	{"lossy messages", 2, func(f *faultInjector, _ nodeID) { f.network.setFaults(lossyMessages) }},
-	{"isolate", 2, func(f *faultInjector, id nodeID) { f.network.unblockLinks(); f.isolateNode(id) }},
-	{"block outgoing", 1, func(f *faultInjector, id nodeID) { f.network.unblockLinks(); f.network.blockLinks([]nodeID{id}, f.ids) }},
-	{"block incoming", 1, func(f *faultInjector, id nodeID) { f.network.unblockLinks(); f.network.blockLinks(f.ids, []nodeID{id}) }},
-	{"block one link", 1, func(f *faultInjector, id nodeID) { f.network.blockLinks([]nodeID{id}, []nodeID{f.drawNode()}) }},
+	{"remove all faults", 4, func(f *faultInjector, _ NodeID) { f.removeFaults(); f.workload.waitForProgress() }},
+	{"lossy messages", 2, func(f *faultInjector, _ NodeID) { f.network.setFaults(lossyMessages) }},
+	{"isolate", 2, func(f *faultInjector, id NodeID) { f.network.unblockLinks(); f.isolateNode(id) }},
+	{"block outgoing", 1, func(f *faultInjector, id NodeID) { f.network.unblockLinks(); f.network.blockLinks([]NodeID{id}, f.ids) }},
+	{"block incoming", 1, func(f *faultInjector, id NodeID) { f.network.unblockLinks(); f.network.blockLinks(f.ids, []NodeID{id}) }},
+	{"block one link", 1, func(f *faultInjector, id NodeID) { f.network.blockLinks([]NodeID{id}, []NodeID{f.drawNode()}) }},
 	{"pause", 1, (*faultInjector).pauseBriefly},
-	{"crash", 1, func(f *faultInjector, id nodeID) { f.crashNodes(f.drawCrashMode(), id) }},
-	{"crash and restart", 3, func(f *faultInjector, id nodeID) { f.crashNodes(f.drawCrashMode(), id); f.restartNodes(id) }},
-	{"close and restart", 1, func(f *faultInjector, id nodeID) { f.closeNode(id); f.restartNodes(id) }},
-	{"power loss of all nodes", 2, func(f *faultInjector, _ nodeID) { f.crashNodes(f.drawCrashMode(), f.ids...); f.restartNodes(f.ids...) }},
+	{"crash", 1, func(f *faultInjector, id NodeID) { f.crashNodes(f.drawCrashMode(), id) }},
+	{"crash and restart", 3, func(f *faultInjector, id NodeID) { f.crashNodes(f.drawCrashMode(), id); f.restartNodes(id) }},
+	{"close and restart", 1, func(f *faultInjector, id NodeID) { f.closeNode(id); f.restartNodes(id) }},
+	{"power loss of all nodes", 2, func(f *faultInjector, _ NodeID) { f.crashNodes(f.drawCrashMode(), f.ids...); f.restartNodes(f.ids...) }},
 	{"disk fault", 3, (*faultInjector).injectDiskFault},
-	{"wipe", 1, func(f *faultInjector, id nodeID) { f.destroyData(id, func(m *machine) { m.disk.Wipe() }) }},
-	{"old copy", 2, func(f *faultInjector, id nodeID) { f.destroyData(id, f.restoreRandomImage) }},
-	{"corrupt file", 1, func(f *faultInjector, id nodeID) { f.destroyData(id, f.corruptRandomFile) }},
+	{"wipe", 1, func(f *faultInjector, id NodeID) { f.destroyData(id, func(m *machine) { m.disk.Wipe() }) }},
+	{"old copy", 2, func(f *faultInjector, id NodeID) { f.destroyData(id, f.restoreRandomImage) }},
+	{"corrupt file", 1, func(f *faultInjector, id NodeID) { f.destroyData(id, f.corruptRandomFile) }},
 }
 
 func (f *faultInjector) injectRandomFault() {
@@ -147,7 +146,7 @@ func (f *faultInjector) sleepRandomly() {
 	time.Sleep(time.Duration(f.random.Int64N(int64(testTick << f.random.IntN(8)))))
 }
 
-func (f *faultInjector) drawNode() nodeID {
+func (f *faultInjector) drawNode() NodeID {
 	return f.ids[f.random.IntN(len(f.ids))]
 }
 
@@ -156,7 +155,7 @@ func (f *faultInjector) drawCrashMode() faultfs.CrashMode {
 }
 
 // restartNodes leaves a node down if its disk fails during the start.
-func (f *faultInjector) restartNodes(ids ...nodeID) {
+func (f *faultInjector) restartNodes(ids ...NodeID) {
 	for _, id := range ids {
 		errorCount := f.machines[id].disk.GetErrorCount()
 		if err := f.openNode(id); f.machines[id].disk.GetErrorCount() == errorCount {
@@ -165,7 +164,7 @@ func (f *faultInjector) restartNodes(ids ...nodeID) {
 	}
 }
 
-func (f *faultInjector) pauseBriefly(id nodeID) {
+func (f *faultInjector) pauseBriefly(id NodeID) {
 	duration := time.Duration(f.random.Int64N(int64(5 * electionTimeout)))
 	if f.machines[id].process.Load() != nil {
 		defer f.pauseNode(id)()
@@ -173,7 +172,7 @@ func (f *faultInjector) pauseBriefly(id nodeID) {
 	}
 }
 
-func (f *faultInjector) injectDiskFault(id nodeID) {
+func (f *faultInjector) injectDiskFault(id NodeID) {
 	faults := []faultfs.Faults{
 		{IsFull: true},
 		{SyncLatency: testTick},
@@ -190,7 +189,7 @@ func (f *faultInjector) injectDiskFault(id nodeID) {
 
 // destroyData crashes a node and damages its disk. If another node may still lack data, it selects
 // that one instead.
-func (f *faultInjector) destroyData(id nodeID, damage func(*machine)) {
+func (f *faultInjector) destroyData(id NodeID, damage func(*machine)) {
 	if f.dataLossNode != 0 && (f.hasLatentCorruption || !f.hasRecovered(f.dataLossNode)) {
 		id = f.dataLossNode
 	}

@@ -1,9 +1,8 @@
-package storagetest
+package storage
 
 import (
 	"testing"
 
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/kv/kvtest"
 )
 
@@ -13,7 +12,7 @@ import (
 func TestRandomFaultsWithLargeValues(t *testing.T) {
 	const largeValueBytes = 2 << 10
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c := startCluster(t, clusterOptions{seed: seed, nodeCount: 3 + int(seed%2), shardCount: 1 + int(seed/2%2), adjustConfig: func(config *storage.Config) {
+		c := startClusterWithOptions(t, clusterOptions{seed: seed, nodeCount: 3 + int(seed%2), shardCount: 1 + int(seed/2%2), adjustConfig: func(config *Config) {
 			config.LargeValueBytes = largeValueBytes
 		}})
 		injector, config := newFaultInjector(c), c.newLoadConfig("large/")

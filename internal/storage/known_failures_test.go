@@ -1,4 +1,4 @@
-package storagetest
+package storage
 
 import (
 	"fmt"
@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv"
 )
@@ -18,15 +17,15 @@ import (
 
 // startScriptedCluster starts a parallel test with one shard, in which the scripted key is "old". It
 // returns the leader, the followers, and the version of the key.
-func startScriptedCluster(t *testing.T) (c *cluster, leader *machine, followers []nodeID, version kv.Version) {
+func startScriptedCluster(t *testing.T) (c *cluster, leader *machine, followers []NodeID, version kv.Version) {
 	t.Parallel()
-	c = startCluster(t, clusterOptions{adjustConfig: func(config *storage.Config) {
+	c = startClusterWithOptions(t, clusterOptions{adjustConfig: func(config *Config) {
 		// A request must outlive the election that a scenario runs while the request is pending.
 		config.TickInterval, config.RequestTimeout = 2*testTick, 20*electionTimeout
 	}})
 	version = c.writeValue("old", c.ids...)
 	leader = c.waitForLeader(c.ids...)
-	return c, leader, slices.DeleteFunc(slices.Clone(c.ids), func(id nodeID) bool { return id == leader.id }), version
+	return c, leader, slices.DeleteFunc(slices.Clone(c.ids), func(id NodeID) bool { return id == leader.id }), version
 }
 
 // MongoDB showed a session writes that only a minority held, and later rolled them back.
@@ -50,7 +49,7 @@ func TestKnownFailure24MinorityWriteIsNeitherAcknowledgedNorShown(t *testing.T) 
 // deposeWhilePaused elects a new leader and writes "new" while the old leader is paused and cut off.
 // The old leader has had no ticks when it resumes, so it still believes that it leads. It must fail
 // the requests that it received in the meantime.
-func deposeWhilePaused(c *cluster, leader *machine, followers []nodeID, afterResume func()) {
+func deposeWhilePaused(c *cluster, leader *machine, followers []NodeID, afterResume func()) {
 	c.t.Helper()
 	resume := c.pauseNode(leader.id)
 	c.isolateNode(leader.id)
@@ -74,8 +73,8 @@ func TestKnownFailure25StaleLeaderRead(t *testing.T) {
 // etcd let the delayed heartbeat responses of earlier reads confirm a later read.
 func TestKnownFailure26ReplayedReadConfirmation(t *testing.T) {
 	c, leader, followers, _ := startScriptedCluster(t)
-	var responses []message
-	c.network.setFilter(func(sent message) bool {
+	var responses []sentMessage
+	c.network.setFilter(func(sent sentMessage) bool {
 		if sent.to == leader.id && sent.hasRaftMessage(raftpb.MsgHeartbeatResp) {
 			responses = append(responses, sent)
 		}
@@ -103,15 +102,15 @@ func TestKnownFailure27HalfAcceptedSwap(t *testing.T) {
 	for acceptingFollowerCount := range 2 {
 		t.Run(fmt.Sprintf("accepting_followers=%d", acceptingFollowerCount), func(t *testing.T) {
 			c, leader, followers, version := startScriptedCluster(t)
-			c.network.blockLinks(followers, []nodeID{leader.id})
-			c.network.blockLinks([]nodeID{leader.id}, followers[acceptingFollowerCount:])
+			c.network.blockLinks(followers, []NodeID{leader.id})
+			c.network.blockLinks([]NodeID{leader.id}, followers[acceptingFollowerCount:])
 			require.ErrorIs(t, (<-leader.startOperation(newScriptedSwap(version, "half"))).err, kv.ErrUnavailable)
 			c.isolateNode(leader.id)
 			expected := c.executeOnLeader(scriptedGet, followers...)
 			for _, excluded := range followers {
 				c.network.unblockLinks()
 				c.isolateNode(excluded)
-				others := slices.DeleteFunc(slices.Clone(c.ids), func(id nodeID) bool { return id == excluded })
+				others := slices.DeleteFunc(slices.Clone(c.ids), func(id NodeID) bool { return id == excluded })
 				require.Equal(t, expected, c.executeOnLeader(scriptedGet, others...))
 				require.True(t, c.executeOnLeader(newScriptedSwap(expected.Version+1, "wrong"), others...).Mismatch)
 			}
@@ -128,7 +127,7 @@ func TestKnownFailure28CrashBetweenLogApplyAndReply(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, clusterOptions{nodeCount: nodeCount, shardCount: 2})
+			c := startClusterWithOptions(t, clusterOptions{nodeCount: nodeCount, shardCount: 2})
 			load := c.startWorkload()
 			c.setDiskFaults(faultfs.Faults{SyncLatency: time.Millisecond}, c.ids...)
 			for round := range 2 * faultfs.CrashModeCount {

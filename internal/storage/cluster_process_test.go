@@ -1,4 +1,4 @@
-package storagetest
+package storage
 
 import (
 	"fmt"
@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"jubilee.example/jubilee/internal/storage"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv"
 )
@@ -16,17 +18,28 @@ var errNodeDown = fmt.Errorf("%w: the node is down", kv.ErrUnavailable)
 
 // machine is one node's disk and its current process. As a kv.Store it is a client's view of the node.
 type machine struct {
-	id   nodeID
+	id   NodeID
 	disk *faultfs.Disk
+	// diskHook, if set, runs before each disk operation, and may block or fail it.
+	diskHook atomic.Pointer[func(errorfs.Op) error]
 	// process is nil while the node is down.
 	process atomic.Pointer[process]
 	// isCorruptionExpected is set by a test that damages files, and isCorruptionReported by the node.
 	isCorruptionExpected, isCorruptionReported atomic.Bool
 }
 
+func (m *machine) getFS() vfs.FS {
+	return errorfs.Wrap(m.disk.GetFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if hook := m.diskHook.Load(); hook != nil {
+			return (*hook)(operation)
+		}
+		return nil
+	}))
+}
+
 // newLogger fails the test if the node reports corruption that the test did not cause. The rebuild
 // that follows would otherwise hide a crash or an I/O error that was mistaken for corruption.
-func (m *machine) newLogger(t *testing.T) *slog.Logger {
+func (m *machine) newLogger(t testing.TB) *slog.Logger {
 	observe := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Equal(slog.Bool("is_corrupt", true)) {
 			m.isCorruptionReported.Store(true)
@@ -39,11 +52,11 @@ func (m *machine) newLogger(t *testing.T) *slog.Logger {
 	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: observe})).With("node_id", m.id)
 }
 
-// process is one run of a node. It implements storage.Network.
+// process is one run of a node. It implements Network.
 type process struct {
-	id      nodeID
+	id      NodeID
 	network *network
-	node    *storage.Node
+	node    *Node
 	// isDead suppresses the messages and results of a crashed node, which runs until it is closed.
 	isDead atomic.Bool
 	// isPlacementCurrent is set once the process has been given the latest table, or if no shard has been reassigned.
@@ -53,7 +66,7 @@ type process struct {
 	pauseMutex sync.RWMutex
 }
 
-func (p *process) Send(to nodeID, data []byte) {
+func (p *process) Send(to NodeID, data []byte) {
 	p.pauseMutex.RLock()
 	defer p.pauseMutex.RUnlock()
 	if !p.isDead.Load() {
@@ -62,7 +75,7 @@ func (p *process) Send(to nodeID, data []byte) {
 }
 
 // callNode runs start on the current process, and fails the call if that process dies before its result.
-func callNode[T any](m *machine, done func(T, error), start func(*storage.Node, func(T, error))) {
+func callNode[T any](m *machine, done func(T, error), start func(*Node, func(T, error))) {
 	var zero T
 	current := m.process.Load()
 	if current == nil {
@@ -78,35 +91,35 @@ func callNode[T any](m *machine, done func(T, error), start func(*storage.Node, 
 }
 
 func (m *machine) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	callNode(m, done, func(node *storage.Node, done func([]kv.Result, error)) { node.Submit(shard, batch, done) })
+	callNode(m, done, func(node *Node, done func([]kv.Result, error)) { node.Submit(shard, batch, done) })
 }
 
 func (m *machine) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {
-	callNode(m, done, func(node *storage.Node, done func(kv.ScanResult, error)) { node.Scan(shard, request, done) })
+	callNode(m, done, func(node *Node, done func(kv.ScanResult, error)) { node.Scan(shard, request, done) })
 }
 
 // getStatus returns the zero status while the node is down.
-func (m *machine) getStatus() storage.Status {
+func (m *machine) getStatus() Status {
 	if current := m.process.Load(); current != nil {
 		return current.node.GetStatus()
 	}
-	return storage.Status{}
+	return Status{}
 }
 
-func (m *machine) getShardStatus(shard int) storage.ShardStatus {
+func (m *machine) getShardStatus(shard int) ShardStatus {
 	for _, status := range m.getStatus().Shards {
 		if status.Shard == shard {
 			return status
 		}
 	}
-	return storage.ShardStatus{}
+	return ShardStatus{}
 }
 
 // isVoting reports whether the node is up and all its replicas have finished their recovery.
 func (m *machine) isVoting() bool {
 	shards := m.getStatus().Shards
 	for _, status := range shards {
-		if status.Role != storage.RoleFollower && status.Role != storage.RoleLeader {
+		if status.Role != RoleFollower && status.Role != RoleLeader {
 			return false
 		}
 	}

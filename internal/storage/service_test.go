@@ -1,14 +1,10 @@
-package storagetest
+package storage
 
 import (
-	"fmt"
 	"maps"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -16,7 +12,7 @@ import (
 // startLoadedCluster starts a parallel test with three nodes, three shards and a workload.
 func startLoadedCluster(t *testing.T) (*cluster, *workload) {
 	t.Parallel()
-	c := startCluster(t, clusterOptions{shardCount: 3})
+	c := startClusterWithOptions(t, clusterOptions{shardCount: 3})
 	return c, c.startWorkload()
 }
 
@@ -27,11 +23,9 @@ func TestConformanceOnThreeReplicas(t *testing.T) {
 	// The suite needs a store without elections. The election timeout is 5 s.
 	const conformanceTick = 500 * time.Millisecond
 	directory := t.TempDir()
-	c := startCluster(t, clusterOptions{adjustConfig: func(config *storage.Config) {
-		*config = storage.Config{
-			ClusterID: config.ClusterID, NodeID: config.NodeID, Replicas: config.Replicas, Network: config.Network,
-			DataDirectory: vfs.Default.PathJoin(directory, fmt.Sprint(config.NodeID)), TickInterval: conformanceTick, RequestTimeout: testTimeout,
-		}
+	c := startClusterWithOptions(t, clusterOptions{adjustConfig: func(config *Config) {
+		useRealFiles(config, directory)
+		config.TickInterval, config.RequestTimeout = conformanceTick, testTimeout
 	}})
 	kvtest.Run(t, kvtest.Config{Store: c.machines[nodeA], ShardCount: 1})
 	c.requireEqualReplicas()
@@ -52,7 +46,7 @@ func TestMessageFaults(t *testing.T) {
 
 func TestServiceContinuesDuringOneWayPartitions(t *testing.T) {
 	c, load := startLoadedCluster(t)
-	for _, direction := range [][2][]nodeID{{{nodeA}, c.ids}, {c.ids, {nodeA}}, {{nodeA}, {nodeB}}} {
+	for _, direction := range [][2][]NodeID{{{nodeA}, c.ids}, {c.ids, {nodeA}}, {{nodeA}, {nodeB}}} {
 		c.waitUntilBalanced()
 		c.network.blockLinks(direction[0], direction[1])
 		time.Sleep(4 * electionTimeout)
@@ -112,7 +106,7 @@ func TestSnapshotsAndLogTruncationUnderLoad(t *testing.T) {
 }
 
 // waitUntilLogsAreTruncated waits until the nodes have discarded every entry that exists now, and more.
-func (c *cluster) waitUntilLogsAreTruncated(ids ...nodeID) {
+func (c *cluster) waitUntilLogsAreTruncated(ids ...NodeID) {
 	c.t.Helper()
 	const uncommittedMargin = 10
 	for shard := range c.replicas {
@@ -138,15 +132,15 @@ func TestFailingDisk(t *testing.T) {
 	for name, faults := range diskFaults {
 		t.Run(name, func(t *testing.T) {
 			c, load := startLoadedCluster(t)
-			for _, ids := range [][]nodeID{{nodeA}, c.ids} {
-				failureCounts := make(map[nodeID]uint64)
+			for _, ids := range [][]NodeID{{nodeA}, c.ids} {
+				failureCounts := make(map[NodeID]uint64)
 				for _, id := range ids {
 					failureCounts[id] = c.machines[id].getStatus().DiskFailureCount
 				}
 				c.setDiskFaults(faults, ids...)
 				// The last of three nodes may never see its fault, because it has no I/O without a quorum.
 				c.waitUntil("the nodes report their disks and have tried to reopen them", func() bool {
-					maps.DeleteFunc(failureCounts, func(id nodeID, initialCount uint64) bool {
+					maps.DeleteFunc(failureCounts, func(id NodeID, initialCount uint64) bool {
 						status := c.machines[id].getStatus()
 						return status.DiskError != "" && status.DiskFailureCount > initialCount+1
 					})

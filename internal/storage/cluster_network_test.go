@@ -1,21 +1,16 @@
-package storagetest
+package storage
 
 import (
 	"bytes"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
-
-// frameHeaderBytes is the length of the version and checksum that precede a storagepb.Frame.
-const frameHeaderBytes = 5
-
-type nodeID = storage.NodeID
 
 // messageFaults applies to each message independently. Random delays also reorder messages.
 type messageFaults struct {
@@ -30,16 +25,16 @@ const maxLateDelay = 10 * electionTimeout
 
 var lossyMessages = messageFaults{dropProbability: 0.1, duplicateProbability: 0.2, maxDelay: testTick, lateProbability: 0.02}
 
-type link struct{ from, to nodeID }
+type link struct{ from, to NodeID }
 
-type message struct {
+type sentMessage struct {
 	link
 	data  []byte
 	frame *storagepb.Frame
 }
 
 // hasRaftMessage reports whether the frame carries a Raft message of this type that is not a rejection.
-func (m message) hasRaftMessage(messageType raftpb.MessageType) bool {
+func (m sentMessage) hasRaftMessage(messageType raftpb.MessageType) bool {
 	for _, raftMessage := range m.frame.RaftMessages {
 		if raftpb.MessageType(raftMessage.Type) == messageType && !raftMessage.Reject {
 			return true
@@ -55,16 +50,19 @@ type shardTerm struct {
 
 // network connects the nodes of a cluster. It also checks that no term has two leaders.
 type network struct {
-	receive      func(message)
+	receive      func(sentMessage)
 	reportErrorf func(format string, arguments ...any)
+	// frameCount counts the frames of a benchmark.
+	frameCount atomic.Int64
 
-	mutex   sync.Mutex
-	random  *rand.Rand
-	faults  messageFaults
-	blocked map[link]bool
-	// filter, if set, sees every message, and returns false to drop it.
-	filter  func(message) bool
-	leaders map[shardTerm]nodeID
+	mutex    sync.Mutex
+	random   *rand.Rand
+	faults   messageFaults
+	blocked  map[link]bool
+	isolated map[NodeID]bool
+	// filter, if set, sees every message between nodes that are not isolated, and returns false to drop it.
+	filter  func(sentMessage) bool
+	leaders map[shardTerm]NodeID
 }
 
 func (n *network) setFaults(faults messageFaults) {
@@ -74,14 +72,14 @@ func (n *network) setFaults(faults messageFaults) {
 }
 
 // setFilter replaces the filter. The previous one has returned from its last call when setFilter returns.
-func (n *network) setFilter(filter func(message) bool) {
+func (n *network) setFilter(filter func(sentMessage) bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.filter = filter
 }
 
 // blockLinks drops the messages from each of sources to each of targets.
-func (n *network) blockLinks(sources, targets []nodeID) {
+func (n *network) blockLinks(sources, targets []NodeID) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, from := range sources {
@@ -91,16 +89,30 @@ func (n *network) blockLinks(sources, targets []nodeID) {
 	}
 }
 
+func (n *network) setIsolated(id NodeID, isIsolated bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isolated[id] = isIsolated
+}
+
+func (n *network) isIsolated(id NodeID) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.isolated[id]
+}
+
+// unblockLinks also reconnects the isolated nodes.
 func (n *network) unblockLinks() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)
+	clear(n.isolated)
 }
 
 func (n *network) sendMessage(route link, data []byte) {
-	sent := message{link: route, data: bytes.Clone(data), frame: &storagepb.Frame{}}
+	sent := sentMessage{link: route, data: bytes.Clone(data), frame: &storagepb.Frame{}}
 	err := sent.frame.UnmarshalVT(data[frameHeaderBytes:])
-	if err != nil || len(data) > storage.MaxMessageBytes {
+	if err != nil || len(data) > MaxMessageBytes {
 		n.reportErrorf("node %d sent an invalid message of %d bytes: %v", route.from, len(data), err)
 	}
 	for _, delay := range n.drawDelays(sent) {
@@ -113,10 +125,13 @@ func (n *network) sendMessage(route link, data []byte) {
 }
 
 // drawDelays returns the delay of each copy of the message that will arrive.
-func (n *network) drawDelays(sent message) (delays []time.Duration) {
+func (n *network) drawDelays(sent sentMessage) (delays []time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.checkSingleLeader(sent)
+	if n.isolated[sent.from] || n.isolated[sent.to] {
+		return nil
+	}
 	if (n.filter != nil && !n.filter(sent)) || n.blocked[sent.link] || n.random.Float64() < n.faults.dropProbability {
 		return nil
 	}
@@ -130,7 +145,7 @@ func (n *network) drawDelays(sent message) (delays []time.Duration) {
 	return delays
 }
 
-func (n *network) checkSingleLeader(sent message) {
+func (n *network) checkSingleLeader(sent sentMessage) {
 	for _, raftMessage := range sent.frame.RaftMessages {
 		if messageType := raftpb.MessageType(raftMessage.Type); messageType != raftpb.MsgApp && messageType != raftpb.MsgHeartbeat {
 			continue

@@ -1,4 +1,4 @@
-package storagetest
+package storage
 
 import (
 	"fmt"
@@ -10,20 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 )
 
 // These nodes have no replica of shard 0 at first.
-const nodeD, nodeE, nodeF nodeID = 4, 5, 6
-
-// configurationTag is the first byte of an entry that holds a configuration.
-const configurationTag = 0xC0
+const nodeD, nodeE, nodeF NodeID = 4, 5, 6
 
 // getProposedGeneration returns the highest generation among the entries of the frame, or zero.
-func (m message) getProposedGeneration() (generation uint64) {
+func (m sentMessage) getProposedGeneration() (generation uint64) {
 	for _, raftMessage := range m.frame.RaftMessages {
 		for _, entry := range raftMessage.Entries {
 			proposed := &storagepb.Configuration{}
@@ -36,18 +32,18 @@ func (m message) getProposedGeneration() (generation uint64) {
 }
 
 // getAnnouncedGeneration returns the highest generation among the notices of the frame, or zero.
-func (m message) getAnnouncedGeneration() (generation uint64) {
+func (m sentMessage) getAnnouncedGeneration() (generation uint64) {
 	for _, notice := range m.frame.Notices {
 		generation = max(generation, notice.Configuration.Generation)
 	}
 	return generation
 }
 
-func dropSnapshots(sent message) bool { return len(sent.frame.SnapshotChunks) == 0 }
+func dropSnapshots(sent sentMessage) bool { return len(sent.frame.SnapshotChunks) == 0 }
 
 func startMoveCluster(t *testing.T, nodeCount int) *cluster {
-	t.Parallel()
-	c := startCluster(t, clusterOptions{nodeCount: nodeCount})
+	markParallel(t)
+	c := startClusterWithOptions(t, clusterOptions{nodeCount: nodeCount})
 	c.writeValue("old", nodeA)
 	return c
 }
@@ -57,10 +53,10 @@ func (m *machine) hasKeys() bool { return m.getShardStatus(0).AppliedIndex > 0 }
 
 func TestMovesUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clusterOptions{nodeCount: 6, shardCount: 2})
+	c := startClusterWithOptions(t, clusterOptions{nodeCount: 6, shardCount: 2})
 	load := c.startWorkload()
 	// A follower, the preferred leader alone, the leader, all replicas, and all of them back.
-	for _, ids := range [][]nodeID{{1, 2, 4}, {2, 1, 4}, {5, 1, 4}, {6, 2, 3}, {1, 4, 5}} {
+	for _, ids := range [][]NodeID{{1, 2, 4}, {2, 1, 4}, {5, 1, 4}, {6, 2, 3}, {1, 4, 5}} {
 		c.moveShard(ids...)
 		load.waitForProgress()
 	}
@@ -69,7 +65,7 @@ func TestMovesUnderLoad(t *testing.T) {
 
 func TestRemovedReplicaReleasesItsDiskSpace(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clusterOptions{nodeCount: 4})
+	c := startClusterWithOptions(t, clusterOptions{nodeCount: 4})
 	c.startWorkload().finishAndCheck()
 	require.NotEmpty(t, c.listStateFiles(nodeC, ".sst"))
 	c.moveShard(nodeA, nodeB, nodeD)
@@ -77,22 +73,24 @@ func TestRemovedReplicaReleasesItsDiskSpace(t *testing.T) {
 }
 
 func TestOldReplicaKeepsItsDataUntilThreeVotersAreCurrent(t *testing.T) {
-	c := startMoveCluster(t, 4)
-	c.network.setFilter(dropSnapshots)
-	c.startMove(nodeA, nodeB, nodeD)
-	c.waitForMembers(nodeA, []nodeID{nodeA, nodeB, nodeC}, []nodeID{nodeD})
-	time.Sleep(8 * electionTimeout)
-	require.Equal(t, []nodeID{nodeA, nodeB, nodeC}, c.machines[nodeA].getShardStatus(0).Configuration.Voters)
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startMoveCluster(t, 4)
+		c.network.setFilter(dropSnapshots)
+		c.startMove(nodeA, nodeB, nodeD)
+		c.waitForMembers(nodeA, []NodeID{nodeA, nodeB, nodeC}, []NodeID{nodeD})
+		advanceClock(t, quietPeriod)
+		require.Equal(t, []NodeID{nodeA, nodeB, nodeC}, c.machines[nodeA].getShardStatus(0).Configuration.Voters)
 
-	// While C is silent it is demoted. It is not deleted, and it votes again as soon as it answers.
-	c.isolateNode(nodeC)
-	c.waitForMembers(nodeA, []nodeID{nodeA, nodeB}, []nodeID{nodeC, nodeD})
-	time.Sleep(8 * electionTimeout)
-	c.network.unblockLinks()
-	c.waitForMembers(nodeA, []nodeID{nodeA, nodeB, nodeC}, []nodeID{nodeD})
-	require.True(t, c.machines[nodeC].hasKeys())
-	c.removeFaults()
-	c.waitUntilSettled()
+		// While C is silent it is demoted. It is not deleted, and it votes again as soon as it answers.
+		c.isolateNode(nodeC)
+		c.waitForMembers(nodeA, []NodeID{nodeA, nodeB}, []NodeID{nodeC, nodeD})
+		advanceClock(t, quietPeriod)
+		c.network.unblockLinks()
+		c.waitForMembers(nodeA, []NodeID{nodeA, nodeB, nodeC}, []NodeID{nodeD})
+		require.True(t, c.machines[nodeC].hasKeys())
+		c.removeFaults()
+		c.waitUntilSettled()
+	})
 }
 
 // startReplacingDeadNode stops in the middle of the rebuild of C's replica on D.
@@ -101,21 +99,21 @@ func startReplacingDeadNode(t *testing.T) *cluster {
 	c.crashNodes(faultfs.DropUnsynced, nodeC)
 	c.network.setFilter(dropSnapshots)
 	c.startMove(nodeA, nodeB, nodeD)
-	for _, id := range []nodeID{nodeA, nodeB} {
-		c.waitForMembers(id, []nodeID{nodeA, nodeB}, []nodeID{nodeC, nodeD})
+	for _, id := range []NodeID{nodeA, nodeB} {
+		c.waitForMembers(id, []NodeID{nodeA, nodeB}, []NodeID{nodeC, nodeD})
 	}
 	c.writeValue("new", nodeA, nodeB)
 	return c
 }
 
-func (c *cluster) restartNode(ids ...nodeID) {
+func (c *cluster) restartNode(ids ...NodeID) {
 	c.crashNodes(faultfs.DropUnsynced, ids...)
 	c.startNodes(ids...)
 }
 
 func TestDeadNodeBlocksNoRestartDuringOrAfterItsReplacement(t *testing.T) {
 	c := startReplacingDeadNode(t)
-	for _, ids := range [][]nodeID{{nodeB}, {nodeA}, {nodeA, nodeB, nodeD}} {
+	for _, ids := range [][]NodeID{{nodeB}, {nodeA}, {nodeA, nodeB, nodeD}} {
 		c.restartNode(ids...)
 		c.requireValue("new", nodeA, nodeB)
 	}
@@ -138,21 +136,23 @@ func TestDeadLeaderIsReplaced(t *testing.T) {
 }
 
 func TestForcedConfigurationUnblocksTheReplacementAfterASecondRestart(t *testing.T) {
-	c := startMoveCluster(t, 4)
-	c.crashNodes(faultfs.DropUnsynced, nodeC)
-	c.restartNode(nodeB)
-	c.startMove(nodeA, nodeB, nodeD)
-	c.requireNoService(nodeA, nodeB)
-	c.forceConfiguration(nodeA, nodeB)
-	c.moveShard(nodeA, nodeB, nodeD)
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startMoveCluster(t, 4)
+		c.crashNodes(faultfs.DropUnsynced, nodeC)
+		c.restartNode(nodeB)
+		c.startMove(nodeA, nodeB, nodeD)
+		c.requireNoService(nodeA, nodeB)
+		c.forceConfiguration(nodeA, nodeB)
+		c.moveShard(nodeA, nodeB, nodeD)
 
-	// The lost node can return, and its old replica is not reused.
-	c.startMove(nodeA, nodeB, nodeC)
-	c.waitForMembers(nodeB, []nodeID{nodeA, nodeB, nodeD}, []nodeID{nodeC})
-	c.startNodes(nodeC)
-	c.waitUntilSettled()
-	c.requireEqualReplicas()
-	require.Positive(t, c.machines[nodeC].getStatus().InstalledSnapshotCount)
+		// The lost node can return, and its old replica is not reused.
+		c.startMove(nodeA, nodeB, nodeC)
+		c.waitForMembers(nodeB, []NodeID{nodeA, nodeB, nodeD}, []NodeID{nodeC})
+		c.startNodes(nodeC)
+		c.waitUntilSettled()
+		c.requireEqualReplicas()
+		require.Positive(t, c.machines[nodeC].getStatus().InstalledSnapshotCount)
+	})
 }
 
 // TestCrashInEachStepOfAMove stops the network at the first frame that proposes, or announces, each of the next
@@ -163,7 +163,7 @@ func TestCrashInEachStepOfAMove(t *testing.T) {
 		for _, oldReplica := range []string{"follower", "leader", "dead"} {
 			t.Run(fmt.Sprintf("crash=%s/old=%s", victims, oldReplica), func(t *testing.T) {
 				t.Parallel()
-				c := startCluster(t, clusterOptions{nodeCount: 4})
+				c := startClusterWithOptions(t, clusterOptions{nodeCount: 4})
 				load := c.startWorkload()
 				// A live replica is replaced in four generations, and a dead one in six.
 				for step := range map[bool]uint64{false: 9, true: 13}[oldReplica == "dead"] {
@@ -185,9 +185,9 @@ func (c *cluster) interruptMove(step uint64, victims, oldReplica string) {
 	case "dead":
 		c.crashNodes(faultfs.DropUnsynced, previous[oldIndex])
 	}
-	next[oldIndex] = c.ids[slices.IndexFunc(c.ids, func(id nodeID) bool { return !slices.Contains(previous, id) })]
+	next[oldIndex] = c.ids[slices.IndexFunc(c.ids, func(id NodeID) bool { return !slices.Contains(previous, id) })]
 	var isReached atomic.Bool
-	c.network.setFilter(func(sent message) bool {
+	c.network.setFilter(func(sent sentMessage) bool {
 		isStep := len(sent.frame.SnapshotChunks) > 0
 		if step > 0 {
 			isStep = []uint64{sent.getAnnouncedGeneration(), sent.getProposedGeneration()}[step%2] >= generation
@@ -196,7 +196,7 @@ func (c *cluster) interruptMove(step uint64, victims, oldReplica string) {
 	})
 	c.startMove(next...)
 	c.waitUntil(fmt.Sprintf("the move reaches step %d", step), isReached.Load)
-	c.crashNodes(faultfs.CrashMode(step%uint64(faultfs.CrashModeCount)), map[string][]nodeID{
+	c.crashNodes(faultfs.CrashMode(step%uint64(faultfs.CrashModeCount)), map[string][]NodeID{
 		"leader": {previous[0]}, "follower": {previous[1]}, "old": {previous[oldIndex]}, "new": {next[oldIndex]}, "all": c.ids,
 	}[victims]...)
 	c.removeFaults()
@@ -230,56 +230,60 @@ func TestCrashAtEachOperationOfDeletion(t *testing.T) {
 }
 
 func TestReplicaThatReturnsIgnoresTheMessagesOfItsPredecessor(t *testing.T) {
-	c := startMoveCluster(t, 4)
-	var mutex sync.Mutex
-	var recorded []message
-	c.network.setFilter(func(sent message) bool {
-		mutex.Lock()
-		defer mutex.Unlock()
-		recorded = append(recorded, sent)
-		return true
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startMoveCluster(t, 4)
+		var mutex sync.Mutex
+		var recorded []sentMessage
+		c.network.setFilter(func(sent sentMessage) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			recorded = append(recorded, sent)
+			return true
+		})
+		c.writeValue("new", nodeA)
+		c.requireEqualReplicas()
+		time.Sleep(electionTimeout) // For heartbeats.
+		c.network.setFilter(nil)
+		c.moveShard(nodeA, nodeB, nodeD)
+		c.network.setFilter(dropSnapshots)
+		c.startMove(nodeA, nodeB, nodeC)
+		c.waitUntil("the new replica of C follows the leader", func() bool { return c.machines[nodeC].getShardStatus(0).Leader != 0 })
+		for _, sent := range recorded {
+			c.deliverMessage(sent)
+		}
+		advanceClock(t, 2*electionTimeout)
+		for _, progress := range c.waitForLeader(nodeA, nodeB, nodeD).getShardStatus(0).Progress {
+			require.True(t, progress.Node != nodeC || progress.MatchIndex == 0, "%+v", progress)
+		}
+		c.removeFaults()
+		c.waitUntilSettled()
+		c.requireEqualReplicas()
 	})
-	c.writeValue("new", nodeA)
-	c.requireEqualReplicas()
-	time.Sleep(electionTimeout) // For heartbeats.
-	c.network.setFilter(nil)
-	c.moveShard(nodeA, nodeB, nodeD)
-	c.network.setFilter(dropSnapshots)
-	c.startMove(nodeA, nodeB, nodeC)
-	c.waitUntil("the new replica of C follows the leader", func() bool { return c.machines[nodeC].getShardStatus(0).Leader != 0 })
-	for _, sent := range recorded {
-		c.deliverMessage(sent)
-	}
-	time.Sleep(2 * electionTimeout)
-	for _, progress := range c.waitForLeader(nodeA, nodeB, nodeD).getShardStatus(0).Progress {
-		require.True(t, progress.Node != nodeC || progress.MatchIndex == 0, "%+v", progress)
-	}
-	c.removeFaults()
-	c.waitUntilSettled()
-	c.requireEqualReplicas()
 }
 
 func TestLeaderWithAnOldTableDoesNotUndoAMove(t *testing.T) {
-	c := startMoveCluster(t, 4)
-	c.startMove(nodeB, nodeA, nodeC)
-	c.waitUntilBalanced()
-	c.assignShard(0, nodeB, nodeA, nodeD)
-	c.deliverPlacement(nodeB)
-	c.waitUntilSettled()
-	expected := c.observed[0]
-	c.closeNode(nodeB)
-	c.waitForLeader(nodeA, nodeD)
-	c.isolateNode(nodeC)
-	time.Sleep(8 * electionTimeout)
-	require.Equal(t, expected, c.machines[nodeA].getShardStatus(0).Configuration)
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startMoveCluster(t, 4)
+		c.startMove(nodeB, nodeA, nodeC)
+		c.waitUntilBalanced()
+		c.assignShard(0, nodeB, nodeA, nodeD)
+		c.deliverPlacement(nodeB)
+		c.waitUntilSettled()
+		expected := c.observed[0]
+		c.closeNode(nodeB)
+		c.waitForLeader(nodeA, nodeD)
+		c.isolateNode(nodeC)
+		advanceClock(t, quietPeriod)
+		require.Equal(t, expected, c.machines[nodeA].getShardStatus(0).Configuration)
+	})
 }
 
 func TestRebuildRateIsLimitedOnBothSides(t *testing.T) {
 	const bytesPerSecond, valueBytes, keyCount = 200_000, 10_000, 21
-	for name, limitedNodes := range map[string][]nodeID{"sender": {nodeA, nodeB, nodeC}, "receiver": {nodeD}} {
+	for name, limitedNodes := range map[string][]NodeID{"sender": {nodeA, nodeB, nodeC}, "receiver": {nodeD}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, clusterOptions{nodeCount: 4, adjustConfig: func(config *storage.Config) {
+			c := startClusterWithOptions(t, clusterOptions{nodeCount: 4, adjustConfig: func(config *Config) {
 				if config.LogRetentionBytes = 16 << 20; slices.Contains(limitedNodes, config.NodeID) {
 					config.RebuildBytesPerSecond = bytesPerSecond
 				}
@@ -290,7 +294,7 @@ func TestRebuildRateIsLimitedOnBothSides(t *testing.T) {
 			startTime := time.Now()
 			c.startMove(nodeA, nodeB, nodeD)
 			c.waitUntil("the leader reports a part of the snapshot", func() bool {
-				return slices.ContainsFunc(c.waitForLeader(c.ids...).getShardStatus(0).Progress, func(progress storage.ReplicaProgress) bool {
+				return slices.ContainsFunc(c.waitForLeader(c.ids...).getShardStatus(0).Progress, func(progress ReplicaProgress) bool {
 					return progress.Node == nodeD && progress.SnapshotBytes > 0
 				})
 			})
