@@ -128,9 +128,11 @@ type blockBuffer struct {
 
 var blockBuffers = sync.Pool{New: func() any { return &blockBuffer{} }}
 
-// releaseBuffer returns b to blockBuffers, unless a large value has made it grow.
+// isLarge reports that a large value has made b too large to keep.
+func (b *blockBuffer) isLarge() bool { return max(cap(b.data), cap(b.scratch)) > maxReadBytes }
+
 func (b *blockBuffer) releaseBuffer() {
-	if b.file = nil; max(cap(b.data), cap(b.scratch)) <= 2*maxReadBytes {
+	if b.file = nil; !b.isLarge() {
 		blockBuffers.Put(b)
 	}
 }
@@ -142,7 +144,7 @@ func (r fileReader) readBlock(block int, buffer *blockBuffer, minReadBytes int64
 	if buffer.file != r.tableFile || start < buffer.offset || end > buffer.offset+int64(len(buffer.data)) {
 		length := max(end-start, min(minReadBytes, r.BlockBytes-start))
 		if int64(cap(buffer.data)) < length {
-			buffer.data = make([]byte, max(length, min(maxReadBytes, r.BlockBytes)))
+			buffer.data = make([]byte, max(length, min(2*targetBlockBytes, r.BlockBytes)))
 		}
 		buffer.file, buffer.offset, buffer.data = nil, start, buffer.data[:length]
 		if err := r.readFully(buffer.data, start); err != nil {

@@ -142,7 +142,7 @@ func (s *Shard) commitManifest(next manifest, updateMemory func()) error {
 	}
 	s.mutex.Lock()
 	previous := s.files
-	if s.files = files; updateMemory != nil {
+	if s.files, s.cursors = files, nil; updateMemory != nil {
 		s.generation++
 		updateMemory()
 	}

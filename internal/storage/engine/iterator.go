@@ -5,8 +5,11 @@ import (
 	"strings"
 )
 
-// maxReadBytes bounds the reads of an iterator, which grow with what it has consumed.
-const maxReadBytes = 128 << 10
+// The reads of an iterator grow with what it has consumed. Those of a scan stay smaller, because a scanCursor keeps them.
+const (
+	maxReadBytes     = 128 << 10
+	maxScanReadBytes = 32 << 10
+)
 
 // runIterator visits the records of some files of a run, deletions included.
 type runIterator struct {
@@ -22,7 +25,7 @@ type runIterator struct {
 	files         []*tableFile
 	reader        fileReader
 	nextBlock     int
-	buffer        *blockBuffer
+	buffer        blockBuffer
 	payload       []byte
 	consumedBytes int64
 }
@@ -56,33 +59,30 @@ func (r *runIterator) advanceTo(start string) (err error) {
 
 func (r *runIterator) readNextBlock() (err error) {
 	start, end := r.reader.index.getBlockEnd(r.nextBlock-1), r.reader.index.getBlockEnd(r.nextBlock)
-	if r.payload, err = r.reader.readBlock(r.nextBlock, r.buffer, min(r.consumedBytes, maxReadBytes)); err != nil {
+	readBytes := min(r.consumedBytes, maxReadBytes)
+	if r.job == nil {
+		readBytes = min(readBytes, maxScanReadBytes)
+	}
+	if r.payload, err = r.reader.readBlock(r.nextBlock, &r.buffer, readBytes); err != nil {
 		return err
 	}
-	if r.buffer.offset == start && r.consumedBytes >= maxReadBytes {
-		r.prefetchBlocks(maxReadBytes)
+	hasRead := r.buffer.offset == start
+	if bufferEnd := start + int64(len(r.buffer.data)); hasRead && r.consumedBytes >= maxScanReadBytes && start/maxReadBytes < bufferEnd/maxReadBytes {
+		_ = r.reader.handle.Prefetch(bufferEnd, 2*maxReadBytes-bufferEnd%maxReadBytes) // The read reports any error.
 	}
 	r.nextBlock++
 	if r.consumedBytes += end - start; r.job == nil {
 		return nil
 	}
-	if r.job.readBytes += end - start; r.buffer.offset != start {
+	if r.job.readBytes += end - start; !hasRead {
 		return nil
 	}
 	return r.job.yieldToRequests()
 }
 
-// prefetchBlocks asks the operating system for at least sizeBytes after the buffer. It rounds the end up, so that
-// most calls of a slow iterator start no read.
-func (r *runIterator) prefetchBlocks(sizeBytes int64) {
-	start := r.buffer.offset + int64(len(r.buffer.data))
-	_ = r.reader.handle.Prefetch(start, (start+sizeBytes)/maxReadBytes*maxReadBytes+maxReadBytes-start) // The read reports any error.
-}
-
 func (r *runIterator) openNextFile(start string) (err error) {
 	r.closeFile()
 	file := r.files[0]
-	r.buffer = blockBuffers.Get().(*blockBuffer)
 	if r.files, r.nextBlock = r.files[1:], 0; r.job == nil {
 		r.reader, err = file.getSharedReader()
 	} else {
@@ -98,10 +98,7 @@ func (r *runIterator) closeFile() {
 	if r.job != nil && r.reader.handle != nil {
 		_ = r.reader.handle.Close() // It was only read.
 	}
-	if r.buffer != nil {
-		r.buffer.releaseBuffer()
-	}
-	r.reader, r.buffer = fileReader{}, nil
+	r.reader = fileReader{}
 }
 
 // iteratorHeap implements heap.Interface. Its first element has the least key, and among those the newest run.
@@ -134,7 +131,7 @@ type mergingIterator struct {
 }
 
 // newMergingIterator starts at the first key in [start, end). An empty end means no upper bound.
-// The caller must call closeFiles.
+// Unless job is nil, the caller must call closeFiles.
 func newMergingIterator(runs []*sortedRun, start, end string, job *backgroundJob) *mergingIterator {
 	m := &mergingIterator{end: end}
 	for age, run := range runs {

@@ -192,3 +192,14 @@ func TestDirectBatchFindsEveryKeyAndDetectsDamage(t *testing.T) {
 	load = startLoad()
 	require.ErrorIs(t, load.Finish(), ErrCorrupt)
 }
+
+func TestNextPageOfAScanDoesNotSeekAgain(t *testing.T) {
+	shard, fs := openUncachedShard(t)
+	for index, start := 0, ""; index < uncachedKeyCount; index++ {
+		page, err := shard.Scan(kv.ScanRequest{Start: start, Limit: 1})
+		require.NoError(t, err)
+		require.Equal(t, formatUncachedKey(index), page.Entries[0].Key)
+		start = page.Entries[0].Key + "\x00"
+	}
+	require.LessOrEqual(t, fs.readCount.Load(), int64(uncachedKeyCount))
+}

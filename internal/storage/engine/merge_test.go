@@ -191,3 +191,20 @@ func TestFullMergeReleasesTheOldestRunInSteps(t *testing.T) {
 	require.Greater(t, stepCount, 1)
 	require.False(t, new(m.getManifest()).mayHaveObsoleteRecords())
 }
+
+func TestPagedScansSeeTheWritesBetweenTheirPages(t *testing.T) {
+	m := newModelShard(t, openTestShard(t, 4<<10), 1)
+	request := kv.ScanRequest{}
+	for step := range 3000 {
+		if m.writeKeys(m.random.IntN(10), 0, 40); step%50 == 0 {
+			require.NoError(t, m.Flush())
+		}
+		request.Limit = 1 + m.random.IntN(5)
+		page, err := m.Scan(request)
+		require.NoError(t, err)
+		require.Equal(t, scanModel(m.model, request), page)
+		if request.Start = ""; page.HasMore {
+			request.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
+		}
+	}
+}

@@ -18,6 +18,7 @@ const (
 	keyOverheadBytes = 32
 	// newKeyBatchCount is the number of keys that a scan takes from a keySet at a time.
 	newKeyBatchCount = 256
+	maxCursorCount   = 4
 )
 
 // keySet is an ordered set that sorts its keys only when a scan needs them.
@@ -69,15 +70,41 @@ func (s *Shard) Scan(request kv.ScanRequest) (kv.ScanResult, error) {
 	defer s.generationMutex.RUnlock()
 	files := s.acquireFiles()
 	defer files.releaseFiles()
-	iterator := s.seekFirstPresentKey(files, request.Start, request.End)
-	defer iterator.closeFiles()
+	iterator := s.takeCursor(files, request)
+	if iterator == nil {
+		iterator = s.seekFirstPresentKey(files, request.Start, request.End)
+	}
 	page := s.mergePage(iterator, request)
-	if page.HasMore && iterator.err == nil {
-		for _, input := range iterator.inputs {
-			input.prefetchBlocks(input.consumedBytes) // The next page probably needs as much.
+	err := iterator.err
+	hasLargeBuffer := slices.ContainsFunc(iterator.inputs, func(input *runIterator) bool { return input.buffer.isLarge() })
+	if page.HasMore && err == nil && !hasLargeBuffer {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.cursors = slices.Insert(s.cursors[:min(len(s.cursors), maxCursorCount-1)], 0,
+			scanCursor{files, page.Entries[len(page.Entries)-1].Key + "\x00", request.End, iterator})
+	}
+	return page, err
+}
+
+// scanCursor is the position of a scan in files after one page. It saves the next page a seek in every run. It has no
+// reference to the files, and is used only while they are current.
+type scanCursor struct {
+	files      *fileSet
+	start, end string
+	iterator   *mergingIterator
+}
+
+// takeCursor returns nil unless request continues an earlier one.
+func (s *Shard) takeCursor(files *fileSet, request kv.ScanRequest) *mergingIterator {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, cursor := range s.cursors {
+		if cursor.files == files && cursor.start == request.Start && cursor.end == request.End {
+			s.cursors = slices.Delete(s.cursors, index, index+1)
+			return cursor.iterator
 		}
 	}
-	return page, iterator.err
+	return nil
 }
 
 // seekFirstPresentKey uses and raises firstKeys. The caller holds generationMutex.
@@ -101,38 +128,46 @@ func (s *Shard) seekFirstPresentKey(files *fileSet, start, end string) *mergingI
 	return iterator
 }
 
-// mergePage visits the keys of the files and the new keys in order. The table overrides the files.
+// mergePage visits the keys of the files and the new keys in order. The table overrides the files. It leaves iterator at
+// the first key that the page lacks, except for deleted keys, which become new keys if they are created again.
 func (s *Shard) mergePage(iterator *mergingIterator, request kv.ScanRequest) (page kv.ScanResult) {
 	newKeys, pageBytes := s.listNewKeys(request.Start, request.End), 0
 	for (iterator.record != nil || len(newKeys) > 0) && iterator.err == nil {
-		var key string
-		var found kv.Result
-		if record := iterator.record; record != nil && (len(newKeys) == 0 || record.GetKey() <= newKeys[0]) {
-			found = record.GetResult()
-			key, found.Value = strings.Clone(record.GetKey()), bytes.Clone(found.Value)
-			iterator.advanceToNextKey()
-			iterator.skipDeletions()
-		} else {
-			key = newKeys[0]
+		record := iterator.record
+		isStored := record != nil && (len(newKeys) == 0 || record.GetKey() <= newKeys[0])
+		if !isStored {
+			record = NewRecord(newKeys[0], 0, 0)
+		}
+		key := strings.Clone(record.GetKey())
+		found := s.copyCurrentRecord(record).GetResult()
+		if found.Version != 0 {
+			if page.HasMore = len(page.Entries) >= request.Limit || pageBytes >= maxPageBytes; page.HasMore {
+				break
+			}
+			page.Entries = append(page.Entries, kv.Entry{Key: key, Value: found.Value, Version: found.Version})
+			pageBytes += len(key) + versionBytes + len(found.Value)
 		}
 		if len(newKeys) > 0 && newKeys[0] == key {
 			if newKeys = newKeys[1:]; len(newKeys) == 0 {
 				newKeys = s.listNewKeys(key+"\x00", request.End)
 			}
 		}
-		s.mutex.Lock()
-		if cached := s.table.findSlot(key, hashKey(key)); cached.isUsed() {
-			found = copyRecord(s.table.arena.getRecord(cached.cell), nil).GetResult()
+		if isStored {
+			iterator.advanceToNextKey()
+			iterator.skipDeletions()
 		}
-		s.mutex.Unlock()
-		if found.Version == 0 {
-			continue
-		}
-		if page.HasMore = len(page.Entries) >= request.Limit || pageBytes >= maxPageBytes; page.HasMore {
-			break
-		}
-		page.Entries = append(page.Entries, kv.Entry{Key: key, Value: found.Value, Version: found.Version})
-		pageBytes += len(key) + versionBytes + len(found.Value)
 	}
 	return page
+}
+
+// copyCurrentRecord returns the table's record for the key of stored, or else stored.
+func (s *Shard) copyCurrentRecord(stored Record) Record {
+	key := stored.GetKey()
+	s.mutex.Lock()
+	if cached := s.table.findSlot(key, hashKey(key)); cached.isUsed() {
+		defer s.mutex.Unlock()
+		return copyRecord(s.table.arena.getRecord(cached.cell), nil)
+	}
+	s.mutex.Unlock()
+	return bytes.Clone(stored)
 }

@@ -42,6 +42,8 @@ type Shard struct {
 	// firstKeys maps a first byte to a lower bound of the present keys in the files that start with it. A scan
 	// thus passes the keys that are deleted in ascending order only once.
 	firstKeys map[byte]string
+	// cursors starts with the newest.
+	cursors []scanCursor
 	// snapshotReaders receive the output of each flush.
 	snapshotReaders []*SnapshotReader
 }
