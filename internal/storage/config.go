@@ -87,7 +87,8 @@ type Config struct {
 	LogRetentionBytes int64
 	// PurgeInterval is the time within which a deleted or replaced value leaves all files. The default is 1 hour.
 	PurgeInterval time.Duration
-	// BlockCacheBytes bounds the engine's block cache. The default is 256 MiB.
+	// BlockCacheBytes is reserved for the indexes of table files, which may also take half of KeyCacheBytes.
+	// The default is 256 MiB.
 	BlockCacheBytes int64
 	// KeyCacheBytes bounds the recently used and the unflushed keys and values, over all shards. The
 	// default is 1 GiB.

@@ -9,7 +9,7 @@ import (
 // MaxDefaultCacheBytes is the size of the caches of a node that has plenty of memory.
 const MaxDefaultCacheBytes = 1536 << 20
 
-// CacheSizes holds the sizes of the store's write-back tables, its block cache and the agents' caches.
+// CacheSizes holds the sizes of the store's write-back tables, its index cache and the agents' caches.
 type CacheSizes struct{ KeyBytes, BlockBytes, AgentBytes int64 }
 
 // GetCacheSizes divides totalBytes among the caches of a storage node. If it is 0, they get half of

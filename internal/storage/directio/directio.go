@@ -3,8 +3,9 @@
 package directio
 
 const (
-	// MaxReadCount bounds the reads of one call of ReadAll, and MaxReadBytes the length of each.
+	// MaxReadCount bounds the reads of one call of ReadAll.
 	MaxReadCount = 64
+	// MaxReadBytes bounds the length of a read.
 	MaxReadBytes = 2 * alignmentBytes
 
 	alignmentBytes = 4 << 10
