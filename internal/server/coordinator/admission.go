@@ -7,10 +7,10 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"go.opentelemetry.io/otel/propagation"
-	"golang.org/x/sync/semaphore"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
@@ -33,23 +33,43 @@ const (
 // the body size itself because connect.WithReadMaxBytes reports resource_exhausted, which would tell
 // the caller to retry a request that can never succeed.
 type admissionHandler struct {
-	next        http.Handler
-	options     Options
-	calls       *semaphore.Weighted
-	bytes       *semaphore.Weighted
-	errorWriter *connect.ErrorWriter
-	metrics     *metrics
+	next    http.Handler
+	options Options
+	metrics *metrics
+	budget  *budget
+	probe   *schedulerProbe
+	shedder *shedder
+
+	callRefusal, byteRefusal, cpuRefusal *refusal
 }
 
+var errorWriter = connect.NewErrorWriter()
+
 func newAdmissionHandler(next http.Handler, options Options, metrics *metrics) *admissionHandler {
+	limitMessage := fmt.Sprintf("coordinator is at its limit of %d calls or %d bytes in progress", options.MaxCalls, options.MaxBufferedBytes)
 	return &admissionHandler{
-		next:        next,
-		metrics:     metrics,
-		options:     options,
-		calls:       semaphore.NewWeighted(int64(options.MaxCalls)),
-		bytes:       semaphore.NewWeighted(options.MaxBufferedBytes),
-		errorWriter: connect.NewErrorWriter(),
+		next: next, metrics: metrics, options: options,
+		budget: newBudget(options.MaxCalls, options.MaxBufferedBytes), probe: &schedulerProbe{}, shedder: &shedder{},
+		callRefusal: newRefusal(metrics.callLimit, limitMessage),
+		byteRefusal: newRefusal(metrics.byteLimit, limitMessage),
+		cpuRefusal:  newRefusal(metrics.cpuLimit, "calls arrive faster than the coordinator's CPUs execute them"),
 	}
+}
+
+// admitCall returns the reservation of a new call, or the cause of its refusal. streamDelay is how long the call has waited in its stream.
+func (h *admissionHandler) admitCall(connection *callerConnection, streamDelay time.Duration) (reservation, *refusal) {
+	admitted, now := reservation{handler: h}, getElapsed()
+	processDelay, connectionDelay, queueShedder := h.probe.measureDelay(now), connection.input.getDelay(now)+streamDelay, h.shedder
+	if connection.isMultiplexed.Load() {
+		queueShedder = &connection.shedder
+	}
+	switch {
+	case queueShedder.shouldRefuseCall(now, processDelay+connectionDelay):
+		return admitted, h.cpuRefusal
+	case !admitted.tryReserve(0):
+		return admitted, h.callRefusal
+	}
+	return admitted, nil
 }
 
 // authenticateCaller checks the header Authorization against the tokens that are accepted now.
@@ -71,10 +91,10 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		if request.ProtoMajor == 1 { // Otherwise net/http waits for the body before it sends the reply.
 			writer.Header().Set("Connection", "close")
 		}
-		_ = h.errorWriter.Write(writer, request, err)
+		_ = errorWriter.Write(writer, request, err)
 		return
 	}
-	body := &admittedBody{ReadCloser: request.Body}
+	body := &admittedBody{ReadCloser: request.Body, reservation: reservation{handler: h}}
 	body.reader = chargedReader{source: request.Body, reservation: &body.reservation, quantity: "request body size"}
 	if request.URL.Path == jubileev1connect.TransactionServiceExecuteProcedure {
 		body.controller = http.NewResponseController(writer)
@@ -82,21 +102,25 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 	if request.ContentLength > MaxBodyBytes {
 		err := newBodySizeError("request body size", request.ContentLength)
 		if request.ContentLength <= maxDiscardedBytes { // Discarding part of a body would only delay the refusal.
-			err = body.refuseRequest(err)
+			body.discardRest()
 		}
-		_ = h.errorWriter.Write(writer, request, err)
+		_ = errorWriter.Write(writer, request, err)
 		return
 	}
-	var err error
-	if body.reservation, err = h.admitCall(); err != nil {
-		_ = h.errorWriter.Write(writer, request, body.refuseRequest(err))
+	connection := getConnection(request.Context())
+	if request.ProtoMajor == 2 {
+		connection.isMultiplexed.Store(true)
+	}
+	var cause *refusal
+	if body.reservation, cause = h.admitCall(connection, 0); cause != nil {
+		body.discardRest()
+		cause.writeReply(writer, request)
 		return
 	}
 	defer body.releaseCapacity()
-	if request.ProtoMajor == 2 {
-		connection := getConnection(request.Context())
-		connection.beginCall()
-		defer connection.endCall()
+	if body.controller != nil { // A stream counts as one call, apart from its messages.
+		stream := body.takeReservation()
+		defer stream.releaseCapacity()
 	}
 	ctx := request.Context()
 	if request.Header["Traceparent"] != nil {
@@ -131,9 +155,15 @@ type admittedBody struct {
 func (b *admittedBody) Read(buffer []byte) (int, error) {
 	count, err := b.reader.Read(buffer)
 	if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
-		err = b.refuseRequest(err)
+		b.discardRest()
 	}
 	return count, err
+}
+
+// takeReservation moves the reservation to the caller. The next message of the stream costs only its bytes.
+func (b *admittedBody) takeReservation() (taken reservation) {
+	taken, b.reservation, b.reader.readBytes = b.reservation, reservation{handler: b.handler, isMessage: true}, 0
+	return taken
 }
 
 // chargedReader reserves the bytes that it returns, and fails after MaxBodyBytes.
@@ -156,48 +186,13 @@ func (r *chargedReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// refuseRequest discards the rest of the body and returns err. An HTTP/1.1 client that sends the whole body
+// discardRest reads the rest of the body of a refused call. An HTTP/1.1 client that sends the whole body
 // before it reads would otherwise see a connection reset, which means "outcome unknown".
-func (b *admittedBody) refuseRequest(err error) error {
+func (b *admittedBody) discardRest() {
+	b.releaseCapacity()
 	if b.controller == nil { // The body of a stream has no end to wait for.
 		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDiscardedBytes)
 	}
-	return err
-}
-
-// reservation is one of MaxCalls, with its share of MaxBufferedBytes.
-type reservation struct {
-	handler       *admissionHandler
-	reservedBytes int64
-}
-
-func (h *admissionHandler) admitCall() (reservation, error) {
-	if !h.calls.TryAcquire(1) {
-		h.metrics.callLimit.Inc()
-		return reservation{}, newAPIError(connect.CodeResourceExhausted,
-			fmt.Errorf("coordinator is at its limit of %d calls in progress", h.options.MaxCalls))
-	}
-	return reservation{handler: h}, nil
-}
-
-func (r *reservation) releaseCapacity() {
-	r.handler.bytes.Release(r.reservedBytes)
-	r.handler.calls.Release(1)
-}
-
-func (r *reservation) setReservedBytes(byteCount int64) error {
-	// A call that is larger than the whole budget runs alone.
-	byteCount = min(byteCount, r.handler.options.MaxBufferedBytes)
-	switch increase := byteCount - r.reservedBytes; {
-	case increase < 0:
-		r.handler.bytes.Release(-increase)
-	case increase > 0 && !r.handler.bytes.TryAcquire(increase):
-		r.handler.metrics.byteLimit.Inc()
-		return newAPIError(connect.CodeResourceExhausted, fmt.Errorf(
-			"coordinator cannot buffer %d bytes within its limit of %d bytes", byteCount, r.handler.options.MaxBufferedBytes))
-	}
-	r.reservedBytes = byteCount
-	return nil
 }
 
 // countElements returns the number of list elements and map entries in a request, up to apiwire.MaxListElements.

@@ -43,7 +43,7 @@ func (s *service) newHandler() http.Handler {
 func registerUnary[Request, Response any](mux *http.ServeMux, s *service, procedure string, method func(context.Context, *Request, *tokenHeader) (*Response, error)) {
 	serveCall := func(ctx context.Context, call *connect.Request[encodedRequest]) (*connect.Response[Response], error) {
 		body, request := getAdmittedBody(ctx), new(Request)
-		if err := call.Msg.decodeInto(any(request).(proto.Message), body); err != nil {
+		if err := call.Msg.decodeInto(any(request).(proto.Message), &body.reservation); err != nil {
 			return nil, err
 		}
 		ctx, cancel := applyTimeout(ctx, s.defaultTimeout)

@@ -14,8 +14,8 @@ type metrics struct {
 	collectors                              []prometheus.Collector
 	read, commit, settle, getOutcome, newID methodMetrics
 
-	unauthenticated, callLimit, byteLimit prometheus.Counter
-	alternateTokenCalls                   prometheus.Counter
+	unauthenticated, callLimit, byteLimit, cpuLimit prometheus.Counter
+	alternateTokenCalls                             prometheus.Counter
 }
 
 type methodMetrics struct {
@@ -33,7 +33,7 @@ func newMetrics() *metrics {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 17),
 	}, []string{"method"})
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "jubilee_coordinator_refusals_total", Help: "Calls refused for their API token, or by --max-calls or --max-buffered-bytes.",
+		Name: "jubilee_coordinator_refusals_total", Help: "Calls refused for their API token, for lack of CPU time, or by --max-calls or --max-buffered-bytes.",
 	}, []string{"reason"})
 	newMethod := func(name string) methodMetrics {
 		method := methodMetrics{duration: durations.WithLabelValues(name)}
@@ -52,6 +52,7 @@ func newMetrics() *metrics {
 		unauthenticated: refusals.WithLabelValues("unauthenticated"),
 		callLimit:       refusals.WithLabelValues("max_calls"),
 		byteLimit:       refusals.WithLabelValues("max_buffered_bytes"),
+		cpuLimit:        refusals.WithLabelValues("cpu"),
 		alternateTokenCalls: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "jubilee_coordinator_alternate_token_requests_total", Help: "Requests with an accepted API token other than the one in api-token.",
 		}),

@@ -19,7 +19,7 @@ func (s *testServer) useNativeClient() {
 	require.NoError(s, err)
 }
 
-// requireConcurrentCalls keeps enough calls in progress for the connection to coalesce its writes.
+// requireConcurrentCalls checks that concurrent calls of many sizes each get their own reply.
 func requireConcurrentCalls(s *testServer) {
 	s.Helper()
 	var group errgroup.Group
@@ -54,7 +54,7 @@ func TestNativeClientDistinguishesRepliesFromTransportFailures(t *testing.T) {
 	require.Equal(t, jubileev1.Outcome_OUTCOME_ABORTED, s.callSettle(id).GetOutcome())
 	require.Equal(t, jubileev1.Outcome_OUTCOME_UNDECIDED, s.getOutcome(newTransactionID()).GetOutcome())
 
-	acquireCapacity(s, s.server.admission.calls, maxCalls)
+	occupyBudget(s, 0, 0)
 	_, err = s.callCommit(newTransactionID(), incrementViews)
 	s.requireError(err, connect.CodeResourceExhausted, "1000 calls")
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -48,15 +49,31 @@ var gzipMagic = []byte{0x1f, 0x8b}
 
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-// decodeInto charges body for the memory of each step before that step allocates it.
-func (r *encodedRequest) decodeInto(message proto.Message, body *admittedBody) (err error) {
+// From either size, decoding takes a CPU for milliseconds.
+const minLargeRequestBytes, minLargeElementCount = 512 << 10, 16 << 10
+
+// largeDecodingSlots keeps half of the CPUs free for small calls.
+var largeDecodingSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+
+// decodeInto charges admitted for the memory of each step before that step allocates it.
+func (r *encodedRequest) decodeInto(message proto.Message, admitted *reservation) (err error) {
 	data := r.data
 	r.data = nil // Connect retains r until the call ends.
 	if bytes.HasPrefix(data, gzipMagic) {
-		data, err = decompressRequest(data, &body.reservation)
+		data, err = decompressRequest(data, admitted)
 	}
 	if err == nil && r.format != nil {
-		err = r.format.Decode(data, message, func(count int) error { return body.setReservedBytes(int64(len(data) + elementBytes*count)) })
+		hasSlot := false
+		err = r.format.Decode(data, message, func(count int) error {
+			err := admitted.setReservedBytes(int64(len(data) + elementBytes*count))
+			if hasSlot = err == nil && (len(data) >= minLargeRequestBytes || count >= minLargeElementCount); hasSlot {
+				largeDecodingSlots <- struct{}{}
+			}
+			return err
+		})
+		if hasSlot {
+			<-largeDecodingSlots
+		}
 	}
 	if _, isAPIError := errors.AsType[*connect.Error](err); err != nil && !isAPIError {
 		return newAPIError(connect.CodeInvalidArgument, fmt.Errorf("decode request: %w", err))

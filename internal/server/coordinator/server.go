@@ -78,6 +78,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if address := listener.Addr().String(); s.options.Certificate == nil && !topology.IsLoopback(address) {
 		return fmt.Errorf("listen address %s is not on loopback and requires TLS", address)
 	}
+	if err := s.admission.probe.startReceiving(); err != nil {
+		return err
+	}
+	defer s.admission.probe.writer.Close()
 	server := s.newHTTPServer(ctx)
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
@@ -91,9 +95,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		if server.TLSConfig != nil {
-			serveResult <- server.ServeTLS(coalescingListener{listener}, "", "")
+			serveResult <- server.ServeTLS(callerListener{listener}, "", "")
 		} else {
-			serveResult <- server.Serve(coalescingListener{listener})
+			serveResult <- server.Serve(callerListener{listener})
 		}
 	}()
 	select {
@@ -124,7 +128,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 		ConnContext:       attachConnection,
 		ConnState:         newConnectionLimiter(s.options.Logger),
 		Protocols:         protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReceiveBufferPerConnection: maxInputBytes, MaxReceiveBufferPerStream: maxInputBytes},
 		MaxHeaderBytes:    64 << 10,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       transferTimeout,

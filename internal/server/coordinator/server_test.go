@@ -7,14 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -67,38 +65,32 @@ func TestMissingAPITokenIsRefusedBeforeTheBody(t *testing.T) {
 	}
 }
 
-// acquireCapacity takes amount from one of the server's limits, as calls in progress would. It
-// waits for earlier calls to return their share, so it also detects a leak.
-func acquireCapacity(s *testServer, limit *semaphore.Weighted, amount int64) {
+// occupyBudget leaves only freeCost of the budget, as calls in progress would, until release is called. It first
+// waits until only streamCount streams hold a share, so it also detects a leak.
+func occupyBudget(s *testServer, streamCount, freeCost int64) (release func()) {
 	s.Helper()
-	ctx, cancel := context.WithTimeout(s.Context(), 30*time.Second)
-	defer cancel()
-	require.NoError(s, limit.Acquire(ctx, amount))
+	limit := s.server.admission.budget
+	expectedCost := streamCount * limit.minCost
+	require.Eventually(s, func() bool { return limit.used.CompareAndSwap(expectedCost, limit.capacity-freeCost) }, 30*time.Second, time.Millisecond)
+	return func() { limit.used.Add(expectedCost + freeCost - limit.capacity) }
 }
 
 func TestOverloadIsRetryableAndExecutesNothing(t *testing.T) {
-	const maxCalls, maxBytes = 4, 1 << 20
+	const maxCalls, maxBytes = 1024, 1 << 20
 	runOnBothProtocols(t, Options{MaxCalls: maxCalls, MaxBufferedBytes: maxBytes}, func(s *testServer) {
-		admission := s.server.admission
-		require.NoError(s, commitWrites(s, s.client, newPuts("large", 2, maxBytes)...), "a call above the byte limit runs alone")
+		require.NoError(s, commitWrites(s, s.client, newPuts("large", 2, maxBytes)...), "one call may exceed the byte limit")
 
-		acquireCapacity(s, admission.calls, maxCalls)
-		s.requireError(commitWrites(s, s.client, newPuts("refused", 1, 1)...), connect.CodeResourceExhausted, "4 calls")
-		admission.calls.Release(maxCalls)
+		release := occupyBudget(s, 0, 0)
+		s.requireError(commitWrites(s, s.client, newPuts("refused", 1, 1)...), connect.CodeResourceExhausted, "1024 calls")
+		release()
 
-		const freeBytes = 1000
-		acquireCapacity(s, admission.bytes, maxBytes)
-		admission.bytes.Release(freeBytes)
+		release = occupyBudget(s, 0, 4*maxBytes/maxCalls)
 		s.requireError(commitWrites(s, s.client, newPuts("refused", 1, maxBytes/2)...), connect.CodeResourceExhausted, fmt.Sprint(maxBytes))
-		acquireCapacity(s, admission.bytes, freeBytes)
-		admission.bytes.Release(freeBytes)
 		_, err := s.callRead(`{"keys": [{"key": "large0"}]}`)
 		s.requireError(err, connect.CodeResourceExhausted, fmt.Sprint(maxBytes))
 		require.False(s, s.readItem("refused0").GetExists())
-
-		admission.bytes.Release(maxBytes - freeBytes)
-		acquireCapacity(s, admission.bytes, maxBytes)
-		acquireCapacity(s, admission.calls, maxCalls)
+		release()
+		occupyBudget(s, 0, 0)
 	})
 }
 
@@ -107,10 +99,10 @@ func TestDecodedElementsCountTowardTheByteLimit(t *testing.T) {
 	runOnBothProtocols(t, Options{MaxBufferedBytes: maxBytes}, func(s *testServer) {
 		body := `{"writes": [` + strings.Repeat(`{"key": "k", "delete": {}},`, writeCount-1) + `{"key": "k", "delete": {}}]}`
 		require.Less(s, len(body), maxBytes/4)
-		acquireCapacity(s, s.server.admission.bytes, maxBytes/2)
+		release := occupyBudget(s, 0, maxBytes/2)
 		_, err := s.callCommit(newTransactionID(), body)
 		s.requireError(err, connect.CodeResourceExhausted, fmt.Sprint(maxBytes))
-		s.server.admission.bytes.Release(maxBytes / 2)
+		release()
 		s.mustCommit(body)
 	})
 }
@@ -120,16 +112,11 @@ func TestStalledCompressedUploadsReserveOnlyTheirBytes(t *testing.T) {
 	const uploadCount, uploadBytes = 8, 40_000
 	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
 	for range uploadCount {
-		input, output := io.Pipe()
-		defer output.Close()
-		request := httptest.NewRequest(http.MethodPost, "/jubilee.v1.TransactionService/Commit", input)
-		request.Header = http.Header{"Authorization": {"Bearer " + testAPIToken}, "Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
-		go s.server.admission.ServeHTTP(httptest.NewRecorder(), request)
-		for _, byteCount := range []int{uploadBytes, 1} { // The second write returns after the first is charged.
-			_, err := output.Write(make([]byte, byteCount))
-			require.NoError(t, err)
-		}
+		connection := startPartialCommit(s, "Content-Encoding: gzip\r\nAuthorization: Bearer "+testAPIToken+"\r\n", 2*uploadBytes)
+		_, err := connection.Write(make([]byte, uploadBytes))
+		require.NoError(t, err)
 	}
+	require.Eventually(t, func() bool { return s.server.admission.budget.used.Load() == uploadCount*uploadBytes }, 30*time.Second, time.Millisecond)
 	s.mustCommit(incrementViews)
 }
 

@@ -9,19 +9,24 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
+// maxReadAheadBytes bounds the cost of the messages of a stream whose calls have not started.
+const maxReadAheadBytes = 8 << 20
+
 // serverStream is one call of Execute. Each call in it is admitted and charged like a unary one.
 type serverStream struct {
-	service *service
-	stream  *connect.BidiStream[encodedRequest, jubileev1.ExecuteResponse]
-	body    *admittedBody
-	results chan apiwire.StreamElement[jubileev1.CallResult]
-	calls   sync.WaitGroup
+	service   *service
+	stream    *connect.BidiStream[encodedRequest, jubileev1.ExecuteResponse]
+	admission *admissionHandler
+	body      *admittedBody
+	results   chan apiwire.StreamElement[jubileev1.CallResult]
+	calls     sync.WaitGroup
 }
 
 // executeStream sends the result of every call that it started before it returns, unless it cannot send.
@@ -29,7 +34,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current := &serverStream{
-		service: s, stream: stream, body: getAdmittedBody(ctx),
+		service: s, stream: stream, admission: getAdmittedBody(ctx).handler, body: getAdmittedBody(ctx),
 		results: make(chan apiwire.StreamElement[jubileev1.CallResult], apiwire.StreamQueueLength),
 	}
 	controller := current.body.controller
@@ -44,7 +49,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 	}()
 	stopReceiving := func(reason error) {
 		endReason = reason
-		_ = controller.SetReadDeadline(time.Unix(1, 0)) // The same call has succeeded above.
+		current.stopReceiving()
 	}
 	idleTimer, shutdown := time.NewTimer(idleTimeout), s.shutdown
 	defer idleTimer.Stop()
@@ -84,52 +89,84 @@ func (s *serverStream) sendResults(first apiwire.StreamElement[jubileev1.CallRes
 	return err
 }
 
-func (s *serverStream) receiveCalls(ctx context.Context) error {
-	connection := getConnection(ctx)
-	for {
-		encoded, err := s.stream.Receive()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		// A stream must not outlast its token.
-		if err := s.body.handler.authenticateCaller(s.stream.RequestHeader()); err != nil {
-			return err
-		}
-		request := &jubileev1.ExecuteRequest{}
-		if err := encoded.decodeInto(request, s.body); err != nil {
-			return err
-		}
-		// The calls take over the bytes of their message, so the message's own reservation ends first.
-		s.body.reader.readBytes = 0
-		_ = s.body.setReservedBytes(0) // A decrease cannot fail.
-		for _, call := range request.GetCalls() {
-			admitted, err := s.admitCall(call)
-			if err != nil {
-				s.queueResult(call, newErrorResult(err, ""), nil)
-				continue
-			}
-			s.calls.Add(1)
-			connection.beginCall()
-			s.service.workers.startTask(func() {
-				defer s.calls.Done()
-				defer connection.endCall()
-				s.queueResult(call, s.service.executeCall(ctx, call), admitted)
-			})
-		}
-	}
+// receivedMessage waits for the calls of earlier messages to start.
+type receivedMessage struct {
+	*encodedRequest
+	reservation
+	arrivedAt   time.Duration
+	queuedBytes int64
 }
 
-func (s *serverStream) admitCall(call *jubileev1.Call) (*reservation, error) {
-	admitted, err := s.body.handler.admitCall()
-	if err != nil {
-		return nil, err
+// receiveCalls reads ahead of the calls that it starts, so that the age of a backlog is known.
+func (s *serverStream) receiveCalls(ctx context.Context) (err error) {
+	messages, window := make(chan *receivedMessage, apiwire.StreamQueueLength), semaphore.NewWeighted(maxReadAheadBytes)
+	var receiveErr error
+	go func() {
+		defer close(messages)
+		for {
+			message := &receivedMessage{}
+			if message.encodedRequest, receiveErr = s.stream.Receive(); receiveErr != nil {
+				return
+			}
+			message.reservation, message.arrivedAt = s.body.takeReservation(), getElapsed()
+			message.queuedBytes = min(message.cost, maxReadAheadBytes)
+			_ = window.Acquire(context.Background(), message.queuedBytes) // It fails only if the context ends.
+			messages <- message
+		}
+	}()
+	for message := range messages {
+		if err == nil {
+			if err = s.startCalls(ctx, message); err != nil {
+				s.stopReceiving()
+			}
+		}
+		message.releaseCapacity()
+		window.Release(message.queuedBytes)
 	}
-	elementCount := countElements(call.GetRead()) + countElements(call.GetCommit())
-	if err := admitted.setReservedBytes(int64(proto.Size(call) + elementBytes*elementCount)); err != nil {
+	if err == nil && !errors.Is(receiveErr, io.EOF) {
+		return receiveErr
+	}
+	return err
+}
+
+func (s *serverStream) stopReceiving() {
+	_ = s.body.controller.SetReadDeadline(time.Unix(1, 0)) // executeStream has checked the support.
+}
+
+func (s *serverStream) startCalls(ctx context.Context, message *receivedMessage) error {
+	// A stream must not outlast its token.
+	if err := s.admission.authenticateCaller(s.stream.RequestHeader()); err != nil {
+		return err
+	}
+	request, connection := &jubileev1.ExecuteRequest{}, getConnection(ctx)
+	if err := message.decodeInto(request, &message.reservation); err != nil {
+		return err
+	}
+	message.releaseCapacity() // The calls take over the bytes of their message.
+	for _, call := range request.GetCalls() {
+		admitted, cause := s.admitCall(connection, call, getElapsed()-message.arrivedAt)
+		if cause != nil {
+			cause.counter.Inc()
+			s.queueResult(call, &jubileev1.CallResult{Response: cause.result}, nil)
+			continue
+		}
+		s.calls.Add(1)
+		s.service.workers.startTask(func() {
+			defer s.calls.Done()
+			s.queueResult(call, s.service.executeCall(ctx, call), admitted)
+		})
+	}
+	return nil
+}
+
+func (s *serverStream) admitCall(connection *callerConnection, call *jubileev1.Call, delay time.Duration) (*reservation, *refusal) {
+	admitted, cause := s.admission.admitCall(connection, delay)
+	if cause != nil {
+		return nil, cause
+	}
+	if elementCount := countElements(call.GetRead()) + countElements(call.GetCommit()); !admitted.tryReserve(int64(proto.Size(call) + elementBytes*elementCount)) {
 		admitted.releaseCapacity()
-		return nil, err
+		return nil, s.admission.byteRefusal
 	}
 	return &admitted, nil
 }

@@ -49,18 +49,18 @@ func TestStreamMatchesResultsToConcurrentCallsAndReleasesCapacity(t *testing.T) 
 	for range MaxBodyBytes>>20 + 1 { // The size limit applies to a message, not to the stream.
 		require.NoError(t, commitWrites(s, s.client, newPuts("large", 1, 1<<20)...))
 	}
-	acquireCapacity(s, s.server.admission.bytes, maxBytes)
+	occupyBudget(s, 1, 0)()
 	s.client.Close()
-	acquireCapacity(s, s.server.admission.calls, maxCalls)
+	occupyBudget(s, 0, 0)
 }
 
 func TestStreamRefusesSingleCallsAndContinues(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t, apiclient.ClientOptions{UseStream: true}, Options{MaxCalls: 2})
 	require.False(t, s.readItem("card0").GetExists())
-	acquireCapacity(s, s.server.admission.calls, 1) // The stream holds the other.
+	release := occupyBudget(s, 1, 0)
 	s.requireError(commitWrites(s, s.client, newPuts("card", 1, 1)...), connect.CodeResourceExhausted, "2 calls")
-	s.server.admission.calls.Release(1)
+	release()
 	require.False(t, s.readItem("card0").GetExists())
 }
 

@@ -4,6 +4,7 @@ package apiclient
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -43,6 +44,21 @@ func LoadClientOptions(config *topology.Config, node topology.Node) (options Cli
 	return options, err
 }
 
+// Connect returns a client of node, a coordinator of config. via is "json", "grpc" for the method Execute, or "grpc-unary".
+func Connect(config *topology.Config, node topology.Node, via string) (*Client, error) {
+	options, err := LoadClientOptions(config, node)
+	options.UseJSON, options.UseStream = via == "json", via == "grpc"
+	switch {
+	case err != nil:
+		return nil, err
+	case via == "grpc-unary":
+		return NewNativeClient(options)
+	case options.UseJSON || options.UseStream:
+		return NewClient(options), nil
+	}
+	return nil, fmt.Errorf("via %q is not json, grpc or grpc-unary", via)
+}
+
 // Client calls one coordinator. It is safe for concurrent use.
 type Client struct {
 	jubileev1connect.TransactionServiceClient
@@ -66,8 +82,7 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 		protocol = connect.WithCodec(apiwire.JSON)
 	}
 	httpClient := authorizingClient{transport, "Bearer " + options.APIToken}
-	service := jubileev1connect.NewTransactionServiceClient(httpClient, options.URL, protocol,
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(new(throttle).wrapUnary)), connect.WithClientOptions(connectOptions...))
+	service := jubileev1connect.NewTransactionServiceClient(httpClient, options.URL, protocol, connect.WithClientOptions(connectOptions...))
 	if options.UseStream {
 		service = &streamClient{TransactionServiceClient: service}
 	}

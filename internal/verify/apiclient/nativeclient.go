@@ -27,7 +27,6 @@ type nativeClient struct {
 	jubileev1connect.TransactionServiceClient
 	connection    *grpc.ClientConn
 	authorization string
-	throttle      throttle
 }
 
 // NewNativeClient is NewClient for unary calls with grpc-go. It ignores UseJSON and UseStream.
@@ -55,17 +54,11 @@ func NewNativeClient(options ClientOptions) (*Client, error) {
 func invokeProcedure[Response, Request any](ctx context.Context, c *nativeClient, procedure string, request *connect.Request[Request],
 ) (*connect.Response[Response], error) {
 	response := connect.NewResponse(new(Response))
-	err := c.throttle.runCall(func() error {
-		var header, trailer metadata.MD
-		err := c.connection.Invoke(metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization),
-			procedure, request.Msg, response.Msg, grpc.Header(&header), grpc.Trailer(&trailer))
-		if err != nil {
-			return convertStatus(status.Convert(err), metadata.Join(header, trailer))
-		}
-		return nil
-	})
+	var header, trailer metadata.MD
+	err := c.connection.Invoke(metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization),
+		procedure, request.Msg, response.Msg, grpc.Header(&header), grpc.Trailer(&trailer))
 	if err != nil {
-		return nil, err
+		return nil, convertStatus(status.Convert(err), metadata.Join(header, trailer))
 	}
 	return response, nil
 }

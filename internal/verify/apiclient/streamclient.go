@@ -21,8 +21,6 @@ import (
 type streamClient struct {
 	jubileev1connect.TransactionServiceClient
 
-	throttle throttle
-
 	mutex      sync.Mutex
 	current    *clientStream // nil if there is none.
 	lastCallID int64
@@ -147,11 +145,7 @@ func convertCallError(callError *jubileev1.CallError) error {
 func callOverStream[Response any](ctx context.Context, c *streamClient, call *jubileev1.Call,
 	getResponse func(*jubileev1.CallResult) *Response,
 ) (*connect.Response[Response], error) {
-	var result *jubileev1.CallResult
-	err := c.throttle.runCall(func() (err error) {
-		result, err = c.executeCall(ctx, call)
-		return err
-	})
+	result, err := c.executeCall(ctx, call)
 	if err != nil {
 		return nil, err
 	}

@@ -113,25 +113,13 @@ func (c *cluster) getExitError() error {
 // newServiceClients returns one client per coordinator.
 func (c *cluster) newServiceClients(via string) (clients []*apiclient.Client, err error) {
 	for _, node := range c.config.Coordinators {
-		client, err := newServiceClient(c.config, node, via)
+		client, err := apiclient.Connect(c.config, node, via)
 		if err != nil {
 			return nil, err
 		}
 		clients, c.serviceClients = append(clients, client), append(c.serviceClients, client)
 	}
 	return clients, nil
-}
-
-func newServiceClient(config *topology.Config, node topology.Node, via string) (*apiclient.Client, error) {
-	options, err := apiclient.LoadClientOptions(config, node)
-	if err != nil {
-		return nil, err
-	}
-	if via == ViaUnaryGRPC {
-		return apiclient.NewNativeClient(options)
-	}
-	options.UseJSON, options.UseStream = via == ViaJSON, via == ViaGRPC
-	return apiclient.NewClient(options), nil
 }
 
 // newFaultTarget describes a temporary cluster to package faults.

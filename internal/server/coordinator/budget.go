@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+// budget is the one limit on the calls in progress. A call costs its size in bytes, but at least an
+// equal share of capacity for each of Options.MaxCalls. It is safe for concurrent use.
+type budget struct {
+	capacity, minCost int64
+	used              atomic.Int64
+}
+
+func newBudget(maxCalls int, maxBytes int64) *budget {
+	minCost := max(maxBytes/int64(maxCalls), 1)
+	return &budget{capacity: minCost * int64(maxCalls), minCost: minCost}
+}
+
+// getLimit returns how much of the budget may be used after a reservation has grown to cost. The larger
+// the reservation, the more it must leave free, so no size of call can exclude a smaller one.
+func (b *budget) getLimit(cost int64, isMessage bool) int64 {
+	if isMessage && cost <= b.capacity/64 { // A refusal would end the stream, whereas its calls can be refused singly.
+		return b.capacity + min(b.capacity/4, math.MaxInt64-b.capacity)
+	}
+	return b.capacity - 4*min(max(cost-b.minCost, 0), b.capacity/16)
+}
+
+// changeCost reports whether the cost of a reservation may change from previousCost to cost, and if so records it.
+func (b *budget) changeCost(previousCost, cost int64, isMessage bool) bool {
+	if cost <= previousCost {
+		b.used.Add(cost - previousCost)
+		return true
+	}
+	limit := b.getLimit(cost, isMessage)
+	for {
+		used := b.used.Load()
+		if next := used + cost - previousCost; next > limit || b.used.CompareAndSwap(used, next) {
+			return next <= limit
+		}
+	}
+}
+
+// reservation is the share of one call in the budget.
+type reservation struct {
+	handler             *admissionHandler
+	reservedBytes, cost int64
+	// isMessage means that it is for a message of a stream, which is not a call.
+	isMessage bool
+}
+
+func (r *reservation) setReservedBytes(byteCount int64) error {
+	if !r.tryReserve(byteCount) {
+		return r.handler.byteRefusal.countError()
+	}
+	return nil
+}
+
+func (r *reservation) tryReserve(byteCount int64) bool {
+	cost := min(byteCount, r.handler.budget.capacity/2) // One larger call can thus run among small ones, but never two.
+	if !r.isMessage {
+		cost = max(cost, r.handler.budget.minCost)
+	}
+	if cost != r.cost && !r.handler.budget.changeCost(r.cost, cost, r.isMessage) {
+		return false
+	}
+	r.reservedBytes, r.cost = byteCount, cost
+	return true
+}
+
+// releaseCapacity may be repeated.
+func (r *reservation) releaseCapacity() {
+	r.handler.budget.changeCost(r.cost, 0, r.isMessage)
+	r.reservedBytes, r.cost = 0, 0
+}
