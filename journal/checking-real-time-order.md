@@ -23,6 +23,7 @@ removal within microseconds. The benchmark's direct assertion covers that: the c
 
 The check is exact when each read identifies one state, and then agrees with a brute-force search on 4,695 histories, 133 with a direct violation and 21 with a chain.
 `BenchmarkCheck/boards`, with a million events on two cores of a busy machine, took 3.9, 3.7 and 3.8 µs per event before, and 4.2, 5.3 and 3.5 µs after. It allocates 3% more.
+`jubilee check` of a recorded `boards` run with 538,000 transactions took 5.2, 5.0 and 5.6 s of CPU before, and 5.3, 7.2 and 5.3 s after.
 
 ## What finds the leak in 233160d
 
@@ -35,7 +36,7 @@ The benchmarks had `--storage-nodes 3 --faults all --seed 1`. Each row is one ru
 | `contractor`, through `library`, `grpc`, `grpc-unary` and `json` | `--rate 40 --keys 1000 --keys-per-transaction 1 --duration 40s` | 14, 2, 5 and 3 |
 | The audit | `--duration 30s --clients 10 --bulk-percent 1 --snapshots --fault-time 1s` | 5 reads, 1 export and 1 backup |
 
-The checker and the direct assertion reported the same counts. The last two rows pass on cbe3d70.
+The checker and the direct assertion reported the same counts. The last two rows pass on cbe3d70, and the two runs of `boards` through the library on f8f78ff.
 
 Wrong guesses:
 
