@@ -31,6 +31,7 @@ var simulatedFaults = []struct {
 	{"restart during an outage", 1, (*simulation).restartDuringOutage},
 	{"lose two disks of three current ones", 1, (*simulation).loseTwoRedundantDisks},
 	{"erase two disks", 1, (*simulation).eraseTwoDisks},
+	{"give up the only current disk", 1, (*simulation).giveUpCurrentDisk},
 	{"fence a running node", 1, (*simulation).fenceRunningNode},
 }
 
@@ -40,7 +41,8 @@ func (s *simulation) injectRandomFaults() {
 		candidates = append(candidates, slices.Repeat([]int{index}, fault.weight)...)
 	}
 	// The first election survives a power failure at any instant.
-	s.runForDuration(s.drawDuration(200 * time.Millisecond))
+	s.runUntil("a node leads", progressTimeout, func() bool { return len(s.history.leaders) > 0 || s.random.IntN(200) == 0 })
+	s.runForDuration(s.drawDuration(3 * time.Millisecond))
 	s.restartNodes(s.nodes...)
 	s.waitUntilConverged()
 	for range 30 {
@@ -173,8 +175,18 @@ func (s *simulation) restartDuringOutage(nodes []*simulatedNode) {
 	voters := s.selectConvergedVoters(nodes)
 	s.crashNodes(voters[0])
 	s.runForDuration(10 * time.Second)
+	s.copyDisks()
 	s.restartNodes(voters[1+s.random.IntN(2):]...)
 	s.waitForWrite(5 * time.Second)
+	if s.random.IntN(2) == 0 { // Copies from the outage must not serve once the third node has returned.
+		s.waitUntilConverged()
+		for _, node := range voters[1:] {
+			s.replaceDisk(node, len(node.images)-1)
+		}
+		s.partitionNodes(voters[:1], voters[1:])
+		s.runForDuration(s.drawDuration(1500 * time.Millisecond))
+		s.waitUntilConverged()
+	}
 }
 
 // loseTwoRedundantDisks checks that one reachable disk with all writes is enough. The two copies are from the same instant.
@@ -212,11 +224,31 @@ func (s *simulation) acceptLossIfBlocked(mayLoseWrites bool) {
 			return comparePositions(b.getReplica().log.last, a.getReplica().log.last)
 		})
 		if mayLoseWrites {
-			s.register.observedCount, s.register.writeIDs = 1, nil
-			clear(s.history.appliedTerms)
+			s.forgetWrites()
 		}
 		s.forceConfiguration(survivors[0], survivors[1])
 	}
+	s.waitUntilConverged()
+}
+
+// forgetWrites lets the oracles accept that acknowledged writes are lost.
+func (s *simulation) forgetWrites() {
+	s.register.observedCount, s.register.writeIDs = 1, nil
+	clear(s.history.appliedTerms)
+}
+
+// giveUpCurrentDisk checks that a lost node rejoins although the survivors have reused its terms and indexes.
+func (s *simulation) giveUpCurrentDisk(nodes []*simulatedNode) {
+	voters := s.selectConvergedVoters(nodes)
+	s.crashNodes(voters[0])
+	s.runUntilNextFault()
+	s.crashNodes(voters[2])
+	s.replaceDisk(voters[1], -1)
+	voters[0].startProcess()
+	s.runUntilNextFault()
+	s.forgetWrites()
+	s.forceConfiguration(voters[0], voters[1])
+	s.runUntilNextFault()
 	s.waitUntilConverged()
 }
 
@@ -235,6 +267,7 @@ func (s *simulation) fenceRunningNode(nodes []*simulatedNode) {
 func (s *simulation) forceConfiguration(source, secondVoter *simulatedNode) {
 	s.logEvent("force voters %d and %d", source.id, secondVoter.id)
 	clear(s.history.leaders)
+	clear(s.history.minTerms)
 	source.runStep(func() {
 		require.NoError(s.t, source.incarnation.forceConfiguration(ForcedConfiguration{
 			ExpectedGeneration: source.getReplica().configuration.Generation, SecondVoter: secondVoter.id, RequestTime: time.Now(),

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -84,12 +86,16 @@ type replicaHistory struct {
 	configurations map[uint64]*configuration // By generation.
 	latest         *configuration
 	descriptions   map[NodeID]string
+	// syncedPositions holds the furthest position that each node has ever synced.
+	syncedPositions map[NodeID]position
+	// minTerms holds, for each process, the highest term that had a leader when it started.
+	minTerms map[*incarnation]uint64
 }
 
 func newReplicaHistory() replicaHistory {
 	return replicaHistory{
 		leaders: map[uint64]NodeID{}, appliedTerms: map[uint64]uint64{}, configurations: map[uint64]*configuration{}, descriptions: map[NodeID]string{},
-		latest: newInitialConfiguration([]NodeID{1, 2, 3}),
+		latest: newInitialConfiguration([]NodeID{1, 2, 3}), syncedPositions: map[NodeID]position{}, minTerms: map[*incarnation]uint64{},
 	}
 }
 
@@ -111,8 +117,15 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 		h.descriptions[node.id] = node.describeStatus()
 		s.logEvent("%s", node.describeStatus())
 	}
+	if _, isKnown := h.minTerms[node.incarnation]; !isKnown {
+		h.minTerms[node.incarnation] = slices.Max(slices.AppendSeq([]uint64{0}, maps.Keys(h.leaders)))
+	}
 	if r == nil {
 		return
+	}
+	s.checkDurability(node.id, r)
+	if minTerm := h.minTerms[node.incarnation]; r.raft != nil && r.log.term < minTerm {
+		s.failRun("node %d has joined in term %d, expected at least %d", node.id, r.log.term, minTerm)
 	}
 	h.latest = selectLatest(h.latest, r.configuration)
 	// The survivors of a forced configuration may reuse the terms and indexes of the replicas that it removed.
@@ -127,6 +140,22 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	}
 	if l := r.leadership; l != nil && recordFact(h.leaders, l.term, node.id) != node.id {
 		s.failRun("nodes %d and %d both lead in term %d", node.id, h.leaders[l.term], l.term)
+	}
+}
+
+// checkDurability requires that two nodes have synced what the replica has applied.
+func (s *simulation) checkDurability(id NodeID, r *replica) {
+	if comparePositions(r.synced, s.history.syncedPositions[id]) > 0 {
+		s.history.syncedPositions[id] = r.synced
+	}
+	copyCount := 0
+	for _, synced := range s.history.syncedPositions {
+		if comparePositions(synced, r.log.applied) >= 0 {
+			copyCount++
+		}
+	}
+	if copyCount < 2 && r.log.applied.Index > 0 {
+		s.failRun("node %d applied entry %+v, which %d nodes have synced, expected 2", id, r.log.applied, copyCount)
 	}
 }
 
