@@ -19,8 +19,7 @@ const (
 	entryOverheadBytes = 128
 )
 
-// The Raft loop reads entries for a lagging follower from the disk, which delays every shard of the
-// node. These bound what one replica reads in one iteration.
+// These bound what one replica sends to a lagging follower from the disk in one iteration of the Raft loop.
 const (
 	maxCatchUpEntries = 64
 	maxCatchUpBytes   = 256 << 10
@@ -157,6 +156,9 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 // readEntries returns only a placeholder if the first entry is large. A later one must fit maxBytes.
 func (l *replicaLog) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if sizeBytes, err := l.disk.GetEntryBytes(l.group, low); err != nil || sizeBytes < len(l.placeholderData) {
+		if low <= l.applied.Index { // Only a follower needs it, and Raft asks again at that follower's next response.
+			return l.disk.TakeReadyEntries(l.group, low, high, maxBytes)
+		}
 		return l.disk.ReadEntries(l.group, low, high, maxBytes)
 	}
 	term, err := l.disk.GetTerm(l.group, low)

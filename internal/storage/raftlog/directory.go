@@ -120,7 +120,7 @@ func (d *directory) openNextSegment() (vfs.File, error) {
 		}
 		d.spares = d.spares[1:]
 	}
-	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,8 @@ type Log struct {
 	stateMutex sync.RWMutex
 	groups     groupTable
 	segments   []*segment
+
+	readAhead readAhead
 }
 
 // Open creates a log or replays an existing one, and drops a torn last write. All state that it

@@ -54,7 +54,7 @@ func (l *Log) replaySegments() error {
 }
 
 func (l *Log) openSegment(number uint64) error {
-	file, err := l.options.FS.OpenReadWrite(l.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+	file, err := l.options.FS.OpenReadWrite(l.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
