@@ -168,9 +168,9 @@ func (s etcdStore) writeRowsIfExists(ctx context.Context, rows []row, requiredKe
 }
 
 // updateRows is optimistic: it repeats until no row has changed since its read.
-func (s etcdStore) updateRows(ctx context.Context, rows []row) ([]row, jubilee.Version, error) {
+func (s etcdStore) updateRows(ctx context.Context, readKeys []string, rows []row) ([]row, jubilee.Version, error) {
 	for {
-		previous, err := s.readRows(ctx, listRowKeys(rows), nil)
+		previous, err := s.readRows(ctx, readKeys, nil)
 		if err != nil {
 			return nil, 0, fmt.Errorf("%w: %w", jubilee.ErrNotCommitted, err)
 		}

@@ -42,8 +42,8 @@ type rowStore interface {
 	writeRows(ctx context.Context, rows []row, deletedKeys []string) (jubilee.Version, error)
 	// writeRowsIfExists is writeRows if the row requiredKey exists. Otherwise it returns errFalseCondition.
 	writeRowsIfExists(ctx context.Context, rows []row, requiredKey string) (jubilee.Version, error)
-	// updateRows reads and then overwrites existing rows in one serializable transaction.
-	updateRows(ctx context.Context, rows []row) (previous []row, version jubilee.Version, err error)
+	// updateRows reads the existing rows of readKeys and then writes rows, in one serializable transaction.
+	updateRows(ctx context.Context, readKeys []string, rows []row) (previous []row, version jubilee.Version, err error)
 }
 
 // Peer is a running cluster and its client. It implements bench.System.
@@ -113,7 +113,11 @@ func (p *Peer) Execute(ctx context.Context, transaction *workload.Transaction) (
 	case transaction.Kind == workload.Commit:
 		result.Version, err = p.store.writeRowsIfExists(ctx, rows, formatRowKey(transaction.Conditions[0].Key, transaction.Conditions[0].Field))
 	default:
-		rows, result.Version, err = p.store.updateRows(ctx, rows)
+		readKeys := make([]string, len(transaction.Reads))
+		for index, selector := range transaction.Reads {
+			readKeys[index] = selector.Key
+		}
+		rows, result.Version, err = p.store.updateRows(ctx, readKeys, rows)
 		result.Items = make([]jubilee.Item, len(transaction.Reads))
 		fillItems(result.Items, transaction.Reads, rows, nil)
 	}

@@ -224,11 +224,11 @@ func (s postgresStore) writeRowsIfExists(ctx context.Context, rows []row, requir
 }
 
 // updateRows takes two round trips, as an application that computes the new values does.
-func (s postgresStore) updateRows(ctx context.Context, rows []row) (previous []row, _ jubilee.Version, err error) {
+func (s postgresStore) updateRows(ctx context.Context, readKeys []string, rows []row) (previous []row, _ jubilee.Version, err error) {
 	err = s.useWriter(ctx, func(ctx context.Context, connection *pgxpool.Conn) error {
 		var read, write pgx.Batch
 		read.Queue("BEGIN")
-		read.Queue(lockSQL, listRowKeys(rows)).Query(func(found pgx.Rows) (err error) {
+		read.Queue(lockSQL, readKeys).Query(func(found pgx.Rows) (err error) {
 			previous, err = collectRows(found, len(rows))
 			return err
 		})
