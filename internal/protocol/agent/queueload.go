@@ -1,6 +1,9 @@
 package agent
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // This file decides which reservations a lock queue admits (Q5, Q6). journal/lock-queue.md has the measurements.
 
@@ -55,8 +58,8 @@ func (q *queueLoad) observeRelease(grantedAt, now time.Duration) {
 	if q.isReadMostly() {
 		q.growth = 0
 	}
-	if q.grantCount++; q.grantCount <= minMeasuredGrants {
-		q.holdTime += (now - grantedAt - q.holdTime) / time.Duration(q.grantCount)
+	if q.grantCount++; q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
+		q.holdTime = min(cmp.Or(q.holdTime, never), now-grantedAt)
 	} else {
 		addLatencySample(&q.holdTime, now-grantedAt, 2*q.holdTime+time.Millisecond)
 	}
@@ -76,6 +79,9 @@ func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
 		}
 	}
 	growth := length + q.shedCount - q.sampledLength - (q.grantCount-q.sampledGrantCount)/toleratedGrowthDivisor
+	if q.grantCount == q.sampledGrantCount { // The key is stalled, which says nothing about its capacity.
+		growth = min(growth, 0)
+	}
 	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0
 	if q.growth = max(0, q.growth+min(growth, overloadGrowth/minGrowthIntervals)); q.growth >= overloadGrowth {
 		q.growth, q.overloadEndsAt = overloadGrowth-1, now+recoveryIntervals*interval

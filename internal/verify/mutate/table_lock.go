@@ -73,6 +73,8 @@ var lockMutations = []mutation{
 		"case a.now < q.overloadEndsAt &&", "case false &&"),
 	newMutation("Q6.burst", "TestFixedNumberOfCallersIsNotRefused", "protocol/agent/queueload.go",
 		"min(growth, overloadGrowth/minGrowthIntervals)", "growth"),
+	newMutation("Q6.stall", "TestStallIsNotOverload", "protocol/agent/queueload.go",
+		"growth = min(growth, 0)", ""),
 	newMutation("Q7.abort", "TestDeadHolderIsAbortedByItsWaiter", "protocol/agent/blocker.go",
 		"a.requestAbort(blocker)", ""),
 }

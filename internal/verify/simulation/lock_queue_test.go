@@ -159,3 +159,16 @@ func TestPageDoesNotConflictWithLaterNames(t *testing.T) {
 	}
 	require.Empty(t, l.otherErrors)
 }
+
+func TestStallIsNotOverload(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	slow := newUpdate("hot")
+	slow.delay = 1500 * time.Millisecond
+	l.startClosure(slow, func() {})
+	l.offerClosures(120, 4*time.Second, func() modelClosure { return newUpdate("hot") })
+	l.waitForClosures()
+	require.Greater(t, getPercentile(l.commitLatencies, 90), time.Second)
+	require.Empty(t, l.refusalLatencies)
+	require.Empty(t, l.otherErrors)
+}
