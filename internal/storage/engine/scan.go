@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -34,12 +35,17 @@ func (k *keySet) addKey(key string) {
 	k.sizeBytes += keyOverheadBytes + len(key)
 }
 
-// appendRange appends the first newKeyBatchCount keys in [start, end).
-func (k *keySet) appendRange(keys []string, start, end string) []string {
-	for rest := Record(k.unsorted); len(rest) > 0; rest = rest.getStoredValue() {
-		k.sorted.Insert(rest.GetKey())
+// sortSomeKeys moves up to newKeyBatchCount keys from unsorted to sorted, and reports whether any remain.
+func (k *keySet) sortSomeKeys() (hasMore bool) {
+	for count := 0; count < newKeyBatchCount && len(k.unsorted) > 0; count++ {
+		k.sorted.Insert(Record(k.unsorted).GetKey())
+		k.unsorted = Record(k.unsorted).getStoredValue()
 	}
-	k.unsorted = nil
+	return len(k.unsorted) > 0
+}
+
+// appendRange appends the first newKeyBatchCount sorted keys in [start, end).
+func (k *keySet) appendRange(keys []string, start, end string) []string {
 	maxLength := len(keys) + newKeyBatchCount
 	k.sorted.Ascend(start, func(key string) bool {
 		if end != "" && key >= end {
@@ -54,6 +60,12 @@ func (k *keySet) appendRange(keys []string, start, end string) []string {
 // listNewKeys returns the first keys in [start, end) that the files may lack.
 func (s *Shard) listNewKeys(start, end string) []string {
 	s.mutex.Lock()
+	// A new leader can have 100,000 unsorted keys, and Apply must not wait for all of them.
+	for s.newKeys.sortSomeKeys() || s.flushingKeys.sortSomeKeys() {
+		s.mutex.Unlock()
+		runtime.Gosched()
+		s.mutex.Lock()
+	}
 	keys := s.flushingKeys.appendRange(s.newKeys.appendRange(nil, start, end), start, end)
 	s.mutex.Unlock()
 	slices.Sort(keys)
