@@ -10,13 +10,16 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
+// reportTimeout is how long AcceptLoss lets a shard wait for the report of a named node that is running.
+const reportTimeout = 5 * time.Second
+
 // AcceptLoss resumes each shard whose outage is due to lostNodes alone, from its two most recent running replicas.
 // It returns those shards once they serve. It refuses a shard that also waits for another node.
 func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (shards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, fmt.Errorf("%w: the nodes of a cluster with an outside store hold no data", ErrRefused)
 	}
-	shards = []int{}
+	shards, startTime := []int{}, time.Now()
 	err = repeatUntilSuccess(ctx, func() error {
 		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
@@ -37,6 +40,8 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 			isAffected := slices.Contains(affectedShards, shard) || slices.Contains(shards, shard) || outage.countNamedNodes(lostNodes) > 0
 			switch {
 			case report.IsServing || !isAffected:
+			case outage == nil && time.Since(startTime) > reportTimeout && status.isWaitingForAny(shard, lostNodes) && !slices.Contains(shards, shard):
+				refusalErr = fmt.Errorf("%w: shard %d waits for one of nodes %v, which runs but does not reach it: stop that node first", ErrRefused, shard, lostNodes)
 			case outage == nil || !outage.isConverged:
 				pendingErr = fmt.Errorf("shard %d is not serving", shard)
 			case !outage.isResumable() || outage.countNamedNodes(lostNodes) < len(outage.listLostNodes()):
@@ -52,6 +57,15 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 	})
 	slices.Sort(shards)
 	return slices.Compact(shards), err
+}
+
+// isWaitingForAny reports whether a replica of shard lacks the report of one of nodes.
+func (s *ClusterStatus) isWaitingForAny(shard int, nodes []topology.NodeID) bool {
+	return slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
+		return slices.ContainsFunc(report.Status.GetReplicas(), func(replica *ReplicaStatus) bool {
+			return int(replica.Shard) == shard && slices.ContainsFunc(replica.WaitingFor, func(node topology.NodeID) bool { return slices.Contains(nodes, node) })
+		})
+	})
 }
 
 // countNamedNodes returns how many of the nodes that cause the outage are in namedNodes. It accepts a nil outage.
