@@ -84,14 +84,41 @@ The options were compared by reasoning. These orders of faults still stop a shar
 | C is down for 6 s, A stops, and C restarts | The same |
 | C is paused or cut off from both for 6 s, and A stops before C has caught up | B and C served |
 
+The last row appeared at once: `TestMessageFaults` isolates each node in turn, and under the race detector one isolation outlasted the timeout, which was 120 ticks of 10 ms.
+The timeout is now a duration. That test keeps its outages below it, and `TestMessageFaultsWithDemotions` covers longer ones.
+
+On three processes on loopback with 15 nearly empty shards, node 3 was killed 10 s before the restarts. Each row has three runs with SIGKILL and three with SIGTERM per choice of nodes.
+
+| Restarted | Time from the start until `status` showed all shards serving |
+|---|---|
+| Node 1 or node 2 | 0.86 to 1.11 s. Release e4c8eb3 did not serve within 15 s, in one run. |
+| Both | 2.79 to 3.01 s, of which 2 s are R15 |
+
 ## Simulation
 
 `TestSimulation` runs the production replica, session, log and engine code of three to five nodes, one event at a time. A model of the rules
 would have been faster, but would not test the code. A simulation of whole nodes on a fake clock does not replay, because their goroutines race.
 So it starts none of a node's loops: each tick, frame, log sync, apply and worker start is an event with a seeded delay. `TestSimulationReplaysASeed` compares a hash of all frames of two runs.
 
-It checks a linearizable register, one leader per term, one term per applied index, one configuration per generation, progress without an operator, and equal replicas.
+It checks a linearizable register, one leader per term, one term per applied index, one configuration per generation, two synced copies of each applied entry,
+the term in which a restarted replica joins, progress without an operator, and equal replicas.
 It has one shard, and no I/O errors or corrupt files; the fault tests of whole nodes cover those.
+
+Each rule was removed alone, and 300 seeds were run:
+
+| Removed | First failing seed |
+|---|---|
+| R12; R13; the highest term; the exception for the first election | 1 |
+| R15 | 3 |
+| R7: deletion first | 33 |
+| The vote restriction | 48 |
+| R8: a restart | 109 |
+| R11: storing the floor | 151 |
+| R11 with two voters; R14; a learner's applied entry | None. A scripted simulation in `demotion_test.go` fails for each. |
+| R4; R6; R7: old messages | None. They keep their scripted tests. |
+
+The first version caught only 4 of these 15. It lacked the checks of terms and synced copies, and two of the faults. It also failed to replay about one seed in a hundred. I blamed
+the engine's random flush threshold; the cause was its random purge time.
 
 ## Review
 

@@ -37,6 +37,8 @@ type clusterOptions struct {
 	nodeCount, shardCount int
 	seed                  uint64
 	adjustConfig          func(*Config)
+	// demotionTimeout defaults to an hour, so that a short outage stays shorter than it on a busy machine.
+	demotionTimeout time.Duration
 	// initialNodeCount, if set, is the number of nodes that have replicas at first.
 	initialNodeCount int
 	// hasConfigurationsInTable sets Assignment.Configuration.
@@ -80,6 +82,9 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *cluster {
 // newCluster returns a cluster without running nodes.
 func newCluster(t testing.TB, options clusterOptions) *cluster {
 	options.nodeCount, options.shardCount = cmp.Or(options.nodeCount, 3), cmp.Or(options.shardCount, 1)
+	if options.seed%3 != 0 { // Most runs with random faults also have demotions.
+		options.demotionTimeout = 6 * electionTimeout
+	}
 	c := &cluster{t: t, options: options, replicas: make([][]NodeID, options.shardCount), machines: make(map[NodeID]*machine)}
 	c.network = &network{
 		receive: c.deliverMessage, reportErrorf: t.Errorf, random: rand.New(rand.NewPCG(options.seed, 1)),
@@ -123,7 +128,7 @@ func (c *cluster) openNode(id NodeID) (err error) {
 		ClusterID: "test", NodeID: id, DataDirectory: testDirectory, FS: m.getFS(), Replicas: c.initialReplicas, Network: started,
 		IsPlacementCurrent: func(int) bool { return started.isPlacementCurrent.Load() },
 		Logger:             m.newLogger(c.t),
-		TickInterval:       testTick, RequestTimeout: 5 * electionTimeout,
+		TickInterval:       testTick, RequestTimeout: 5 * electionTimeout, DemotionTimeout: cmp.Or(c.options.demotionTimeout, time.Hour),
 		LogSegmentBytes: 16 << 10, LogRetentionBytes: logRetentionBytes,
 		BlockCacheBytes: 64 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 8 << 10,
 	}

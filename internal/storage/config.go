@@ -80,6 +80,9 @@ type Config struct {
 	TickInterval time.Duration
 	// RequestTimeout bounds the time until a request fails with kv.ErrUnavailable. The default is 5 s.
 	RequestTimeout time.Duration
+	// DemotionTimeout is the time without a message from a node after which its voters become learners. Those cannot
+	// replace another voter until they have caught up, so it exceeds an ordinary restart or pause. The default is 6 s.
+	DemotionTimeout time.Duration
 	// LogSegmentBytes is the size of one Raft log file. The default is 16 MiB.
 	LogSegmentBytes int64
 	// LogRetentionBytes is the size of the Raft log above which entries are discarded even if a
@@ -126,6 +129,7 @@ func (c *Config) applyDefaults() {
 	}
 	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)
+	c.DemotionTimeout = cmp.Or(c.DemotionTimeout, 6*time.Second)
 	c.LogSegmentBytes = cmp.Or(c.LogSegmentBytes, 16<<20)
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 512<<20)
 	c.PurgeInterval = cmp.Or(c.PurgeInterval, time.Hour)
@@ -151,7 +155,7 @@ func (c *Config) validateFields() error {
 		return fmt.Errorf("parameter LargeValueBytes is %d, expected %d to %d", c.LargeValueBytes, minLargeValueBytes, maxLargeValueBytes)
 	}
 	for name, value := range map[string]int64{
-		"TickInterval": int64(c.TickInterval), "RequestTimeout": int64(c.RequestTimeout),
+		"TickInterval": int64(c.TickInterval), "RequestTimeout": int64(c.RequestTimeout), "DemotionTimeout": int64(c.DemotionTimeout),
 		"LogSegmentBytes": c.LogSegmentBytes, "LogRetentionBytes": c.LogRetentionBytes,
 		"BlockCacheBytes": c.BlockCacheBytes, "RebuildBytesPerSecond": c.RebuildBytesPerSecond,
 		"KeyCacheBytes": c.KeyCacheBytes, "SnapshotChunkBytes": c.SnapshotChunkBytes, "PurgeInterval": int64(c.PurgeInterval),

@@ -8,18 +8,15 @@ import (
 
 // A restarted replica needs the reports of all other voters. So a leader demotes a voter whose node is down,
 // and the other two can restart without it. journal/storage-lost-replicas.md has the argument and the costs.
-const (
-	// nodeTimeoutTicks is the time without a message from a node after which its voters are demoted. A demoted replica
-	// cannot replace another voter until it has caught up, so this exceeds an ordinary restart, pause or partition.
-	nodeTimeoutTicks = 12 * electionTicks
-	// learnerReportTimeoutTicks is how long two restarted voters wait for the reports of their learners.
-	learnerReportTimeoutTicks = 4 * electionTicks
-)
 
-// isNodeDown reports whether neither this leader nor a follower has had a message from the node for nodeTimeoutTicks.
+// learnerReportTimeoutTicks is how long two restarted voters wait for the reports of their learners.
+const learnerReportTimeoutTicks = 4 * electionTicks
+
+// isNodeDown reports whether neither this leader nor a follower has had a message from the node for DemotionTimeout.
 func (r *replica) isNodeDown(id NodeID) bool {
-	peer := r.findPeer(id)
-	return r.isUnresponsive(id) && r.incarnation.tickCount > max(peer.session.heardTick, peer.indirectReceiveTick)+nodeTimeoutTicks
+	peer, config := r.findPeer(id), r.incarnation.config
+	timeoutTicks := uint64(config.DemotionTimeout / config.TickInterval)
+	return r.isUnresponsive(id) && r.incarnation.tickCount > max(peer.session.heardTick, peer.indirectReceiveTick)+timeoutTicks
 }
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is

@@ -44,6 +44,23 @@ func TestMessageFaults(t *testing.T) {
 	load.finishAndCheck()
 }
 
+// TestMessageFaultsWithDemotions isolates the next node as soon as the previous one reports that it votes again.
+func TestMessageFaultsWithDemotions(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithOptions(t, clusterOptions{demotionTimeout: 12 * electionTimeout})
+	load := c.startWorkload()
+	c.network.setFaults(lossyMessages)
+	for _, id := range c.ids {
+		others := subtractNodes(c.ids, []NodeID{id})
+		c.isolateNode(id)
+		c.waitForMembers(others[0], others, []NodeID{id})
+		load.waitForProgress()
+		c.reconnectNode(id)
+		c.waitUntil("the node votes again", func() bool { return c.hasRecovered(id) })
+	}
+	load.finishAndCheck()
+}
+
 func TestServiceContinuesDuringOneWayPartitions(t *testing.T) {
 	c, load := startLoadedCluster(t)
 	for _, direction := range [][2][]NodeID{{{nodeA}, c.ids}, {c.ids, {nodeA}}, {{nodeA}, {nodeB}}} {
