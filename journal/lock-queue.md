@@ -42,10 +42,26 @@ it admits the transfers of which both accounts are nearly free. In a long queue,
 
 Detection is slow near the capacity. At 600/s, the same interval had a p99 of 872 ms. A lower threshold would mistake the random walk of a closed loop over several keys for overload.
 
+### Shapes that it was not designed for
+
+On separate machines the worst were `updates-among-writes` and `read-mostly`. The model reproduced both, with commits of about 13 ms. In the first, 50 closures and 2,000 plain commits per second write the same three keys.
+
+| Version | Closures/s | Plain commits/s, p99 | Attempts that yielded |
+|---|---|---|---|
+| First (3596bd4) | 26 | 1,055, 1,798 ms | 7,280 |
+| A writer that is wounded just as its wait ends asks its other shards again | 40 | 1,667, 545 ms | 341 |
+| And plain commits overtake all but the next reservation | 26 | 2,002, 122 ms | 1,339 |
+
+Nearly every write had yielded on a report of a wait that was already over. The last step is a trade-off, which we decided for the far more numerous writes: the removal of a member should not wait for a queue of closures.
+
+In `read-mostly`, each update made three readers take the lock exclusively. Trying only one, after every eighth update, lowered the readers' median from 150 to 21 ms.
+
 ## What failed
 
 - **Preempted locks inflated the hold time.** A burst of 100 closures was refused in part, because a few locks that older transactions had overtaken counted with their whole lease. They are no samples now.
 - **Waiting plain writes counted as growth.** `updates-among-writes` had 7 refusals at 50 closures/s. Only exclusive reservations count now.
+- **A stall counted as overload.** With `hot-update` at 80/s under `--faults all`, 19% of the calls were refused. Ignoring growth without a grant left 11%, after an outage of 4 s with a timeout of 5 s.
+  The old turns refused none, at about the same goodput (69/s against 71; one run each).
 - **A closure's bound could fail on an outdated read.** A review by a model found it: the closure reads the limit 10, another transaction raises the limit and the counter, and the bound
   fails although it holds in both serial orders. Such a closure now runs again, with the counter in its snapshot. The simulator checks that.
 

@@ -103,7 +103,8 @@ func (a *Agent) dequeueLock(l *lock) {
 	}
 }
 
-// findPredecessor returns the youngest of the older locks that l must wait for, or nil.
+// findPredecessor returns the youngest of the older locks that l must wait for, or nil. For a reservation it prefers
+// another reservation, so that depth counts them all.
 func (l *lock) findPredecessor() *lock {
 	if l.predecessor != nil && l.predecessor.isQueued {
 		return l.predecessor
@@ -112,9 +113,10 @@ func (l *lock) findPredecessor() *lock {
 		return nil
 	}
 	for _, older := range slices.Backward(l.key.locks[:l.countOlderLocks()]) {
-		if !l.mayOvertake(older) && l.conflictsWith(older) {
-			l.predecessor = older
-			break
+		if (l.predecessor == nil || older.reservation != nil) && !l.mayOvertake(older) && l.conflictsWith(older) {
+			if l.predecessor = older; l.prepare != nil || older.reservation != nil {
+				break
+			}
 		}
 	}
 	return l.predecessor
@@ -131,33 +133,42 @@ func (l *lock) mayOvertake(older *lock) bool {
 	return l.prepare != nil && !older.isGranted() && (older.lastOvertakerSequence == 0 || l.sequence <= older.lastOvertakerSequence)
 }
 
-// markOvertakenLocks must be called when the Prepare of l executes.
+// markOvertakenLocks must be called when the Prepare of l executes. It skips the locks that are not next in any
+// case, so a Prepare waits for one reservation, and not for a queue of them.
 func (a *Agent) markOvertakenLocks(l *lock) {
 	if !l.mayConflict() {
 		return
 	}
 	for _, older := range l.key.locks[:l.countOlderLocks()] {
-		if older.lastOvertakerSequence == 0 && l.conflictsWith(older) {
+		if older.lastOvertakerSequence == 0 && l.conflictsWith(older) && older.findPredecessor() == nil {
 			a.countPath(pathWaiterOvertaken)
 			older.lastOvertakerSequence = a.lastSequence
 		}
 	}
 }
 
-// reviewLocks wakes, oldest first, the requests whose locks on k have no predecessor, and refuses the
+// reviewLocks wakes the Prepares, and then the reads, whose locks on k have no predecessor. It refuses the
 // reservations that are too far behind (Q6).
 func (a *Agent) reviewLocks(k *keyState) {
 	if len(k.locks) == k.capacityWaiterCount {
 		return
 	}
 	k.load.observeLength(k.locks, a.now, a.config.QueueSampleInterval)
+	for _, l := range k.locks {
+		if l.prepare != nil && !l.awaitsCapacity() && l.findPredecessor() == nil {
+			a.wakeTask(&l.getRequest().task)
+		}
+	}
 	for index, l := range k.locks {
-		if l.depth = 0; l.isGranted() || l.awaitsCapacity() {
+		if l.depth = 0; l.prepare != nil && l.predecessor != nil {
+			l.depth = l.predecessor.depth
+		}
+		if l.prepare != nil || l.isGranted() {
 			continue
 		}
 		if predecessor := l.findPredecessor(); predecessor == nil {
 			a.wakeTask(&l.getRequest().task)
-		} else if l.depth = predecessor.depth + 1; l.reservation != nil && a.shouldRefuseLock(l, index) {
+		} else if l.depth = predecessor.depth + 1; a.shouldRefuseLock(l, index) {
 			l.depth--
 			l.reservation.fullKey = k
 			a.wakeTask(&l.getRequest().task)

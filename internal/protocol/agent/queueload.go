@@ -10,6 +10,8 @@ import (
 const (
 	// maxUnusedGrants exclusive reservations in a row that end without an update show that a key is mostly read.
 	maxUnusedGrants = 3
+	// After updatesPerProbe updates of such a key, one more first run takes its lock.
+	updatesPerProbe = 8
 	// minMeasuredGrants is the number of samples from which holdTime is used.
 	minMeasuredGrants = 16
 
@@ -31,8 +33,8 @@ type queueLoad struct {
 	holdTime   time.Duration
 	grantCount int
 
-	updatedAt        time.Duration
-	unusedGrantCount int
+	updatedAt                           time.Duration
+	unusedGrantCount, updatesUntilProbe int
 	// suspectedWriters have let their latest lease on the key expire.
 	suspectedWriters []Address
 
@@ -47,16 +49,18 @@ type queueLoad struct {
 
 func (q *queueLoad) observeUpdate(now time.Duration) {
 	if q != nil {
-		q.updatedAt, q.unusedGrantCount = now, 0
+		q.updatedAt, q.updatesUntilProbe = now, max(q.updatesUntilProbe-1, 0)
 	}
 }
 
-func (q *queueLoad) observeRelease(grantedAt, now time.Duration) {
+// observeRelease counts an exclusive lock. isOptional means that the agent chose to take it (Q5).
+func (q *queueLoad) observeRelease(grantedAt, now time.Duration, isOptional bool) {
 	if q.updatedAt < grantedAt {
-		q.unusedGrantCount++
-	}
-	if q.isReadMostly() {
-		q.growth = 0
+		if q.unusedGrantCount++; q.unusedGrantCount >= maxUnusedGrants {
+			q.updatesUntilProbe, q.growth = updatesPerProbe, 0
+		}
+	} else if isOptional || q.unusedGrantCount < maxUnusedGrants {
+		q.unusedGrantCount = 0
 	}
 	if q.grantCount++; q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
 		q.holdTime = min(cmp.Or(q.holdTime, never), now-grantedAt)
@@ -65,7 +69,7 @@ func (q *queueLoad) observeRelease(grantedAt, now time.Duration) {
 	}
 }
 
-func (q *queueLoad) isReadMostly() bool { return q != nil && q.unusedGrantCount >= maxUnusedGrants }
+func (q *queueLoad) isReadMostly() bool { return q != nil && q.updatesUntilProbe > 0 }
 
 // observeLength detects overload from the number of exclusive reservations among locks, by a cumulative sum.
 func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {

@@ -186,7 +186,7 @@ func (a *Agent) releaseReservation(released *reservation) {
 		if !l.isGranted() {
 			l.key.load.shedCount++
 		} else if l.isUpdate() && !l.isPreempted {
-			l.key.load.observeRelease(released.grantedAt, a.now)
+			l.key.load.observeRelease(released.grantedAt, a.now, l.selection.LockMode == message.KeyRead_NO_LOCK)
 		}
 		a.dequeueLock(&l.lock)
 	}

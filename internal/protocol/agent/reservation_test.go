@@ -36,6 +36,16 @@ func TestReservations(t *testing.T) {
 			t3.sendCommit(),
 			t2.sendRetraction().expect("T4 prepared"),
 		}},
+		{name: "a write waits for one reservation, and the next one for one batch of writes", steps: []step{
+			t1.sendRead(exclusive).expect("T1 granted"),
+			t2.sendRead(exclusive).expect("T2 waits for older"),
+			t3.sendRead(exclusive).expect("T3 waits for older"),
+			t4.sendPrepare(setField("a")).expect("T4 waits for older"),
+			t1.sendRetraction().expect("T4 wounded", "T4 prepared"),
+			t5.sendPrepare(setField("b")).expect("T5 waits for older"),
+			t4.sendCommit().expect("T2 granted"),
+			t2.sendRetraction().expect("T5 wounded", "T5 prepared"),
+		}},
 		{name: "an older transaction preempts a granted lock", steps: []step{
 			t2.sendRead(exclusive).expect("T2 granted"),
 			t1.sendRead(exclusive).expect("T1 granted"),

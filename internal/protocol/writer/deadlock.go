@@ -12,6 +12,9 @@ func (c *Commit) handleLockReport(r *request, report *message.Failure) {
 	if c.phase != phasePreparing || !c.isPrepared {
 		return
 	}
+	if report.BlocksOlder && r.waitsForOlder {
+		c.repeatWaitingPrepares(r)
+	}
 	r.waitsForOlder, c.blocksOlder = report.WaitsForOlder, c.blocksOlder || report.BlocksOlder
 	if !c.blocksOlder || !slices.ContainsFunc(c.requests, func(other *request) bool { return other.isLive && other.waitsForOlder }) {
 		return
@@ -23,4 +26,15 @@ func (c *Commit) handleLockReport(r *request, report *message.Failure) {
 	}
 	c.retractForRetry()
 	c.startAttempt()
+}
+
+// repeatWaitingPrepares asks for new reports, because the wait of executed has ended. The others were probably
+// for the same transaction, and yielding on their old reports would retract every batch of writes (Q1).
+func (c *Commit) repeatWaitingPrepares(executed *request) {
+	for _, r := range c.requests {
+		if r != executed && r.isLive && r.waitsForOlder && !r.isParked {
+			r.waitsForOlder = false
+			r.sendCopy(false)
+		}
+	}
 }

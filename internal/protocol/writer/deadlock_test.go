@@ -24,6 +24,8 @@ func TestAttemptYieldsOnlyIfItIsWoundedAndWaitsForAnOlderOne(t *testing.T) {
 		"wait0 wait1":                nil,
 		"wound0 wound1":              nil,
 		"wait1 wound1":               nil, // The Prepare has executed since it waited.
+		"wait0 wait1 wound0":         {"Prepare 1"},
+		"wait0 wait1 wound0 wait1":   append([]string{"Prepare 1"}, yield...),
 		"wait1 reply1 wound0":        nil,
 		"wait1 reply0 reply1 wound0": {"Commit 0"},
 	} {
