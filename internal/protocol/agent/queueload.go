@@ -92,6 +92,14 @@ func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
 	}
 }
 
+// getRetryAfterUs is 0 unless the key is overloaded, because a later deadline may otherwise be admitted.
+func (q *queueLoad) getRetryAfterUs(now time.Duration) uint32 {
+	if q == nil || now >= q.overloadEndsAt {
+		return 0
+	}
+	return uint32(q.holdTime.Microseconds() / 2)
+}
+
 // shouldRefuseLock implements Q6 for the lock of a waiting reservation, which is at index in its queue. One key leaves half of
 // MaxPendingRequests to others, since the holder's Prepare needs a request too.
 func (a *Agent) shouldRefuseLock(l *lock, index int) bool {

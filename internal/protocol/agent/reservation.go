@@ -52,7 +52,7 @@ func (r *readRequest) waitForReservation() bool {
 	case own.fullKey != nil:
 		a.countPath(pathLockQueueFull)
 		r.hasWaited = true
-		r.finishWithFailure(&message.Failure{Reason: message.Failure_LOCK_QUEUE_FULL, Key: own.fullKey.key})
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_LOCK_QUEUE_FULL, Key: own.fullKey.key, RetryAfterUs: own.fullKey.load.getRetryAfterUs(a.now)})
 		return false
 	case own.locks == nil && r.enqueueLocks():
 		r.waitForKey(own.locks[0].key, nil) // reviewLocks may refuse them first.

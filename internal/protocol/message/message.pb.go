@@ -2143,7 +2143,9 @@ type Failure struct {
 	// With IN_PROGRESS: the request waits for an older transaction (Q2).
 	WaitsForOlder bool `protobuf:"varint,11,opt,name=waits_for_older,json=waitsForOlder,proto3" json:"waits_for_older,omitempty"`
 	// With IN_PROGRESS: an older transaction waits for the attempt of this Prepare (Q2).
-	BlocksOlder   bool `protobuf:"varint,12,opt,name=blocks_older,json=blocksOlder,proto3" json:"blocks_older,omitempty"`
+	BlocksOlder bool `protobuf:"varint,12,opt,name=blocks_older,json=blocksOlder,proto3" json:"blocks_older,omitempty"`
+	// With LOCK_QUEUE_FULL of an overloaded key: how long the writer should refuse new calls for it.
+	RetryAfterUs  uint32 `protobuf:"varint,13,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2239,6 +2241,13 @@ func (x *Failure) GetBlocksOlder() bool {
 		return x.BlocksOlder
 	}
 	return false
+}
+
+func (x *Failure) GetRetryAfterUs() uint32 {
+	if x != nil {
+		return x.RetryAfterUs
+	}
+	return 0
 }
 
 var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
@@ -2418,7 +2427,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vdecided_ids\x18\x06 \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
-	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\xa8\x04\n" +
+	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\xce\x04\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -2431,7 +2440,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isLockWait\x12&\n" +
 	"\x0fwaits_for_older\x18\v \x01(\bR\rwaitsForOlder\x12!\n" +
-	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\"\xdb\x01\n" +
+	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\x12$\n" +
+	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\"\xdb\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +

@@ -1895,6 +1895,11 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryAfterUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterUs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.BlocksOlder {
 		i--
 		if m.BlocksOlder {
@@ -2793,6 +2798,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.BlocksOlder {
 		n += 2
+	}
+	if m.RetryAfterUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6849,6 +6857,25 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BlocksOlder = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterUs", wireType)
+			}
+			m.RetryAfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryAfterUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

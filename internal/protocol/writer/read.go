@@ -114,6 +114,10 @@ func (r *Read) addConditionSlots(shardCount int) {
 }
 
 func (r *Read) startOperation() {
+	if err := r.checkOverload(); err != nil {
+		r.finishOperation(err)
+		return
+	}
 	if r.transaction == nil || !r.transaction.hasRead {
 		r.snapshot.timestamp = r.session.GetToken()
 	}
@@ -272,6 +276,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 
 func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	if refusal := request.convertRefusal(failure); refusal != nil {
+		r.writer.recordOverload(request.message.GetRead(), failure)
 		r.finishOperation(refusal)
 		return
 	}

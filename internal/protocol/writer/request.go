@@ -240,7 +240,7 @@ func (r *request) convertRefusal(failure *message.Failure) error {
 	case message.Failure_OVERLOADED:
 		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
 	case message.Failure_LOCK_QUEUE_FULL:
-		return fmt.Errorf("%w: too many transactions wait for a lock on key %q", ErrOverloaded, failure.Key)
+		return newLockQueueError(failure.Key)
 	case message.Failure_RESTORING:
 		return fmt.Errorf("%w: it is closed until `jubilee restore` completes", &ShardError{Shard: r.getShard()})
 	case message.Failure_INVALID:

@@ -44,6 +44,10 @@ func sortNames(selection *message.KeyRead) {
 	selection.Names = slices.Compact(selection.Names)
 }
 
+func isSameSelection(a, b *message.KeyRead) bool {
+	return a.Key == b.Key && a.Selection == b.Selection && a.StartAfter == b.StartAfter && a.Limit == b.Limit && slices.Equal(a.Names, b.Names)
+}
+
 // addSlot returns the index of a new slot. It sorts the names of selection.
 func (s *snapshot) addSlot(selection *message.KeyRead, shardCount int) int {
 	sortNames(selection)
@@ -55,8 +59,7 @@ func (s *snapshot) addSlot(selection *message.KeyRead, shardCount int) int {
 func (s *snapshot) findOrAddSlot(selection *message.KeyRead, shardCount int) int {
 	newIndex := s.addSlot(selection, shardCount)
 	for index := range s.slots[:newIndex] {
-		if other := s.slots[index].selection; other.Key == selection.Key && other.Selection == selection.Selection &&
-			other.StartAfter == selection.StartAfter && other.Limit == selection.Limit && slices.Equal(other.Names, selection.Names) {
+		if isSameSelection(s.slots[index].selection, selection) {
 			s.slots = s.slots[:newIndex]
 			s.slots[index].isRequested = true
 			return index

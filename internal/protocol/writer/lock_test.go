@@ -78,3 +78,22 @@ func TestLockWaitCorrectsOnlyALargeClockSkew(t *testing.T) {
 		require.Equal(t, 1000*expectedMs, h.writer.getTimeUs())
 	}
 }
+
+func TestWriterRefusesNewCallsForAnOverloadedSelection(t *testing.T) {
+	h := newHarness(t)
+	startClosure := func(shard int) *Read { return h.extendSnapshot(newTestTransaction(h, TransactionOptions{}), shard) }
+	running := newTestTransaction(h, TransactionOptions{})
+	h.extendSnapshot(running, 0)
+	h.replyRead(h.expectMessages("Read 0")[0], 5, 10)
+	startClosure(1)
+	h.replyFailure(h.expectMessages("Read 1")[0], &message.Failure{Reason: message.Failure_LOCK_QUEUE_FULL, Key: findKey(1), RetryAfterUs: 2000})
+
+	require.ErrorIs(t, startClosure(1).Err, ErrOverloaded)
+	h.expectMessages()
+	startClosure(2)
+	h.startRead(1)
+	h.extendSnapshot(running, 1)
+	h.advanceTime(2 * time.Millisecond)
+	startClosure(1)
+	h.expectMessages("Read 2", "Read 1", "Read 1", "Read 1")
+}
