@@ -159,11 +159,12 @@ func (p *loadPolicy) predictDelay(move leaderMove) time.Duration {
 	return delay
 }
 
-// isRecipientFast reports whether the recipient of move is about as fast as this node, and has no slowPoint in reach.
+// isRecipientFast reports whether the recipient of move is about as fast as this node. One with a slowPoint
+// qualifies only well below it, and only if this node has one too.
 func (p *loadPolicy) isRecipientFast(move leaderMove) bool {
 	peer := move.recipient
 	return float64(peer.delay) <= maxRecipientDelayRatio*float64(p.delay)+float64(slowDelayMargin) &&
-		(peer.slowPoint.delay == 0 || move.getRecipientRate() < maxRecipientShare*peer.slowPoint.requestRate)
+		(peer.slowPoint.delay == 0 || p.slowPoint.delay != 0 && move.getRecipientRate() < maxRecipientShare*peer.slowPoint.requestRate)
 }
 
 func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
