@@ -15,7 +15,7 @@ var snapshotMutations = []mutation{
 		"a.passCeiling(&w.task, w.snapshotTs)", "true"),
 	newMutation("S4.tombstone", "snapshots", "protocol/agent/snapshotpin.go",
 		"return len(pins) > 0 && ", "return false && "),
-	newMutation("S5.clock", "snapshots", "protocol/agent/snapshotscan.go",
+	newRedundantMutation("S5.clock", "ADVANCE has moved the clock and the ceiling to the snapshot (V6)", "protocol/agent/snapshotscan.go",
 		"if a.clock.Observe(snapshotTs); a.passCeiling", "if a.passCeiling"),
 	newMutation("S5.ceiling", "TestRaceScanWaitsForCeiling", "protocol/agent/snapshotscan.go",
 		"a.passCeiling(&r.task, snapshotTs)", "true"),

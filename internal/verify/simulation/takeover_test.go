@@ -45,6 +45,15 @@ func (s *scenario) listRecords(prefix string) []*storedKey {
 	})
 }
 
+// removeIntents gives shard 0 the records of a release without G10.
+func (s *scenario) removeIntents() {
+	stored := s.loadShardRecord(0)
+	s.storeRecord(record.ShardKey, &record.Shard{Epoch: stored.Epoch, Owner: stored.Owner, CeilingTs: stored.CeilingTs, Settled: stored.Settled})
+	for _, key := range s.listRecords(record.IntentKeyPrefix) {
+		s.storeRecord(key.key, nil)
+	}
+}
+
 func TestMetadataLevelsOffDuringFrequentTakeovers(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		const takeoverCount, commitCount = 12, 3
@@ -72,11 +81,7 @@ func TestShardWithoutIntentRecordsIsScannedAcrossTakeovers(t *testing.T) {
 		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
 		s.getNewestHost(0).isCrashed = true
 		s.runFor(10 * time.Millisecond)
-		stored := s.loadShardRecord(0)
-		s.storeRecord(record.ShardKey, &record.Shard{Epoch: stored.Epoch, Owner: stored.Owner, CeilingTs: stored.CeilingTs, Settled: stored.Settled})
-		for _, key := range s.listRecords(record.IntentKeyPrefix) {
-			s.storeRecord(key.key, nil)
-		}
+		s.removeIntents()
 		for range 10 {
 			s.restartAgent(0)
 			s.runFor(takeoverPeriod)
