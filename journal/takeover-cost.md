@@ -49,3 +49,27 @@ them at seeds 55 and 411.
 | Scan of the chunks | After that scan | By itself, at the same pace. It also rewrites logs that hold deleted fields. |
 
 A shard whose last status scan found nothing keeps the common phase, so that an idle node does not wake once per shard.
+
+## Measurements
+
+**Leader changes.** `jubilee up --shards 3 --id-retention 10s` had three nodes and 800,000 keys per shard, under
+`jubilee bench --workload boards --keys 2400000 --value-bytes 8 --rate 600 --duration 200s`. Every 10 s the next node got SIGTERM, and was restarted 3 s later.
+Neither run had a failure or a violation. Shards of 17 million keys were not run.
+
+| Status records after | 0 s | 40 s | 80 s | 120 s | 160 s |
+|---|---|---|---|---|---|
+| Before | 3,879 | 11,543 | 23,477 | 35,514 | 47,318 |
+| After | 4,506 | 4,477 | 4,222 | 4,337 | 4,356 |
+
+**Cost.** These are three runs each of `jubilee bench --workload boards`, on a 32-core AMD EPYC. The builds differ in G10 and the pacing.
+
+| Arguments | Machine | CPU per transaction before, µs | After | Commit p50 before, ms | After |
+|---|---|---|---|---|---|
+| `--keys 300000 --rate 30000 --duration 12s --warmup 3s` | Idle; builds alternate | 490, 412, 408 | 424, 407, 406 | 20.0, 16.4, 16.3 | 16.8, 16.4, 16.3 |
+| The same with `--warmup 9s --id-retention 5s`, so that status records are deleted | The same | 468, 398, 400 | 435, 412, 396 | 18.8, 16.0, 16.0 | 16.9, 16.3, 15.9 |
+| `--storage-nodes 3 --keys 100000 --rate 2000 --duration 15s --warmup 2s`, with small batches | Busy; builds side by side | 1,717, 1,396, 1,670 | 1,744, 1,431, 1,673 | 15.1, 19.6, 14.0 | 15.6, 19.4, 14.1 |
+
+Intent records cost 0.2% to 2.5% with small batches, and nothing measurable with large ones. I expected the pacing to lower the latency in the second row, but deletions that hit the
+cache do not show with or without it. The rise of 45% in the median, which a 15-minute run had shown when collection began, was not measured again. The rescans across uncompacted deletions are my guess at its cause.
+
+Another model reviewed G10 and found no counterexample.
