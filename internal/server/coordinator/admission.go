@@ -37,7 +37,7 @@ type admissionHandler struct {
 	options Options
 	metrics *metrics
 	budget  *budget
-	probe   *schedulerProbe
+	gate    *cpuGate
 	shedder *shedder
 
 	callRefusal, byteRefusal, cpuRefusal *refusal
@@ -49,7 +49,7 @@ func newAdmissionHandler(next http.Handler, options Options, metrics *metrics) *
 	limitMessage := fmt.Sprintf("coordinator is at its limit of %d calls or %d bytes in progress", options.MaxCalls, options.MaxBufferedBytes)
 	return &admissionHandler{
 		next: next, metrics: metrics, options: options,
-		budget: newBudget(options.MaxCalls, options.MaxBufferedBytes), probe: &schedulerProbe{}, shedder: &shedder{},
+		budget: newBudget(options.MaxCalls, options.MaxBufferedBytes), gate: &cpuGate{}, shedder: &shedder{},
 		callRefusal: newRefusal(metrics.callLimit, limitMessage),
 		byteRefusal: newRefusal(metrics.byteLimit, limitMessage),
 		cpuRefusal:  newRefusal(metrics.cpuLimit, "calls arrive faster than the coordinator's CPUs execute them"),
@@ -59,12 +59,14 @@ func newAdmissionHandler(next http.Handler, options Options, metrics *metrics) *
 // admitCall returns the reservation of a new call, or the cause of its refusal. streamDelay is how long the call has waited in its stream.
 func (h *admissionHandler) admitCall(connection *callerConnection, streamDelay time.Duration) (reservation, *refusal) {
 	admitted, now := reservation{handler: h}, getElapsed()
-	processDelay, connectionDelay, queueShedder := h.probe.measureDelay(now), connection.input.getDelay(now)+streamDelay, h.shedder
+	queueShedder, delay := h.shedder, time.Duration(0)
 	if connection.isMultiplexed.Load() {
-		queueShedder = &connection.shedder
+		queueShedder, delay = &connection.shedder, h.gate.measureProbeAge(now)+connection.input.getDelay(now)+streamDelay
+	} else {
+		delay = h.gate.getDelay(now)
 	}
 	switch {
-	case queueShedder.shouldRefuseCall(now, processDelay+connectionDelay):
+	case queueShedder.shouldRefuseCall(now, delay):
 		return admitted, h.cpuRefusal
 	case !admitted.tryReserve(0):
 		return admitted, h.callRefusal
@@ -121,6 +123,9 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 	if body.controller != nil { // A stream counts as one call, apart from its messages.
 		stream := body.takeReservation()
 		defer stream.releaseCapacity()
+	}
+	if request.ProtoMajor == 1 { // Each waiting HTTP/2 call would slow down all writes of its connection.
+		h.gate.waitForCPU()
 	}
 	ctx := request.Context()
 	if request.Header["Traceparent"] != nil {

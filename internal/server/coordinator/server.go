@@ -78,10 +78,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if address := listener.Addr().String(); s.options.Certificate == nil && !topology.IsLoopback(address) {
 		return fmt.Errorf("listen address %s is not on loopback and requires TLS", address)
 	}
-	if err := s.admission.probe.startReceiving(); err != nil {
+	if err := s.admission.gate.startProbing(); err != nil {
 		return err
 	}
-	defer s.admission.probe.writer.Close()
+	defer s.admission.gate.probeWriter.Close()
 	server := s.newHTTPServer(ctx)
 	var watchers sync.WaitGroup
 	defer watchers.Wait()

@@ -43,7 +43,7 @@ func (s *shedder) shouldRefuseCall(now, delay time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if delay > toleratedDelay {
-		if now-s.lastLateAt > 2*toleratedDelay { // A schedulerProbe starts from 0, which leaves gaps of toleratedDelay.
+		if now-s.lastLateAt > 2*toleratedDelay { // The age of each probe starts from 0, which leaves gaps of toleratedDelay.
 			s.firstLateAt, s.lateCount = now, 0
 		}
 		s.lastLateAt, s.lateCount = now, s.lateCount+1

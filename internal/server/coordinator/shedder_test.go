@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -62,20 +61,4 @@ func TestShedderLetsCallersInClosedLoopProgress(t *testing.T) {
 	require.InDelta(t, 1000/(maxConsecutiveRefusals+1), countAdmitted(time.Second, time.Second), 1)
 	countAdmitted(toleratedDelay/2, retestInterval)
 	require.Equal(t, 1000, countAdmitted(toleratedDelay/2, time.Second))
-}
-
-func TestSchedulerProbeReportsItsAgeUntilItArrives(t *testing.T) {
-	reader, writer, err := os.Pipe()
-	require.NoError(t, err)
-	defer reader.Close()
-	defer writer.Close()
-	stalled := &schedulerProbe{writer: writer}
-	require.Zero(t, stalled.measureDelay(time.Hour))
-	require.Equal(t, time.Second, stalled.measureDelay(time.Hour+time.Second))
-
-	var probe schedulerProbe
-	require.NoError(t, probe.startReceiving())
-	defer probe.writer.Close()
-	probe.measureDelay(time.Hour)
-	require.Eventually(t, func() bool { return probe.measureDelay(2*time.Hour) == 0 }, time.Minute, time.Millisecond)
 }
