@@ -1,6 +1,7 @@
 package writerhost
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -104,6 +105,8 @@ func (h *Host) waitForNodes(ctx context.Context, shards []int, arrivedAt, deadli
 		}
 		congested = append(congested, nodeShard{found, shard})
 	}
+	// A call keeps its credits while it waits for the next. In different orders, calls would wait for each other's.
+	slices.SortFunc(congested, func(a, b nodeShard) int { return cmp.Compare(a.id, b.id) })
 	for index, target := range congested {
 		if _, err := target.admission.waitForCapacity(ctx, arrivedAt, h.getElapsed(), deadline); err != nil {
 			return congested[:index], target.wrapError(err)
