@@ -10,7 +10,7 @@ export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[
   /** Evaluated in the same snapshot. If one is false, the read throws `failed_precondition`. */
   readonly conditions?: readonly Condition[];
   readonly keys: Keys;
-  /** The ID of a commit that follows at once with conditions on `keys`. The read waits for its turn, then briefly holds off other writes. */
+  /** The ID of a commit that follows at once with conditions on `keys`. The read waits for a lock on them, which briefly blocks other writes. */
   readonly reserveForTransactionId?: string | undefined;
 }
 
