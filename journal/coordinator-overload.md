@@ -47,7 +47,7 @@ JSON at 1.7 times the peak gave 43, 56 and 76%. At ten times, one run each, refu
 
 Small calls at 500/s have a p99 of 7 to 9 ms on a coordinator with four CPUs. Beside 32 callers whose JSON commits of 17 MiB are decoded and then refused, which loads only the coordinator,
 phases of 4 s gave 228, 254, 386 and 1,978 ms before, and 20, 21, 31, 614, 1,351 and 1,429 ms after. The cause of the long stalls was not found. Beside valid commits of 15 MiB the p99 was 402 and
-821 ms, and beside reads of 60 MiB 1,292 ms. The budget refused no small call in any of these runs.
+821 ms, and beside reads of 60 MiB 1,292 ms. The new budget refused no small call; the library refused 456 during one stall.
 
 ## What failed
 
