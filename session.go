@@ -70,6 +70,7 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (result Com
 	}
 	commit, err := writer.NewCommit(host.GetShardCount(), &s.state, writer.CommitRequest{
 		ID: id, AfterIDs: convertIDs(request.AfterTransactionIDs), Conditions: convertConditions(request.Conditions), Writes: writes,
+		SharesValues: !host.MayRetainMessages(ctx),
 	})
 	if err != nil {
 		return CommitResult{ID: request.ID}, s.wrapError("commit", err)

@@ -16,6 +16,9 @@ type CommitRequest struct {
 	AfterIDs   []record.ID
 	Conditions []Condition
 	Writes     []Write
+	// SharesValues lets the messages refer to the values of Writes instead of copies. Those must not change
+	// until the operation has ended and the Environment has released its messages.
+	SharesValues bool
 }
 
 // CommitResult identifies a transaction and its commit timestamp.
@@ -92,7 +95,7 @@ type Commit struct {
 	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount int
 }
 
-// NewCommit validates and copies request.
+// NewCommit validates and copies request, except for shared values.
 func NewCommit(shardCount int, session *Session, request CommitRequest) (*Commit, error) {
 	c := &Commit{
 		task:     task{session: session},

@@ -1,10 +1,12 @@
 package writer
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"slices"
 	"strings"
 
@@ -50,8 +52,12 @@ type planElement struct {
 
 // planBuilder allocates all messages of one type at once.
 type planBuilder struct {
-	// encoding is the canonical form of the request. The copied values are slices of it.
-	encoding          []byte
+	// digest, unless it is nil, receives the canonical encoding of the request, which has encodedBytes.
+	digest       hash.Hash
+	encodedBytes int
+	// buffer is empty. Its capacity serves the encoding of everything but values.
+	buffer            []byte
+	sharesValues      bool
 	operations        []record.Operation
 	operationPointers []*record.Operation
 	conditions        []record.Condition
@@ -80,20 +86,23 @@ func newPlan(shardCount int, request *CommitRequest, needsDigest bool) (plan, er
 		return plan{}, err
 	}
 	builder := planBuilder{
-		encoding:          append(make([]byte, 0, byteCount+elementBytes*(1+len(request.AfterIDs))), digestFormatVersion),
+		buffer:            make([]byte, 0, 128),
+		sharesValues:      request.SharesValues,
 		operations:        make([]record.Operation, operationCount),
 		operationPointers: make([]*record.Operation, operationCount),
 		conditions:        make([]record.Condition, len(request.Conditions)),
 		conditionPointers: make([]*record.Condition, len(request.Conditions)),
 	}
-	builder.encoding = binary.AppendUvarint(builder.encoding, uint64(len(request.AfterIDs)))
+	if needsDigest {
+		builder.digest = sha256.New()
+	}
+	builder.hashBytes(binary.AppendUvarint(append(builder.buffer, digestFormatVersion), uint64(len(request.AfterIDs))))
 	for _, id := range request.AfterIDs {
-		builder.encoding = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(builder.encoding, id.High), id.Low)
+		builder.hashBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(builder.buffer, id.High), id.Low))
 	}
 	p.buildParts(&builder, request, keyCount)
 	if needsDigest {
-		digest := sha256.Sum256(builder.encoding)
-		p.digest = digest[:digestBytes]
+		p.digest = builder.digest.Sum(nil)[:digestBytes]
 	}
 	return p, nil
 }
@@ -141,7 +150,7 @@ func (p *plan) buildParts(builder *planBuilder, request *CommitRequest, keyCount
 			key.Key, key.Conditions, key.Operations = element.key, builder.conditionPointers[:0], builder.operationPointers[:0]
 			part.keys = append(part.keys, key)
 		}
-		startOffset := len(builder.encoding)
+		startOffset := builder.encodedBytes
 		if element.isWrite {
 			builder.addWrite(key, &request.Writes[element.index])
 			if shard := uint32(element.shard); len(p.writtenShards) == 0 || p.writtenShards[len(p.writtenShards)-1] != shard {
@@ -153,7 +162,7 @@ func (p *plan) buildParts(builder *planBuilder, request *CommitRequest, keyCount
 				p.elements[index].index = condition.derived.writeIndex
 			}
 		}
-		part.byteCount += len(builder.encoding) - startOffset
+		part.byteCount += builder.encodedBytes - startOffset
 	}
 	// Spare capacity is the next key's memory; an in-process receiver must not append into it.
 	for index := range p.parts {
@@ -168,8 +177,11 @@ func (b *planBuilder) addWrite(key *message.KeyPrepare, write *Write) {
 	write.visitOperations(func(kind record.Operation_Kind, name string, value []byte, delta int64) {
 		operation := &b.operations[0]
 		b.operations, b.operationPointers = b.operations[1:], b.operationPointers[1:]
-		operation.Kind, operation.Name, operation.Delta = kind, name, delta
-		operation.Value = b.encodeElement(byte(kind), key.Key, name, value, uint64(delta))
+		if !b.sharesValues {
+			value = bytes.Clone(value)
+		}
+		operation.Kind, operation.Name, operation.Value, operation.Delta = kind, name, slices.Clip(value), delta
+		b.hashElement(byte(kind), key.Key, name, value, uint64(delta))
 		key.Operations = append(key.Operations, operation)
 	})
 }
@@ -179,21 +191,30 @@ func (b *planBuilder) addCondition(key *message.KeyPrepare, source *Condition) {
 	condition := &b.conditions[0]
 	b.conditions, b.conditionPointers = b.conditions[1:], b.conditionPointers[1:]
 	source.encodeTo(condition)
+	condition.Value = bytes.Clone(source.Value)
 	// No kind of condition has both a counter and a version.
-	condition.Value = b.encodeElement(conditionTag|byte(source.Kind), key.Key, source.Name, source.Value, uint64(source.Counter)|source.Version)
+	b.hashElement(conditionTag|byte(source.Kind), key.Key, source.Name, source.Value, uint64(source.Counter)|source.Version)
 	if source.Kind == record.Condition_COUNTER_IN_RANGE {
-		b.encoding = binary.BigEndian.AppendUint64(b.encoding, uint64(condition.MaxCounter))
+		b.hashBytes(binary.BigEndian.AppendUint64(b.buffer, uint64(condition.MaxCounter)))
 	}
 	key.Conditions = append(key.Conditions, condition)
 }
 
-// encodeElement appends an unambiguous encoding of its arguments, and returns the copy of value.
-func (b *planBuilder) encodeElement(tag byte, key, name string, value []byte, number uint64) []byte {
-	encoding := binary.BigEndian.AppendUint64(append(b.encoding, tag), number)
-	encoding = append(binary.AppendUvarint(encoding, uint64(len(key))), key...)
-	encoding = append(binary.AppendUvarint(encoding, uint64(len(name))), name...)
-	b.encoding = append(binary.AppendUvarint(encoding, uint64(len(value))), value...)
-	return slices.Clip(b.encoding[len(b.encoding)-len(value):])
+// hashElement adds an unambiguous encoding of its arguments to the digest.
+func (b *planBuilder) hashElement(tag byte, key, name string, value []byte, number uint64) {
+	header := binary.BigEndian.AppendUint64(append(b.buffer, tag), number)
+	header = append(binary.AppendUvarint(header, uint64(len(key))), key...)
+	header = append(binary.AppendUvarint(header, uint64(len(name))), name...)
+	header = binary.AppendUvarint(header, uint64(len(value)))
+	b.hashBytes(header)
+	b.hashBytes(value)
+	b.buffer = header[:0]
+}
+
+func (b *planBuilder) hashBytes(encoding []byte) {
+	if b.encodedBytes += len(encoding); b.digest != nil {
+		b.digest.Write(encoding)
+	}
 }
 
 // newConditionError describes the condition that a valid reply to the Prepare of a part names.

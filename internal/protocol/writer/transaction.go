@@ -166,7 +166,7 @@ func (t *Transaction) NewCommit() *Commit {
 	if t.err != nil {
 		return c
 	}
-	request := CommitRequest{Writes: t.writes}
+	request := CommitRequest{Writes: t.writes, SharesValues: true}
 	for index := range t.snapshot.slots {
 		if s := &t.snapshot.slots[index]; s.isExposed {
 			request.Conditions = s.appendConditions(request.Conditions)
