@@ -122,6 +122,7 @@ linters:
             - go.opentelemetry.io/otel/codes
             - go.opentelemetry.io/otel/trace
             - go.yaml.in/yaml
+            - golang.org/x/sync/semaphore
             - golang.org/x/sys
             - google.golang.org/protobuf
             - jubilee.example/jubilee/internal/base/atomicfile$

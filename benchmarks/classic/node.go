@@ -101,9 +101,7 @@ func (n *storeNode) newStorageConfig(cluster *topology.Config, nodeID topology.N
 
 // Send implements storage.Network.
 func (n *storeNode) Send(to storage.NodeID, message []byte) {
-	var batch transport.Batch
-	n.transport.Send(transport.NodeID(to), transport.ChannelRaft, transport.Bytes(message), &batch)
-	batch.Flush()
+	n.transport.Send(transport.NodeID(to), transport.ChannelRaft, transport.Bytes(message), 0)
 }
 
 func (n *storeNode) handleFrames(connection *transport.Connection, frames []transport.Frame) {
@@ -150,7 +148,7 @@ func (n *storeNode) submitRequest(connection *transport.Connection, payload []by
 				reply.Results[index].Value = result.Value
 			}
 		}
-		connection.Send(transport.ChannelProtocol, reply, nil)
+		connection.Send(transport.ChannelProtocol, reply, 0)
 	})
 	return nil
 }

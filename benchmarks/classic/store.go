@@ -22,8 +22,6 @@ const storeRetryDelay = 10 * time.Millisecond
 // refused, but not one that was lost, because the comparison injects no network fault.
 type storeClient struct {
 	transport     *transport.Transport
-	coalescer     *transport.Coalescer
-	roundCount    atomic.Int32 // In progress.
 	placement     *topology.Placement
 	leaders       []atomic.Uint32 // By shard.
 	lastRequestID atomic.Uint64
@@ -56,7 +54,6 @@ func newStoreClient(cluster *topology.Config) (*storeClient, error) {
 		s.leaders[shard].Store(s.placement.GetReplicas(shard)[0])
 	}
 	s.transport = transport.New(transport.Config{Cluster: cluster, Credentials: clientCredentials, Handler: s.handleFrames})
-	s.coalescer = transport.NewCoalescer(s.transport)
 	return s, nil
 }
 
@@ -93,10 +90,9 @@ func (s *storeClient) groupByShard(operations []*classicpb.Operation) (calls []*
 	return calls
 }
 
-// sendCall queues a frame. The caller then submits it to the coalescer.
 func (s *storeClient) sendCall(call *shardCall) bool {
 	call.target = s.leaders[call.request.Shard].Load()
-	return s.transport.Send(call.target, transport.ChannelProtocol, &call.request, s.coalescer.GetBatch(false))
+	return s.transport.Send(call.target, transport.ChannelProtocol, &call.request, 0)
 }
 
 // sendOperations submits operations once, and asks for no reply.
@@ -104,9 +100,6 @@ func (s *storeClient) sendOperations(operations ...*classicpb.Operation) {
 	calls := s.groupByShard(operations)
 	for _, call := range calls {
 		s.sendCall(call)
-	}
-	if len(calls) > 0 {
-		s.coalescer.Submit(len(calls), int(s.roundCount.Load()))
 	}
 }
 
@@ -147,8 +140,6 @@ func (s *storeClient) runRound(ctx context.Context, calls []*shardCall) error {
 			call.completeCall(&classicpb.Reply{Error: fmt.Sprintf("storage node %d is unreachable", call.target)})
 		}
 	}
-	s.coalescer.Submit(len(calls), int(s.roundCount.Add(1)))
-	defer s.roundCount.Add(-1)
 	select {
 	case <-current.done:
 		return nil

@@ -50,6 +50,7 @@ type benchCommand struct {
 	Coordinators int           `group:"Cluster" default:"2" help:"Coordinators of the temporary cluster."`
 	Shards       int           `group:"Cluster" placeholder:"N" help:"Shards of the temporary cluster (default: 5 per storage node)."`
 	IDRetention  time.Duration `group:"Cluster" default:"10m" help:"ID retention of the temporary cluster."`
+	Tuning       tuningFlag    `group:"Cluster" placeholder:"YAML" help:"Tuning values of the temporary cluster, such as 'max_cycle_interval: 2ms, slack_percent: 30'."`
 	StorageFlag  []string      `group:"Cluster" sep:"none" placeholder:"FLAG" help:"Extra argument for each storage node of the temporary cluster; repeatable."`
 	Store        storeFlags    `embed:"" group:"Cluster"`
 	DataDir      string        `group:"Cluster" placeholder:"DIR" help:"Existing directory under which temporary files are created and deleted (default: the system's)."`
@@ -159,7 +160,8 @@ func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, fault
 		ConfigPath: c.Config, Distribution: distribution,
 		Cluster: localcluster.Options{
 			Directory: c.DataDir, StorageNodeCount: c.StorageNodes, CoordinatorCount: c.Coordinators,
-			ShardCount: c.Shards, IDRetention: c.IDRetention, StorageArguments: c.StorageFlag, Initialize: c.Store.createCluster,
+			ShardCount: c.Shards, IDRetention: c.IDRetention, Tuning: c.Tuning.values,
+			StorageArguments: c.StorageFlag, Initialize: c.Store.createCluster,
 		},
 		Via: c.Via, IDs: c.IDs, ClientCount: c.Clients,
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, CommitLimit: c.CommitP99Limit, ReadLimit: c.ReadP99Limit,

@@ -2,7 +2,12 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"jubilee.example/jubilee/internal/base/tuning"
 )
 
 func getFlagValue[T any](flag *T, defaultValue T) T {
@@ -31,4 +36,17 @@ func checkFlagRange[T int | int64 | time.Duration](name string, value, minimum, 
 		return fmt.Errorf("--%s %v is outside %v to %v", name, value, minimum, maximum)
 	}
 	return nil
+}
+
+// tuningFlag is the section "tuning" of cluster.yaml on one line.
+type tuningFlag struct{ values tuning.Values }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *tuningFlag) UnmarshalText(text []byte) error {
+	decoder := yaml.NewDecoder(strings.NewReader("{" + string(text) + "}"))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&f.values); err != nil {
+		return err
+	}
+	return f.values.Validate()
 }

@@ -80,7 +80,7 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 	isApplierIdle := r.queuedApplyCount == 0 && !r.hasQueuedChunk && a.incoming.writer == nil
 	isSmall := len(entries) <= maxInlineEntries && getEntriesBytes(entries) <= maxInlineBytes
 	// No request waits for a follower's state. On a busy node it is updated in larger steps, beside the loop.
-	isDeferred := isSmall && r.leadership == nil && inc.pacer.operationRate > inc.config.deferredApplyRate
+	isDeferred := isSmall && r.leadership == nil && inc.meter.operationRate > float64(inc.config.Tuning.DeferredApplyRate)
 	if isApplierIdle && isSmall && !isDeferred {
 		// Any other error recurs on the goroutine, which ends the incarnation.
 		if a.applyEntries(entries, proposals, false) == nil {

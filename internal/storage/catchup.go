@@ -6,8 +6,6 @@ package storage
 const (
 	catchUpFactor         = 2
 	catchUpBytesPerSecond = 32 << 20
-	// minLimitedOperationRate is the operations per second below which a node applies no limit.
-	minLimitedOperationRate = 2000
 	// Each tick discards 1/creditDecayTicks of the unused credit. A fixed bound would be too low for large entries.
 	creditDecayTicks = 4
 )
@@ -46,7 +44,7 @@ func (l *catchUpLimiter) handleTick(shareBytes int) {
 // refillCatchUpLimiters runs on each tick. A shard has no limit unless another follower is current, because
 // its commits then wait for the one that lags.
 func (inc *incarnation) refillCatchUpLimiters() {
-	isBusy, activeCount := inc.pacer.operationRate >= minLimitedOperationRate, 0
+	isBusy, activeCount := inc.meter.operationRate >= float64(inc.config.Tuning.CatchUpLimitRate), 0
 	for _, r := range inc.checkpointOrder {
 		limiter := &r.log.catchUp
 		if limiter.isEnabled = isBusy && (limiter.activeTicks == 0 || r.findSuccessor() != 0); limiter.activeTicks > 0 {

@@ -51,15 +51,15 @@ func TestCatchUpIsLimitedOnlyOnABusyNodeWithACurrentFollower(t *testing.T) {
 		inc.events.pushItem(func() {
 			limiter := &inc.replicas[0].log.catchUp
 			limiter.admitRead()
-			inc.pacer.operationRate, limiter.creditBytes = operationRate, -1<<30
+			inc.meter.operationRate, limiter.creditBytes = operationRate, -1<<30
 			inc.refillCatchUpLimiters()
 			result <- !limiter.admitRead()
 		})
 		return <-result
 	}
-	c.waitUntil("the limit applies", func() bool { return isLimited(minLimitedOperationRate) })
-	require.False(t, isLimited(minLimitedOperationRate-1))
+	c.waitUntil("the limit applies", func() bool { return isLimited(float64(c.getNode(1).config.Tuning.CatchUpLimitRate)) })
+	require.False(t, isLimited(float64(c.getNode(1).config.Tuning.CatchUpLimitRate)-1))
 	c.isolateNode(2)
 	c.isolateNode(3)
-	c.waitUntil("the limit is lifted", func() bool { return !isLimited(minLimitedOperationRate) })
+	c.waitUntil("the limit is lifted", func() bool { return !isLimited(float64(c.getNode(1).config.Tuning.CatchUpLimitRate)) })
 }

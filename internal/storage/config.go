@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/tuning"
 )
 
 // NodeID identifies a storage node. Zero means no node.
@@ -57,6 +60,8 @@ type Config struct {
 	MayStartEmpty func() bool
 	// Network may be nil if every hosted shard has one replica.
 	Network Network
+	// Loop runs Raft and the log writes, and must outlive the node. The default is one of its own.
+	Loop *eventloop.Loop
 	// OnLeaderChange, if set, reports the leader of a hosted shard (zero if unknown). isReadyLeader
 	// means that this node serves the shard. Two periods of service are always separated by a call
 	// with isReadyLeader false. Calls are sequential, may start before Open returns, and must not block.
@@ -105,8 +110,8 @@ type Config struct {
 	// loop and sent in fragments. It is the same on all nodes. The default and the limit are 4 MiB.
 	LargeValueBytes int
 
-	// deferredApplyRate is the operations per second above which followers apply beside the Raft loop.
-	deferredApplyRate float64
+	Tuning tuning.Values
+
 	// wrapWorker, if set, lets a simulation decide when each goroutine of an incarnation starts.
 	wrapWorker func(lifetime context.Context, work func() error) func() error
 }
@@ -135,7 +140,7 @@ func (c *Config) applyDefaults() {
 	c.PurgeInterval = cmp.Or(c.PurgeInterval, time.Hour)
 	c.BlockCacheBytes = cmp.Or(c.BlockCacheBytes, 256<<20)
 	c.KeyCacheBytes = cmp.Or(c.KeyCacheBytes, 1<<30)
-	c.deferredApplyRate = cmp.Or(c.deferredApplyRate, 32_000)
+	c.Tuning = *c.Tuning.FillDefaults()
 	c.LargeValueBytes = cmp.Or(c.LargeValueBytes, maxLargeValueBytes)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
 	c.RebuildBytesPerSecond = cmp.Or(c.RebuildBytesPerSecond, 128<<20)

@@ -52,7 +52,8 @@ type incarnation struct {
 	ticks     tickSchedule
 	// catchUpTick is the last tick at which any replica was far behind its leader.
 	catchUpTick uint64
-	pacer       pacer
+	meter       rateMeter
+	tasks       raftTasks
 	balancer    loadBalancer
 	// dirty lists the replicas that may have work.
 	dirty []*replica
@@ -91,6 +92,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
 	}
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
+	inc.createTasks(node.config.Loop)
 	if err := inc.openDisk(); err != nil {
 		inc.stop(err)
 		inc.closeDisk()
@@ -139,7 +141,6 @@ func (inc *incarnation) startWorker(work func() error) {
 
 // runUntilStopped runs the incarnation and closes it. It returns nil if the node is being closed.
 func (inc *incarnation) runUntilStopped() error {
-	inc.startWorker(func() error { return inc.logWrites.consumeBatches(inc.lifetime.Done(), inc.writeLog) })
 	for _, r := range inc.replicas {
 		inc.startWorker(r.applier.runTasks)
 	}
@@ -164,77 +165,9 @@ func (inc *incarnation) runUntilStopped() error {
 	return nil
 }
 
-// runLoop is the Raft loop. Each iteration handles all queued events, and then produces at most one
-// log write for all shards and one frame for each peer.
-func (inc *incarnation) runLoop() {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case logReadError:
-			inc.stop(cause.error)
-		default:
-			panic(cause)
-		}
-	}()
-	inc.ticks = tickSchedule{timer: time.NewTimer(inc.config.TickInterval), tickCount: 1}
-	defer inc.ticks.timer.Stop()
-	inc.pacer.initializeState()
-	inc.balancer.startTime = time.Now()
-	defer inc.pacer.timer.Stop()
-	closing := inc.node.closing
-	for _, r := range inc.replicas {
-		inc.reconcileReplica(r.hosted)
-	}
-	for inc.handleTick(); !inc.isReadyToClose(); {
-		inc.processReplicas()
-		inc.startPause()
-		inc.flushOutput()
-		isTick := false
-		select {
-		case <-inc.lifetime.Done():
-			return
-		case <-closing:
-			closing = nil
-			inc.startClosing()
-		case <-inc.ticks.timer.C:
-			isTick = true
-		case <-inc.pacer.timer.C:
-			inc.endPause()
-		case <-inc.events.signal:
-		}
-		for _, event := range inc.events.takeAll() {
-			event()
-		}
-		if isTick {
-			inc.handleTickTimer()
-		}
-	}
-}
-
-func (inc *incarnation) processReplicas() {
-	for _, r := range inc.dirty {
-		r.processReady()
-		r.isDirty = false
-	}
-	inc.dirty = inc.dirty[:0]
-}
-
-func (inc *incarnation) flushOutput() {
-	if len(inc.queuedWrites) > 0 {
-		inc.logWrites.pushItem(inc.queuedWrites)
-		inc.queuedWrites = nil
-	}
-	for _, s := range inc.sessions {
-		s.flushDueFrame()
-	}
-	if cap(inc.frameBuffer) > frameTargetBytes {
-		inc.frameBuffer = nil
-	}
-}
-
 func (inc *incarnation) handleTick() {
 	inc.tickCount++
-	inc.pacer.updatePause(time.Now())
+	inc.meter.updateRate(time.Now())
 	inc.followPlacement()
 	for _, r := range inc.replicas {
 		r.handleTick()

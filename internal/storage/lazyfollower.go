@@ -1,17 +1,17 @@
 package storage
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A quorum needs only one follower. On a busy small machine, the messages between a leader and its other
+// A quorum needs only one follower. On a busy node, the messages between a leader and its other
 // follower therefore wait for a frame that must be sent anyway, which halves the packets of Raft.
 // journal/relays.md has the measurements.
 const (
-	// A frame that has waited for maxFrameDelay leaves with the next iteration of the Raft loop.
-	maxFrameDelay   = 20 * time.Millisecond
+	noFrameDue      = time.Duration(math.MaxInt64)
 	maxDelayedBytes = 64 << 10
 	// maxSilentTicks is how long a node may send no frame and still count as healthy.
 	maxSilentTicks = 2
@@ -32,7 +32,7 @@ func isLazyFollower(leader, follower, other NodeID, isFollowerHealthy, isOtherHe
 // a wrong decision costs only time.
 func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
 	inc := r.incarnation
-	if !inc.pacer.isLongPause() || len(r.peers) != 2 {
+	if !inc.tasks.isBusy || len(r.peers) != 2 {
 		return false
 	}
 	other := r.peers[0]
@@ -50,15 +50,16 @@ func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
 	return false
 }
 
-// flushDueFrame sends the frame, unless all its messages can wait longer.
-func (s *session) flushDueFrame() {
-	if s.frame == nil {
-		return
+// flushDueFrame sends the frame, or returns how much longer all its messages can wait.
+func (s *session) flushDueFrame() time.Duration {
+	if s.frame != nil && !s.isFrameUrgent && s.frameBytes < maxDelayedBytes {
+		if s.delayedSince.IsZero() {
+			s.delayedSince = time.Now()
+		}
+		if remaining := s.incarnation.config.Tuning.LazyFollowerDelay - time.Since(s.delayedSince); remaining > 0 {
+			return remaining
+		}
 	}
-	if !s.isFrameUrgent && s.delayedSince.IsZero() {
-		s.delayedSince = time.Now()
-	}
-	if s.isFrameUrgent || s.frameBytes >= maxDelayedBytes || time.Since(s.delayedSince) >= maxFrameDelay {
-		s.flushFrame()
-	}
+	s.flushFrame()
+	return noFrameDue
 }

@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/base/tuning"
 )
 
 // newBusyReplica returns the replica of node self in a healthy group of the nodes 0, 1 and 2.
 func newBusyReplica(self NodeID, network Network) *replica {
-	inc := &incarnation{id: 1, config: &Config{NodeID: self, Network: network}}
-	inc.pacer.isSmallMachine, inc.pacer.pause, inc.balancer.acceptsLeaders = true, maxLongPause, true
+	inc := &incarnation{id: 1, config: &Config{NodeID: self, Network: network, Tuning: tuning.Values{LazyFollowerDelay: time.Second}}}
+	inc.tasks.isBusy, inc.balancer.acceptsLeaders = true, true
 	r := &replica{incarnation: inc, configuration: &configuration{}}
 	for _, id := range []NodeID{(self + 1) % 3, (self + 2) % 3} {
 		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &session{incarnation: inc, peer: id, peerLoad: nodeLoad{acceptsLeaders: true}}})
@@ -49,10 +51,13 @@ func TestLeaderAndFollowersAgreeOnAtMostOneLazyFollower(t *testing.T) {
 
 func TestFrameToTheLazyFollowerWaitsOnlyForABoundedTime(t *testing.T) {
 	for name, release := range map[string]func(*replica, *replicaPeer){
-		"timeout":   func(*replica, *replicaPeer) { time.Sleep(maxFrameDelay) },
-		"vote":      func(r *replica, p *replicaPeer) { r.sendRaftMessage(p, &raftpb.Message{Type: raftpb.MsgVote.Enum()}) },
-		"large":     func(_ *replica, p *replicaPeer) { p.session.growFrame(maxDelayedBytes, false) },
-		"idle node": func(r *replica, p *replicaPeer) { r.incarnation.pacer.pause = 0; r.sendRaftMessage(p, newAppend()) },
+		"timeout": func(*replica, *replicaPeer) { time.Sleep(time.Second) },
+		"vote":    func(r *replica, p *replicaPeer) { r.sendRaftMessage(p, &raftpb.Message{Type: raftpb.MsgVote.Enum()}) },
+		"large":   func(_ *replica, p *replicaPeer) { p.session.growFrame(maxDelayedBytes, false) },
+		"idle node": func(r *replica, p *replicaPeer) {
+			r.incarnation.tasks.isBusy = false
+			r.sendRaftMessage(p, newAppend())
+		},
 		"other down": func(r *replica, p *replicaPeer) {
 			r.incarnation.tickCount += maxSilentTicks + 1
 			r.sendRaftMessage(p, newAppend())

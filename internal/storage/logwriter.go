@@ -3,7 +3,6 @@ package storage
 import (
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,9 +31,8 @@ type unsyncedWrite struct {
 	responses []*raftpb.Message
 }
 
-// writeLog runs on the log writer. One sync serves all updates that queued during the previous one.
+// writeLog is the log writer, which runs in the stage Sync. One sync serves all updates that queued during the previous one.
 func (inc *incarnation) writeLog(batches [][]logWrite) error {
-	defer inc.pacer.waitForNextSync(time.Now())
 	var updates []raftlog.Update
 	var replicas []*replica
 	hasTruncation := false
@@ -52,7 +50,7 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 	if err := inc.log.Write(updates, true); err != nil {
 		return err
 	}
-	inc.events.pushItem(func() {
+	inc.events.pushLazily(func() {
 		for _, r := range replicas {
 			r.handleSyncedWrite()
 		}
@@ -60,6 +58,7 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 			inc.truncateLog()
 		}
 	})
+	inc.tasks.acknowledge.Schedule()
 	return nil
 }
 

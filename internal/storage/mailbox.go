@@ -7,6 +7,8 @@ import "sync"
 type mailbox[T any] struct {
 	// signal has an element if items were pushed since the consumer last received from it.
 	signal chan struct{}
+	// wakeConsumer sends to signal, unless a consumer that is a task has replaced it.
+	wakeConsumer func()
 
 	mutex sync.Mutex
 	items []T
@@ -14,19 +16,20 @@ type mailbox[T any] struct {
 	taken []T
 }
 
-func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{signal: make(chan struct{}, 1)} }
+func newMailbox[T any]() *mailbox[T] {
+	signal := make(chan struct{}, 1)
+	return &mailbox[T]{signal: signal, wakeConsumer: func() {
+		select {
+		case signal <- struct{}{}:
+		default:
+		}
+	}}
+}
 
 // pushItem adds item and wakes the consumer.
 func (m *mailbox[T]) pushItem(item T) {
 	m.pushLazily(item)
 	m.wakeConsumer()
-}
-
-func (m *mailbox[T]) wakeConsumer() {
-	select {
-	case m.signal <- struct{}{}:
-	default:
-	}
 }
 
 // pushLazily adds item for the next time that the consumer wakes.

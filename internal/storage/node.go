@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/storagepb"
@@ -107,8 +108,16 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Loop == nil {
+		n.config.Loop = eventloop.New(config.Tuning)
+		go func() {
+			<-n.closed
+			n.config.Loop.Close()
+		}()
+	}
 	first, err := openIncarnation(n)
 	if errors.Is(err, errIncompatible) || errors.Is(err, raftlog.ErrUnsupportedFormat) || (isCorruption(err) && !n.canRebuild()) {
+		close(n.closed)
 		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", config.DataDirectory, err), n.directory.lock.Close())
 	}
 	n.current.Store(first)

@@ -11,8 +11,8 @@ import (
 // Requests that arrive while this many rounds are in progress wait, and share the next one. An idle
 // shard therefore adds no delay, and a busy one forms large batches.
 const (
-	maxProposalsInFlight = 2
-	maxReadsInFlight     = 2
+	maxProposalsInFlight = 6
+	maxReadsInFlight     = 6
 )
 
 // pipeline holds a leader's requests until they are applied or confirmed.
@@ -45,7 +45,7 @@ type readRound struct {
 func (r *replica) submitRequest(submitted *request) {
 	inc := r.incarnation
 	inc.events.pushLazily(func() {
-		inc.pacer.countRequest(submitted)
+		inc.meter.countRequest(submitted)
 		switch l := r.leadership; {
 		case l == nil:
 			r.hosted.requests.failRequests([]*request{submitted}, reasonNotLeader)
@@ -54,18 +54,22 @@ func (r *replica) submitRequest(submitted *request) {
 		default:
 			l.waitingReads = append(l.waitingReads, submitted)
 		}
-		if !inc.pacer.isPaused.Load() {
-			r.markDirty()
-		}
+		r.markDirty()
 	})
-	if !inc.pacer.isPaused.Load() {
-		inc.events.wakeConsumer()
-	}
+	inc.tasks.propose.Schedule()
+}
+
+func (r *replica) canStartRequests() bool {
+	return r.leadership != nil && (r.canProposeWrites() || r.leadership.canStartReads())
+}
+
+func (p *pipeline) canStartReads() bool {
+	return len(p.waitingReads) > 0 && len(p.readRounds) < maxReadsInFlight
 }
 
 func (r *replica) startWaitingRequests() {
 	l, inc := r.leadership, r.incarnation
-	if l == nil || inc.pacer.isPaused.Load() {
+	if l == nil || !inc.tasks.isProposing {
 		return
 	}
 	if inc.tickCount >= l.pruneTick+electionTicks {
@@ -74,17 +78,20 @@ func (r *replica) startWaitingRequests() {
 		l.waitingWrites, l.waitingReads = slices.DeleteFunc(l.waitingWrites, isExpired), slices.DeleteFunc(l.waitingReads, isExpired)
 		l.pruneTick = inc.tickCount
 	}
-	// The evaluation of a write needs the effects of all earlier terms.
-	for r.canProposeWrites() && inc.unsyncedBytes <= maxUnsyncedBytes && r.log.applied.Term == l.term {
-		inc.pacer.hasStartedRound = true
+	proposalCount := len(l.proposals)
+	for r.canProposeWrites() {
 		r.proposeWrites()
 	}
-	if len(l.waitingReads) > 0 && len(l.readRounds) < maxReadsInFlight {
-		inc.pacer.hasStartedRound = true
+	if l.canStartReads() {
 		l.readRoundCount++
 		l.readRounds = append(l.readRounds, readRound{number: l.readRoundCount, startTime: time.Now(), requests: l.waitingReads})
 		l.waitingReads = nil
-		r.raft.ReadIndex(encodeReadContext(l.term, l.readRoundCount))
+		if len(l.proposals) > proposalCount && inc.tasks.canShareRounds {
+			// The quorum that commits the new entry also confirms the leadership after the arrival of the reads.
+			l.readRounds[len(l.readRounds)-1].index = l.proposals[proposalCount].index
+		} else {
+			r.raft.ReadIndex(encodeReadContext(l.term, l.readRoundCount))
+		}
 	}
 }
 
@@ -101,7 +108,6 @@ func (r *replica) recordConfirmedReads(states []raft.ReadState) {
 		for index := range l.readRounds {
 			if round := &l.readRounds[index]; slices.Equal(state.RequestCtx, encodeReadContext(l.term, round.number)) {
 				round.index = state.Index
-				r.incarnation.pacer.addRoundLatency(time.Since(round.startTime))
 			}
 		}
 	}

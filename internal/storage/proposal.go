@@ -28,10 +28,11 @@ func (r *replica) isLargeBatch(batch *request) bool {
 	return batch.sizeBytes > r.incarnation.config.LargeValueBytes
 }
 
-// canProposeWrites makes a large batch wait for all earlier proposals.
+// canProposeWrites makes a large batch wait for all earlier proposals. The evaluation of a write needs the
+// effects of all earlier terms.
 func (r *replica) canProposeWrites() bool {
 	l := r.leadership
-	if len(l.waitingWrites) == 0 || l.isEvaluating {
+	if len(l.waitingWrites) == 0 || l.isEvaluating || r.incarnation.unsyncedBytes > maxUnsyncedBytes || r.log.applied.Term != l.term {
 		return false
 	}
 	return len(l.proposals) == 0 || (len(l.proposals) < maxProposalsInFlight && !r.isLargeBatch(l.waitingWrites[0]))

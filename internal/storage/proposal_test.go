@@ -82,7 +82,7 @@ func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
 }
 
 func TestNewLeaderEvaluatesAgainstItsDeferredEntries(t *testing.T) {
-	c := startCluster(t, 1, func(config *Config) { config.deferredApplyRate = -1 })
+	c := startCluster(t, 1, func(config *Config) { config.Tuning.DeferredApplyRate = -1 })
 	c.createKeys(0, "key", 3*maxDeferredApplies+1)
 	c.isolateNode(1)
 	for index := range 3*maxDeferredApplies + 1 {

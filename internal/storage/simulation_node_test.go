@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 )
 
@@ -42,18 +44,21 @@ func (n *simulatedNode) startProcess() {
 	if n.incarnation != nil {
 		return
 	}
+	loop := eventloop.New(tuning.Values{})
+	loop.Close() // Its tasks never run.
 	node, err := newNode(Config{
 		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{{1, 2, 3}}, Network: n,
 		IsPlacementCurrent: func(int) bool { return n.isPlacementCurrent }, MayStartEmpty: func() bool { return s.register.observedCount == 0 },
 		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
 		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.
 		KeyCacheBytes: 16 << 20, PurgeInterval: 1e6 * time.Hour,
-		wrapWorker: n.delayWorker,
+		wrapWorker: n.delayWorker, Loop: loop,
 	})
 	require.NoError(s.t, err)
 	n.incarnation, err = openIncarnation(node)
 	require.NoError(s.t, err)
-	n.incarnation.id = s.random.Uint64() | 1
+	n.incarnation.id, n.incarnation.tasks.isProposing = s.random.Uint64()|1, true
+	n.incarnation.tasks.canShareRounds = n.incarnation.id&2 != 0
 	node.current.Store(n.incarnation)
 	n.resumeTime, n.isTaskScheduled, n.outbox = time.Time{}, map[any]bool{}, map[NodeID][][]byte{}
 	n.isPlacementCurrent, n.logWrites = s.placement.Version == 0, newMailbox[[]logWrite]()

@@ -7,14 +7,14 @@ const maxIdleOperationRate = 200
 
 // tickSchedule is the next expiry of the Raft clock.
 type tickSchedule struct {
-	timer *time.Timer
+	dueTime time.Time
 	// tickCount is the number of ticks that the expiry stands for.
 	tickCount int
 }
 
-// handleTickTimer takes the ticks that are due. Waking the process is most of an idle node's cost, so
+// handleDueTicks takes the ticks that are due. Waking the process is most of an idle node's cost, so
 // such a node takes the ticks of one heartbeat interval together.
-func (inc *incarnation) handleTickTimer() {
+func (inc *incarnation) handleDueTicks() {
 	for range inc.ticks.tickCount {
 		inc.handleTick()
 		inc.refillCatchUpLimiters()
@@ -27,8 +27,8 @@ func (inc *incarnation) handleTickTimer() {
 }
 
 func (inc *incarnation) scheduleTicks(tickCount int) {
-	inc.ticks.tickCount = tickCount
-	inc.ticks.timer.Reset(inc.getTickDelay(time.Now(), tickCount))
+	now := time.Now()
+	inc.ticks = tickSchedule{dueTime: now.Add(inc.getTickDelay(now, tickCount)), tickCount: tickCount}
 }
 
 // getTickDelay returns between 0.5 and 1.5 times the duration of tickCount ticks. Grouped ticks fall
@@ -44,7 +44,7 @@ func (inc *incarnation) getTickDelay(now time.Time, tickCount int) time.Duration
 
 // isIdle is false as soon as any replica needs the precision of single ticks, as for an election.
 func (inc *incarnation) isIdle() bool {
-	if inc.pacer.operationRate > maxIdleOperationRate {
+	if inc.meter.operationRate > maxIdleOperationRate {
 		return false
 	}
 	for _, r := range inc.replicas {

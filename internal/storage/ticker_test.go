@@ -12,9 +12,9 @@ func TestNodeIsIdleOnlyWithoutLoadAndWithLiveLeaders(t *testing.T) {
 	follower := &replica{leader: 2, peers: []*replicaPeer{leader}, recovery: recovery{isCaughtUp: true}}
 	inc := &incarnation{tickCount: 100, replicas: map[uint32]*replica{0: follower}}
 	require.True(t, inc.isIdle())
-	inc.pacer.operationRate = 2 * maxIdleOperationRate
+	inc.meter.operationRate = 2 * maxIdleOperationRate
 	require.False(t, inc.isIdle())
-	inc.pacer.operationRate, leader.heardTick = 0, 90
+	inc.meter.operationRate, leader.heardTick = 0, 90
 	require.False(t, inc.isIdle())
 }
 

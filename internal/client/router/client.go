@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -22,12 +23,12 @@ const seedTimeout = 3 * time.Second
 // Client is the Router of a process that is not a storage node.
 type Client struct {
 	transport *transport.Transport
-	coalescer *transport.Coalescer
 	relays    *relay.Sender
 	table     *Table
 	follower  *placement.Follower
 	receiver  Receiver
 	guards    guardTable
+	tuning    *tuning.Values
 }
 
 var _ Router = (*Client)(nil)
@@ -49,7 +50,7 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{receiver: receiver}
+	client := &Client{receiver: receiver, tuning: cluster.Tuning.FillDefaults()}
 	initial := topology.NewPlacement(cluster)
 	client.transport = transport.New(transport.Config{
 		Cluster:           cluster,
@@ -59,8 +60,7 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 		OnNodeUnreachable: client.handleUnreachableNode,
 		Logger:            logger,
 	})
-	client.coalescer = transport.NewCoalescer(client.transport)
-	client.relays = relay.NewSender(relay.Config{Transport: client.transport, Placement: initial, OnDetour: client.handleDetour})
+	client.relays = relay.NewSender(relay.Config{Tuning: cluster.Tuning, Transport: client.transport, Placement: initial, OnDetour: client.handleDetour})
 	client.table = NewTable(initial, client.relays)
 	client.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, Logger: logger,
@@ -76,17 +76,15 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 
 // Send implements Router.
 func (c *Client) Send(request *message.Message, isRetry bool) bool {
-	isSent := c.table.Send(request, isRetry, c.coalescer.GetBatch(c.guards.isDeferrable(request)))
+	var maxDelay time.Duration
+	if c.guards.isDeferrable(request) {
+		maxDelay = c.tuning.ResolveDelay
+	}
+	isSent := c.table.Send(request, isRetry, maxDelay)
 	if isRetry || !isSent {
 		c.follower.RequestRefresh()
 	}
 	return isSent
-}
-
-// Flush implements Router.
-func (c *Client) Flush(requestCount, callCount int) {
-	c.coalescer.Submit(requestCount, callCount)
-	c.relays.AdaptToLoad(c.coalescer.GetLoad())
 }
 
 // GetLeader implements Router.

@@ -18,10 +18,6 @@ type Router interface {
 	// already applied. Send returns false if it dropped the request, because no replica is reachable
 	// or a queue is full. The caller must not modify request afterwards.
 	Send(request *message.Message, isRetry bool) bool
-	// Flush must follow every sequence of calls of Send, whose length is requestCount. It writes on
-	// the caller's goroutine. If callCount, the number of the client's calls in progress, is high,
-	// requests may wait for a few milliseconds, and Resolves longer, to share their writes with later ones.
-	Flush(requestCount, callCount int)
 	// GetLeader returns the node that last served shard, and the silence that the rate of its replies explains.
 	GetLeader(shard int) (node topology.NodeID, normalSilence time.Duration)
 	// Close releases the connections. The Receiver is not called after Close returns.

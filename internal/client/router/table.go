@@ -12,7 +12,7 @@ import (
 
 // Network is the part of relay.Sender that a Table uses.
 type Network interface {
-	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
+	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, maxDelay time.Duration) bool
 	GetFailure(node topology.NodeID) error
 	CheckPath(node topology.NodeID)
 }
@@ -90,7 +90,7 @@ func (t *Table) SetPlacement(placement *topology.Placement) (reroutedShards []in
 }
 
 // Send is Router.Send. batch may be nil.
-func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Batch) bool {
+func (t *Table) Send(request *message.Message, isRetry bool, maxDelay time.Duration) bool {
 	shard := int(request.Shard)
 	if shard >= len(t.shards) {
 		return false
@@ -105,13 +105,13 @@ func (t *Table) Send(request *message.Message, isRetry bool, batch *transport.Ba
 	}
 	if ExpectsReply(request) {
 		if current.suspect != 0 && t.view.Load().getActivity(current.suspect).takeProbe(t.getElapsed()) {
-			t.network.Send(current.suspect, transport.ChannelProtocol, request, batch)
+			t.network.Send(current.suspect, transport.ChannelProtocol, request, maxDelay)
 		}
 		if target := t.view.Load().getActivity(current.target); target.unansweredAt.Load() == 0 {
 			target.unansweredAt.Store(int64(t.getElapsed()))
 		}
 	}
-	return t.network.Send(current.target, transport.ChannelProtocol, request, batch)
+	return t.network.Send(current.target, transport.ChannelProtocol, request, maxDelay)
 }
 
 // GetLeader is Router.GetLeader.

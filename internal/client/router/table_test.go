@@ -39,7 +39,7 @@ func newTableFixture(t *testing.T) *tableFixture {
 
 type fakeNetwork struct{ fixture *tableFixture }
 
-func (n fakeNetwork) Send(node topology.NodeID, _ transport.Channel, _ transport.Payload, _ *transport.Batch) bool {
+func (n fakeNetwork) Send(node topology.NodeID, _ transport.Channel, _ transport.Payload, _ time.Duration) bool {
 	n.fixture.destinations = append(n.fixture.destinations, node)
 	return n.GetFailure(node) == nil
 }
@@ -57,7 +57,7 @@ const (
 func (f *tableFixture) expectDestinations(isRetry bool, expected ...topology.NodeID) {
 	f.t.Helper()
 	f.destinations = nil
-	f.Send(&message.Message{}, isRetry, nil)
+	f.Send(&message.Message{}, isRetry, 0)
 	require.ElementsMatch(f.t, expected, f.destinations)
 }
 
@@ -110,7 +110,7 @@ func TestNodesOutsideTheShardAreNeverTargets(t *testing.T) {
 	f.expectDestinations(firstCopy, 1)
 	f.observeNotOwner(1, 99)
 	f.expectDestinations(firstCopy, 2)
-	require.False(t, f.Send(&message.Message{Shard: 12}, firstCopy, nil))
+	require.False(t, f.Send(&message.Message{Shard: 12}, firstCopy, 0))
 }
 
 func TestKilledLeaderIsSkipped(t *testing.T) {
@@ -122,7 +122,7 @@ func TestKilledLeaderIsSkipped(t *testing.T) {
 	f.observeNotOwner(2, 3)
 	f.expectDestinations(firstCopy, 3)
 	f.failures[2], f.failures[3] = f.failures[1], f.failures[1]
-	require.False(t, f.Send(&message.Message{}, firstCopy, nil))
+	require.False(t, f.Send(&message.Message{}, firstCopy, 0))
 	delete(f.failures, 1)
 	f.expectDestinations(firstCopy, 1)
 }
@@ -166,7 +166,7 @@ func TestSuspectGetsFewCopies(t *testing.T) {
 	f.destinations = nil
 	for range 2000 {
 		f.elapsed += time.Millisecond
-		f.Send(&message.Message{}, firstCopy, nil)
+		f.Send(&message.Message{}, firstCopy, 0)
 	}
 	require.Len(t, f.destinations, 2000+5)
 }

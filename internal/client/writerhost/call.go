@@ -71,7 +71,14 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
 	var congestedNodes []nodeShard
-	congestedNodes, call.Refusal = s.host.waitForNodes(ctx, w.shards, c.readyAt, c.deadline)
+	if bulkBytes := int64(min(writer.GetWriteBytes(operation), maxBulkBytes)); bulkBytes >= minBulkBytes {
+		if call.Refusal = c.acquireBulkBytes(ctx, bulkBytes); call.Refusal == nil {
+			defer s.host.bulkBytes.Release(bulkBytes)
+		}
+	}
+	if call.Refusal == nil {
+		congestedNodes, call.Refusal = s.host.waitForNodes(ctx, w.shards, c.readyAt, c.deadline)
+	}
 	if _, isCommit := operation.(*writer.Commit); isCommit {
 		if intercept, isSet := ctx.Value(interceptorKey{}).(Interceptor); isSet {
 			call.SendRequest = intercept(InterceptedCommit{s, operation})
@@ -84,7 +91,7 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	case <-ctx.Done():
 		s.mutex.Lock()
 		s.writer.Cancel(operation, ctx.Err())
-		s.unlockAndFlush()
+		s.unlockWriter()
 		<-w.done
 	}
 	c.readyAt = s.GetElapsed()

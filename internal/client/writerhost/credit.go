@@ -20,6 +20,8 @@ const (
 	loadSmoothing = 100 * time.Millisecond
 	// congestionDuration is how long credits are required after the load has exceeded 1.
 	congestionDuration = 5 * time.Second
+	// Once the load is below recoveryLoad, they are required only for recoveryDuration more.
+	recoveryLoad, recoveryDuration = 0.5, 500 * time.Millisecond
 	// A reply earns the inverse of the load, within these bounds.
 	minReplyCredit, maxReplyCredit = 0.25, 1.5
 	// Credits also accrue with time. That replaces lost replies, makes the shares of several clients converge,
@@ -95,6 +97,8 @@ func (w *creditWindow) addReply(sample writer.LatencySample, now time.Duration) 
 			w.credits, w.creditedAt = 0, now
 		}
 		w.congestedUntil.Store(int64(now + congestionDuration))
+	} else if isSampled && w.getLoad() < recoveryLoad && w.isCongested(now+recoveryDuration) {
+		w.congestedUntil.Store(int64(now + recoveryDuration))
 	}
 	w.credits += min(max(1/w.getLoad(), minReplyCredit), maxReplyCredit)
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/sync/semaphore"
 
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -66,6 +67,7 @@ type Host struct {
 	admission     *admission
 	limit         concurrencyLimit // The capacity of admission.
 	nodes         nodeTable
+	bulkBytes     *semaphore.Weighted
 	tracer        trace.Tracer // nil without a TracerProvider.
 	stopWatcher   context.CancelFunc
 	watcher       sync.WaitGroup
@@ -89,6 +91,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 		options.MaxInFlight = defaultMaxInFlight
 	}
 	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
+	h.bulkBytes = semaphore.NewWeighted(maxBulkBytes)
 	h.limit = concurrencyLimit{callCount: headroomCallCount, load: minLoad}
 	h.admission = newAdmission(&h.limit, options.MaxInFlight, clientSheddingDuration, h.getElapsed)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
@@ -136,7 +139,7 @@ func (h *Host) Close() error {
 		s.mutex.Lock()
 		s.writer.CancelAll(ErrClosed)
 		s.timer.Stop()
-		s.unlockAndFlush()
+		s.unlockWriter()
 	}
 	return h.router.Close()
 }
@@ -147,7 +150,7 @@ func (h *Host) CancelRequest(requestID uint64, cause error) {
 	s := h.stripes[requestID&uint64(len(h.stripes)-1)]
 	s.mutex.Lock()
 	s.writer.CancelRequest(requestID, cause)
-	s.unlockAndFlush()
+	s.unlockWriter()
 }
 
 // GetShardCount returns the number of shards.
@@ -164,19 +167,11 @@ func (h *Host) GetTokens() *token.Codec { return h.cluster.Tokens }
 
 // ReceiveReplies implements router.Receiver.
 func (h *Host) ReceiveReplies(replies []*message.Message) {
-	sentCount := 0
 	for _, reply := range replies {
 		s := h.stripes[reply.RequestId&uint64(len(h.stripes)-1)]
 		s.mutex.Lock()
 		s.writer.Receive(reply)
-		sentCount += s.unlockWithoutFlush()
-	}
-	h.flushRequests(sentCount)
-}
-
-func (h *Host) flushRequests(sentCount int) {
-	if sentCount > 0 {
-		h.router.Flush(sentCount, int(h.inFlightCount.Load()))
+		s.unlockWriter()
 	}
 }
 
@@ -185,7 +180,7 @@ func (h *Host) HandleConnectionLoss(shards []int) {
 	for _, s := range h.stripes {
 		s.mutex.Lock()
 		s.writer.HandleConnectionLoss(shards)
-		s.unlockAndFlush()
+		s.unlockWriter()
 	}
 }
 

@@ -67,6 +67,6 @@ func (h *Host) NewID(ctx context.Context, homeKeys []string) (record.ID, error) 
 	}
 	s := h.chooseStripe()
 	s.mutex.Lock()
-	defer s.unlockAndFlush()
+	defer s.unlockWriter()
 	return s.writer.NewID(homeKeys...), nil
 }

@@ -31,7 +31,6 @@ func (c InterceptedCommit) SendRequest(request *message.Message, isRetry bool) {
 // SendLate sends request from any goroutine.
 func (c InterceptedCommit) SendLate(request *message.Message) {
 	c.stripe.host.router.Send(request, false)
-	c.stripe.host.flushRequests(1)
 }
 
 // Cancel ends the commit with cause in its error.

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -52,6 +54,7 @@ type process struct {
 	*model
 	address agent.Address // The ID of a node. The clients follow.
 	table   *router.Table
+	loop    *eventloop.Loop
 	agents  *agenthost.Host
 	host    *Host
 	store   kv.Store
@@ -76,10 +79,10 @@ func newModel(t *testing.T, nodeCount, clientCount int) *model {
 	store := memory.NewStore(config.ShardCount)
 	for range nodeCount {
 		node := m.newProcess()
-		node.store, m.nodes = store, append(m.nodes, node)
+		node.loop, node.store, m.nodes = eventloop.New(tuning.Values{}), store, append(m.nodes, node)
 		node.agents = agenthost.New(agenthost.Config{
-			Store: node, ShardCount: config.ShardCount, IDRetention: time.Hour, LoopCount: 1, ExpectedAgentCount: modelShardsPerNode,
-			NewOutbox: func() agenthost.Outbox { return nodeOutbox{node} }, GetLeaderHint: m.getLeader,
+			Store: node, ShardCount: config.ShardCount, IDRetention: time.Hour, Loop: node.loop, ExpectedAgentCount: modelShardsPerNode,
+			Outbox: nodeOutbox{node}, GetLeaderHint: m.getLeader,
 		})
 	}
 	for shard := range config.ShardCount {
@@ -113,7 +116,7 @@ func (m *model) closeHosts() {
 		assert.NoError(m.t, client.host.Close())
 	}
 	for _, node := range m.nodes {
-		node.agents.Close()
+		node.loop.Close()
 	}
 	time.Sleep(time.Hour) // Empties the inboxes.
 }
@@ -189,7 +192,7 @@ func (p *process) takeMessageCounts() map[string]int {
 	return counts
 }
 
-func (p *process) Send(node topology.NodeID, _ transport.Channel, payload transport.Payload, _ *transport.Batch) bool {
+func (p *process) Send(node topology.NodeID, _ transport.Channel, payload transport.Payload, _ time.Duration) bool {
 	p.sendMessage(agent.Address(node), payload.(*message.Message))
 	return true
 }
@@ -208,18 +211,15 @@ func (p *process) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResul
 
 type nodeOutbox struct{ node *process }
 
-func (o nodeOutbox) SendRequest(m *message.Message, isRetry bool)   { o.node.table.Send(m, isRetry, nil) }
+func (o nodeOutbox) SendRequest(m *message.Message, isRetry bool)   { o.node.table.Send(m, isRetry, 0) }
 func (o nodeOutbox) SendReply(to agent.Address, m *message.Message) { o.node.sendMessage(to, m) }
-func (nodeOutbox) Flush()                                           {}
-func (nodeOutbox) Defer()                                           {}
 
 type clientRouter struct{ *router.Table }
 
 func (r clientRouter) Send(m *message.Message, isRetry bool) bool {
-	return r.Table.Send(m, isRetry, nil)
+	return r.Table.Send(m, isRetry, 0)
 }
-func (clientRouter) Flush(int, int) {}
-func (clientRouter) Close() error   { return nil }
+func (clientRouter) Close() error { return nil }
 
 // callGroup holds the results of some calls.
 type callGroup struct {

@@ -10,7 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
-// stripe is one Writer and its Environment. Whoever locks mutex ends with unlockAndFlush or unlockWithoutFlush.
+// stripe is one Writer and its Environment. Whoever locks mutex ends with unlockWriter.
 type stripe struct {
 	host   *Host
 	mutex  sync.Mutex
@@ -21,8 +21,6 @@ type stripe struct {
 	timerAt time.Duration
 	// deferredCalls holds calls of the Writer that arose inside one of its callbacks.
 	deferredCalls []func()
-	// sentCount counts the requests sent since mutex was locked.
-	sentCount int
 }
 
 func newStripe(host *Host, config writer.Config) *stripe {
@@ -38,7 +36,6 @@ func (s *stripe) GetRandom() uint64 { return rand.Uint64() }
 
 // SendRequest reports a request that the router drops as NOT_OWNER, which retransmits it soon.
 func (s *stripe) SendRequest(request *message.Message, isRetry bool) {
-	s.sentCount++
 	if s.host.router.Send(request, isRetry) || !router.ExpectsReply(request) {
 		return
 	}
@@ -52,13 +49,10 @@ func (s *stripe) runTimers() {
 	s.mutex.Lock()
 	s.timerAt = writer.Never
 	s.writer.RunTimers()
-	s.unlockAndFlush()
+	s.unlockWriter()
 }
 
-func (s *stripe) unlockAndFlush() { s.host.flushRequests(s.unlockWithoutFlush()) }
-
-// unlockWithoutFlush returns the argument for Host.flushRequests.
-func (s *stripe) unlockWithoutFlush() (sentCount int) {
+func (s *stripe) unlockWriter() {
 	for index := 0; index < len(s.deferredCalls); index++ {
 		s.deferredCalls[index]()
 	}
@@ -67,15 +61,13 @@ func (s *stripe) unlockWithoutFlush() (sentCount int) {
 		s.timerAt = next
 		s.timer.Reset(next - s.GetElapsed())
 	}
-	sentCount, s.sentCount = s.sentCount, 0
 	s.mutex.Unlock()
-	return sentCount
 }
 
 // startOperation starts operation, or cancels it if the Host is closed.
 func (s *stripe) startOperation(operation writer.Operation, call writer.Call) {
 	s.mutex.Lock()
-	defer s.unlockAndFlush()
+	defer s.unlockWriter()
 	if s.host.isClosed.Load() {
 		call.CancelCause = ErrClosed
 	}

@@ -111,7 +111,7 @@ func (c *Client) exchangeMessages(ctx context.Context, node topology.NodeID, req
 		return nil, err
 	}
 	defer connection.Close()
-	connection.Send(transport.ChannelAdmin, request, nil)
+	connection.Send(transport.ChannelAdmin, request, 0)
 	select {
 	case reply := <-replies:
 		return reply, nil

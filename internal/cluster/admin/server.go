@@ -60,7 +60,7 @@ func (s *Server) HandleRequest(connection *transport.Connection, payload []byte)
 	case s.permits <- struct{}{}:
 	default:
 		message := fmt.Sprintf("%d admin requests are in progress, which is the limit", maxConcurrentRequests)
-		connection.Send(transport.ChannelAdmin, &Reply{Error: message, IsRetryable: true}, nil)
+		connection.Send(transport.ChannelAdmin, &Reply{Error: message, IsRetryable: true}, 0)
 		return
 	}
 	s.requests.Go(func() {
@@ -72,7 +72,7 @@ func (s *Server) HandleRequest(connection *transport.Connection, payload []byte)
 		if member, isMember := s.node.(Member); isMember && member.GetPlacement().GetVersion() > request.PlacementVersion {
 			reply.PlacementTable = member.GetPlacement().Encode()
 		}
-		connection.Send(transport.ChannelAdmin, reply, nil)
+		connection.Send(transport.ChannelAdmin, reply, 0)
 	})
 }
 

@@ -36,7 +36,7 @@ var ErrUnavailable = errors.New("placement table is unavailable")
 
 // Network is the part of transport.Transport that a Controller uses.
 type Network interface {
-	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
+	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, maxDelay time.Duration) bool
 }
 
 // ControllerConfig configures a Controller. Every field is required.
@@ -173,13 +173,11 @@ func (c *Controller) runWhileLeader(ctx context.Context) {
 func (c *Controller) sendProbes(active *monitor) {
 	dueNodes := active.advanceClock(c.config.Follower.GetPlacement())
 	probe := active.newProbe()
-	var batch transport.Batch
-	defer batch.Flush()
 	for _, node := range dueNodes {
 		if node == c.config.NodeID {
 			active.recordReport(node, c.config.AnswerProbe(probe))
 		} else {
-			c.config.Network.Send(node, transport.ChannelPlacement, probe, &batch)
+			c.config.Network.Send(node, transport.ChannelPlacement, probe, 0)
 		}
 	}
 }
@@ -261,7 +259,7 @@ func (c *Controller) updateTable(ctx context.Context, edit func(*topology.Placem
 	}
 	for _, node := range current.GetNodes() {
 		if _, err := next.GetNode(node.ID); err != nil { // After Install, no member contacts a removed node.
-			c.config.Network.Send(node.ID, transport.ChannelPlacement, &topologypb.Message{Version: next.GetVersion(), Table: next.Encode()}, nil)
+			c.config.Network.Send(node.ID, transport.ChannelPlacement, &topologypb.Message{Version: next.GetVersion(), Table: next.Encode()}, 0)
 		}
 	}
 	logChanges(c.config.Logger, current.GetTable(), next.GetTable())

@@ -129,7 +129,7 @@ func (f *Follower) installTable(next *topology.Placement, mayBeOlder bool) error
 	}
 	f.current.Store(next)
 	for _, neighbor := range f.config.GetNeighbors() {
-		f.config.Transport.Send(neighbor, transport.ChannelPlacement, f.NewAnnouncement(), nil)
+		f.config.Transport.Send(neighbor, transport.ChannelPlacement, f.NewAnnouncement(), 0)
 	}
 	return nil
 }
@@ -178,7 +178,7 @@ func (f *Follower) Receive(connection *transport.Connection, payload []byte) *to
 		if received.Version < reply.Version {
 			reply.Table = current.Encode()
 		}
-		connection.Send(transport.ChannelPlacement, reply, nil)
+		connection.Send(transport.ChannelPlacement, reply, 0)
 	}
 	if connection.GetPeer().Role != credentials.RoleStorage {
 		return nil
@@ -225,7 +225,7 @@ func (f *Follower) runInstaller(ctx context.Context) {
 				f.recordError(err)
 			}
 		case <-announcements:
-			f.announcer.Load().Send(transport.ChannelPlacement, f.NewRequest(), nil)
+			f.announcer.Load().Send(transport.ChannelPlacement, f.NewRequest(), 0)
 			announcements, intervalEnd = nil, time.After(requestInterval)
 		case <-intervalEnd:
 			announcements = f.announcements
@@ -253,9 +253,9 @@ func (f *Follower) runPoller(ctx context.Context) {
 		}
 		nodes := f.GetPlacement().GetNodes()
 		if neighbors := f.config.GetNeighbors(); len(neighbors) > 0 {
-			f.config.Transport.Send(neighbors[rand.N(len(neighbors))], transport.ChannelPlacement, f.NewRequest(), nil)
+			f.config.Transport.Send(neighbors[rand.N(len(neighbors))], transport.ChannelPlacement, f.NewRequest(), 0)
 		} else if len(nodes) > 0 {
-			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.newPoll(), nil)
+			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.newPoll(), 0)
 		}
 		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
 			f.unansweredPollCount.Store(0)
@@ -364,7 +364,7 @@ func (f *Follower) fetchFromAddress(ctx context.Context, address string) error {
 		return err
 	}
 	defer connection.Close()
-	connection.Send(transport.ChannelPlacement, f.NewRequest(), nil)
+	connection.Send(transport.ChannelPlacement, f.NewRequest(), 0)
 	select {
 	case reply := <-replies:
 		if len(reply.Table) > 0 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 )
 
@@ -53,6 +54,8 @@ type Config struct {
 	Coordinators []Node `yaml:"coordinators,omitempty"`
 	// Store is nil if the storage nodes hold the data.
 	Store *Store `yaml:"store,omitempty"`
+	// Tuning may differ between processes, and is read at their start.
+	Tuning tuning.Values `yaml:"tuning,omitempty"`
 }
 
 // Node is a storage node or a coordinator.
@@ -139,7 +142,7 @@ func (c *Config) Validate() error {
 	case len(c.StorageNodes) < ReplicaCount && (len(c.StorageNodes) > 0 || len(c.Seeds) == 0):
 		return fmt.Errorf("storage_nodes has %d nodes, below the minimum %d", len(c.StorageNodes), ReplicaCount)
 	}
-	if err := c.Store.validateFields(c.ShardCount); err != nil {
+	if err := cmp.Or(c.Store.validateFields(c.ShardCount), c.Tuning.Validate()); err != nil {
 		return err
 	}
 	if len(c.Seeds) > maxSeedCount {

@@ -24,13 +24,14 @@ const (
 	loadLifetime = 10 * time.Second
 )
 
-// divideNodes returns cells of about sqrt(len(nodes))/2 nodes, mostly within one zone. Larger cells save
-// packets in the clients, and cost packets between the nodes.
-func divideNodes(nodes []topology.Node) [][]topology.NodeID {
+// divideNodes returns cells of at least cellSize nodes, by default sqrt(len(nodes))/2, mostly within one zone.
+// Larger cells save packets in the clients, and cost packets between the nodes.
+func divideNodes(nodes []topology.Node, cellSize int) [][]topology.NodeID {
 	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b topology.Node) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.ID, b.ID))
 	})
-	cells := make([][]topology.NodeID, min(int(2*math.Sqrt(float64(len(nodes)))), len(nodes)))
+	cellSize = cmp.Or(cellSize, int(math.Sqrt(float64(len(nodes)))/2), 1)
+	cells := make([][]topology.NodeID, max(len(nodes)/cellSize, 1))
 	for index, node := range nodes {
 		cellIndex := index * len(cells) / len(nodes)
 		cells[cellIndex] = append(cells[cellIndex], node.ID)

@@ -15,7 +15,7 @@ func TestCellsCoverEveryNodeOnceAndStayWithinZones(t *testing.T) {
 		nodes = append(nodes, topology.Node{ID: id + 1, Zone: string(rune('a' + id%4))})
 	}
 	seen := map[topology.NodeID]bool{}
-	for _, members := range divideNodes(nodes) {
+	for _, members := range divideNodes(nodes, 0) {
 		require.Len(t, members, 10)
 		for _, id := range members {
 			require.Equal(t, nodes[members[0]-1].Zone, nodes[id-1].Zone)

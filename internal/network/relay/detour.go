@@ -160,16 +160,16 @@ func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isNewDetour boo
 func (s *Sender) CheckPath(node topology.NodeID) { s.detours.checkPath(node) }
 
 func (s *Sender) sendPing(relay, destination topology.NodeID) {
-	s.config.Transport.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: destination}, nil)
+	s.config.Transport.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: destination}, 0)
 }
 
 func (e *envelope) isPing() bool { return len(e.encoded) == 0 }
 
 // answerPing handles a ping that has reached its destination.
-func answerPing(connection *transport.Connection, ping *envelope, batch *transport.Batch) {
+func answerPing(connection *transport.Connection, ping *envelope) {
 	answer := &envelope{hop: hopReturn, address: ping.address}
 	if ping.hop == hopRequest {
 		answer.hop = hopReply
 	}
-	connection.Send(transport.ChannelRelay, answer, batch)
+	connection.Send(transport.ChannelRelay, answer, 0)
 }

@@ -25,13 +25,11 @@ const (
 	hopCount
 )
 
-const headerBytes = 8
+const headerBytes = 7
 
 // envelope is the payload of a frame on transport.ChannelRelay.
 type envelope struct {
 	hop hop
-	// intervalUnits is the write interval that a client asks for in a request, or zero.
-	intervalUnits uint8
 	// A reply reports the load of both nodes that it has passed.
 	relayLoad, destinationLoad load
 	address                    uint32
@@ -45,8 +43,8 @@ func (e *envelope) SizeVT() int { return headerBytes + e.decoded.SizeVT() + len(
 
 // MarshalToSizedBufferVT implements transport.Payload.
 func (e *envelope) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	buffer[0], buffer[1], buffer[2], buffer[3] = byte(e.hop), e.intervalUnits, byte(e.relayLoad), byte(e.destinationLoad)
-	binary.BigEndian.PutUint32(buffer[4:], e.address)
+	buffer[0], buffer[1], buffer[2] = byte(e.hop), byte(e.relayLoad), byte(e.destinationLoad)
+	binary.BigEndian.PutUint32(buffer[3:], e.address)
 	byteCount, err := e.decoded.MarshalToSizedBufferVT(buffer[headerBytes:])
 	return headerBytes + byteCount + copy(buffer[headerBytes:], e.encoded), err
 }
@@ -57,8 +55,8 @@ func (e *envelope) parsePayload(payload []byte, sender credentials.Role) error {
 		return fmt.Errorf("relay envelope has %d bytes, expected at least %d", len(payload), headerBytes)
 	}
 	*e = envelope{
-		hop: hop(payload[0]), intervalUnits: payload[1], relayLoad: load(payload[2]), destinationLoad: load(payload[3]),
-		address: binary.BigEndian.Uint32(payload[4:]), encoded: payload[headerBytes:],
+		hop: hop(payload[0]), relayLoad: load(payload[1]), destinationLoad: load(payload[2]),
+		address: binary.BigEndian.Uint32(payload[3:]), encoded: payload[headerBytes:],
 	}
 	if e.hop >= hopCount || e.hop != hopRequest && sender != credentials.RoleStorage {
 		return fmt.Errorf("role %s may not send a relay envelope with hop %d", sender, e.hop)

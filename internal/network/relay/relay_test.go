@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -42,7 +43,7 @@ func startEndpoint(t *testing.T, cluster *transporttest.Cluster, id topology.Nod
 		HandshakeTimeout: time.Hour,
 	})
 	t.Cleanup(e.transport.Close)
-	e.Server = NewServer(Config{Transport: e.transport, Placement: topology.NewPlacement(cluster.Config), Self: id, minNodeCount: 1}, func() bool { return false })
+	e.Server = NewServer(Config{Transport: e.transport, Placement: topology.NewPlacement(cluster.Config), Self: id, Tuning: tuning.Values{RelayMinNodes: 1}}, func() bool { return false })
 	e.getElapsed = func() time.Duration { return time.Hour + time.Duration(e.elapsed.Load()) }
 	if id != 0 {
 		e.transport.Serve(cluster.TakeListener(t, id))
@@ -72,13 +73,14 @@ func (e *endpoint) HandleReply(from topology.NodeID, reply *message.Message) {
 }
 
 func (e *endpoint) sendRead(node topology.NodeID, requestID uint64) {
-	e.Send(node, transport.ChannelProtocol, &message.Message{RequestId: requestID, Body: &message.Message_Read{Read: &message.ReadRequest{}}}, nil)
+	e.Send(node, transport.ChannelProtocol, &message.Message{RequestId: requestID, Body: &message.Message_Read{Read: &message.ReadRequest{}}}, 0)
 }
 
 // startClient returns an active client whose relay for the first cell is node 1, and that is connected to nodes.
 func startClient(t *testing.T, cluster *transporttest.Cluster, nodes ...topology.NodeID) *endpoint {
 	client := startEndpoint(t, cluster, 0)
-	client.AdaptToLoad(startFrameRate, startInterval)
+	client.isActive.Store(true)
+	client.sampledAt.Store(int64(2 * time.Hour))
 	first := client.grid.Load().members[1]
 	first.cell.relay, first.cell.reviewAt = first, 2*time.Hour
 	for _, node := range nodes {
@@ -93,7 +95,7 @@ func expectRoundTrip(t *testing.T, origin, destination *endpoint, requestID uint
 	request := transporttest.Receive(t, destination.deliveries)
 	require.Equal(t, requestID, request.requestID)
 	require.True(t, IsReturnAddress(request.returnAddress))
-	destination.SendReply(request.returnAddress, &message.Message{RequestId: requestID}, nil)
+	destination.SendReply(request.returnAddress, &message.Message{RequestId: requestID})
 	require.Equal(t, delivery{requestID: requestID, peer: destination.config.Self}, transporttest.Receive(t, origin.deliveries))
 }
 
@@ -156,32 +158,34 @@ func TestDestinationDropsWhatMayNotBeRelayed(t *testing.T) {
 	startEndpoint(t, cluster, 1)
 	destination, client := startEndpoint(t, cluster, 2), startClient(t, cluster, 1)
 	snapshot := &message.Message{RequestId: 1, Body: &message.Message_Snapshot{Snapshot: &message.SnapshotRequest{}}}
-	client.transport.Send(1, transport.ChannelRelay, &envelope{hop: hopRequest, address: 2, decoded: snapshot}, nil)
-	client.transport.Send(1, transport.ChannelRelay, &envelope{hop: hopRequest, address: 2, encoded: []byte{0xff}}, nil)
+	client.transport.Send(1, transport.ChannelRelay, &envelope{hop: hopRequest, address: 2, decoded: snapshot}, 0)
+	client.transport.Send(1, transport.ChannelRelay, &envelope{hop: hopRequest, address: 2, encoded: []byte{0xff}}, 0)
 	expectRoundTrip(t, client, destination, 2)
 
-	client.Send(2, transport.ChannelProtocol, snapshot, nil)
+	client.Send(2, transport.ChannelProtocol, snapshot, 0)
 	require.Equal(t, delivery{requestID: 1, isDirect: true}, transporttest.Receive(t, destination.deliveries))
 
 	connection := client.transport.GetNodeConnection(1)
-	connection.Send(transport.ChannelRelay, &envelope{hop: hopReply, address: 2}, nil)
+	connection.Send(transport.ChannelRelay, &envelope{hop: hopReply, address: 2}, 0)
 	transporttest.Receive(t, connection.GetContext().Done())
 }
 
-func TestClientUsesRelaysOnlyWhileItSendsManySlowCalls(t *testing.T) {
+func TestClientUsesRelaysOnlyWhileItSendsManyRequests(t *testing.T) {
 	client := startEndpoint(t, transporttest.NewCluster(t, 3, 3), 0)
 	for index, step := range []struct {
-		rateShare, latencyShare float64
-		expected                bool
-	}{{0.9, 5, false}, {5, 0.9, false}, {1, 1, true}, {0.8, 0.8, true}, {0.6, 5, false}, {1, 1, true}, {5, 0.6, false}} {
-		client.AdaptToLoad(step.rateShare*startFrameRate, time.Duration(step.latencyShare*float64(startInterval)))
-		require.Equal(t, step.expected, client.isActive.Load(), "step %d", index)
+		rateShare float64
+		expected  bool
+	}{{0.9, false}, {1, true}, {0.8, true}, {0.6, false}, {0.8, false}} {
+		now := time.Duration(index+1) * time.Second
+		client.getElapsed = func() time.Duration { return now }
+		client.requestCount.Store(int64(step.rateShare * float64(client.tuning.RelayStartRate)))
+		require.Equal(t, step.expected, client.countRequest(), "step %d", index)
 	}
 }
 
 func FuzzParseEnvelope(f *testing.F) {
-	f.Add([]byte{0, 30, 1, 2, 0, 0, 0, 7, 0x08, 0x01})
-	f.Add([]byte{3, 0, 1, 2, 0, 0, 0})
+	f.Add([]byte{0, 1, 2, 0, 0, 0, 7, 0x08, 0x01})
+	f.Add([]byte{3, 1, 2, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var parsed envelope
 		if parsed.parsePayload(payload, credentials.RoleClient) == nil {

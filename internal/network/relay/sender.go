@@ -1,34 +1,26 @@
 package relay
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 const (
-	// minNodeCount is the size of a cluster from which requests are relayed.
-	minNodeCount = 64
 	// maxRelayedBytes is the size above which a request fills its own packets.
 	maxRelayedBytes = 32 << 10
 
-	// The write interval of relayed frames is the latency of a client's calls divided by their frames, about
-	// a tenth of that latency, within these bounds. A round trip waits four times for half of it.
-	minInterval  = time.Millisecond
-	maxInterval  = 8 * time.Millisecond
-	intervalUnit = 100 * time.Microsecond
-	// Relays add latency, so a client starts to use them only when it sends many packets and its calls are
-	// slow anyway. It stops when either figure falls below stopShare of these.
-	startFrameRate = 15000
-	startInterval  = 3 * time.Millisecond
-	stopShare      = 0.7
+	// Relays add hops, so a client uses them only from tuning.Values.RelayStartRate, at which its requests
+	// share packets. It stops below stopShare of that.
+	stopShare        = 0.7
+	rateSamplePeriod = 250 * time.Millisecond
 )
 
 // Config configures a Sender.
@@ -39,20 +31,20 @@ type Config struct {
 	Self topology.NodeID
 	// OnDetour, if set, is called when requests to node start to use a detour. It must not block.
 	OnDetour func(node topology.NodeID)
-
-	// minNodeCount replaces the constant of that name, in tests.
-	minNodeCount int
+	Tuning   tuning.Values
 }
 
 // Sender is the origin of relayed requests. A storage node of a large cluster always uses relays, and
 // a client while that saves packets. Its methods are safe for concurrent use.
 type Sender struct {
-	config     Config
-	pacer      *transport.Pacer
-	grid       atomic.Pointer[grid]
-	isActive   atomic.Bool
-	detours    detourTable
-	getElapsed func() time.Duration
+	tuning   *tuning.Values
+	config   Config
+	grid     atomic.Pointer[grid]
+	isActive atomic.Bool
+	// requestCount covers the time since sampledAt, which is a time.Duration.
+	requestCount, sampledAt atomic.Int64
+	detours                 detourTable
+	getElapsed              func() time.Duration
 }
 
 // grid is the part of a Sender that the set of nodes determines. It is empty in a small cluster.
@@ -66,9 +58,8 @@ type grid struct {
 
 // NewSender returns a Sender, which needs no closing. A Transport may have only one.
 func NewSender(config Config) *Sender {
-	config.minNodeCount = cmp.Or(config.minNodeCount, minNodeCount)
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
-	s := &Sender{config: config, pacer: transport.NewPacer(minInterval), getElapsed: func() time.Duration { return time.Since(origin) }}
+	s := &Sender{config: config, tuning: config.Tuning.FillDefaults(), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
 	s.isActive.Store(config.Self != 0)
 	s.grid.Store(&grid{})
@@ -80,8 +71,8 @@ func NewSender(config Config) *Sender {
 func (s *Sender) SetPlacement(placement *topology.Placement) {
 	s.detours.placement.Store(placement)
 	next := &grid{members: map[topology.NodeID]*member{}}
-	if nodes := placement.GetNodes(); len(nodes) >= s.config.minNodeCount {
-		next.division = divideNodes(nodes)
+	if nodes := placement.GetNodes(); len(nodes) >= s.tuning.RelayMinNodes {
+		next.division = divideNodes(nodes, s.tuning.RelayCellSize)
 	}
 	if slices.EqualFunc(next.division, s.grid.Load().division, slices.Equal) {
 		return
@@ -120,49 +111,41 @@ func (s *Sender) connectNeighbors(g *grid) {
 	})
 }
 
-// AdaptToLoad decides whether a client uses relays. The arguments are those of transport.Coalescer.GetLoad.
-func (s *Sender) AdaptToLoad(frameRate float64, latencyPerFrame time.Duration) {
-	wasActive, share := s.isActive.Load(), 1.0
-	if wasActive {
-		share = stopShare
+// countRequest reports whether relays are in use.
+func (s *Sender) countRequest() (isActive bool) {
+	if s.config.Self != 0 {
+		return true
 	}
-	isActive := frameRate >= share*startFrameRate && float64(latencyPerFrame) >= share*float64(startInterval)
-	if isActive || wasActive {
-		s.pacer.SetInterval(limitInterval(latencyPerFrame))
-		s.isActive.Store(isActive)
+	s.requestCount.Add(1)
+	now, sampledAt := s.getElapsed(), s.sampledAt.Load()
+	if elapsed := now - time.Duration(sampledAt); elapsed >= rateSamplePeriod && s.sampledAt.CompareAndSwap(sampledAt, int64(now)) {
+		share := float64(s.requestCount.Swap(0)) / elapsed.Seconds() / float64(s.tuning.RelayStartRate)
+		s.isActive.Store(share >= 1 || s.isActive.Load() && share >= stopShare)
 	}
-}
-
-func limitInterval(interval time.Duration) time.Duration {
-	return min(max(interval, minInterval), maxInterval)
+	return s.isActive.Load()
 }
 
 // Send is transport.Transport.Send, except that it may relay a request.
-func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool {
+func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, maxDelay time.Duration) bool {
 	network, g := s.config.Transport, s.grid.Load()
 	request, _ := payload.(*message.Message)
 	if relay := s.detours.getRelay(node); relay != 0 && isRelayable(request) {
-		return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, batch)
+		return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 	}
-	if !s.isActive.Load() || g.members[node] == nil {
-		return network.Send(node, channel, payload, batch)
+	if g.members[node] == nil || !s.countRequest() {
+		return network.Send(node, channel, payload, maxDelay)
 	}
 	if !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
-		return network.Send(node, channel, payload, batch)
+		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
 	relay, shouldBypass := g.members[node].choosePath(s.getElapsed(), request.GetResolve() == nil, network)
 	if shouldBypass && network.Connect(node) {
-		return network.Send(node, channel, payload, batch)
+		return network.Send(node, channel, payload, maxDelay)
 	}
 	// While the direct connection is being dialled, either path may be the faster one.
-	isSent := shouldBypass && network.Send(node, channel, payload, batch)
-	sent := &envelope{hop: hopRequest, address: node, decoded: request}
-	if s.config.Self == 0 {
-		sent.intervalUnits, batch = uint8(s.pacer.GetInterval()/intervalUnit), nil // The throttle must not hold it.
-	}
-	connection := network.GetNodeConnection(relay)
-	return connection != nil && s.pacer.Send(connection, transport.ChannelRelay, sent, batch) || isSent
+	isSent := shouldBypass && network.Send(node, channel, payload, maxDelay)
+	return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay) || isSent
 }
 
 // GetFailure is transport.Transport.GetFailure, except that it returns nil for a node with a detour.
@@ -211,7 +194,7 @@ func (s *Sender) receiveReply(connection *transport.Connection, received *envelo
 		m.observeEnvelope(s.getElapsed(), connection.GetPeer().NodeID, received)
 	}
 	if received.hop == hopRefusal {
-		s.config.Transport.Send(received.address, transport.ChannelProtocol, transport.Bytes(received.encoded), nil)
+		s.config.Transport.Send(received.address, transport.ChannelProtocol, transport.Bytes(received.encoded), 0)
 	} else if reply := received.decodeBody(); reply != nil {
 		consume(received.address, reply)
 	}

@@ -39,15 +39,11 @@ func NewServer(config Config, isSlow func() bool) *Server {
 
 // Receive forwards the envelopes among frames, or passes their messages to handler.
 func (s *Server) Receive(connection *transport.Connection, frames []transport.Frame, handler Handler) {
-	var batch transport.Batch
 	work := 0
 	visitEnvelopes(connection, frames, func(received *envelope) {
-		if received.intervalUnits != 0 {
-			s.pacer.SetInterval(limitInterval(time.Duration(received.intervalUnits) * intervalUnit))
-		}
 		switch {
 		case received.isPing() && (received.hop == hopForward || received.hop == hopRequest && received.address == s.config.Self):
-			answerPing(connection, received, &batch)
+			answerPing(connection, received)
 		case received.hop == hopForward:
 			work += executionWork
 			executeRequest(connection, received.address, received, handler)
@@ -56,14 +52,13 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 			executeRequest(connection, 0, received, handler)
 		case received.hop == hopRequest:
 			work++
-			s.forwardRequest(connection, received, &batch)
+			s.forwardRequest(connection, received)
 		case received.hop == hopReturn:
-			s.returnReply(connection, received, &batch)
+			s.returnReply(connection, received)
 		default:
 			s.receiveReply(connection, received, handler.HandleReply)
 		}
 	})
-	batch.Flush()
 	if work > 0 {
 		s.connectNeighbors(s.grid.Load())
 		s.meter.addWork(time.Now(), work)
@@ -78,27 +73,27 @@ func executeRequest(connection *transport.Connection, originID uint32, received 
 	}
 }
 
-func (s *Server) forwardRequest(origin *transport.Connection, received *envelope, batch *transport.Batch) {
+func (s *Server) forwardRequest(origin *transport.Connection, received *envelope) {
 	network, node := s.config.Transport, received.address
 	received.hop, received.address = hopForward, uint32(origin.GetID())
 	if origin.GetID() <= maxConnectionID && network.GetFailure(node) == nil {
-		if destination := network.GetNodeConnection(node); destination != nil && s.pacer.Send(destination, transport.ChannelRelay, received, batch) {
+		if destination := network.GetNodeConnection(node); destination != nil && destination.Send(transport.ChannelRelay, received, 0) {
 			return
 		}
 	}
 	received.hop, received.address, received.relayLoad = hopRefusal, node, s.meter.getLoad()
-	s.pacer.Send(origin, transport.ChannelRelay, received, batch)
+	origin.Send(transport.ChannelRelay, received, 0)
 }
 
-func (s *Server) returnReply(destination *transport.Connection, received *envelope, batch *transport.Batch) {
+func (s *Server) returnReply(destination *transport.Connection, received *envelope) {
 	if origin := s.config.Transport.GetConnection(uint64(received.address)); origin != nil {
 		received.hop, received.address, received.relayLoad = hopReply, destination.GetPeer().NodeID, s.meter.getLoad()
-		s.pacer.Send(origin, transport.ChannelRelay, received, batch)
+		origin.Send(transport.ChannelRelay, received, 0)
 	}
 }
 
-// SendReply answers a request that Handler.HandleRequest has received. batch may be nil.
-func (s *Server) SendReply(returnAddress uint64, reply *message.Message, batch *transport.Batch) {
+// SendReply answers a request that Handler.HandleRequest has received.
+func (s *Server) SendReply(returnAddress uint64, reply *message.Message) {
 	connection := s.config.Transport.GetConnection(returnAddress >> connectionBits & maxConnectionID)
 	if connection == nil {
 		return
@@ -107,5 +102,5 @@ func (s *Server) SendReply(returnAddress uint64, reply *message.Message, batch *
 	if sent.address == 0 {
 		sent.hop, sent.address, sent.relayLoad = hopReply, s.config.Self, sent.destinationLoad
 	}
-	s.pacer.Send(connection, transport.ChannelRelay, sent, batch)
+	connection.Send(transport.ChannelRelay, sent, 0)
 }

@@ -9,35 +9,24 @@ import (
 )
 
 // BenchmarkRoundTrip echoes 300-byte frames over TLS on loopback. Both sides send from their
-// handler, through Batch.Flush or through the connection's writer goroutine.
+// handler.
 func BenchmarkRoundTrip(b *testing.B) {
 	for _, inFlightCount := range []int{1, 16, 256} {
-		for _, writer := range []string{"inline", "goroutine"} {
-			b.Run(fmt.Sprintf("in_flight=%d/writer=%s", inFlightCount, writer), func(b *testing.B) {
-				runEcho(b, inFlightCount, writer == "inline")
-			})
-		}
+		b.Run(fmt.Sprintf("in_flight=%d", inFlightCount), func(b *testing.B) { runEcho(b, inFlightCount) })
 	}
 }
 
-func runEcho(b *testing.B, inFlightCount int, isInline bool) {
+func runEcho(b *testing.B, inFlightCount int) {
 	var payload Payload = make(Bytes, 300)
 	var receivedCount atomic.Int64
 	isDone := make(chan struct{})
 	withEchoHandler := func(config *Config) {
-		var batch *Batch
-		if isInline {
-			batch = &Batch{}
-		}
 		config.Handler = func(connection *Connection, frames []Frame) {
 			for range frames {
 				if receivedCount.Add(1) == 2*int64(b.N) {
 					close(isDone)
 				}
-				connection.Send(ChannelProtocol, payload, batch)
-			}
-			if isInline {
-				batch.Flush()
+				connection.Send(ChannelProtocol, payload, 0)
 			}
 		}
 	}
@@ -47,7 +36,7 @@ func runEcho(b *testing.B, inFlightCount int, isInline bool) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	for range inFlightCount {
-		client.Send(1, ChannelProtocol, payload, nil)
+		client.Send(1, ChannelProtocol, payload, 0)
 	}
 	<-isDone
 	b.StopTimer()

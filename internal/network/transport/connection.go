@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/config/credentials"
 )
 
-// writeChunkBytes is the most plaintext that one system call carries, and the most that Batch.Flush
-// encrypts on the caller's goroutine.
+// writeChunkBytes is the most plaintext that one system call carries, and the most that the event
+// loop encrypts for one connection in a cycle.
 const writeChunkBytes = 256 << 10
 
 var errInvalidFrame = errors.New("invalid frame")
@@ -41,11 +43,14 @@ type Connection struct {
 	// queue again. A value in wakeups passes the right to runWriter.
 	isWriting bool
 	wakeups   chan struct{}
-	// writeTime is the time of the last write. dueTime is zero unless a throttle holds the queue.
-	writeTime, dueTime time.Time
-	frameMeter         frameMeter
-	// isPaced means that a Pacer will write the queue.
-	isPaced atomic.Bool
+	// sendTask writes the queue. queueDelay is the least delay with which it has been scheduled for that.
+	sendTask   *eventloop.Task
+	queueDelay time.Duration
+	queueTaken sync.Cond
+	writeTime  time.Time
+	// announcedPeriod is the last cycle period that this process has sent, and peerPeriod the last that it has received.
+	announcedPeriod cyclePeriod
+	peerPeriod      atomic.Uint32
 
 	// See checkLiveness.
 	unansweredTicks, unacknowledgedTicks tickCounter
@@ -69,16 +74,17 @@ func (c *Connection) Refuse(reason error) {
 	c.cancel(reason)
 }
 
-// Send queues a frame without blocking. It returns false if it dropped the frame, because the
-// connection is closed, the queue is full, or the payload exceeds MaxPayloadBytes. batch may be nil.
-func (c *Connection) Send(channel Channel, payload Payload, batch *Batch) bool {
+// Send queues a frame without blocking. The queue is written at the end of a cycle of the event loop, once the
+// maxDelay of any frame in it has passed, and the peer is due to read again. Send returns false if it dropped the frame, because the
+// connection is closed, the queue is full, or the payload exceeds MaxPayloadBytes.
+func (c *Connection) Send(channel Channel, payload Payload, maxDelay time.Duration) bool {
 	if faults := c.transport.faults.Load(); faults != nil && channel != ChannelAdmin {
-		return faults.sendFrame(c, channel, payload, batch)
+		return faults.sendFrame(c, channel, payload, maxDelay)
 	}
-	return c.enqueueFrame(channel, payload, batch)
+	return c.enqueueFrame(channel, payload, maxDelay)
 }
 
-func (c *Connection) enqueueFrame(channel Channel, payload Payload, batch *Batch) bool {
+func (c *Connection) enqueueFrame(channel Channel, payload Payload, maxDelay time.Duration) bool {
 	size := payload.SizeVT()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -90,8 +96,7 @@ func (c *Connection) enqueueFrame(channel Channel, payload Payload, batch *Batch
 		c.transport.droppedFrameCount.Add(1)
 		return false
 	}
-	wasEmpty := c.queue == nil
-	if wasEmpty {
+	if c.queue == nil {
 		c.queue = getBuffer()
 	}
 	var err error
@@ -102,18 +107,24 @@ func (c *Connection) enqueueFrame(channel Channel, payload Payload, batch *Batch
 	c.hasMessage = c.hasMessage || err == nil && channel != channelKeepalive
 	switch {
 	case c.isWriting:
-	case batch == nil || len(*c.queue) > writeChunkBytes:
+	case len(*c.queue) > writeChunkBytes:
 		c.isWriting = true
 		c.wakeups <- struct{}{}
-	case batch == &heldBatch:
-	case batch.coalescer == nil:
-		batch.addConnection(c)
-	case !wasEmpty && c.dueTime.IsZero(): // The Coalescer has the connection.
-	case !batch.coalescer.throttle.holdQueue(c, batch.isDeferring):
-		c.dueTime = time.Time{}
-		batch.coalescer.addConnection(c)
+	case maxDelay < c.queueDelay:
+		c.queueDelay = maxDelay
+		c.sendTask.ScheduleWithin(max(maxDelay, c.getWriteDelay()))
 	}
 	return err == nil
+}
+
+// WaitForCapacity blocks while the queue is long, and reports whether the connection is open.
+func (c *Connection) WaitForCapacity() (isOpen bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.queue != nil && len(*c.queue) > writeChunkBytes {
+		c.queueTaken.Wait()
+	}
+	return !c.isClosed
 }
 
 // takeQueue removes and returns the queued frames, or gives up the right to write if there are none.
@@ -126,15 +137,15 @@ func (c *Connection) takeQueue() *[]byte {
 			c.unansweredTicks.startCount()
 		}
 		c.transport.writeCount.Add(1)
-		c.writeTime, c.dueTime = time.Now(), time.Time{}
+		c.announcePeriod()
+		c.queueTaken.Broadcast()
 	}
-	c.queue, c.hasMessage, c.isWriting = nil, false, queue != nil
+	c.queue, c.hasMessage, c.isWriting, c.queueDelay = nil, false, queue != nil, math.MaxInt64
 	return queue
 }
 
-// flushInline writes the queue on the caller's goroutine if that cannot block, which saves the
-// wake-up of runWriter. It passes any remainder to runWriter.
-func (c *Connection) flushInline() {
+// flushQueue is sendTask. It passes what the socket does not accept at once to runWriter.
+func (c *Connection) flushQueue() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isWriting || c.queue == nil {
@@ -148,8 +159,10 @@ func (c *Connection) flushInline() {
 	c.transport.releaseQueue(queue)
 	isFlushed := session.socket.tryFlush()
 	c.mutex.Lock()
-	if c.isWriting = !isFlushed || c.queue != nil; c.isWriting {
+	if c.isWriting = !isFlushed || c.queue != nil && len(*c.queue) > writeChunkBytes; c.isWriting {
 		c.wakeups <- struct{}{}
+	} else if c.queue != nil {
+		c.sendTask.Schedule()
 	}
 }
 
@@ -158,7 +171,8 @@ func (c *Connection) runSession(session *session) {
 	c.session.Store(session)
 	context.AfterFunc(c.ctx, func() { session.socket.Close() })
 	c.transport.goroutines.Go(func() { c.cancel(c.runWriter(session)) })
-	c.releaseResources(c.runReader(session))
+	reader := &frameReader{source: session.stream, sender: c.peer.Role, receiver: c.transport.config.Credentials.Identity.Role}
+	c.releaseResources(c.receiveFrames(session.socket, reader))
 }
 
 // runWriter starts with the right to write.
@@ -197,16 +211,6 @@ func (c *Connection) writeQueue(session *session, queue *[]byte) error {
 	return nil
 }
 
-func (c *Connection) runReader(session *session) error {
-	reader := frameReader{source: session.stream, sender: c.peer.Role, receiver: c.transport.config.Credentials.Identity.Role}
-	for !c.transport.pollers.shouldAdopt(c, session) {
-		if err := c.receiveBatch(&reader); err != nil {
-			return err
-		}
-	}
-	return c.transport.pollers.serveConnection(c, session, &reader)
-}
-
 // receiveBatch performs one read, and passes its frames to the handler.
 func (c *Connection) receiveBatch(reader *frameReader) error {
 	frames, err := reader.readBatch()
@@ -214,6 +218,7 @@ func (c *Connection) receiveBatch(reader *frameReader) error {
 		return err
 	}
 	c.unansweredTicks.stopCount()
+	c.peerPeriod.Store(uint32(reader.peerPeriod))
 	if len(frames) > 0 || reader.hasPartialFrame() {
 		c.unacknowledgedTicks.startCount()
 	}
@@ -235,7 +240,9 @@ func (c *Connection) releaseResources(err error) {
 		c.transport.releaseQueue(c.queue)
 	}
 	c.isClosed, c.queue = true, nil
+	c.queueTaken.Broadcast()
 	c.mutex.Unlock()
+	c.sendTask.Close()
 	c.transport.connections.Delete(c.id)
 	c.transport.connectionCount.Add(-1)
 	if errors.Is(err, errInvalidFrame) {
@@ -244,31 +251,4 @@ func (c *Connection) releaseResources(err error) {
 	if c.link != nil {
 		c.link.handleFailure(c)
 	}
-}
-
-// Batch collects the connections that one goroutine has sent on, until it calls Flush. The zero
-// value is ready for use. It is not safe for concurrent use.
-type Batch struct {
-	connections []*Connection
-	coalescer   *Coalescer // Set in the batches of a Coalescer.
-	isDeferring bool
-}
-
-// batchSearchLength bounds the search for a duplicate. One that is missed only costs a lock.
-const batchSearchLength = 8
-
-func (b *Batch) addConnection(connection *Connection) {
-	if !slices.Contains(b.connections[max(len(b.connections)-batchSearchLength, 0):], connection) {
-		b.connections = append(b.connections, connection)
-	}
-}
-
-// Flush transmits the frames that were sent with b, with one system call per connection, on the
-// caller's goroutine. It does not block.
-func (b *Batch) Flush() {
-	for _, connection := range b.connections {
-		connection.flushInline()
-	}
-	clear(b.connections)
-	b.connections = b.connections[:0]
 }

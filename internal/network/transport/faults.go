@@ -105,18 +105,18 @@ func (f *faultInjector) drawDelays(peer credentials.Identity, blockedNodes []Nod
 }
 
 // sendFrame returns true for a frame that it drops or delays: a sender cannot observe network faults.
-func (f *faultInjector) sendFrame(connection *Connection, channel Channel, payload Payload, batch *Batch) bool {
+func (f *faultInjector) sendFrame(connection *Connection, channel Channel, payload Payload, maxDelay time.Duration) bool {
 	isAccepted := true
 	for _, delay := range f.drawDelays(connection.peer, f.BlockedDestinations, f.BlocksSendingToClients) {
 		if delay == 0 {
-			isAccepted = connection.enqueueFrame(channel, payload, batch)
+			isAccepted = connection.enqueueFrame(channel, payload, maxDelay)
 			continue
 		}
 		encoded := make(Bytes, payload.SizeVT())
 		if marshalPayload(payload, encoded) != nil {
 			return false
 		}
-		connection.transport.runDelayed(delay, len(encoded), func() { connection.enqueueFrame(channel, encoded, nil) })
+		connection.transport.runDelayed(delay, len(encoded), func() { connection.enqueueFrame(channel, encoded, 0) })
 	}
 	return isAccepted
 }

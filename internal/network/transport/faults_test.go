@@ -18,7 +18,7 @@ const faultFrameCount = 200
 func sendNumberedFrames(sender *endpoint) (payloads []string) {
 	for index := range faultFrameCount {
 		payloads = append(payloads, fmt.Sprintf("%04d", index))
-		sender.Send(1, ChannelProtocol, Bytes(payloads[index]), nil)
+		sender.Send(1, ChannelProtocol, Bytes(payloads[index]), 0)
 	}
 	return payloads
 }
@@ -44,7 +44,7 @@ func runInBothDirections(t *testing.T, faults Faults, test func(t *testing.T, se
 
 // countUntilMarker sends a frame that no fault affects, and counts the frames that arrive before it.
 func countUntilMarker(t *testing.T, administrator, node *endpoint) (count int) {
-	administrator.Send(1, ChannelAdmin, Bytes("marker"), nil)
+	administrator.Send(1, ChannelAdmin, Bytes("marker"), 0)
 	for transporttest.Receive(t, node.frames).channel != ChannelAdmin {
 		count++
 	}
@@ -83,16 +83,16 @@ func TestBlockedPeers(t *testing.T) {
 	blocked := Faults{BlockedDestinations: []NodeID{1}, BlocksReceivingFromClients: true}
 	runInBothDirections(t, blocked, func(t *testing.T, sender, receiver *endpoint) {
 		sendNumberedFrames(sender)
-		sender.Send(1, ChannelAdmin, Bytes("marker"), nil)
-		receiver.expectPayload(t, "marker").connection.Send(ChannelProtocol, Bytes("other direction"), nil)
+		sender.Send(1, ChannelAdmin, Bytes("marker"), 0)
+		receiver.expectPayload(t, "marker").connection.Send(ChannelProtocol, Bytes("other direction"), 0)
 		sender.expectPayload(t, "other direction")
 	})
 	blocked = Faults{BlockedSources: []NodeID{1}, BlocksSendingToClients: true}
 	runInBothDirections(t, blocked, func(t *testing.T, sender, receiver *endpoint) {
-		sender.Send(1, ChannelProtocol, Bytes("other direction"), nil)
+		sender.Send(1, ChannelProtocol, Bytes("other direction"), 0)
 		connection := receiver.expectPayload(t, "other direction").connection
-		connection.Send(ChannelProtocol, Bytes("blocked"), nil)
-		connection.Send(ChannelAdmin, Bytes("marker"), nil)
+		connection.Send(ChannelProtocol, Bytes("blocked"), 0)
+		connection.Send(ChannelAdmin, Bytes("marker"), 0)
 		sender.expectPayload(t, "marker")
 	})
 }

@@ -128,6 +128,8 @@ type frameReader struct {
 	frames      []Frame
 	// retainedBuffer is nil, or the buffer of retainedReadBytes that a larger one has replaced.
 	retainedBuffer []byte
+	// peerPeriod is the payload of the last keepalive that had one.
+	peerPeriod cyclePeriod
 }
 
 // readBatch performs one read, and returns the frames that it completed, except keepalives. They
@@ -154,6 +156,8 @@ func (r *frameReader) readBatch() ([]Frame, error) {
 		}
 		if channel != channelKeepalive {
 			r.frames = append(r.frames, Frame{Channel: channel, Payload: rest[headerBytes:end:end]})
+		} else if size > 0 {
+			r.peerPeriod = cyclePeriod(rest[headerBytes])
 		}
 		r.parsedBytes += end
 	}

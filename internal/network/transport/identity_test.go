@@ -35,7 +35,7 @@ func TestMovedNodeIsAcceptedUntilAProcessAnswersAtItsAddress(t *testing.T) {
 	causes := make(chan error, 1024)
 	peer := startNode(t, cluster, 2)
 	moved := startNode(t, copyCluster(t, cluster, 1), 1, func(config *Config) { config.OnDuplicate = func(cause error) { causes <- cause } })
-	moved.Send(2, ChannelRaft, Bytes("from the new address"), nil)
+	moved.Send(2, ChannelRaft, Bytes("from the new address"), 0)
 	movedConnection := peer.expectPayload(t, "from the new address").connection
 
 	original := startNode(t, cluster, 1)

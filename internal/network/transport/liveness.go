@@ -36,7 +36,7 @@ func (c *tickCounter) countTick() int32 {
 // connection carries nothing.
 func (c *Connection) checkLiveness() {
 	if c.unacknowledgedTicks.countTick() == keepaliveTicks {
-		c.enqueueFrame(channelKeepalive, Bytes(nil), nil)
+		c.enqueueFrame(channelKeepalive, Bytes(nil), 0)
 	}
 	if c.unansweredTicks.countTick() > deadPeerTicks {
 		c.cancel(fmt.Errorf("peer sent nothing within DeadPeerTimeout %s", c.transport.config.DeadPeerTimeout))

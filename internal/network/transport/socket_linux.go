@@ -46,7 +46,7 @@ type detachedSocket struct {
 	file     *os.File
 	raw      syscall.RawConn
 
-	// The remaining fields belong to the poller. readCredit is the number of reads that may follow.
+	// The remaining fields belong to the receiver. readCredit is the number of reads that may follow.
 	readCredit   int
 	isDrained    bool // The last read reached the end of the input.
 	shouldPeek   bool

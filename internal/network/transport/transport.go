@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -29,8 +30,6 @@ const (
 	maxPendingHandshakes = 512
 	acceptRetryDelay     = 50 * time.Millisecond
 	refusalLogInterval   = time.Second
-	// minManyConnections is the number of connections from which pollers and the throttle are used.
-	minManyConnections = 32
 )
 
 // Handler consumes the frames of one read from connection. Calls are concurrent and must not block.
@@ -65,9 +64,6 @@ type Config struct {
 	HandshakeTimeout time.Duration
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
-
-	// minManyConnections replaces the constant of that name, in tests.
-	minManyConnections int64
 }
 
 // Transport owns the connections of one process. Its methods are safe for concurrent use.
@@ -80,7 +76,7 @@ type Transport struct {
 	connections          sync.Map                                // From ID to *Connection.
 	connectionCount      atomic.Int64
 	lastConnectionID     atomic.Uint64
-	pollers              pollerSet
+	loop                 *eventloop.Loop
 	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
 
 	ctx        context.Context
@@ -105,6 +101,7 @@ func New(config Config) *Transport {
 	}
 	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint(), identity: newIdentity()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.loop = eventloop.New(config.Cluster.Tuning)
 	t.SetNodes(config.Placement)
 	t.goroutines.Go(t.monitorLiveness)
 	t.goroutines.Go(t.monitorCredentials)
@@ -117,15 +114,14 @@ func (t *Transport) Close() {
 	t.cancel(ErrClosed)
 	t.closeMutex.Unlock()
 	t.goroutines.Wait()
+	t.loop.Close()
 }
 
 // IsClosed reports whether Close has been called.
 func (t *Transport) IsClosed() bool { return t.ctx.Err() != nil }
 
-// hasManyConnections reports whether most reads and writes would carry a single frame.
-func (t *Transport) hasManyConnections() bool {
-	return t.connectionCount.Load() >= cmp.Or(t.config.minManyConnections, minManyConnections)
-}
+// GetLoop returns the event loop that reads and writes the connections. Other components may add tasks until Close.
+func (t *Transport) GetLoop() *eventloop.Loop { return t.loop }
 
 // startGoroutine runs function, and reports true, unless the Transport is closed.
 func (t *Transport) startGoroutine(function func()) bool {
@@ -143,6 +139,8 @@ func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *C
 		transport: t, id: t.lastConnectionID.Add(1), peer: peer, handler: handler,
 		isWriting: true, isClosed: t.ctx.Err() != nil, wakeups: make(chan struct{}, 1),
 	}
+	connection.queueTaken.L = &connection.mutex
+	connection.sendTask = t.loop.NewTask(eventloop.Send, connection.flushQueue)
 	connection.ctx, connection.cancel = context.WithCancelCause(t.ctx)
 	t.connections.Store(connection.id, connection)
 	t.connectionCount.Add(1)
@@ -151,10 +149,10 @@ func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *C
 
 // Send is Connection.Send on the connection to node. It also returns false during the delay after a
 // failed dial.
-func (t *Transport) Send(node NodeID, channel Channel, payload Payload, batch *Batch) bool {
+func (t *Transport) Send(node NodeID, channel Channel, payload Payload, maxDelay time.Duration) bool {
 	if destination := t.getDestination(node); destination != nil {
 		if connection := destination.links[channel.getLane()].getConnection(); connection != nil {
-			return connection.Send(channel, payload, batch)
+			return connection.Send(channel, payload, maxDelay)
 		}
 	}
 	t.droppedFrameCount.Add(1)

@@ -91,26 +91,26 @@ func TestReplyReturnsOnTheRequestConnection(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	node, client := startNode(t, cluster, 2), startClient(t, cluster)
 	require.Zero(t, client.GetStatistics().ConnectionCount)
-	require.True(t, client.Send(2, ChannelProtocol, Bytes("request"), nil))
+	require.True(t, client.Send(2, ChannelProtocol, Bytes("request"), 0))
 	connection := node.expectPayload(t, "request").connection
 	require.Equal(t, credentials.Identity{Role: credentials.RoleClient}, connection.GetPeer())
-	require.True(t, node.GetConnection(connection.GetID()).Send(ChannelProtocol, Bytes("reply"), nil))
+	require.True(t, node.GetConnection(connection.GetID()).Send(ChannelProtocol, Bytes("reply"), 0))
 	require.Equal(t, NodeID(2), client.expectPayload(t, "reply").connection.GetPeer().NodeID)
-	require.False(t, client.Send(9, ChannelProtocol, Bytes("unknown node"), nil))
+	require.False(t, client.Send(9, ChannelProtocol, Bytes("unknown node"), 0))
 
 	client.Close()
 	transporttest.WaitUntil(t, "the connection is released", func() bool { return node.GetConnection(connection.GetID()) == nil })
-	require.False(t, connection.Send(ChannelProtocol, Bytes("late"), nil))
-	require.False(t, client.Send(1, ChannelProtocol, Bytes("closed"), nil))
+	require.False(t, connection.Send(ChannelProtocol, Bytes("late"), 0))
+	require.False(t, client.Send(1, ChannelProtocol, Bytes("closed"), 0))
 }
 
 func TestTwoNodesShareOneConnectionPerLane(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	first, second := startNode(t, cluster, 1), startNode(t, cluster, 2)
 	for _, channel := range []Channel{ChannelProtocol, ChannelGossip, ChannelRaft} {
-		first.Send(2, channel, Bytes("forward"), nil)
+		first.Send(2, channel, Bytes("forward"), 0)
 		require.Equal(t, channel, second.expectPayload(t, "forward").channel)
-		second.Send(1, channel, Bytes("backward"), nil)
+		second.Send(1, channel, Bytes("backward"), 0)
 		require.Equal(t, NodeID(2), first.expectPayload(t, "backward").connection.GetPeer().NodeID)
 	}
 	require.Equal(t, int(laneCount), first.GetStatistics().ConnectionCount)
@@ -125,17 +125,12 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	defer senders.Wait()
 	for sender := range senderCount {
 		senders.Go(func() {
-			var batch Batch
-			defer batch.Flush()
 			for index := range frameCount {
 				payload := binary.BigEndian.AppendUint16([]byte{byte(sender)}, uint16(index))
 				if index%200 == 199 {
 					payload = append(payload, make([]byte, index*300)...)
 				}
-				assert.True(t, client.Send(1, ChannelProtocol, Bytes(payload), []*Batch{nil, &batch}[sender%2]))
-				if index%3 == 0 {
-					batch.Flush()
-				}
+				assert.True(t, client.Send(1, ChannelProtocol, Bytes(payload), time.Duration(sender%2)*time.Millisecond))
 			}
 		})
 	}
@@ -147,10 +142,10 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestBatchIsOneWrite(t *testing.T) {
+func TestDelayedFramesShareTheWriteOfTheNext(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	node, client := startNode(t, cluster, 1), startClient(t, cluster)
-	client.Send(1, ChannelProtocol, Bytes("first"), nil)
+	client.Send(1, ChannelProtocol, Bytes("first"), 0)
 	node.expectPayload(t, "first")
 	connection := client.getDestination(1).links[laneProtocol].current.Load()
 	transporttest.WaitUntil(t, "the writer is idle", func() bool {
@@ -158,15 +153,13 @@ func TestBatchIsOneWrite(t *testing.T) {
 		defer connection.mutex.Unlock()
 		return !connection.isWriting
 	})
-	var batch Batch
-	for range 100 {
-		client.Send(1, ChannelProtocol, Bytes("batched"), &batch)
+	for index := range 100 {
+		client.Send(1, ChannelProtocol, Bytes("batched"), time.Duration(99-index)*time.Hour)
 	}
-	batch.Flush()
-	require.Equal(t, uint64(2), client.GetStatistics().WriteCount)
 	for range 100 {
 		node.expectPayload(t, "batched")
 	}
+	require.Equal(t, uint64(2), client.GetStatistics().WriteCount)
 }
 
 func TestLargestPayload(t *testing.T) {
@@ -174,8 +167,8 @@ func TestLargestPayload(t *testing.T) {
 	node, client := startNode(t, cluster, 1), startClient(t, cluster)
 	payload := make([]byte, MaxPayloadBytes+1)
 	rand.Read(payload)
-	require.False(t, client.Send(1, ChannelProtocol, Bytes(payload), nil))
-	require.True(t, client.Send(1, ChannelProtocol, Bytes(payload[1:]), nil))
+	require.False(t, client.Send(1, ChannelProtocol, Bytes(payload), 0))
+	require.True(t, client.Send(1, ChannelProtocol, Bytes(payload[1:]), 0))
 	require.True(t, bytes.Equal(payload[1:], transporttest.Receive(t, node.frames).payload))
 }
 
@@ -183,16 +176,14 @@ func TestFullProtocolQueueDropsFramesAndSparesRaft(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	receiver := startNode(t, cluster, 1, withBlockedHandler)
 	sender := startNode(t, cluster, 2, func(config *Config) { config.MaxQueueBytes = 1 << 20 })
-	sender.Send(1, ChannelProtocol, Bytes("blocks the reader"), nil)
+	sender.Send(1, ChannelProtocol, Bytes("blocks the reader"), 0)
 	receiver.expectPayload(t, "blocks the reader")
-	var batch Batch
 	payload := make(Bytes, 100<<10)
-	for sentBytes := 0; sender.Send(1, ChannelProtocol, payload, &batch); sentBytes += len(payload) {
-		batch.Flush() // Must return although the socket is full.
+	for sentBytes := 0; sender.Send(1, ChannelProtocol, payload, 0); sentBytes += len(payload) {
 		require.Less(t, sentBytes, 256<<20)
 	}
 	require.Equal(t, uint64(1), sender.GetStatistics().DroppedFrameCount)
-	require.True(t, sender.Send(1, ChannelRaft, Bytes("heartbeat"), nil))
+	require.True(t, sender.Send(1, ChannelRaft, Bytes("heartbeat"), 0))
 	receiver.expectPayload(t, "heartbeat")
 }
 
@@ -201,20 +192,20 @@ func TestTotalQueueBoundSparesSmallFramesAndRaft(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	stalled, healthy := startNode(t, cluster, 1, withBlockedHandler), startNode(t, cluster, 3)
 	sender := startNode(t, cluster, 2, func(config *Config) { config.MaxTotalQueueBytes = totalBytes })
-	sender.Send(1, ChannelProtocol, Bytes("blocks the reader"), nil)
+	sender.Send(1, ChannelProtocol, Bytes("blocks the reader"), 0)
 	stalled.expectPayload(t, "blocks the reader")
-	require.True(t, sender.Send(1, ChannelProtocol, make(Bytes, 48<<20), nil)) // Exceeds the kernel's buffers.
+	require.True(t, sender.Send(1, ChannelProtocol, make(Bytes, 48<<20), 0)) // Exceeds the kernel's buffers.
 
 	large := make(Bytes, 2*unmeteredQueueBytes)
-	require.False(t, sender.Send(3, ChannelProtocol, large, nil))
-	require.True(t, sender.Send(3, ChannelProtocol, Bytes("small"), nil))
+	require.False(t, sender.Send(3, ChannelProtocol, large, 0))
+	require.True(t, sender.Send(3, ChannelProtocol, Bytes("small"), 0))
 	healthy.expectPayload(t, "small")
-	require.True(t, sender.Send(3, ChannelRaft, large, nil))
+	require.True(t, sender.Send(3, ChannelRaft, large, 0))
 	healthy.expectPayload(t, string(large))
 
 	stalled.Close()
 	transporttest.WaitUntil(t, "the queues are released", func() bool { return sender.meteredQueueBytes.Load() == 0 })
-	require.True(t, sender.Send(3, ChannelProtocol, large, nil))
+	require.True(t, sender.Send(3, ChannelProtocol, large, 0))
 }
 
 func TestRolesAreLimitedToTheirChannels(t *testing.T) {
@@ -232,9 +223,9 @@ func TestRolesAreLimitedToTheirChannels(t *testing.T) {
 		for _, channel := range test.refused {
 			connection, err := test.sender.Dial(t.Context(), 1, test.sender.config.Handler)
 			require.NoError(t, err)
-			connection.Send(test.allowed, Bytes("allowed"), nil)
+			connection.Send(test.allowed, Bytes("allowed"), 0)
 			node.expectPayload(t, "allowed")
-			connection.Send(channel, Bytes("refused"), nil)
+			connection.Send(channel, Bytes("refused"), 0)
 			transporttest.Receive(t, connection.GetContext().Done())
 		}
 	}
@@ -260,7 +251,7 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 		{startClient(t, cluster, func(config *Config) { config.Cluster = &swapped }), 2, "not storage-2"},
 		{startClient(t, otherCluster, func(config *Config) { config.Cluster = cluster.Config }), 1, "unknown authority"},
 	} {
-		test.client.Send(test.node, ChannelProtocol, Bytes("request"), nil)
+		test.client.Send(test.node, ChannelProtocol, Bytes("request"), 0)
 		require.Equal(t, test.node, transporttest.Receive(t, test.client.unreachableNodes))
 		require.ErrorContains(t, test.client.GetFailure(test.node), test.expected)
 	}
@@ -293,7 +284,7 @@ func TestHandshakeTimesOutOnBothSides(t *testing.T) {
 	_, err = socket.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 
-	node.Send(2, ChannelProtocol, Bytes("node 2 never answers"), nil)
+	node.Send(2, ChannelProtocol, Bytes("node 2 never answers"), 0)
 	require.Equal(t, NodeID(2), transporttest.Receive(t, node.unreachableNodes))
 	require.ErrorIs(t, node.GetFailure(2), context.DeadlineExceeded)
 }
@@ -302,11 +293,11 @@ func TestReconnectsAfterRestart(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	node, client := startNode(t, cluster, 1), startClient(t, cluster)
 	for range 2 {
-		client.Send(1, ChannelProtocol, Bytes("request"), nil)
+		client.Send(1, ChannelProtocol, Bytes("request"), 0)
 		node.expectPayload(t, "request")
 		node.Close()
 		require.Equal(t, NodeID(1), transporttest.Receive(t, client.unreachableNodes))
-		transporttest.WaitUntil(t, "a send is dropped", func() bool { return !client.Send(1, channelKeepalive, Bytes(nil), nil) })
+		transporttest.WaitUntil(t, "a send is dropped", func() bool { return !client.Send(1, channelKeepalive, Bytes(nil), 0) })
 		node = startNode(t, cluster, 1)
 		transporttest.WaitUntil(t, "the node is reachable", func() bool { return client.GetFailure(1) == nil })
 	}
@@ -319,9 +310,9 @@ func TestPeerThatStopsReadingIsDetected(t *testing.T) {
 			node, client := startNode(t, cluster, 1, withBlockedHandler), startClient(t, cluster, withDeadPeerTimeout(time.Second))
 			connection, err := client.Dial(t.Context(), 1, nil)
 			require.NoError(t, err)
-			connection.Send(ChannelProtocol, Bytes("blocks the reader"), nil)
+			connection.Send(ChannelProtocol, Bytes("blocks the reader"), 0)
 			node.expectPayload(t, "blocks the reader")
-			connection.Send(ChannelProtocol, make(Bytes, payloadBytes), nil)
+			connection.Send(ChannelProtocol, make(Bytes, payloadBytes), 0)
 			transporttest.Receive(t, connection.GetContext().Done())
 			require.ErrorContains(t, context.Cause(connection.GetContext()), "imeout 1s")
 		})
@@ -332,7 +323,7 @@ func TestPeerThatStopsReadingIsDetected(t *testing.T) {
 func TestKeepaliveAnswersUnansweredMessageOnce(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	node, client := startNode(t, cluster, 1), startClient(t, cluster)
-	client.Send(1, ChannelProtocol, Bytes("notification"), nil)
+	client.Send(1, ChannelProtocol, Bytes("notification"), 0)
 	accepted, dialled := node.expectPayload(t, "notification").connection, client.getDestination(1).links[laneProtocol].current.Load()
 	require.NotZero(t, dialled.unansweredTicks.value.Load())
 	for range keepaliveTicks {

@@ -22,9 +22,3 @@ func (b *Backlog) RemoveItem(itemBytes int) { *b.selectSum(itemBytes) -= itemByt
 
 // GetClassBytes returns the sum of the items in the size class of itemBytes.
 func (b *Backlog) GetClassBytes(itemBytes int) int { return *b.selectSum(itemBytes) }
-
-// AddScaled adds factor times the sums of other.
-func (b *Backlog) AddScaled(other Backlog, factor int) {
-	b.smallBytes += factor * other.smallBytes
-	b.largeBytes += factor * other.largeBytes
-}

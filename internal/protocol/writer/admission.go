@@ -43,3 +43,13 @@ func (c *Commit) appendShards(shards []int, shardCount int) []int {
 }
 
 func (c *Commit) refuseOperation(cause error) { c.finishRefused(cause) }
+
+// GetWriteBytes returns the size of the Prepares of operation.
+func GetWriteBytes(operation Operation) (byteCount int) {
+	if commit, isCommit := operation.(*Commit); isCommit {
+		for index := range commit.plan.parts {
+			byteCount += commit.plan.parts[index].byteCount
+		}
+	}
+	return byteCount
+}

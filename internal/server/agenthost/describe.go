@@ -14,7 +14,7 @@ func (h *Host) DescribeKey(ctx context.Context, shard int, key string) (descript
 		return description, false
 	}
 	results := make(chan agent.KeyDescription, 1)
-	target.loop.postCall(func() {
+	target.postCall(func() {
 		defer close(results)
 		if owner, isAgent := target.agent.(*agent.Agent); isAgent && owner.IsReady() {
 			results <- owner.DescribeKey(key)

@@ -1,15 +1,14 @@
-// Package agenthost runs shard agents on a few event loops, over any kv.Store and any network.
+// Package agenthost runs shard agents on an event loop, over any kv.Store and any network.
 package agenthost
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -22,43 +21,20 @@ const localAddressBit agent.Address = 1 << 63
 type Host struct {
 	config     Config
 	startTime  time.Time
-	loops      []*loop
 	slots      []atomic.Pointer[slot] // By shard; nil unless the shard is started.
 	settled    *SettledTable
 	requesters requesterTable
-	pacer      pacer
+	bulk       bulkQueue
 
-	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent; guards loop.assignedCount.
-	cancel          context.CancelFunc
-	loopGroup       sync.WaitGroup
+	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent.
 }
 
-// New starts the event loops of a Host that has no agents yet.
+// New returns a Host that has no agents yet.
 func New(config Config) *Host {
 	config.applyDefaults()
-	ctx, cancel := context.WithCancel(context.Background())
-	host := &Host{
-		config:    config,
-		startTime: time.Now(),
-		slots:     make([]atomic.Pointer[slot], config.ShardCount),
-		settled:   NewSettledTable(config.ShardCount),
-		pacer:     pacer{activations: make(chan struct{}, 1)},
-		cancel:    cancel,
-	}
-	for index := range config.LoopCount {
-		host.loops = append(host.loops, newLoop(host, index))
-	}
-	for _, eventLoop := range host.loops {
-		host.loopGroup.Go(func() { eventLoop.runIterations(ctx) })
-	}
-	host.loopGroup.Go(func() { host.runPacer(ctx) })
-	return host
-}
-
-// Close discards every agent and waits for the event loops to exit.
-func (h *Host) Close() {
-	h.cancel()
-	h.loopGroup.Wait()
+	h := &Host{config: config, startTime: time.Now(), slots: make([]atomic.Pointer[slot], config.ShardCount), settled: NewSettledTable(config.ShardCount)}
+	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
+	return h
 }
 
 // StartAgent keeps an agent running for shard until StopAgent. It does not block, and has no effect
@@ -69,10 +45,9 @@ func (h *Host) StartAgent(shard int) {
 	if h.slots[shard].Load() != nil {
 		return
 	}
-	eventLoop := slices.MinFunc(h.loops, func(a, b *loop) int { return cmp.Compare(a.assignedCount, b.assignedCount) })
-	eventLoop.assignedCount++
-	started := &slot{shard: shard, loop: eventLoop}
-	eventLoop.postCall(func() { eventLoop.addSlot(started) })
+	started := &slot{host: h, shard: shard}
+	started.task = h.config.Loop.NewTask(eventloop.Execute, started.handleEvents)
+	started.postCall(started.createAgent)
 	h.slots[shard].Store(started)
 }
 
@@ -81,8 +56,7 @@ func (h *Host) StopAgent(shard int) {
 	h.assignmentMutex.Lock()
 	defer h.assignmentMutex.Unlock()
 	if stopped := h.slots[shard].Swap(nil); stopped != nil {
-		stopped.loop.assignedCount--
-		stopped.loop.postCall(func() { stopped.loop.removeSlot(stopped) })
+		stopped.postCall(func() { stopped.agent, stopped.deadline = nil, noDeadline })
 	}
 }
 
@@ -100,22 +74,20 @@ func (h *Host) GetSettledTable() *SettledTable { return h.settled }
 // Deliver queues messages from the address from, which must be below 1<<63, and does not block.
 // It retains the messages, but not the slice. It returns the replies to the requests that it refused.
 func (h *Host) Deliver(from agent.Address, messages []*message.Message) (refusals []*message.Message) {
-	var pendingWakeups loopSet
 	for _, m := range messages {
 		if router.IsReply(m) {
 			if shard, ok := h.requesters.findRequester(m.RequestId); ok {
-				h.postReply(shard, m, &pendingWakeups)
+				h.postReply(shard, m)
 			}
-		} else if refusal := h.postRequest(from, m, &pendingWakeups); refusal != nil {
+		} else if refusal := h.postRequest(from, m); refusal != nil {
 			refusals = append(refusals, refusal)
 		}
 	}
-	h.wakeLoops(&pendingWakeups)
 	return refusals
 }
 
 // postRequest queues request, or returns the reply that refuses it, if it has one.
-func (h *Host) postRequest(from agent.Address, request *message.Message, pendingWakeups *loopSet) *message.Message {
+func (h *Host) postRequest(from agent.Address, request *message.Message) *message.Message {
 	shard := int(request.Shard)
 	if shard >= len(h.slots) {
 		detail := fmt.Sprintf("shard %d is not below the shard count %d", shard, len(h.slots))
@@ -124,20 +96,28 @@ func (h *Host) postRequest(from agent.Address, request *message.Message, pending
 	if h.config.IsShardCutOff(shard) {
 		return nil
 	}
-	target := h.slots[shard].Load()
+	sizeBytes := request.SizeVT()
+	if sizeBytes > agent.MaxSmallItemBytes && request.GetPrepare() != nil && h.slots[shard].Load() != nil {
+		return h.bulk.addRequest(from, request, sizeBytes)
+	}
+	return h.postToAgent(from, request, sizeBytes)
+}
+
+func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeBytes int) *message.Message {
+	target := h.slots[request.Shard].Load()
 	if target == nil {
 		return h.newNotOwnerRefusal(request)
 	}
-	if !target.loop.postMessage(target, from, request, pendingWakeups) {
+	if !target.postMessage(from, request, sizeBytes) {
 		return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: "agent inbox is full"})
 	}
 	return nil
 }
 
 // postReply queues reply for the agent of shard, or drops it.
-func (h *Host) postReply(shard int, reply *message.Message, pendingWakeups *loopSet) {
+func (h *Host) postReply(shard int, reply *message.Message) {
 	if target := h.slots[shard].Load(); target != nil && !h.config.IsShardCutOff(shard) {
-		target.loop.postMessage(target, 0, reply, pendingWakeups)
+		target.postMessage(0, reply, reply.SizeVT())
 	}
 }
 
@@ -168,19 +148,29 @@ type AgentStatus struct {
 
 // GetStatuses returns the status of each started shard, in ascending order.
 func (h *Host) GetStatuses(ctx context.Context) ([]AgentStatus, error) {
-	results := make(chan []AgentStatus, len(h.loops))
-	for _, eventLoop := range h.loops {
-		eventLoop.postCall(func() { results <- eventLoop.getStatuses() })
+	var results []chan AgentStatus
+	for shard := range h.slots {
+		if started := h.slots[shard].Load(); started != nil {
+			result := make(chan AgentStatus, 1)
+			started.postCall(func() { result <- started.getStatus() })
+			results = append(results, result)
+		}
 	}
-	var statuses []AgentStatus
-	for range h.loops {
+	statuses := make([]AgentStatus, len(results))
+	for index, result := range results {
 		select {
-		case result := <-results:
-			statuses = append(statuses, result...)
+		case statuses[index] = <-result:
 		case <-ctx.Done():
 			return nil, fmt.Errorf("get agent statuses: %w", ctx.Err())
 		}
 	}
-	slices.SortFunc(statuses, func(a, b AgentStatus) int { return cmp.Compare(a.Shard, b.Shard) })
 	return statuses, nil
+}
+
+func (s *slot) getStatus() AgentStatus {
+	status := AgentStatus{Shard: s.shard, ReplacementCount: s.replacementCount, LastError: s.lastError}
+	if s.agent != nil {
+		status.IsReady, status.Statistics = s.agent.IsReady(), s.agent.GetStatistics()
+	}
+	return status
 }

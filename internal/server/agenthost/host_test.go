@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -64,9 +66,8 @@ func (a *fakeAgent) GetStatistics() agent.Statistics { return agent.Statistics{E
 // runOnLoop runs action as an event of the agent, and waits for it.
 func (a *fakeAgent) runOnLoop(t *testing.T, action func()) {
 	isDone := make(chan struct{})
-	a.slot.loop.postCall(func() {
+	a.slot.postCall(func() {
 		action()
-		a.slot.markTouched()
 		close(isDone)
 	})
 	transporttest.Receive(t, isDone)
@@ -78,7 +79,7 @@ func (a *fakeAgent) blockLoop(t *testing.T) (unblock func()) {
 	unblock = func() { release <- struct{}{} }
 	t.Cleanup(func() { close(release) })
 	isBlocked := make(chan struct{})
-	a.slot.loop.postCall(func() {
+	a.slot.postCall(func() {
 		close(isBlocked)
 		<-release
 	})
@@ -103,8 +104,8 @@ func newHostFixture(t *testing.T) *hostFixture {
 		requests: make(chan *message.Message, 64), replies: make(chan *message.Message, 64),
 	}
 	f.Host = New(Config{
-		Store: f, ShardCount: 4, IDRetention: time.Minute, LoopCount: 2, MaxInboxMessages: 10, MaxInboxBytes: 1000,
-		NewOutbox:     func() Outbox { return f },
+		Store: f, ShardCount: 4, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), MaxInboxMessages: 10, MaxInboxBytes: 1000,
+		Outbox:        f,
 		GetLeaderHint: func(int) uint32 { return leaderHint },
 		IsShardCutOff: func(shard int) bool { return shard == 0 && f.isShard0CutOff.Load() },
 		NewAgent: func(_ agent.Config, environment agent.Environment) StateMachine {
@@ -113,14 +114,12 @@ func newHostFixture(t *testing.T) *hostFixture {
 			return created
 		},
 	})
-	t.Cleanup(f.Close)
+	t.Cleanup(f.config.Loop.Close)
 	return f
 }
 
 func (f *hostFixture) SendRequest(request *message.Message, _ bool)      { f.requests <- request }
 func (f *hostFixture) SendReply(_ agent.Address, reply *message.Message) { f.replies <- reply }
-func (f *hostFixture) Defer()                                            {}
-func (f *hostFixture) Flush()                                            {}
 
 func (f *hostFixture) Submit(_ int, _ kv.Batch, done func([]kv.Result, error)) { f.completions <- done }
 
@@ -201,8 +200,6 @@ func TestFullInboxRefusesNewWorkOnly(t *testing.T) {
 func TestAgentsAreFlushedAtTheirDeadlines(t *testing.T) {
 	f := newHostFixture(t)
 	agents := []*fakeAgent{f.startFakeAgent(0), f.startFakeAgent(1), f.startFakeAgent(2)}
-	require.NotSame(t, agents[0].slot.loop, agents[1].slot.loop)
-	require.Same(t, agents[0].slot.loop, agents[2].slot.loop)
 	for shard, delay := range []time.Duration{time.Hour, 60 * time.Millisecond, 30 * time.Millisecond} {
 		a := agents[shard]
 		a.runOnLoop(t, func() {

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/agent"
@@ -19,17 +21,20 @@ type InProcess struct {
 	lastAddress agent.Address
 }
 
-// NewInProcess starts an agent for every shard. It sets config.NewOutbox itself. Agents answer
+// NewInProcess starts an agent for every shard. It sets config.Outbox and config.Loop itself. Agents answer
 // NOT_OWNER until they have taken their shard.
 func NewInProcess(config Config) *InProcess {
 	cluster := &InProcess{receivers: map[agent.Address]router.Receiver{}}
-	config.NewOutbox = func() Outbox { return inProcessOutbox{cluster} }
+	config.Outbox, config.Loop = inProcessOutbox{cluster}, eventloop.New(tuning.Values{})
 	cluster.Host = New(config)
 	for shard := range config.ShardCount {
 		cluster.StartAgent(shard)
 	}
 	return cluster
 }
+
+// Close discards every agent, and waits for those that are running.
+func (p *InProcess) Close() { p.config.Loop.Close() }
 
 // Connect returns a Router for one client. receiver is never called on the goroutine that sends.
 func (p *InProcess) Connect(receiver router.Receiver) router.Router {
@@ -53,10 +58,6 @@ func (o inProcessOutbox) SendReply(to agent.Address, reply *message.Message) {
 	}
 }
 
-func (inProcessOutbox) Defer() {}
-
-func (inProcessOutbox) Flush() {}
-
 type inProcessRouter struct {
 	cluster *InProcess
 	address agent.Address
@@ -65,8 +66,6 @@ type inProcessRouter struct {
 func (r inProcessRouter) Send(request *message.Message, _ bool) bool {
 	return len(r.cluster.Deliver(r.address, []*message.Message{request})) == 0
 }
-
-func (inProcessRouter) Flush(int, int) {}
 
 func (inProcessRouter) GetLeader(int) (topology.NodeID, time.Duration) { return 0, 0 }
 

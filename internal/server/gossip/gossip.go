@@ -31,7 +31,7 @@ const (
 
 // Network is the part of transport.Transport that a Gossiper uses.
 type Network interface {
-	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, batch *transport.Batch) bool
+	Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, maxDelay time.Duration) bool
 }
 
 // Gossiper is one node's side of the gossip. Receive may be called concurrently.
@@ -94,7 +94,7 @@ func (g *Gossiper) runRound(random *rand.Rand) {
 	neighbors := g.GetNeighbors()
 	buildCopies := sync.OnceValue(func() *Exchange { return g.buildExchange(nil) })
 	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
-		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(buildCopies), nil)
+		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(buildCopies), 0)
 	}
 }
 

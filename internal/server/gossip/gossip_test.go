@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,7 +37,7 @@ func newSimulatedNetwork(t *testing.T, nodeCount, shardCount int) *simulatedNetw
 	return network
 }
 
-func (n *simulatedNetwork) Send(node topology.NodeID, _ transport.Channel, payload transport.Payload, _ *transport.Batch) bool {
+func (n *simulatedNetwork) Send(node topology.NodeID, _ transport.Channel, payload transport.Payload, _ time.Duration) bool {
 	if reply := n.deliver(n.sender, node, payload.(*Exchange)); reply != nil {
 		require.Nil(n.t, n.deliver(node, n.sender, reply))
 	}

@@ -23,7 +23,7 @@ func (n *Node) newBootstrapParticipant() *bootstrap.Participant {
 		DataDirectory: n.config.DataDirectory, CredentialsDirectory: n.config.Cluster.CredentialsDirectory,
 		GetProgress: n.getBootstrapProgress, Logger: n.config.Logger,
 		Send: func(to topology.NodeID, message *topologypb.Bootstrap) {
-			n.transport.Send(to, transport.ChannelPlacement, &topologypb.Message{Bootstrap: message}, nil)
+			n.transport.Send(to, transport.ChannelPlacement, &topologypb.Message{Bootstrap: message}, 0)
 		},
 	})
 }

@@ -22,17 +22,15 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 			messages = slices.DeleteFunc(messages, router.IsReply) // Only agents answer an agent.
 		}
 		n.routes.Observe(peerNode, messages)
-		var batch transport.Batch
-		messages = authorizeSnapshotRequests(connection, messages, &batch)
+		messages = authorizeSnapshotRequests(connection, messages)
 		refusals := n.agents.Deliver(agent.Address(connection.GetID()), messages)
 		for _, refusal := range refusals {
-			connection.Send(transport.ChannelProtocol, refusal, &batch)
+			connection.Send(transport.ChannelProtocol, refusal, 0)
 		}
 		// The sender may have an older table, in which this node still holds the shard.
 		if len(refusals) > 0 && n.GetPlacement().GetVersion() > topology.InitialVersion {
-			connection.Send(transport.ChannelPlacement, n.membership.follower.NewAnnouncement(), &batch)
+			connection.Send(transport.ChannelPlacement, n.membership.follower.NewAnnouncement(), 0)
 		}
-		batch.Flush()
 	})
 	n.relays.Receive(connection, frames, relayHandler{n})
 	for _, frame := range frames {
@@ -45,7 +43,7 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 			if reply, err := n.gossiper.Receive(peerNode, frame.Payload); err != nil {
 				connection.Refuse(err)
 			} else if reply != nil {
-				connection.Send(transport.ChannelGossip, reply, nil)
+				connection.Send(transport.ChannelGossip, reply, 0)
 			}
 		case transport.ChannelStore:
 			n.handleStoreRequest(connection, frame.Payload)
@@ -58,27 +56,19 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 }
 
 // outbox implements agenthost.Outbox. An agent.Address is the ID of a connection, or the return address of a relayed request.
-type outbox struct {
-	node     *Node
-	batch    transport.Batch
-	deferred *transport.SharedBatch
+type outbox struct{ node *Node }
+
+func (o outbox) SendRequest(request *message.Message, isRetry bool) {
+	o.node.routes.Send(request, isRetry, 0)
 }
 
-func (o *outbox) SendRequest(request *message.Message, isRetry bool) {
-	o.node.routes.Send(request, isRetry, &o.batch)
-}
-
-func (o *outbox) SendReply(to agent.Address, reply *message.Message) {
+func (o outbox) SendReply(to agent.Address, reply *message.Message) {
 	if relay.IsReturnAddress(uint64(to)) {
-		o.node.relays.SendReply(uint64(to), reply, &o.batch)
-	} else if connection := o.node.transport.GetConnection(uint64(to)); connection != nil && !o.node.encoder.offerReply(connection, reply) {
-		connection.Send(transport.ChannelProtocol, reply, &o.batch)
+		o.node.relays.SendReply(uint64(to), reply)
+	} else if connection := o.node.transport.GetConnection(uint64(to)); connection != nil {
+		o.node.encoder.sendReply(connection, reply)
 	}
 }
-
-func (o *outbox) Defer() { o.deferred.Take(&o.batch) }
-
-func (o *outbox) Flush() { o.deferred.Flush(&o.batch) }
 
 func (n *Node) handleUnreachableNode(peer topology.NodeID) {
 	n.membership.controller.HandleConnectionLoss(peer)
@@ -87,14 +77,11 @@ func (n *Node) handleUnreachableNode(peer topology.NodeID) {
 	}
 }
 
-// raftNetwork implements storage.Network. The store already combines what goes to one peer, so each
-// message is written at once, on the store's goroutine.
+// raftNetwork implements storage.Network.
 type raftNetwork struct{ transport *transport.Transport }
 
 func (r raftNetwork) Send(to storage.NodeID, message []byte) {
-	var batch transport.Batch
-	r.transport.Send(transport.NodeID(to), transport.ChannelRaft, transport.Bytes(message), &batch)
-	batch.Flush()
+	r.transport.Send(transport.NodeID(to), transport.ChannelRaft, transport.Bytes(message), 0)
 }
 
 // lateBoundStore is a kv.Store that is unavailable until storage.Open has returned. The store may

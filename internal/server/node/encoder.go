@@ -1,56 +1,107 @@
 package node
 
 import (
-	"context"
+	"fmt"
+	"slices"
+	"sync"
 
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 const (
-	// largeReplyEntries is the number of entries from which a reply is encoded off the agents' loop.
-	// Each entry costs cache misses, and a hot list's loop has no time to spare.
-	largeReplyEntries = 256
-	// maxQueuedReplies bounds the large replies that wait. Further ones are encoded on the loop.
-	maxQueuedReplies = 256
-	encoderCount     = 2
+	// A reply with largeReplyBytes is encoded beside the event loop. An entry counts as entryBytes, for its cache misses.
+	largeReplyBytes = 64 << 10
+	entryBytes      = 256
+	// maxQueuedReplyBytes bounds the large replies that wait. They share their values with the caches.
+	maxQueuedReplyBytes = 512 << 20
+	// encoderCount is the number of replies that are encoded at a time.
+	encoderCount = 2
 )
 
-type queuedReply struct {
-	connection *transport.Connection
-	reply      *message.Message
+// replyEncoder sends large replies as fast as each connection accepts them, so small replies pass them and
+// connections take turns. Its methods are safe for concurrent use.
+type replyEncoder struct {
+	limitBytes int
+	permits    chan struct{}
+
+	mutex sync.Mutex
+	// The first reply of each queue is being sent.
+	queues      map[*transport.Connection][]*message.Message
+	queuedBytes int
 }
 
-// replyEncoder encodes and sends the replies to reads of large items.
-type replyEncoder chan queuedReply
+func newReplyEncoder(memoryBudgetBytes int64) *replyEncoder {
+	return &replyEncoder{
+		limitBytes: int(min(maxQueuedReplyBytes, memoryBudgetBytes/8)),
+		permits:    make(chan struct{}, encoderCount), queues: map[*transport.Connection][]*message.Message{},
+	}
+}
 
-// offerReply reports whether the encoder has taken reply.
-func (e replyEncoder) offerReply(connection *transport.Connection, reply *message.Message) bool {
-	entryCount := 0
+// estimateReplyBytes visits the entries only of small items.
+func estimateReplyBytes(reply *message.Message) (sizeBytes int) {
 	for _, state := range reply.GetReadReply().GetStates() {
-		entryCount += len(state.Entries)
-	}
-	if entryCount < largeReplyEntries {
-		return false
-	}
-	select {
-	case e <- queuedReply{connection, reply}:
-		return true
-	default:
-		return false
-	}
-}
-
-// runWorker sends replies until ctx ends. It encodes before Send, which holds the connection's lock.
-func (e replyEncoder) runWorker(ctx context.Context) {
-	for {
-		select {
-		case queued := <-e:
-			if encoded, err := queued.reply.MarshalVT(); err == nil { // Otherwise the client retransmits.
-				queued.connection.Send(transport.ChannelProtocol, transport.Bytes(encoded), nil)
+		if sizeBytes += len(state.Value) + len(state.Entries)*entryBytes; len(state.Entries)*entryBytes < largeReplyBytes {
+			for _, entry := range state.Entries {
+				sizeBytes += len(entry.Field)
 			}
-		case <-ctx.Done():
-			return
 		}
 	}
+	return sizeBytes
+}
+
+// sendReply does not block.
+func (e *replyEncoder) sendReply(connection *transport.Connection, reply *message.Message) {
+	if sizeBytes := estimateReplyBytes(reply); sizeBytes >= largeReplyBytes {
+		failure := e.enqueueReply(connection, reply, sizeBytes)
+		if failure == nil {
+			return
+		}
+		reply = &message.Message{Shard: reply.Shard, RequestId: reply.RequestId, Body: &message.Message_Failure{Failure: failure}}
+	}
+	connection.Send(transport.ChannelProtocol, reply, 0)
+}
+
+func (e *replyEncoder) enqueueReply(connection *transport.Connection, reply *message.Message, sizeBytes int) *message.Failure {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	queue := e.queues[connection]
+	switch {
+	case slices.ContainsFunc(queue, func(queued *message.Message) bool { return queued.RequestId == reply.RequestId }):
+		return &message.Failure{Reason: message.Failure_IN_PROGRESS, BlockingShard: reply.Shard}
+	case e.queuedBytes >= e.limitBytes && len(queue) > 0:
+		return &message.Failure{Reason: message.Failure_OVERLOADED, Detail: fmt.Sprintf("%d bytes of large replies are waiting on the node", e.queuedBytes)}
+	case len(queue) == 0:
+		go e.sendQueue(connection, reply)
+	}
+	reply.HasWaited = true // Its latency is no reason for the client to delay small requests.
+	e.queues[connection], e.queuedBytes = append(queue, reply), e.queuedBytes+sizeBytes
+	return nil
+}
+
+// sendQueue encodes before Send, which holds the connection's lock.
+func (e *replyEncoder) sendQueue(connection *transport.Connection, first *message.Message) {
+	for reply := first; reply != nil; reply = e.removeFirst(connection) {
+		if !connection.WaitForCapacity() {
+			continue
+		}
+		e.permits <- struct{}{}
+		if encoded, err := reply.MarshalVT(); err == nil { // Otherwise the client retransmits.
+			connection.Send(transport.ChannelProtocol, transport.Bytes(encoded), 0)
+		}
+		<-e.permits
+	}
+}
+
+// removeFirst returns the next reply of connection, or nil.
+func (e *replyEncoder) removeFirst(connection *transport.Connection) *message.Message {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	queue := e.queues[connection]
+	if e.queuedBytes -= estimateReplyBytes(queue[0]); len(queue) == 1 {
+		delete(e.queues, connection)
+		return nil
+	}
+	queue[0], e.queues[connection] = nil, queue[1:]
+	return queue[1]
 }

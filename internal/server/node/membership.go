@@ -153,7 +153,7 @@ func (n *Node) compareVersions(ctx context.Context) {
 	m.hasAskedSeeds.Store(true)
 	for interval := minComparisonInterval; !m.isCurrent.Load(); interval = min(2*interval, maxComparisonInterval) {
 		for _, neighbor := range n.gossiper.GetNeighbors() {
-			n.transport.Send(neighbor, transport.ChannelPlacement, m.follower.NewRequest(), nil)
+			n.transport.Send(neighbor, transport.ChannelPlacement, m.follower.NewRequest(), 0)
 		}
 		if wait.ForDuration(ctx, interval) != nil {
 			return
@@ -186,7 +186,7 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 	case received.Bootstrap != nil:
 		m.bootstrap.Receive(peer, received.Bootstrap)
 	case received.RequestsReport:
-		connection.Send(transport.ChannelPlacement, n.answerProbe(received), nil)
+		connection.Send(transport.ChannelPlacement, n.answerProbe(received), 0)
 	case received.Report != nil:
 		m.controller.HandleReport(peer, received)
 	case !m.isCurrent.Load() && received.Version != 0 && received.Version <= n.GetPlacement().GetVersion():

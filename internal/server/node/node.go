@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/clustertime"
@@ -30,9 +31,6 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 
 // minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
 const minBalancedRatePerCore = 2000
-
-// minPacedRate is agenthost.Config.MinPacedRate. Below it a round would have too few messages to repay its delay.
-const minPacedRate = 30_000
 
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
@@ -72,12 +70,9 @@ type Node struct {
 	clusterTime *clustertime.Estimator
 	gossiper    *gossip.Gossiper
 	adminServer *admin.Server
-	encoder     replyEncoder
+	encoder     *replyEncoder
 	membership  membership
 	candidates  []shardCandidate // Of an agent node.
-
-	// deferredFrames holds the output of the agent loops until the end of their round.
-	deferredFrames transport.SharedBatch
 
 	leaders      []atomic.Uint32 // By shard; 0 if unknown.
 	cutOffShards []atomic.Bool   // By shard.
@@ -124,9 +119,6 @@ func Start(config Config) (*Node, error) {
 	for _, candidate := range n.candidates {
 		n.workers.Go(func() { candidate.Run(ctx) })
 	}
-	for range encoderCount {
-		n.workers.Go(func() { n.encoder.runWorker(ctx) })
-	}
 	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
 		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,
 		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
@@ -159,7 +151,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	cluster := config.Cluster
 	n := &Node{
 		config:       config,
-		encoder:      make(replyEncoder, maxQueuedReplies),
+		encoder:      newReplyEncoder(memlimit.GetBudgetBytes()),
 		startTime:    time.Now(),
 		clusterTime:  clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
 		leaders:      make([]atomic.Uint32, cluster.ShardCount),
@@ -170,15 +162,14 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
 		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, OnDuplicate: n.handleDuplicate, Logger: config.Logger,
 	})
-	n.relays = relay.NewServer(relay.Config{Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
+	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
 	n.routes = router.NewTable(placement, n.relays)
 	n.agents = agenthost.New(agenthost.Config{
 		Store:              n.getAgentStore(),
 		ShardCount:         cluster.ShardCount,
 		IDRetention:        cluster.IDRetention,
-		NewOutbox:          func() agenthost.Outbox { return &outbox{node: n, deferred: &n.deferredFrames} },
-		MinPacedRate:       minPacedRate,
-		Input:              n.transport,
+		Outbox:             outbox{n},
+		Loop:               n.transport.GetLoop(),
 		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
 		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
@@ -208,6 +199,8 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		MayStartEmpty:         n.membership.bootstrap.HasPermit,
 		PurgeInterval:         n.config.PurgeInterval,
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
+		Loop:                  n.transport.GetLoop(),
+		Tuning:                n.config.Cluster.Tuning,
 		Network:               raftNetwork{n.transport},
 		KeyCacheBytes:         GetCacheSizes(n.config.CacheBytes).KeyBytes,
 		BlockCacheBytes:       GetCacheSizes(n.config.CacheBytes).BlockBytes,
@@ -246,6 +239,5 @@ func (n *Node) Close() (err error) {
 	n.membership.follower.Close()
 	n.transport.Close()
 	n.adminServer.Wait()
-	n.agents.Close()
 	return err
 }

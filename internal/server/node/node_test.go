@@ -94,7 +94,6 @@ func (c *testCluster) HandleConnectionLoss(shards []int) { c.losses <- shards }
 // sendOnce returns the reply to request, or nil after replyTimeout.
 func (c *testCluster) sendOnce(request *message.Message, isRetry bool) *message.Message {
 	c.router.Send(request, isRetry)
-	c.router.Flush(1, 1)
 	for timeout := time.After(replyTimeout); ; {
 		select {
 		case reply := <-c.replies:

@@ -31,7 +31,7 @@ func (c *testCluster) sendAsRole(role credentials.Role, channel transport.Channe
 		}
 	})
 	require.NoError(c.t, err)
-	require.True(c.t, connection.Send(channel, payload, nil))
+	require.True(c.t, connection.Send(channel, payload, 0))
 	return replies, connection
 }
 

@@ -15,7 +15,7 @@ func (h relayHandler) HandleRequest(returnAddress uint64, request *message.Messa
 		return
 	}
 	for _, refusal := range h.node.agents.Deliver(agent.Address(returnAddress), []*message.Message{request}) {
-		h.node.relays.SendReply(returnAddress, refusal, nil)
+		h.node.relays.SendReply(returnAddress, refusal)
 	}
 }
 

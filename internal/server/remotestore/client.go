@@ -112,11 +112,9 @@ func (c *Client) sendRequest(ctx context.Context, target topology.NodeID, reques
 	pending := call{target: target, replies: make(chan *Reply, 1)}
 	request.Id = c.lastRequestID.Add(1)
 	c.calls.Store(request.Id, pending)
-	var batch transport.Batch
-	if !c.transport.Send(target, transport.ChannelStore, request, &batch) {
+	if !c.transport.Send(target, transport.ChannelStore, request, 0) {
 		c.completeCall(&Reply{Id: request.Id, Error: "the request was dropped"})
 	}
-	batch.Flush()
 	select {
 	case reply := <-pending.replies:
 		return reply

@@ -32,7 +32,7 @@ func (s Server) HandleRequest(connection *transport.Connection, payload []byte) 
 		if reply.Id = request.Id; reply.SizeVT() > transport.MaxPayloadBytes {
 			reply = &Reply{Id: request.Id, IsTooLarge: true}
 		}
-		connection.Send(transport.ChannelStore, reply, nil) // If it is lost, the call times out.
+		connection.Send(transport.ChannelStore, reply, 0) // If it is lost, the call times out.
 	}
 	switch {
 	case s.Store == nil:

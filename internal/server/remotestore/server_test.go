@@ -49,7 +49,7 @@ func TestOnlyTheAgentRoleMayUseTheStore(t *testing.T) {
 		replies := make(chan struct{}, 1)
 		connection, err := newTransport(t, cluster, credentials.Identity{Role: role}, nil).Dial(t.Context(), 1, func(*transport.Connection, []transport.Frame) { replies <- struct{}{} })
 		require.NoError(t, err)
-		require.True(t, connection.Send(transport.ChannelStore, &Request{Operations: []*Item{{Kind: uint32(kv.CompareAndSwap), Key: []byte(role)}}}, nil))
+		require.True(t, connection.Send(transport.ChannelStore, &Request{Operations: []*Item{{Kind: uint32(kv.CompareAndSwap), Key: []byte(role)}}}, 0))
 		select {
 		case <-replies:
 		case <-connection.GetContext().Done():

@@ -71,7 +71,6 @@ func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard in
 		if !c.router.Send(request, isRetry) {
 			delay = retryDelay
 		}
-		c.router.Flush(1, 1)
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)

@@ -22,6 +22,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -48,6 +49,7 @@ type Options struct {
 	CoordinatorCount int           // Default: 0.
 	ShardCount       int           // Default: 5 per storage node.
 	IDRetention      time.Duration // Default: 10 minutes.
+	Tuning           tuning.Values
 	// BasePort is the first of consecutive ports: coordinators, then storage nodes. Default: free ports.
 	BasePort int
 
@@ -194,6 +196,7 @@ func (c *Cluster) newConfig() (*topology.Config, error) {
 	}
 	config := topology.NewConfig(cmp.Or(options.ShardCount, 5*storageNodeCount), cmp.Or(options.IDRetention, 10*time.Minute),
 		addresses[options.CoordinatorCount:], addresses[:options.CoordinatorCount])
+	config.Tuning = options.Tuning
 	return config, config.Validate()
 }
 

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -21,9 +20,9 @@ import (
 
 var benchFlags = flag.String("bench-flags", "", "further flags of jubilee bench, such as --duration=5m --seed=7")
 
-// buildExecutable returns the path of a jubilee in which every mechanism starts, and reports that.
+// buildExecutable returns the path of a jubilee that reports each mechanism that it reaches.
 func buildExecutable(t *testing.T) string {
-	directory, edits := filepath.Join(t.TempDir(), "build"), slices.Clone(thresholdEdits)
+	directory, edits := filepath.Join(t.TempDir(), "build"), []sourceedit.Edit{}
 	for _, m := range mechanisms {
 		edits = append(edits, m.listEdits()...)
 	}
@@ -41,7 +40,7 @@ func TestHistoryIsValidUnderAllFaults(t *testing.T) {
 	command := exec.CommandContext(t.Context(), buildExecutable(t), append([]string{
 		"bench", "--json", "--workload=boards", "--keys=2000", "--members=100", "--storage-nodes=6", "--shards=6", "--coordinators=1",
 		"--rate=100", "--abandon-rate=5", "--warmup=1s", "--duration=15s", "--timeout=2s", "--faults=all", "--fault-interval=600ms",
-		"--storage-flag=--cache-mib=1", "--data-dir", t.TempDir(), "--log-dir", logDirectory,
+		"--storage-flag=--cache-mib=1", "--tuning", lowThresholds, "--data-dir", t.TempDir(), "--log-dir", logDirectory,
 	}, strings.Fields(*benchFlags)...)...)
 	command.Stderr = io.MultiWriter(&logs, t.Output())
 	output, err := command.Output()

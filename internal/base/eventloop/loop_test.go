@@ -1,0 +1,197 @@
+package eventloop
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/base/tuning"
+)
+
+// runInSimulatedTime lets a task that sleeps stand for one that computes.
+func runInSimulatedTime(t *testing.T, test func(*testing.T, *Loop)) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := New(tuning.Values{})
+		defer loop.Close()
+		synctest.Wait()
+		test(t, loop)
+	})
+}
+
+func TestRequestPassesAllStagesInOneCycle(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		var tasks [StageCount]*Task
+		var actual []Stage
+		for stage := range StageCount {
+			tasks[stage] = loop.NewTask(stage, func() {
+				actual = append(actual, stage)
+				for _, later := range tasks[stage+1:] {
+					later.Schedule()
+				}
+			})
+		}
+		cycleCount := loop.GetStatistics().CycleCount
+		tasks[Receive].Schedule()
+		synctest.Wait()
+		require.Equal(t, []Stage{Receive, Apply, Execute, Propose, Acknowledge, Send, Sync, Acknowledge, Send}, actual)
+		require.Equal(t, cycleCount+1, loop.GetStatistics().CycleCount)
+	})
+}
+
+func TestTaskRunsOnceAtItsEarliestDeadline(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		var actual []time.Duration
+		task := loop.NewTask(Send, func() { actual = append(actual, loop.getElapsed()) })
+		for _, delay := range []time.Duration{3 * time.Second, time.Second, 2 * time.Second} {
+			task.ScheduleWithin(delay)
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		task.ScheduleWithin(time.Second)
+		task.Schedule()
+		time.Sleep(time.Minute)
+		task.Close()
+		require.Equal(t, []time.Duration{time.Second, time.Minute}, actual)
+	})
+}
+
+func TestBlockedTaskStopsOnlyItsSiblings(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		release := make(chan struct{})
+		var siblingRunCount, otherRunCount atomic.Int32
+		blocked := loop.NewTask(Apply, func() { <-release })
+		blocked.Schedule()
+		synctest.Wait()
+		blocked.NewSibling(Propose, func() { siblingRunCount.Add(1) }).Schedule()
+		loop.NewTask(Apply, func() { otherRunCount.Add(1) }).Schedule()
+		time.Sleep(2*stallTimeout + loop.tuning.MaxCycleInterval)
+		require.Equal(t, []int32{0, 1}, []int32{siblingRunCount.Load(), otherRunCount.Load()})
+		close(release)
+		time.Sleep(loop.tuning.MaxCycleInterval)
+		require.Equal(t, int32(1), siblingRunCount.Load())
+		require.Equal(t, uint64(1), loop.GetStatistics().StallCount)
+	})
+}
+
+func TestLongTaskDelaysNoLaterStage(t *testing.T) {
+	for _, isMarked := range []bool{false, true} {
+		runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+			delays := make(chan time.Duration, 1)
+			var startTime time.Time
+			long := loop.NewTask(Sync, func() { time.Sleep(stallTimeout / 2) })
+			send := loop.NewTask(Send, func() { delays <- time.Since(startTime) })
+			trigger := loop.NewTask(Sync, send.Schedule)
+			measureDelay := func() time.Duration {
+				startTime = time.Now()
+				loop.NewTask(Receive, func() { long.Schedule(); trigger.Schedule() }).Schedule()
+				defer time.Sleep(longMarkDuration / 10)
+				return <-delays
+			}
+			if isMarked {
+				long.MarkLong()
+			} else {
+				require.Equal(t, stallTimeout/2, measureDelay())
+				for range durationSmoothing {
+					measureDelay()
+				}
+			}
+			require.Zero(t, measureDelay())
+		})
+	}
+}
+
+func TestBusyStageUsesSeveralWorkers(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		const taskCount = 4
+		loop.maxParallelism = taskCount
+		endTimes := make(chan time.Time, 1)
+		send := loop.NewTask(Send, func() { endTimes <- time.Now() })
+		var agents []*Task
+		for range taskCount {
+			agents = append(agents, loop.NewTask(Execute, func() { time.Sleep(loop.tuning.MaxTaskDuration); send.Schedule() }))
+		}
+		receive := loop.NewTask(Receive, func() {
+			for _, agent := range agents {
+				agent.Schedule()
+			}
+		})
+		var durations []time.Duration
+		for range durationSmoothing {
+			startTime := time.Now()
+			receive.Schedule()
+			durations = append(durations, (<-endTimes).Sub(startTime))
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, taskCount*loop.tuning.MaxTaskDuration, durations[0])
+		require.Equal(t, loop.tuning.MaxTaskDuration, durations[len(durations)-1])
+	})
+}
+
+func TestIntervalFollowsUtilization(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		const cycleCost = 200 * time.Microsecond
+		task := loop.NewTask(Send, func() { time.Sleep(cycleCost) })
+		measureUtilization := func(gap time.Duration) float64 {
+			busyTime := loop.GetStatistics().BusyTime
+			for range time.Second / gap {
+				task.Schedule()
+				time.Sleep(gap)
+			}
+			return (loop.GetStatistics().BusyTime - busyTime).Seconds()
+		}
+		require.Less(t, measureUtilization(cycleCost/4), 0.7)
+		require.Positive(t, loop.GetInterval())
+		require.InDelta(t, 0.1, measureUtilization(10*cycleCost), 0.01)
+		require.Zero(t, loop.GetInterval())
+	})
+}
+
+func TestCloseWaitsForTheRunAndPreventsTheNext(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		runCount := 0
+		task := loop.NewTask(Send, func() { time.Sleep(time.Second); runCount++ })
+		task.Schedule()
+		synctest.Wait()
+		task.Schedule()
+		task.Close()
+		require.Equal(t, 1, runCount)
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, runCount)
+	})
+}
+
+// The race detector checks that siblings exclude each other. A lost call of Schedule is a deadlock.
+func TestEveryScheduleIsFollowedByARun(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		const groupCount, roundCount = 3, 300
+		var callers sync.WaitGroup
+		var runCounts [groupCount]int
+		for group := range runCounts {
+			first, random := loop.NewTask(Receive, nil), rand.New(rand.NewPCG(uint64(group), 1))
+			for stage := range StageCount {
+				done := make(chan struct{}, 1)
+				task := first.NewSibling(stage, func() {
+					runCounts[group]++
+					duration := time.Microsecond << random.IntN(16)
+					done <- struct{}{}
+					time.Sleep(duration)
+				})
+				callers.Go(func() {
+					for round := range roundCount {
+						task.ScheduleWithin(time.Duration(round%3) * time.Millisecond)
+						<-done
+					}
+				})
+			}
+		}
+		callers.Wait()
+		for _, actual := range runCounts {
+			require.Equal(t, int(StageCount)*roundCount, actual)
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const maxEventsPerPoll = 1024
+
+// poller waits for descriptors and for timeouts below a millisecond, which is the resolution of the runtime's
+// timers. It parks the goroutine in the runtime's network poller, but an arriving packet wakes a thread only
+// while the loop waits for input. Its system calls are raw, because others wake the runtime's monitor thread.
+type poller struct {
+	// sockets is an epoll instance of the watched descriptors. notifier is one of sockets and timer.
+	sockets, timer, notifier int
+	// notifierFile registers notifier with the runtime.
+	notifierFile *os.File
+	rawNotifier  syscall.RawConn
+	tasks        map[int32]*Task
+	events       [maxEventsPerPoll]unix.EpollEvent
+}
+
+func newPoller() (*poller, error) {
+	sockets, socketsErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	notifier, notifierErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err := errors.Join(socketsErr, timerErr, notifierErr, unix.SetNonblock(notifier, true),
+		controlEpoll(notifier, unix.EPOLL_CTL_ADD, sockets, 0), controlEpoll(notifier, unix.EPOLL_CTL_ADD, timer, unix.EPOLLIN))
+	p := &poller{sockets: sockets, timer: timer, notifier: notifier, notifierFile: os.NewFile(uintptr(notifier), "epoll"), tasks: map[int32]*Task{}}
+	if err == nil {
+		p.rawNotifier, err = p.notifierFile.SyscallConn()
+	}
+	if err != nil {
+		p.closeFiles()
+		return nil, fmt.Errorf("create poller: %w", err)
+	}
+	return p, nil
+}
+
+func (p *poller) closeFiles() {
+	if !errors.Is(p.notifierFile.Close(), os.ErrClosed) {
+		unix.Close(p.sockets)
+		unix.Close(p.timer)
+	}
+}
+
+func controlEpoll(epoll, operation, descriptor int, events uint32) error {
+	return unix.EpollCtl(epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+}
+
+// Watch schedules task whenever data arrives on descriptor or its peer closes it. The caller calls unwatch
+// before it closes the descriptor or the Loop.
+func (l *Loop) Watch(descriptor int, task *Task) (unwatch func(), err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.poller == nil {
+		l.wakeBefore(0)
+		if l.poller, err = newPoller(); err != nil {
+			return nil, err
+		}
+	}
+	p := l.poller
+	if err := controlEpoll(p.sockets, unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
+		return nil, os.NewSyscallError("epoll_ctl", err)
+	}
+	p.tasks[int32(descriptor)] = task
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(p.tasks, int32(descriptor))
+		requireSuccess(controlEpoll(p.sockets, unix.EPOLL_CTL_DEL, descriptor, 0))
+	}, nil
+}
+
+// requireSuccess is for calls that fail only on invalid arguments.
+func requireSuccess(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("event loop: %v", err))
+	}
+}
+
+// visitReadable does not block.
+func (p *poller) visitReadable(visit func(*Task)) {
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events[0])), maxEventsPerPoll, 0, 0, 0)
+	for _, event := range p.events[:max(int(count), 0)] {
+		task := p.tasks[event.Fd]
+		if event.Events != unix.EPOLLIN {
+			task.hasHangUp.Store(true)
+		}
+		visit(task)
+	}
+}
+
+func (p *poller) waitForEvent(timeout time.Duration, endsOnInput bool) {
+	isArmed := false
+	// Read discards earlier notifications before it calls the function. It fails only after setInterrupted.
+	_ = p.rawNotifier.Read(func(uintptr) (isDone bool) {
+		if isDone, isArmed = isArmed, true; !isDone {
+			expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(timeout.Nanoseconds())}
+			requireSuccess(unix.TimerfdSettime(p.timer, 0, &expiry, nil))
+			if endsOnInput {
+				requireSuccess(controlEpoll(p.notifier, unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN))
+			}
+		}
+		return isDone
+	})
+	if isArmed && endsOnInput {
+		requireSuccess(controlEpoll(p.notifier, unix.EPOLL_CTL_MOD, p.sockets, 0))
+	}
+}
+
+// setInterrupted(true) ends the current and every later call of waitForEvent, without a system call.
+func (p *poller) setInterrupted(isInterrupted bool) {
+	var deadline time.Time
+	if isInterrupted {
+		deadline = time.Unix(1, 0)
+	}
+	requireSuccess(p.notifierFile.SetReadDeadline(deadline))
+}

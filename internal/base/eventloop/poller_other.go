@@ -1,0 +1,16 @@
+//go:build !linux
+
+package eventloop
+
+import "time"
+
+// poller is never created: without epoll there is no Watch, and each connection has a reader goroutine.
+type poller struct{}
+
+func (*poller) closeFiles() {}
+
+func (*poller) visitReadable(func(*Task)) {}
+
+func (*poller) waitForEvent(time.Duration, bool) {}
+
+func (*poller) setInterrupted(bool) {}

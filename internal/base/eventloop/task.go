@@ -1,0 +1,185 @@
+package eventloop
+
+import (
+	"container/heap"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// durationSmoothing is the number of runs over which the duration of a task is averaged.
+	durationSmoothing = 4
+	// longMarkDuration is how long MarkLong applies.
+	longMarkDuration = time.Second
+)
+
+// Task is a function that a Loop runs once after each batch of calls of Schedule, never concurrently
+// with itself or a sibling. Its methods are safe for concurrent use.
+type Task struct {
+	loop      *Loop
+	stage     Stage
+	run       func()
+	hasHangUp atomic.Bool
+
+	// The mutex of the loop guards the remaining fields.
+	group        *taskGroup
+	// A pending task is not queued if its stage came while its group was running.
+	isPending, isQueued bool
+	scheduledAt  time.Duration
+	meanDuration time.Duration
+	longUntil    time.Duration
+	// timerIndex is the task's index in Loop.timers, or -1.
+	timerIndex int
+	deadline   time.Duration
+}
+
+// taskGroup is the state that siblings share.
+type taskGroup struct {
+	isRunning, isClosed bool
+	tasks []*Task
+}
+
+// NewTask returns a task that is not scheduled. run should not block.
+func (l *Loop) NewTask(stage Stage, run func()) *Task {
+	return l.addTask(&taskGroup{}, stage, run)
+}
+
+func (l *Loop) addTask(group *taskGroup, stage Stage, run func()) *Task {
+	added := &Task{loop: l, stage: stage, run: run, group: group, timerIndex: -1}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	group.tasks = append(group.tasks, added)
+	return added
+}
+
+// NewSibling returns a task of a later stage that may share the state of t without a lock.
+func (t *Task) NewSibling(stage Stage, run func()) *Task { return t.loop.addTask(t.group, stage, run) }
+
+// Schedule runs t at the next occurrence of its stage.
+func (t *Task) Schedule() {
+	l := t.loop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.enqueueTask(t)
+	l.wakeBefore(0)
+}
+
+// ScheduleWithin calls Schedule after delay, unless t starts a run before that.
+func (t *Task) ScheduleWithin(delay time.Duration) {
+	if delay <= 0 {
+		t.Schedule()
+		return
+	}
+	l := t.loop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch deadline := l.getElapsed() + min(delay, maxWait); {
+	case t.isPending || t.group.isClosed:
+		return
+	case t.timerIndex < 0:
+		t.deadline = deadline
+		heap.Push(&l.timers, t)
+	case deadline < t.deadline:
+		t.deadline = deadline
+		heap.Fix(&l.timers, t.timerIndex)
+	}
+	l.wakeBefore(t.deadline)
+}
+
+// MarkLong announces that the next runs of t may take milliseconds, so the cycle does not wait for them.
+func (t *Task) MarkLong() {
+	t.loop.mutex.Lock()
+	defer t.loop.mutex.Unlock()
+	t.longUntil = t.loop.getElapsed() + longMarkDuration
+}
+
+// HasHangUp reports whether the descriptor that schedules t has failed, or its peer has closed it.
+func (t *Task) HasHangUp() bool { return t.hasHangUp.Load() }
+
+// Close waits for a run in progress, and prevents further runs of t and its siblings. They must not call it.
+func (t *Task) Close() {
+	l := t.loop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for t.group.isClosed = true; t.group.isRunning; {
+		l.taskEnded.Wait()
+	}
+	l.removeTimer(t)
+}
+
+func (l *Loop) enqueueTask(t *Task) {
+	if !t.isPending {
+		t.isPending, t.scheduledAt = true, l.getElapsed()
+	}
+	if !t.isQueued && !t.group.isClosed {
+		t.isQueued, l.queues[t.stage] = true, append(l.queues[t.stage], t)
+	}
+}
+
+// runDetached also runs the later siblings of t, whose stages pass meanwhile.
+func (l *Loop) runDetached(t *Task) {
+	for _, sibling := range t.group.tasks {
+		if sibling.stage >= t.stage {
+			l.runTask(sibling)
+		}
+	}
+}
+
+func (l *Loop) removeTimer(t *Task) {
+	if t.timerIndex >= 0 {
+		heap.Remove(&l.timers, t.timerIndex)
+	}
+}
+
+// runTask releases the mutex while the pending task t runs, and returns the duration.
+func (l *Loop) runTask(t *Task) time.Duration {
+	g := t.group
+	if g.isClosed || g.isRunning || !t.isPending {
+		return 0
+	}
+	l.removeTimer(t)
+	g.isRunning, t.isPending = true, false
+	startedAt, statistics := l.getElapsed(), &l.statistics.Stages[t.stage]
+	statistics.addWait(startedAt - t.scheduledAt)
+	l.mutex.Unlock()
+	t.run()
+	duration := l.getElapsed() - startedAt
+	l.mutex.Lock()
+	statistics.RunTime += duration
+	// The cap keeps one preemption from detaching the task.
+	t.meanDuration += (min(duration, 2*l.getMaxDuration(t.stage)) - t.meanDuration) / durationSmoothing
+	if g.isRunning = false; g.isClosed {
+		l.taskEnded.Broadcast()
+	}
+	for _, sibling := range g.tasks {
+		if sibling.isPending && !sibling.isQueued {
+			l.enqueueTask(sibling)
+			l.wakeBefore(0)
+		}
+	}
+	return duration
+}
+
+// timerHeap implements heap.Interface, ordered by deadline.
+type timerHeap []*Task
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].timerIndex, h[j].timerIndex = i, j
+}
+
+func (h *timerHeap) Push(task any) {
+	task.(*Task).timerIndex = len(*h)
+	*h = append(*h, task.(*Task))
+}
+
+func (h *timerHeap) Pop() any {
+	last := &(*h)[len(*h)-1]
+	task := *last
+	*last, *h, task.timerIndex = nil, (*h)[:len(*h)-1], -1
+	return task
+}

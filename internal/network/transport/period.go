@@ -1,0 +1,31 @@
+package transport
+
+import "time"
+
+// cyclePeriod is the time between two reads of a busy process, in periodUnits. Each process announces it in a
+// keepalive frame, and its peers write no more often, since further packets would only wait in its sockets.
+type cyclePeriod uint8
+
+const periodUnit = 100 * time.Microsecond
+
+// maxCyclePeriod keeps a stalled peer from delaying the writes that follow the stall.
+const maxCyclePeriod = 100
+
+// writeSpacingPercent is below 100, so that a sender with the same period can write in each of its cycles.
+const writeSpacingPercent = 75
+
+// announcePeriod runs before each write. The caller holds the mutex. Raft messages never wait for the peer.
+func (c *Connection) announcePeriod() {
+	c.writeTime = time.Now()
+	period := cyclePeriod(min(c.transport.loop.GetPeriod()/periodUnit, maxCyclePeriod))
+	if period != c.announcedPeriod && c.session.Load().lane != laneRaft {
+		queuedBytes := len(*c.queue)
+		c.announcedPeriod, *c.queue = period, append(*c.queue, 0, 0, 0, 1, byte(channelKeepalive), byte(period))
+		c.transport.accountQueue(queuedBytes, len(*c.queue))
+	}
+}
+
+// getWriteDelay returns the time until the next write is useful. The caller holds the mutex.
+func (c *Connection) getWriteDelay() time.Duration {
+	return time.Duration(c.peerPeriod.Load())*periodUnit*writeSpacingPercent/100 - time.Since(c.writeTime)
+}

@@ -1,0 +1,120 @@
+package agenthost
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	// maxActiveBulkBytes is how much bulk data a small request may find ahead of it in the log and on the Raft links.
+	maxActiveBulkBytes = 2 << 20
+	// bulkLease is how long an unanswered request counts as active. It may be waiting for a lock or another shard.
+	bulkLease = 250 * time.Millisecond
+)
+
+// bulkQueue admits the large Prepares of all shards of a Host, a few at a time. Every node takes the oldest
+// transaction first, so the Prepares of one transaction run together, and finish before its versions time out.
+// Its methods are safe for concurrent use.
+type bulkQueue struct {
+	host *Host
+	task *eventloop.Task
+	// activeCount is the length of active.
+	activeCount atomic.Int32
+
+	mutex sync.Mutex
+	// waiting is ordered by transaction ID, and active by the end of the lease.
+	waiting, active           []*bulkRequest
+	waitingBytes, activeBytes int
+}
+
+type bulkRequest struct {
+	from        agent.Address
+	message     *message.Message
+	sizeBytes   int
+	leaseEndsAt time.Time
+}
+
+func compareBulkRequests(a, b *bulkRequest) int {
+	return a.message.GetPrepare().Attempt.Decode().ID.Compare(b.message.GetPrepare().Attempt.Decode().ID)
+}
+
+func findBulkRequest(requests []*bulkRequest, from agent.Address, requestID uint64) int {
+	return slices.IndexFunc(requests, func(r *bulkRequest) bool { return r.from == from && r.message.RequestId == requestID })
+}
+
+// addRequest queues prepare, or returns the reply that says why not.
+func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, sizeBytes int) *message.Message {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if max(findBulkRequest(q.waiting, from, prepare.RequestId), findBulkRequest(q.active, from, prepare.RequestId)) >= 0 {
+		return newRefusal(prepare, &message.Failure{Reason: message.Failure_IN_PROGRESS, BlockingShard: prepare.Shard})
+	}
+	added := &bulkRequest{from: from, message: prepare, sizeBytes: sizeBytes}
+	index, _ := slices.BinarySearchFunc(q.waiting, added, compareBulkRequests)
+	// An old transaction may have versions on other nodes, so it is refused later than a new one.
+	if limit := q.host.config.MaxBulkBytes; q.waitingBytes >= limit || q.waitingBytes >= limit/2 && index > len(q.waiting)/2 {
+		detail := fmt.Sprintf("%d bytes of large writes are waiting on the node", q.waitingBytes)
+		return newRefusal(prepare, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: detail})
+	}
+	q.waiting, q.waitingBytes = slices.Insert(q.waiting, index, added), q.waitingBytes+sizeBytes
+	q.task.Schedule()
+	return nil
+}
+
+// admitRequests is the task of the queue.
+func (q *bulkQueue) admitRequests() {
+	for _, r := range q.takeAdmissible() {
+		if refusal := q.host.postToAgent(r.from, r.message, r.sizeBytes); refusal != nil {
+			q.observeReply(r.from, refusal)
+			q.host.config.Outbox.SendReply(r.from, refusal)
+		}
+	}
+}
+
+func (q *bulkQueue) takeAdmissible() (admitted []*bulkRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	for len(q.active) > 0 && !q.active[0].leaseEndsAt.After(now) {
+		q.removeActive(0)
+	}
+	for len(q.waiting) > 0 && q.activeBytes < maxActiveBulkBytes {
+		r := q.waiting[0]
+		r.leaseEndsAt = now.Add(bulkLease)
+		q.waiting, q.active, admitted = slices.Delete(q.waiting, 0, 1), append(q.active, r), append(admitted, r)
+		q.waitingBytes, q.activeBytes = q.waitingBytes-r.sizeBytes, q.activeBytes+r.sizeBytes
+		q.activeCount.Add(1)
+	}
+	if len(q.active) > 0 {
+		q.task.ScheduleWithin(q.active[0].leaseEndsAt.Sub(now))
+	}
+	return admitted
+}
+
+func (q *bulkQueue) removeActive(index int) {
+	q.activeBytes -= q.active[index].sizeBytes
+	q.active = slices.Delete(q.active, index, index+1)
+	q.activeCount.Add(-1)
+}
+
+// observeReply must see each reply before it is sent. The latency of a bulk request is no reason for its
+// client to delay small ones, so the reply reports a wait.
+func (q *bulkQueue) observeReply(to agent.Address, reply *message.Message) {
+	if q.activeCount.Load() == 0 {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := findBulkRequest(q.active, to, reply.RequestId); index >= 0 {
+		reply.HasWaited = true
+		q.removeActive(index)
+		q.task.Schedule()
+	}
+}

@@ -1,0 +1,100 @@
+package agenthost
+
+import (
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	// maxIterations bounds how often one run of a slot continues with the events that it has caused, such as
+	// the results of reads from the store's cache.
+	maxIterations = 3
+	// longEventBytes is the size of a message from which the agent runs beside the cycle.
+	longEventBytes = 256 << 10
+)
+
+// event is a call to run in the task of a slot, or else a message for its agent.
+type event struct {
+	call    func()
+	from    agent.Address
+	message *message.Message
+}
+
+// inbox holds the events of one slot until its task runs.
+type inbox struct {
+	mutex   sync.Mutex
+	events  []event
+	backlog agent.Backlog
+	// isScheduled means that the task will check events again.
+	isScheduled bool
+}
+
+// postEvent requires the mutex of the inbox.
+func (s *slot) postEvent(posted event) {
+	if s.inbox.events = append(s.inbox.events, posted); !s.inbox.isScheduled {
+		s.inbox.isScheduled = true
+		s.task.Schedule()
+	}
+}
+
+// postCall queues call regardless of the bounds of the inbox. The number of calls is bounded by
+// the store requests in flight.
+func (s *slot) postCall(call func()) {
+	s.inbox.mutex.Lock()
+	defer s.inbox.mutex.Unlock()
+	s.postEvent(event{call: call})
+}
+
+// postMessage queues m unless the inbox is full.
+func (s *slot) postMessage(from agent.Address, m *message.Message, size int) bool {
+	limitFactor := 2
+	switch m.Body.(type) {
+	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin:
+		limitFactor = 1
+	}
+	config := &s.host.config
+	if size > longEventBytes {
+		s.task.MarkLong()
+	}
+	s.inbox.mutex.Lock()
+	defer s.inbox.mutex.Unlock()
+	if len(s.inbox.events) >= limitFactor*config.MaxInboxMessages || s.inbox.backlog.GetClassBytes(size) >= limitFactor*config.MaxInboxBytes {
+		return false
+	}
+	s.inbox.backlog.AddItem(size)
+	s.postEvent(event{from: from, message: m})
+	return true
+}
+
+// takeEvents replaces s.events by the queued ones. If there are none or isLast is set, the next event schedules the task.
+func (s *slot) takeEvents(isLast bool) {
+	s.inbox.mutex.Lock()
+	defer s.inbox.mutex.Unlock()
+	s.events, s.inbox.events, s.inbox.backlog = s.inbox.events, s.events[:0], agent.Backlog{}
+	s.inbox.isScheduled = len(s.events) > 0 && !isLast
+}
+
+// handleEvents is the task of the slot. Each iteration handles all queued events, and flushes the agent once.
+func (s *slot) handleEvents() {
+	for iteration := range maxIterations {
+		if s.takeEvents(iteration == maxIterations-1); len(s.events) == 0 && iteration > 0 {
+			break
+		}
+		s.elapsed = time.Since(s.host.startTime) // V7 requires a time after the arrival of the events.
+		for _, event := range s.events {
+			if event.call != nil {
+				event.call()
+			} else {
+				s.receiveMessage(event.from, event.message)
+			}
+		}
+		clear(s.events)
+		s.flushAgent()
+	}
+	if s.deadline != noDeadline {
+		s.task.ScheduleWithin(s.deadline - s.elapsed)
+	}
+}
