@@ -7,22 +7,18 @@ import (
 	"jubilee.example/jubilee/internal/base/eventloop"
 )
 
-// maxSharedSyncDuration is how much a read may be delayed by sharing the round of a write.
-const maxSharedSyncDuration = 2 * time.Millisecond
-
 // raftTasks run an incarnation in the cycle of the node's event loop. The first three are siblings, and
 // together they are the Raft loop. A cycle yields one log write for all shards, and one frame for each peer.
 type raftTasks struct {
 	apply, propose, acknowledge, sync *eventloop.Task
 	// isStarted is false while events may arrive, but the incarnation does not run yet.
 	isStarted atomic.Bool
-	// isDiskSlow means that the last log write took more than maxSharedSyncDuration.
-	isDiskSlow atomic.Bool
 	// isProposing lets leaders start their waiting requests. They do so after the agents have added theirs.
 	isProposing bool
 	// isBusy means that the event loop has an interval.
 	isBusy bool
-	// canShareRounds lets an entry confirm the reads that wait, which saves their heartbeats.
+	// canShareRounds lets an entry confirm the reads that wait, which saves their heartbeats. They then wait
+	// for a sync, so the disk must be fast.
 	canShareRounds bool
 }
 
@@ -33,11 +29,9 @@ func (inc *incarnation) createTasks(loop *eventloop.Loop) {
 	t.acknowledge = t.apply.NewSibling(eventloop.Acknowledge, func() { inc.runRaft(eventloop.Acknowledge) })
 	t.sync = loop.NewTask(eventloop.Sync, func() {
 		if batches := inc.logWrites.takeAll(); len(batches) > 0 && inc.lifetime.Err() == nil {
-			startTime := time.Now()
 			if err := inc.writeLog(batches); err != nil {
 				inc.stop(err)
 			}
-			t.isDiskSlow.Store(time.Since(startTime) > maxSharedSyncDuration)
 		}
 	})
 	inc.events.wakeConsumer, inc.logWrites.wakeConsumer = t.apply.Schedule, t.sync.Schedule
@@ -86,7 +80,7 @@ func (inc *incarnation) runRaft(stage eventloop.Stage) {
 		inc.handleDueTicks()
 	}
 	t.isProposing, t.isBusy = stage == eventloop.Propose, inc.config.Loop.GetInterval() > 0
-	t.canShareRounds = t.isBusy && !t.isDiskSlow.Load()
+	t.canShareRounds = t.isBusy && !t.sync.IsLong()
 	if inc.processReplicas(); len(inc.dirty) > 0 {
 		t.propose.Schedule()
 	}

@@ -16,22 +16,22 @@ import (
 const (
 	// maxWait bounds every wait, which keeps deadlines from overflowing.
 	maxWait = time.Hour
-	// The cycle continues without a task that has blocked it for one to two times stallTimeout.
+	// Another cycle starts when one has blocked the driver for one to two times stallTimeout.
 	stallTimeout = 10 * time.Millisecond
-	// minParallelDuration is the work of a stage that repays waking one more thread.
-	minParallelDuration = 250 * time.Microsecond
+	// Above overlapUtilization, the cycles of a process with more than maxSmallCoreCount cores may overlap.
+	overlapUtilization = 0.6
+	maxSmallCoreCount  = 2
 )
 
 // Loop runs tasks. Its methods are safe for concurrent use.
 //
-// No goroutine owns the cycle. Workers take the tasks of the current stage from batch, and the last one
-// to finish starts the next stage. Usually there is only one.
+// One worker, the driver, waits for the end of each interval and for work, and then runs a cycle. If one core
+// does not suffice, it passes the cycle to another worker. Concurrent cycles share the queues and never wait for each other.
 type Loop struct {
-	tuning         *tuning.Values
-	origin         time.Time
-	maxParallelism int
-	// assignments passes a detached task to an idle worker, or nil to have it join the cycle.
-	assignments chan *Task
+	tuning *tuning.Values
+	origin time.Time
+	// assignments passes work to an idle worker, which holds the mutex when it starts it.
+	assignments chan func()
 	workers     sync.WaitGroup
 	interrupts  chan struct{}
 
@@ -42,20 +42,15 @@ type Loop struct {
 	timers    timerHeap
 	// poller is nil until the first call of Watch.
 	poller *poller
-
-	remainingStages []Stage
-	// batch holds the tasks of the current stage. Those before batchIndex have started, and runningCount have not ended.
-	batch                    []*Task
-	batchIndex, runningCount int
-	// stageNumber changes whenever the cycle stops waiting for the tasks that have started.
-	stageNumber uint64
-	// isAdvancing means that a worker is between two stages. wakeAt is the end of its wait for work, or 0.
-	isAdvancing bool
-	wakeAt      time.Duration
+	// wakeAt is the end of the driver's wait for work, or 0.
+	wakeAt time.Duration
+	// spareCoreCount is the number of further cycles that the driver may pass on.
+	spareCoreCount int
 
 	watchdog *time.Timer
-	// watchedStageNumber is stageNumber as of the start of the watchdog, or 0 while that is stopped.
-	watchedStageNumber uint64
+	// driverCycle is the number of the cycle that the driver is running, and watchedCycle its value at the start
+	// of the watchdog. 0 means none.
+	driverCycle, watchedCycle uint64
 
 	pacing     pacing
 	statistics Statistics
@@ -63,15 +58,17 @@ type Loop struct {
 
 // New starts a Loop.
 func New(values tuning.Values) *Loop {
-	l := &Loop{
-		tuning: values.FillDefaults(), origin: time.Now(), maxParallelism: max(runtime.GOMAXPROCS(0)-1, 1),
-		assignments: make(chan *Task), interrupts: make(chan struct{}, 1),
-	}
+	l := &Loop{origin: time.Now(), assignments: make(chan func()), interrupts: make(chan struct{}, 1)}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.taskEnded.L, l.stageNumber = &l.mutex, 1
+	if coreCount := runtime.GOMAXPROCS(0); coreCount > maxSmallCoreCount {
+		l.spareCoreCount = coreCount - 1
+	} else { // The hand-off of a sync costs a small machine more than the wait.
+		values.MaxSyncDuration = cmp.Or(values.MaxSyncDuration, values.FillDefaults().MaxTaskDuration)
+	}
+	l.tuning, l.taskEnded.L = values.FillDefaults(), &l.mutex
 	l.watchdog = time.AfterFunc(stallTimeout, l.checkProgress)
-	l.wakeWorker(nil)
+	l.assignWork(l.driveCycles)
 	return l
 }
 
@@ -100,106 +97,83 @@ func (l *Loop) getMaxDuration(stage Stage) time.Duration {
 	return l.tuning.MaxTaskDuration
 }
 
-func (l *Loop) wakeWorker(detached *Task) {
+func (l *Loop) assignWork(work func()) {
 	if l.isClosed {
 		return
 	}
 	select {
-	case l.assignments <- detached:
+	case l.assignments <- work:
 	default:
-		l.workers.Go(func() { l.runWorker(detached) })
+		l.workers.Go(func() { l.runWorker(work) })
 	}
 }
 
-func (l *Loop) runWorker(detached *Task) {
-	for isOpen := true; isOpen; detached, isOpen = <-l.assignments {
+func (l *Loop) runWorker(work func()) {
+	for ; work != nil; work = <-l.assignments {
 		l.mutex.Lock()
-		if detached != nil {
-			l.runDetached(detached)
-		} else {
-			l.runCycles()
-		}
+		work()
 		l.mutex.Unlock()
 	}
 }
 
-// runCycles returns once another worker is certain to continue the cycle.
-func (l *Loop) runCycles() {
-	for !l.isClosed && !l.isAdvancing {
-		switch {
-		case l.batchIndex < len(l.batch):
-			task, stageNumber := l.batch[l.batchIndex], l.stageNumber
-			l.batchIndex, l.runningCount = l.batchIndex+1, l.runningCount+1
-			duration := l.runTask(task)
-			if stageNumber != l.stageNumber {
-				return
-			}
-			if l.runningCount--; task.stage == Sync {
-				l.pacing.syncTime += duration
-			}
-		case l.runningCount > 0:
+// driveCycles returns when the Loop is closed, or the watchdog has replaced this driver.
+func (l *Loop) driveCycles() {
+	for l.waitForWork(); !l.isClosed; l.waitForWork() {
+		l.statistics.CycleCount++
+		if l.spareCoreCount > 0 && l.pacing.utilization > overlapUtilization {
+			l.spareCoreCount--
+			l.assignWork(func() {
+				l.runStages(cycleStages)
+				l.spareCoreCount++
+			})
+			continue
+		}
+		cycle := l.statistics.CycleCount
+		if l.driverCycle = cycle; l.watchedCycle == 0 {
+			l.watchCycle()
+		}
+		if l.runStages(cycleStages); l.driverCycle != cycle {
 			return
-		case len(l.remainingStages) > 0:
-			l.startStage(l.remainingStages[0])
-			l.remainingStages = l.remainingStages[1:]
-		default:
-			l.isAdvancing = true
-			l.startCycle()
-			l.isAdvancing = false
+		}
+		l.driverCycle = 0
+	}
+}
+
+// runStages runs the tasks that are queued when their stage begins. Another worker runs a long task, and then
+// takes its output through the remaining stages.
+func (l *Loop) runStages(stages []Stage) {
+	for index, stage := range stages {
+		queue := &l.queues[stage]
+		for count := len(*queue); count > 0 && len(*queue) > 0 && !l.isClosed; count-- {
+			task := (*queue)[0]
+			if *queue, task.isQueued = slices.Delete(*queue, 0, 1), false; task.isRunnable() && task.isLong() {
+				l.statistics.Stages[stage].DetachedCount++
+				l.assignWork(func() {
+					l.runTask(task)
+					l.runStages(stages[index+1:])
+				})
+			} else if duration := l.runTask(task); stage != Sync {
+				l.pacing.busyTime += duration
+			}
 		}
 	}
 }
 
-// startStage detaches the long tasks of stage, and wakes as many workers as the others need.
-func (l *Loop) startStage(stage Stage) {
-	if len(l.queues[stage]) == 0 {
-		return
-	}
-	clear(l.batch)
-	l.batch, l.queues[stage], l.batchIndex = l.queues[stage], l.batch[:0], 0
-	l.stageNumber++
-	var totalDuration, longestDuration time.Duration
-	l.batch = slices.DeleteFunc(l.batch, func(t *Task) bool {
-		switch t.isQueued = false; {
-		case t.group.isRunning || !t.isPending:
-			return true
-		case t.meanDuration > l.getMaxDuration(stage) || t.longUntil > l.pacing.cycleStartedAt:
-			l.statistics.Stages[stage].DetachedCount++
-			l.wakeWorker(t)
-			return true
-		default:
-			totalDuration, longestDuration = totalDuration+t.meanDuration, max(longestDuration, t.meanDuration)
-		}
-		return false
-	})
-	share := max(longestDuration, minParallelDuration)
-	if extraCount := min(int((totalDuration-share/2)/share), l.maxParallelism-1); extraCount > 0 {
-		slices.SortFunc(l.batch, func(a, b *Task) int { return cmp.Compare(b.meanDuration, a.meanDuration) })
-		for range extraCount {
-			l.wakeWorker(nil)
-		}
-	}
-}
-
-// startCycle waits for the end of the interval, and then for work.
-func (l *Loop) startCycle() {
-	now := l.getElapsed()
-	l.statistics.CycleCount++
-	l.statistics.BusyTime += now - l.pacing.cycleStartedAt
-	if remaining := l.pacing.endCycle(now, l.tuning); remaining > 0 {
+// waitForWork waits for the end of the interval, and then until a task is queued.
+func (l *Loop) waitForWork() {
+	if remaining := l.pacing.endCycle(l.getElapsed()); remaining > 0 {
 		l.waitForEvent(remaining, false)
 	}
-	for now = l.getElapsed(); !l.collectTasks(now) && !l.isClosed; now = l.getElapsed() {
+	now := l.getElapsed()
+	for ; !l.collectTasks(now) && !l.isClosed; now = l.getElapsed() {
 		if l.wakeAt = now + maxWait; len(l.timers) > 0 {
 			l.wakeAt = l.timers[0].deadline
 		}
 		l.waitForEvent(l.wakeAt-now, true)
 		l.wakeAt = 0
 	}
-	l.pacing.cycleStartedAt, l.remainingStages = now, cycleStages
-	if l.watchedStageNumber == 0 {
-		l.startWatchdog()
-	}
+	l.statistics.BusyTime += l.pacing.busyTime
+	l.pacing.startCycle(now, l.tuning)
 }
 
 // collectTasks queues the tasks of due timers and readable descriptors, and reports whether any task is queued.
@@ -246,23 +220,21 @@ func (l *Loop) wakeBefore(deadline time.Duration) {
 	}
 }
 
-func (l *Loop) startWatchdog() {
-	l.watchedStageNumber = l.stageNumber
-	l.watchdog.Reset(stallTimeout)
+func (l *Loop) watchCycle() {
+	if l.watchedCycle = l.driverCycle; l.watchedCycle != 0 && !l.isClosed {
+		l.watchdog.Reset(stallTimeout)
+	}
 }
 
-// checkProgress detaches the running tasks of a stalled stage, so that a hung disk or a long step of one
-// agent stops neither heartbeats nor other shards.
+// checkProgress replaces a stalled driver, so that a hung disk or a long step of one agent stops neither
+// heartbeats nor other shards.
 func (l *Loop) checkProgress() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isUnchanged := l.stageNumber == l.watchedStageNumber
-	if isUnchanged && l.runningCount > 0 {
-		l.stageNumber, l.runningCount = l.stageNumber+1, 0
+	if l.driverCycle != 0 && l.driverCycle == l.watchedCycle {
+		l.driverCycle = 0
 		l.statistics.StallCount++
-		l.wakeWorker(nil)
+		l.assignWork(l.driveCycles)
 	}
-	if l.watchedStageNumber = 0; !l.isAdvancing && !l.isClosed {
-		l.startWatchdog()
-	}
+	l.watchCycle()
 }

@@ -105,31 +105,27 @@ func TestLongTaskDelaysNoLaterStage(t *testing.T) {
 	}
 }
 
-func TestBusyStageUsesSeveralWorkers(t *testing.T) {
-	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
-		const taskCount = 4
-		loop.maxParallelism = taskCount
-		endTimes := make(chan time.Time, 1)
-		send := loop.NewTask(Send, func() { endTimes <- time.Now() })
-		var agents []*Task
-		for range taskCount {
-			agents = append(agents, loop.NewTask(Execute, func() { time.Sleep(loop.tuning.MaxTaskDuration); send.Schedule() }))
-		}
-		receive := loop.NewTask(Receive, func() {
-			for _, agent := range agents {
-				agent.Schedule()
+func TestCyclesOverlapOnlyWithSpareCores(t *testing.T) {
+	for _, spareCoreCount := range []int{0, 8} {
+		runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+			loop.spareCoreCount = spareCoreCount
+			var agents []*Task
+			for range 6 {
+				agents = append(agents, loop.NewTask(Execute, func() { time.Sleep(loop.tuning.MaxCycleInterval / 2) }))
+			}
+			for range 10_000 {
+				for _, agent := range agents {
+					agent.Schedule()
+				}
+				time.Sleep(100 * time.Microsecond)
+			}
+			if coreCount := loop.GetStatistics().BusyTime.Seconds(); spareCoreCount == 0 {
+				require.InDelta(t, 1, coreCount, 0.01)
+			} else {
+				require.Greater(t, coreCount, 2.0)
 			}
 		})
-		var durations []time.Duration
-		for range durationSmoothing {
-			startTime := time.Now()
-			receive.Schedule()
-			durations = append(durations, (<-endTimes).Sub(startTime))
-			time.Sleep(time.Second)
-		}
-		require.Equal(t, taskCount*loop.tuning.MaxTaskDuration, durations[0])
-		require.Equal(t, loop.tuning.MaxTaskDuration, durations[len(durations)-1])
-	})
+	}
 }
 
 func TestIntervalFollowsUtilization(t *testing.T) {

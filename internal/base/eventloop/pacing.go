@@ -20,30 +20,33 @@ const (
 // that cycles take. A cycle costs packets, a sync and a wake-up whatever it carries, so without an interval a
 // process at a tenth of its peak rate would use most of the CPU of the peak.
 type pacing struct {
-	cycleStartedAt, cycleEndedAt time.Duration
-	// syncTime is the part of the current cycle that has waited for the disk.
-	syncTime         time.Duration
-	utilization      float64
+	cycleStartedAt time.Duration
+	// busyTime is the duration of the tasks since cycleStartedAt, without syncs and long tasks.
+	busyTime    time.Duration
+	utilization float64
+	// meanDuration is the time for which a cycle occupies the driver.
 	meanDuration     time.Duration
 	interval, period atomic.Int64
 }
 
-// endCycle returns the remainder of the interval.
-func (p *pacing) endCycle(now time.Duration, values *tuning.Values) time.Duration {
-	busy, elapsed := now-p.cycleStartedAt, now-p.cycleEndedAt
-	p.utilization = (p.utilization*float64(utilizationSmoothing) + float64(busy-p.syncTime)) / float64(utilizationSmoothing+elapsed)
+func (p *pacing) startCycle(now time.Duration, values *tuning.Values) {
+	p.utilization = (p.utilization*float64(utilizationSmoothing) + float64(p.busyTime)) / float64(utilizationSmoothing+now-p.cycleStartedAt)
+	p.cycleStartedAt, p.busyTime = now, 0
 	slackUtilization := float64(values.SlackPercent) / 100
-	excess := max(p.utilization-slackUtilization, 0) / (1 - slackUtilization)
+	excess := min(max(p.utilization-slackUtilization, 0)/(1-slackUtilization), 1)
 	interval := time.Duration(excess * excess * float64(values.MaxCycleInterval))
-	p.meanDuration += (busy - p.meanDuration) / cycleSmoothing
 	period := max(interval, p.meanDuration)
 	if interval < minInterval {
 		interval, period = 0, 0
 	}
-	p.period.Store(int64(period))
-	p.cycleEndedAt, p.syncTime = now, 0
 	p.interval.Store(int64(interval))
-	return interval - busy
+	p.period.Store(int64(period))
+}
+
+// endCycle returns the remainder of the interval.
+func (p *pacing) endCycle(now time.Duration) time.Duration {
+	p.meanDuration += (now - p.cycleStartedAt - p.meanDuration) / cycleSmoothing
+	return p.cycleStartedAt + time.Duration(p.interval.Load()) - now
 }
 
 // GetInterval returns the least time between the starts of two cycles. It is zero while the loop has slack.

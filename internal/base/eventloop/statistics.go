@@ -11,7 +11,7 @@ const MinWaitBound = 50 * time.Microsecond
 
 // Statistics holds the counters of a Loop since its start.
 type Statistics struct {
-	// StallCount counts the stages that the cycle has left unfinished.
+	// StallCount counts the cycles that blocked the driver until the watchdog replaced it.
 	CycleCount, StallCount uint64
 	BusyTime               time.Duration
 	Stages                 [StageCount]StageStatistics

@@ -22,12 +22,12 @@ type Task struct {
 	hasHangUp atomic.Bool
 
 	// The mutex of the loop guards the remaining fields.
-	group        *taskGroup
+	group *taskGroup
 	// A pending task is not queued if its stage came while its group was running.
 	isPending, isQueued bool
-	scheduledAt  time.Duration
-	meanDuration time.Duration
-	longUntil    time.Duration
+	scheduledAt         time.Duration
+	meanDuration        time.Duration
+	longUntil           time.Duration
 	// timerIndex is the task's index in Loop.timers, or -1.
 	timerIndex int
 	deadline   time.Duration
@@ -36,7 +36,7 @@ type Task struct {
 // taskGroup is the state that siblings share.
 type taskGroup struct {
 	isRunning, isClosed bool
-	tasks []*Task
+	tasks               []*Task
 }
 
 // NewTask returns a task that is not scheduled. run should not block.
@@ -52,7 +52,7 @@ func (l *Loop) addTask(group *taskGroup, stage Stage, run func()) *Task {
 	return added
 }
 
-// NewSibling returns a task of a later stage that may share the state of t without a lock.
+// NewSibling returns a task that may share the state of t without a lock.
 func (t *Task) NewSibling(stage Stage, run func()) *Task { return t.loop.addTask(t.group, stage, run) }
 
 // Schedule runs t at the next occurrence of its stage.
@@ -116,13 +116,17 @@ func (l *Loop) enqueueTask(t *Task) {
 	}
 }
 
-// runDetached also runs the later siblings of t, whose stages pass meanwhile.
-func (l *Loop) runDetached(t *Task) {
-	for _, sibling := range t.group.tasks {
-		if sibling.stage >= t.stage {
-			l.runTask(sibling)
-		}
-	}
+func (t *Task) isRunnable() bool { return t.isPending && !t.group.isRunning && !t.group.isClosed }
+
+// IsLong reports whether t runs beside the cycle.
+func (t *Task) IsLong() bool {
+	t.loop.mutex.Lock()
+	defer t.loop.mutex.Unlock()
+	return t.isLong()
+}
+
+func (t *Task) isLong() bool {
+	return t.meanDuration > t.loop.getMaxDuration(t.stage) || t.longUntil > t.loop.pacing.cycleStartedAt
 }
 
 func (l *Loop) removeTimer(t *Task) {
@@ -134,7 +138,7 @@ func (l *Loop) removeTimer(t *Task) {
 // runTask releases the mutex while the pending task t runs, and returns the duration.
 func (l *Loop) runTask(t *Task) time.Duration {
 	g := t.group
-	if g.isClosed || g.isRunning || !t.isPending {
+	if !t.isRunnable() {
 		return 0
 	}
 	l.removeTimer(t)

@@ -35,10 +35,10 @@ type Values struct {
 
 // FillDefaults returns a copy of v in which the zero fields have their defaults.
 func (v Values) FillDefaults() *Values {
-	v.MaxCycleInterval = cmp.Or(v.MaxCycleInterval, 3*time.Millisecond)
+	v.MaxCycleInterval = cmp.Or(v.MaxCycleInterval, 1500*time.Microsecond)
 	v.SlackPercent = cmp.Or(v.SlackPercent, 20)
-	v.MaxTaskDuration = cmp.Or(v.MaxTaskDuration, 1500*time.Microsecond)
-	v.MaxSyncDuration = cmp.Or(v.MaxSyncDuration, 800*time.Microsecond)
+	v.MaxTaskDuration = cmp.Or(v.MaxTaskDuration, 2*time.Millisecond)
+	v.MaxSyncDuration = cmp.Or(v.MaxSyncDuration, 300*time.Microsecond)
 	v.ResolveDelay = cmp.Or(v.ResolveDelay, 4*time.Millisecond)
 	v.LazyFollowerDelay = cmp.Or(v.LazyFollowerDelay, 10*time.Millisecond)
 	v.RelayMinNodes = cmp.Or(v.RelayMinNodes, 64)

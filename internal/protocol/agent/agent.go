@@ -105,7 +105,7 @@ func (a *Agent) Flush() time.Duration {
 	a.flushTs = a.clock.Tick()
 	a.runTasks()
 	a.recordWatermark()
-	deadline := min(a.expireRequests(), a.reviewAttempts(), addCleanupSlack(min(a.evictStatuses(), a.trimHistories())), a.maintainCeiling(), a.queueRewrites())
+	deadline := min(a.expireRequests(), a.reviewAttempts(), a.evictStatuses(), a.trimHistories(), a.maintainCeiling(), a.queueRewrites())
 	if a.err != nil {
 		return never
 	}
@@ -118,12 +118,6 @@ func (a *Agent) Flush() time.Duration {
 		return a.now
 	}
 	return min(deadline, a.getTimerDeadline())
-}
-
-// addCleanupSlack lets work that only frees memory wait for a Flush that has another cause.
-func addCleanupSlack(deadline time.Duration) time.Duration {
-	const slack = 100 * time.Millisecond
-	return min(deadline, never-slack) + slack
 }
 
 // IsReady reports whether the agent has taken the shard and has not stopped.

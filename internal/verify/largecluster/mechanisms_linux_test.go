@@ -4,7 +4,7 @@ import "jubilee.example/jubilee/internal/verify/sourceedit"
 
 // lowThresholds start every mechanism in a cluster of six nodes under a light load.
 const lowThresholds = "relay_min_nodes: 1, relay_start_rate: 1, relay_cell_size: 3, slack_percent: 1, max_cycle_interval: 20ms, " +
-	"max_task_duration: 60us, deferred_apply_rate: 100, catch_up_limit_rate: 1"
+	"max_task_duration: 60us, max_sync_duration: 50ms, deferred_apply_rate: 100, catch_up_limit_rate: 1"
 
 // mechanism is a statement that runs only while the mechanism is in effect.
 type mechanism struct{ name, file, statement string }
@@ -14,10 +14,10 @@ var mechanisms = []mechanism{
 	{"relayedReplyInClient", "client/router/client.go", "c.receiver.ReceiveReplies(relayed)"},
 	{"relayedReplyInAgent", "server/node/relay.go", "h.node.agents.Deliver(0, replies)"},
 	{"cycleInterval", "base/eventloop/loop.go", "l.waitForEvent(remaining, false)"},
-	{"detachedTask", "base/eventloop/loop.go", "l.runDetached(detached)"},
+	{"detachedTask", "base/eventloop/loop.go", "l.runStages(stages[index+1:])"},
 	{"announcedPeriod", "network/transport/period.go", "queuedBytes := len(*c.queue)"},
 	{"sharedReadRound", "storage/pipeline.go", "l.readRounds[len(l.readRounds)-1].index ="},
-	{"missedKey", "storage/engine/load.go", "record, err := s.readRecord(lookup.Key)"},
+	{"missedKey", "storage/engine/load.go", "defer l.files.releaseFiles()"},
 	{"delayedRaftFrame", "storage/lazyfollower.go", "s.delayedSince = time.Now()"},
 }
 
