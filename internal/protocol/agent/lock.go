@@ -36,11 +36,13 @@ type lock struct {
 	predecessor *lock
 	// The Prepares with a sequence up to lastOvertakerSequence may overtake the lock. That is 0 until the first does.
 	sequence, lastOvertakerSequence uint64
-	// depth is the length of the chain of predecessors at the latest review.
+	// depth is the number of grants that the lock waits for, as of the latest review.
 	depth    int32
 	isQueued bool
 	// isPreempted reports that an older conflicting lock arrived after the grant.
 	isPreempted bool
+	// isOptional reports that the agent chose to take the lock (Q5).
+	isOptional bool
 }
 
 // lockQueue is the part of a keyState that orders conflicting transactions.
@@ -166,11 +168,16 @@ func (a *Agent) reviewLocks(k *keyState) {
 		if l.prepare != nil || l.isGranted() {
 			continue
 		}
-		if predecessor := l.findPredecessor(); predecessor == nil {
+		predecessor := l.findPredecessor()
+		if predecessor == nil {
 			a.wakeTask(&l.getRequest().task)
-		} else if l.depth = predecessor.depth + 1; a.shouldRefuseLock(l, index) {
-			l.depth--
-			l.reservation.fullKey = k
+			continue
+		}
+		if l.depth = predecessor.depth; l.needsExclusiveGrant() {
+			l.depth++
+		}
+		if a.shouldRefuseLock(l, index) {
+			l.depth, l.reservation.fullKey = predecessor.depth, k
 			a.wakeTask(&l.getRequest().task)
 		}
 	}

@@ -35,6 +35,8 @@ type queueLoad struct {
 
 	updatedAt                           time.Duration
 	unusedGrantCount, updatesUntilProbe int
+	// firstRunsUpdate reports that an optional lock and the one before it were used for updates, since the key was last mostly read.
+	firstRunsUpdate bool
 	// suspectedWriters have let their latest lease on the key expire.
 	suspectedWriters []Address
 
@@ -57,10 +59,10 @@ func (q *queueLoad) observeUpdate(now time.Duration) {
 func (q *queueLoad) observeRelease(grantedAt, now time.Duration, isOptional bool) {
 	if q.updatedAt < grantedAt {
 		if q.unusedGrantCount++; q.unusedGrantCount >= maxUnusedGrants {
-			q.updatesUntilProbe, q.growth = updatesPerProbe, 0
+			q.updatesUntilProbe, q.growth, q.firstRunsUpdate = updatesPerProbe, 0, false
 		}
 	} else if isOptional || q.unusedGrantCount < maxUnusedGrants {
-		q.unusedGrantCount = 0
+		q.unusedGrantCount, q.firstRunsUpdate = 0, q.firstRunsUpdate || isOptional && q.unusedGrantCount == 0
 	}
 	if q.grantCount++; q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
 		q.holdTime = min(cmp.Or(q.holdTime, never), now-grantedAt)
@@ -71,6 +73,11 @@ func (q *queueLoad) observeRelease(grantedAt, now time.Duration, isOptional bool
 
 func (q *queueLoad) isReadMostly() bool { return q != nil && q.updatesUntilProbe > 0 }
 
+// needsExclusiveGrant is false for the optional locks that will probably be dequeued without a grant (Q5). They are no load.
+func (l *lock) needsExclusiveGrant() bool {
+	return l.reservation != nil && l.isUpdate() && (!l.isOptional || l.key.load.firstRunsUpdate)
+}
+
 // observeLength detects overload from the number of exclusive reservations among locks, by a cumulative sum.
 func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
 	if q == nil || now-q.sampledAt < interval {
@@ -78,7 +85,7 @@ func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
 	}
 	length := 0
 	for _, l := range locks {
-		if l.reservation != nil && l.isUpdate() {
+		if l.needsExclusiveGrant() {
 			length++
 		}
 	}

@@ -90,7 +90,7 @@ func (r *readRequest) enqueueLocks() bool {
 			continue
 		}
 		l := &readLock{selection: selection, footprint: r.footprints[index]}
-		l.lock = lock{priority: priority{own.reserver.StartTimeUs, own.id}, key: k, readPart: &l.footprint, writtenPart: &l.footprint, reservation: own}
+		l.lock = lock{priority: priority{own.reserver.StartTimeUs, own.id}, key: k, readPart: &l.footprint, writtenPart: &l.footprint, reservation: own, isOptional: isOptional}
 		if selection.Selection != message.KeyRead_NAMES {
 			l.footprint = item.NewWholeFootprint()
 			a.updateRange(l)
@@ -140,7 +140,7 @@ func (l *lock) isContended() bool {
 
 // dequeueIfUncontended keeps the transactions that only read a key from holding each other in its queue (Q5).
 func (a *Agent) dequeueIfUncontended(l *readLock) (isDequeued bool) {
-	if l.selection.LockMode == message.KeyRead_NO_LOCK && l.key.load.isReadMostly() {
+	if l.isOptional && l.key.load.isReadMostly() {
 		a.dequeueLock(&l.lock)
 	}
 	return !l.isQueued
@@ -186,7 +186,7 @@ func (a *Agent) releaseReservation(released *reservation) {
 		if !l.isGranted() {
 			l.key.load.shedCount++
 		} else if l.isUpdate() && !l.isPreempted {
-			l.key.load.observeRelease(released.grantedAt, a.now, l.selection.LockMode == message.KeyRead_NO_LOCK)
+			l.key.load.observeRelease(released.grantedAt, a.now, l.isOptional)
 		}
 		a.dequeueLock(&l.lock)
 	}

@@ -75,6 +75,8 @@ var lockMutations = []mutation{
 		"min(growth, overloadGrowth/minGrowthIntervals)", "growth"),
 	newMutation("Q6.stall", "TestStallIsNotOverload", "protocol/agent/queueload.go",
 		"growth = min(growth, 0)", ""),
+	newMutation("Q6.readers", "TestReadersOfAnUpdatedKeyAreNotRefused", "protocol/agent/queueload.go",
+		" && (!l.isOptional || l.key.load.firstRunsUpdate)", ""),
 	newMutation("Q7.abort", "TestDeadHolderIsAbortedByItsWaiter", "protocol/agent/blocker.go",
 		"a.requestAbort(blocker)", ""),
 }

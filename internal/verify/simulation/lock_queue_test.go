@@ -172,3 +172,19 @@ func TestStallIsNotOverload(t *testing.T) {
 	require.Empty(t, l.refusalLatencies)
 	require.Empty(t, l.otherErrors)
 }
+
+func TestReadersOfAnUpdatedKeyAreNotRefused(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	l.speedup, l.timeout = 2, 2*time.Second
+	l.offerClosures(1000, 3*time.Second, func() modelClosure {
+		closure, ownKey := newUpdate("shared"), fmt.Sprint("key", l.now)
+		if !l.drawChance(0.015) {
+			closure.getWrites = func([]*message.KeyState) []writer.Write { return addToCounters([]string{ownKey}) }
+		}
+		return closure
+	})
+	l.waitForClosures()
+	require.Zero(t, len(l.refusalLatencies))
+	require.Empty(t, l.otherErrors)
+}
