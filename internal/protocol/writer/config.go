@@ -34,6 +34,8 @@ type Config struct {
 	// IgnoresDurations disables V7, so that real-time order holds under any clock faults. It is off because a client of
 	// many shards then validates half of its reads (journal/real-time-order.md). The simulator sets it with such faults.
 	IgnoresDurations bool
+	// OverloadTable may be shared by Writers with one origin of elapsed time.
+	OverloadTable *OverloadTable
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
 	FindPeer PeerFinder
 	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
@@ -56,6 +58,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		RequestIDStride:   1,
 		IDClock:           idClock,
 		ShardClocks:       make(ShardClocks, shardCount),
+		OverloadTable:     &OverloadTable{},
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,

@@ -2,17 +2,21 @@ package writer
 
 import (
 	"fmt"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// maxOverloadedSelections bounds Writer.overloadedSelections, which is searched linearly.
-const maxOverloadedSelections = 16
+// OverloadTable holds the selections whose lock queues are full (Q6). A Writer refuses new calls for them, because refusals
+// by the agent slow down the commits of the key. A hash collision only lets calls through. journal/lock-queue.md has the measurements.
+type OverloadTable [251]atomic.Pointer[overloadedSelection]
 
-// overloadedSelection is a selection whose lock queue stays full until endsAt (Q6). The Writer refuses new calls for it,
-// because refusals by the agent slow down the commits of the key. journal/lock-queue.md has the measurements.
+func (t *OverloadTable) getEntry(key string) *atomic.Pointer[overloadedSelection] {
+	return &t[record.GetKeyShard(key, len(t))]
+}
+
 type overloadedSelection struct {
 	selection *message.KeyRead
 	endsAt    time.Duration
@@ -25,21 +29,21 @@ func newLockQueueError(key string) error {
 func (w *Writer) recordOverload(read *message.ReadRequest, failure *message.Failure) {
 	endsAt := w.now + min(time.Duration(failure.RetryAfterUs)*time.Microsecond, w.config.MaxTimeout)
 	for _, selection := range read.Keys {
-		if selection.Key == failure.Key && endsAt > w.now && !w.isOverloaded(selection) && len(w.overloadedSelections) < maxOverloadedSelections {
-			w.overloadedSelections = append(w.overloadedSelections, overloadedSelection{selection, endsAt})
+		if selection.Key == failure.Key && endsAt > w.now {
+			w.config.OverloadTable.getEntry(selection.Key).Store(&overloadedSelection{selection, endsAt})
 		}
 	}
 }
 
 func (w *Writer) isOverloaded(selection *message.KeyRead) bool {
-	w.overloadedSelections = slices.DeleteFunc(w.overloadedSelections, func(other overloadedSelection) bool { return other.endsAt <= w.now })
-	return slices.ContainsFunc(w.overloadedSelections, func(other overloadedSelection) bool { return isSameSelection(other.selection, selection) })
+	entry := w.config.OverloadTable.getEntry(selection.Key).Load()
+	return entry != nil && w.now < entry.endsAt && isSameSelection(entry.selection, selection)
 }
 
 // checkOverload returns an error if r is the first read of a call, and would join a full lock queue.
 func (r *Read) checkOverload() error {
 	isNewCall := r.transaction == nil || r.transaction.startTimeUs == 0
-	if len(r.writer.overloadedSelections) == 0 || r.reservations == nil || !isNewCall {
+	if r.reservations == nil || !isNewCall {
 		return nil
 	}
 	for _, index := range r.keySlots {

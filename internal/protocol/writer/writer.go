@@ -44,9 +44,8 @@ type Writer struct {
 	latency     latencyEstimator
 	hotKeys     hotKeyCache
 	// clockSamples is the last result of sampleAllClocks.
-	clockSamples         []clockSample
-	overloadedSelections []overloadedSelection
-	pathCounts           map[string]uint64
+	clockSamples []clockSample
+	pathCounts   map[string]uint64
 }
 
 // New returns an idle Writer.

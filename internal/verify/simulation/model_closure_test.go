@@ -113,12 +113,12 @@ func (l *closureLoad) offerClosures(rate int, duration time.Duration, generate f
 	}
 }
 
-// runWorkers runs a closed loop, and returns its commits per second.
+// runWorkers runs a closed loop for duration or until a refusal, and returns its commits per second.
 func (l *closureLoad) runWorkers(workerCount int, duration time.Duration, generate func() modelClosure) float64 {
 	startedAt, initialCount := l.now, len(l.commitLatencies)
 	var startNext func()
 	startNext = func() {
-		if l.now < startedAt+duration {
+		if l.now < startedAt+duration && len(l.refusalLatencies) == 0 {
 			l.startClosure(generate(), startNext)
 		}
 	}
