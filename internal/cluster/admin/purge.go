@@ -10,7 +10,7 @@ import (
 
 // maxRewriteDelay bounds the wait for the agents to rewrite the records of earlier commits and to delete
 // their tombstones. Under load, the counts of those never reach zero.
-const maxRewriteDelay = 10 * time.Second
+const maxRewriteDelay = 20 * time.Second
 
 // Purger is a Node with the bundled store.
 type Purger interface {

@@ -45,6 +45,7 @@ func (a *Agent) collectGarbage() {
 	}
 	a.proposeHorizon()
 	a.expirePins()
+	a.unlistDeletedKeys()
 	for k := range a.activeKeys.iterateValues() {
 		if k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
 			a.requestWrite(k)

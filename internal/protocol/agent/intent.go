@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -13,8 +14,9 @@ const (
 	// maxIntentKeys bounds the keys that one hot key keeps listed.
 	maxIntentKeys = 128
 	// intentRotationPeriod is the lifetime of the intent records, in units of CollectInterval. It bounds how long the
-	// store keeps the records of a past peak, and the names of deleted keys.
+	// store keeps the records of a past peak. earlyRotationPeriod does the same for the names of deleted keys.
 	intentRotationPeriod = 32
+	earlyRotationPeriod  = 4
 )
 
 // intent is an intent record of this epoch (G10).
@@ -38,6 +40,10 @@ type intentLog struct {
 	intentCount         uint64
 	isIntentScanRunning bool
 	scratchIntent       record.Intent
+	// hasDeletedKey reports that a tombstone has been deleted since the last rotation started. isUnlistingDeletedKey
+	// reports the same for the time before the rotation in progress.
+	hasDeletedKey, isUnlistingDeletedKey bool
+	nextEarlyRotationTime                time.Duration
 }
 
 func (k *keyState) hasPendingIntent() bool { return k.intent != nil && len(k.intent.pendingKeys) > 0 }
@@ -117,9 +123,20 @@ func (a *Agent) rotateIntents() {
 	}
 	a.intents = slices.DeleteFunc(a.intents, func(own *intent) bool { return len(own.pendingKeys) == 0 })
 	a.freeIntents, a.isIntentScanRunning = nil, true
-	s := a.newScan(record.IntentKeyPrefix, record.IntentKeyEnd, a.visitIntent, func() { a.isIntentScanRunning, a.hasLoadedIntents = false, true })
+	a.isUnlistingDeletedKey, a.hasDeletedKey = a.hasDeletedKey, false
+	s := a.newScan(record.IntentKeyPrefix, record.IntentKeyEnd, a.visitIntent, func() {
+		a.isIntentScanRunning, a.isUnlistingDeletedKey, a.hasLoadedIntents = false, false, true
+	})
 	s.request.Limit, s.pageInterval = a.getSmallPageSize(), a.config.ScanPageInterval
 	s.readPage()
+}
+
+// unlistDeletedKeys removes the names of deleted keys from the store, because a name can be personal data.
+func (a *Agent) unlistDeletedKeys() {
+	if a.hasDeletedKey && !a.isIntentScanRunning && a.now >= a.nextEarlyRotationTime {
+		a.nextEarlyRotationTime = a.now + earlyRotationPeriod*a.config.CollectInterval
+		a.rotateIntents()
+	}
 }
 
 func (a *Agent) visitIntent(s *scan, entry kv.Entry) bool {
@@ -134,6 +151,9 @@ func (a *Agent) visitIntent(s *scan, entry kv.Entry) bool {
 	}
 	isReplaced := true
 	for _, key := range listed.Keys {
+		if epoch == a.getEpoch() && a.keys[key] == nil {
+			continue // This agent has evicted it, so it was idle.
+		}
 		isReplaced = s.waitUntilListed(key) && isReplaced
 	}
 	if isReplaced {

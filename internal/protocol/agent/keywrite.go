@@ -96,6 +96,7 @@ func (a *Agent) writeKey(k *keyState) {
 		k.storeVersion, k.storedEpoch, k.storedRuns = result.Version, a.getEpoch(), runs
 		if k.isCollected = isDeletion; k.isCollected {
 			a.countPath(pathTombstoneDeleted)
+			a.hasDeletedKey = true
 			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetSettled().GetSettledTs())
 		}
 		a.completeWrite(k, versionCount)

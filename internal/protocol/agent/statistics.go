@@ -60,6 +60,9 @@ func (a *Agent) GetStatistics() Statistics {
 	for index, count := range a.pathCounts {
 		statistics.PathCounts[pathNames[index]] = count
 	}
+	if a.hasDeletedKey || a.isUnlistingDeletedKey { // An intent record may still have the name.
+		statistics.Tombstones++
+	}
 	for k := range a.activeKeys.iterateValues() {
 		a.addKeyStatistics(&statistics, k)
 	}
