@@ -31,6 +31,7 @@ type storeOperation struct {
 type storeQueue struct {
 	queuedReads, queuedWrites []storeOperation
 	queuedChecks              []*task
+	operationPool             slicePool[storeOperation]
 	// writeLatency is a moving average of the duration of a batch of writes.
 	writeLatency      time.Duration
 	startedCheckCount uint64
@@ -88,15 +89,13 @@ func (a *Agent) submitBatches() {
 }
 
 func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
-	operations := slices.Clone(*queue)
-	*queue = resetSlice(*queue)
-	for len(operations) > 0 {
+	for operations := *queue; len(operations) > 0; {
 		count, sizeBytes := 0, 0
 		for count < min(len(operations), maxBatchOperations) && sizeBytes < targetBatchBytes {
 			sizeBytes += len(operations[count].Key) + len(operations[count].Value)
 			count++
 		}
-		submitted, submittedAt := operations[:count], a.now
+		submitted, submittedAt := a.operationPool.cloneSlice(operations[:count]), a.now
 		operations = operations[count:]
 		a.submitBatch(submitted, isChecked, func(results []kv.Result) {
 			if isChecked {
@@ -107,8 +106,10 @@ func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
 					operation.done(results[index])
 				}
 			}
+			a.operationPool.releaseSlice(submitted)
 		}, func() { *queue = append(*queue, submitted...) })
 	}
+	*queue = resetSlice(*queue)
 }
 
 func (a *Agent) submitCheck(tasks []*task) {
