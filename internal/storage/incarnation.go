@@ -212,7 +212,7 @@ func (inc *incarnation) isReadyToClose() bool {
 		return false
 	}
 	for _, r := range inc.replicas {
-		if r.leadership != nil && r.leadership.successor != 0 {
+		if r.isHandingOver() {
 			return inc.tickCount >= inc.closeDeadlineTick
 		}
 	}

@@ -48,6 +48,7 @@ func (r *replica) isReadyLeader() bool {
 func (r *replica) updateLeadership() {
 	status, tick := r.raft.BasicStatus(), r.incarnation.tickCount
 	isLeader := status.RaftState == raft.StateLeader
+	r.isAwaitingSuccessor = status.Lead == 0 && r.isHandingOver()
 	if r.leader != status.Lead {
 		r.leader, r.stableSinceTick = status.Lead, max(r.stableSinceTick, tick)
 	}
@@ -119,6 +120,11 @@ func (r *replica) startHandover(successor NodeID) {
 		r.publishStatus()
 		r.markDirty()
 	}
+}
+
+// isHandingOver is true from the start of a handover until requests can be redirected to the next leader.
+func (r *replica) isHandingOver() bool {
+	return r.isAwaitingSuccessor || r.leadership != nil && r.leadership.successor != 0
 }
 
 func (r *replica) isHandoverAllowed() bool {

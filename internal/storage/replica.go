@@ -79,6 +79,8 @@ type replica struct {
 	campaignTick, lostTerm uint64
 	// leadership is nil unless this replica is the leader.
 	leadership *leadership
+	// isAwaitingSuccessor means that a handover has ended the leadership, and that no leader is known yet.
+	isAwaitingSuccessor bool
 	// largeCommand is nil except during proposeLargeCommand.
 	largeCommand []byte
 }

@@ -127,6 +127,9 @@ func (a *Agent) IsReady() bool { return a.storedShard != nil && a.err == nil }
 // it cannot decode. The host discards it, and may create another after a backoff.
 func (a *Agent) Err() error { return a.err }
 
+// StopServing ends the agent, because the shard is passing to another.
+func (a *Agent) StopServing() { a.stopWithError(ErrDeposed) }
+
 // GetSettled returns the stored settledTs and exceptions of the shard (G5), or nil. The caller
 // must not modify the result.
 func (a *Agent) GetSettled() *record.Settled { return a.storedShard.GetSettled() }

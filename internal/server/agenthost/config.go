@@ -25,6 +25,7 @@ type StateMachine interface {
 	Receive(from agent.Address, m *message.Message)
 	Flush() time.Duration
 	IsReady() bool
+	StopServing()
 	Err() error
 	GetSettled() *record.Settled
 	GetStatistics() agent.Statistics
@@ -49,6 +50,8 @@ type Config struct {
 	MaxInboxMessages, MaxInboxBytes int
 	// MaxBulkBytes bounds the large Prepares that wait for admission. The default is 256 MiB, or less under a small memory limit.
 	MaxBulkBytes int
+	// HoldTimeout bounds the effect of Host.HoldRequests. The default is 250 ms.
+	HoldTimeout time.Duration
 
 	// GetClusterTimeMs implements that method of agent.Environment. The default is the system clock.
 	GetClusterTimeMs func() int64
@@ -70,6 +73,7 @@ func (c *Config) applyDefaults() {
 	c.MaxInboxMessages = cmp.Or(c.MaxInboxMessages, 16384)
 	c.MaxInboxBytes = cmp.Or(c.MaxInboxBytes, min(128<<20, getBacklogLimitBytes(c.ExpectedAgentCount)))
 	c.MaxBulkBytes = cmp.Or(c.MaxBulkBytes, min(256<<20, 2*getBacklogLimitBytes(1)))
+	c.HoldTimeout = cmp.Or(c.HoldTimeout, 250*time.Millisecond)
 	if c.GetClusterTimeMs == nil {
 		c.GetClusterTimeMs = func() int64 { return time.Now().UnixMilli() }
 	}

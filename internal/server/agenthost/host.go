@@ -21,7 +21,8 @@ const localAddressBit agent.Address = 1 << 63
 type Host struct {
 	config     Config
 	startTime  time.Time
-	slots      []atomic.Pointer[slot] // By shard; nil unless the shard is started.
+	slots      []atomic.Pointer[slot]      // By shard; nil unless the shard is started.
+	holds      []atomic.Pointer[holdQueue] // By shard; nil unless its requests are held.
 	settled    *SettledTable
 	requesters requesterTable
 	bulk       bulkQueue
@@ -33,6 +34,7 @@ type Host struct {
 func New(config Config) *Host {
 	config.applyDefaults()
 	h := &Host{config: config, startTime: time.Now(), slots: make([]atomic.Pointer[slot], config.ShardCount), settled: NewSettledTable(config.ShardCount)}
+	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	return h
 }
@@ -51,12 +53,12 @@ func (h *Host) StartAgent(shard int) {
 	h.slots[shard].Store(started)
 }
 
-// StopAgent discards the agent of shard, if there is one. It does not block.
+// StopAgent discards the agent of shard, if there is one, and refuses its requests in progress. It does not block.
 func (h *Host) StopAgent(shard int) {
 	h.assignmentMutex.Lock()
 	defer h.assignmentMutex.Unlock()
 	if stopped := h.slots[shard].Swap(nil); stopped != nil {
-		stopped.postCall(func() { stopped.agent, stopped.deadline = nil, noDeadline })
+		stopped.postCall(stopped.discardAgent)
 	}
 }
 
@@ -93,7 +95,7 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 		detail := fmt.Sprintf("shard %d is not below the shard count %d", shard, len(h.slots))
 		return newRefusal(request, &message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 	}
-	if h.config.IsShardCutOff(shard) {
+	if h.config.IsShardCutOff(shard) || h.holdMessage(from, request) {
 		return nil
 	}
 	sizeBytes := request.SizeVT()
@@ -118,6 +120,17 @@ func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeByt
 func (h *Host) postReply(shard int, reply *message.Message) {
 	if target := h.slots[shard].Load(); target != nil && !h.config.IsShardCutOff(shard) {
 		target.postMessage(0, reply, reply.SizeVT())
+	}
+}
+
+func (h *Host) routeReply(to agent.Address, reply *message.Message) {
+	switch {
+	case reply == nil:
+	case to&localAddressBit != 0:
+		h.postReply(int(to&^localAddressBit), reply)
+	default:
+		h.bulk.observeReply(to, reply)
+		h.config.Outbox.SendReply(to, reply)
 	}
 }
 

@@ -37,6 +37,8 @@ type slot struct {
 	agent   StateMachine // nil while waiting for a replacement, and after StopAgent.
 	// deadline is the time of the next Flush, or of the replacement.
 	deadline time.Duration
+	// wasReady reports that one of the agents has taken the shard.
+	wasReady bool
 
 	createdAt        time.Duration
 	replacementDelay time.Duration
@@ -56,15 +58,11 @@ func (s *slot) createAgent() {
 	s.agent = config.NewAgent(agentConfig, s)
 }
 
-func (s *slot) routeReply(to agent.Address, reply *message.Message) {
-	switch {
-	case reply == nil:
-	case to&localAddressBit != 0:
-		s.host.postReply(int(to&^localAddressBit), reply)
-	default:
-		s.host.bulk.observeReply(to, reply)
-		s.host.config.Outbox.SendReply(to, reply)
+func (s *slot) discardAgent() {
+	if s.agent != nil {
+		s.agent.StopServing()
 	}
+	s.agent, s.deadline = nil, noDeadline
 }
 
 func (s *slot) receiveMessage(from agent.Address, m *message.Message) {
@@ -72,8 +70,8 @@ func (s *slot) receiveMessage(from agent.Address, m *message.Message) {
 	case s.agent != nil:
 		s.messageCount.Add(1)
 		s.agent.Receive(from, m)
-	case !router.IsReply(m):
-		s.routeReply(from, s.host.newNotOwnerRefusal(m))
+	case !router.IsReply(m) && !s.host.holdMessage(from, m):
+		s.host.routeReply(from, s.host.newNotOwnerRefusal(m))
 	}
 }
 
@@ -85,6 +83,10 @@ func (s *slot) flushAgent() {
 		return
 	}
 	s.deadline = s.agent.Flush()
+	if !s.wasReady && s.agent.IsReady() {
+		s.wasReady = true
+		s.host.ReleaseRequests(s.shard)
+	}
 	if err := s.agent.Err(); err != nil {
 		s.scheduleReplacement(err)
 	} else if settled := s.agent.GetSettled(); settled != nil && settled != s.publishedSettled && s.agent.IsReady() {
@@ -137,7 +139,7 @@ func (s *slot) SendRequest(request *message.Message, isRetry bool) {
 	case host.config.IsShardCutOff(s.shard):
 	case int(request.Shard) >= len(host.slots) || host.slots[request.Shard].Load() != nil:
 		address := localAddressBit | agent.Address(s.shard)
-		s.routeReply(address, host.postRequest(address, request))
+		host.routeReply(address, host.postRequest(address, request))
 	default:
 		if router.ExpectsReply(request) {
 			host.requesters.addRequester(request.RequestId, s.shard, s.elapsed)
@@ -152,9 +154,12 @@ func (s *slot) SendReply(to agent.Address, reply *message.Message) {
 		return
 	}
 	if reply.GetFailure().GetReason() == message.Failure_NOT_OWNER {
+		if host.holdMessage(to, reply) {
+			return
+		}
 		reply = host.newNotOwnerRefusal(reply) // An agent does not know the leader.
 	}
-	s.routeReply(to, reply)
+	host.routeReply(to, reply)
 }
 
 func (s *slot) Submit(batch kv.Batch, done func([]kv.Result, error)) {

@@ -222,10 +222,18 @@ func convertNodeIDs[To, From topology.NodeID | storage.NodeID](nodes []From) (co
 func (n *Node) handleLeaderChange(shard int, leader storage.NodeID, isReadyLeader bool) {
 	n.leaders[shard].Store(uint32(leader))
 	n.membership.handleLeaderChange(shard, isReadyLeader)
-	if isReadyLeader && !n.config.External.ServesRawStore {
+	switch {
+	case n.config.External.ServesRawStore:
+	case isReadyLeader:
 		n.agents.StartAgent(shard)
-	} else {
+	case leader == storage.NodeID(n.config.NodeID): // It is handing over, or has just been elected.
+		n.agents.HoldRequests(shard)
 		n.agents.StopAgent(shard)
+	case leader == 0: // A hold continues until the successor is known.
+		n.agents.StopAgent(shard)
+	default:
+		n.agents.StopAgent(shard)
+		n.agents.ReleaseRequests(shard)
 	}
 }
 

@@ -1,0 +1,62 @@
+package agenthost
+
+import (
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// holdQueue delays the requests and the NOT_OWNER replies of a shard whose leader is changing. Senders
+// would otherwise poll the replicas, and then treat the shard as down. journal/handover.md has the measurements.
+type holdQueue struct {
+	mutex      sync.Mutex
+	events     []event
+	sizeBytes  int
+	isReleased bool
+}
+
+// HoldRequests queues the requests for shard until an agent of it becomes ready, until ReleaseRequests, or for
+// Config.HoldTimeout. It has no effect if they are held already. Requests beyond the bounds of an inbox are not held.
+func (h *Host) HoldRequests(shard int) {
+	if queue := new(holdQueue); h.holds[shard].CompareAndSwap(nil, queue) {
+		time.AfterFunc(h.config.HoldTimeout, func() { h.releaseQueue(shard, queue) })
+	}
+}
+
+// ReleaseRequests passes the held requests for shard to its agent, or refuses them with the current leader hint.
+func (h *Host) ReleaseRequests(shard int) { h.releaseQueue(shard, h.holds[shard].Load()) }
+
+// holdMessage queues m, which is a request from address or its NOT_OWNER reply, and reports whether it did.
+func (h *Host) holdMessage(address agent.Address, m *message.Message) bool {
+	queue := h.holds[m.Shard].Load()
+	if queue == nil {
+		return false
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.isReleased || len(queue.events) >= h.config.MaxInboxMessages || queue.sizeBytes >= h.config.MaxInboxBytes {
+		return false
+	}
+	queue.events, queue.sizeBytes = append(queue.events, event{from: address, message: m}), queue.sizeBytes+m.SizeVT()
+	return true
+}
+
+func (h *Host) releaseQueue(shard int, queue *holdQueue) {
+	if queue == nil || !h.holds[shard].CompareAndSwap(queue, nil) {
+		return
+	}
+	queue.mutex.Lock()
+	events := queue.events
+	queue.events, queue.isReleased = nil, true
+	queue.mutex.Unlock()
+	for _, held := range events {
+		if router.IsReply(held.message) {
+			h.routeReply(held.from, h.newNotOwnerRefusal(held.message))
+		} else {
+			h.routeReply(held.from, h.postRequest(held.from, held.message))
+		}
+	}
+}
