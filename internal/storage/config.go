@@ -66,6 +66,9 @@ type Config struct {
 	// means that this node serves the shard. Two periods of service are always separated by a call
 	// with isReadyLeader false. Calls are sequential, may start before Open returns, and must not block.
 	OnLeaderChange func(shard int, leader NodeID, isReadyLeader bool)
+	// OnHandoverPlanned, if set, is called 15 ticks before a handover that is not urgent, of a shard for which
+	// TakeRequestCount has reported requests. The handover may be canceled. It must not block.
+	OnHandoverPlanned func(shard int)
 	// TakeRequestCount, if set, returns the number of requests that the user of the store has served on a shard
 	// since the last call. A node whose leaders get more than MinBalancedRate requests per second then moves
 	// leaders to less busy replicas, and so does a loaded node that is slower than its peers. It must not block.

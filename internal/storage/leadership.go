@@ -11,6 +11,8 @@ const (
 	// A handover waits up to drainTicks for the requests in progress, and is abandoned after handoverTicks.
 	drainTicks    = 4
 	handoverTicks = drainTicks + electionTicks + heartbeatTicks
+	// noticeTicks is the time from Config.OnHandoverPlanned to the handover.
+	noticeTicks = 15
 	// handoverRetryTicks separates the attempts of one leader, since each one interrupts service.
 	handoverRetryTicks = 10 * electionTicks
 	// stableTicks is how long the preferred replica must be a healthy follower before it asks to lead.
@@ -37,6 +39,9 @@ type leadership struct {
 	isTransferStarted bool
 	// handoverTick is the start of the latest handover, or zero.
 	handoverTick uint64
+	// plannedSuccessor is the target of the handover that is to start at plannedTick, or zero.
+	plannedSuccessor NodeID
+	plannedTick      uint64
 }
 
 // isReadyLeader requires an applied entry of the leader's own term, which implies all earlier commits.
@@ -113,6 +118,30 @@ func (r *replica) findSuccessor() (successor NodeID) {
 	return successor
 }
 
+// planHandover announces a handover to successor. It starts it at once if no request has reached the shard.
+func (r *replica) planHandover(successor NodeID) {
+	l, announce := r.leadership, r.incarnation.config.OnHandoverPlanned
+	if announce == nil || l.requestRate == 0 {
+		r.startHandover(successor)
+	} else if successor != 0 {
+		l.plannedSuccessor, l.plannedTick = successor, r.incarnation.tickCount+noticeTicks
+		announce(int(r.shard))
+	}
+}
+
+// startPlannedHandover starts a handover that is due, or cancels it if the successor is no longer fit.
+func (r *replica) startPlannedHandover() {
+	l := r.leadership
+	if l.plannedSuccessor == 0 || r.incarnation.tickCount < l.plannedTick {
+		return
+	}
+	if peer := r.findPeer(l.plannedSuccessor); peer != nil && peer.isVoter && r.getSuccessorMatch(peer) > 0 && !r.isSendingSnapshot() {
+		r.startHandover(l.plannedSuccessor)
+		r.incarnation.balancer.restartMoveInterval()
+	}
+	l.plannedSuccessor = 0
+}
+
 func (r *replica) startHandover(successor NodeID) {
 	if l := r.leadership; l != nil && l.successor == 0 && successor != 0 {
 		r.revokeLease()
@@ -129,14 +158,14 @@ func (r *replica) isHandingOver() bool {
 
 func (r *replica) isHandoverAllowed() bool {
 	l := r.leadership
-	return l != nil && (l.handoverTick == 0 || r.incarnation.tickCount >= l.handoverTick+handoverRetryTicks)
+	return l != nil && l.plannedSuccessor == 0 && (l.handoverTick == 0 || r.incarnation.tickCount >= l.handoverTick+handoverRetryTicks)
 }
 
 // handleLeadershipRequest refuses if both replicas consider themselves preferred. One has an old table, and
 // they would pass the leadership back and forth. It also refuses during a snapshot, which would start again.
 func (r *replica) handleLeadershipRequest(peer *replicaPeer, term uint64) {
 	if !r.isPreferred && !r.isSendingSnapshot() && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 && r.takeReturn(peer) {
-		r.startHandover(peer.session.peer)
+		r.planHandover(peer.session.peer)
 	}
 }
 

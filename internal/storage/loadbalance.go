@@ -133,7 +133,11 @@ func (inc *incarnation) moveLeader() bool {
 	inc.config.Logger.Info("moving a leader away from this busy or slow node", "shard_id", replicas[index].shard, "peer_node_id", recipients[index],
 		"shard_request_rate", int(move.shardRate), "request_rate", int(inc.balancer.requestRate), "peer_request_rate", int(move.getRecipientRate()),
 		"delay", inc.balancer.delay, "peer_delay", move.recipient.delay)
-	replicas[index].startHandover(recipients[index])
+	if inc.balancer.slowPoint.delay != 0 {
+		replicas[index].startHandover(recipients[index])
+	} else {
+		replicas[index].planHandover(recipients[index])
+	}
 	return true
 }
 

@@ -224,6 +224,9 @@ func (p *loadPolicy) takeReturn(move leaderMove) bool {
 	return true
 }
 
+// restartMoveInterval follows a handover that started later than its selection, so that the recipient can measure its effect.
+func (p *loadPolicy) restartMoveInterval() { p.moveSample = p.sampleCount }
+
 func (p *loadPolicy) recordMove(move leaderMove) {
 	p.moveSample, p.requestRate = p.sampleCount, max(p.requestRate-move.shardRate, 0)
 	move.recipient.addedRate += move.shardRate

@@ -196,6 +196,7 @@ func (r *replica) handleTick() {
 		}
 	}
 	if r.leadership != nil {
+		r.startPlannedHandover()
 		r.advanceMove()
 		if isHeartbeatTick {
 			r.updateProgress()

@@ -12,6 +12,10 @@ import (
 // raising the ceiling ahead of need.
 const activeCeilingLeads = 10
 
+// handoverLeadDivisor shortens CeilingLead and GuardWindow before a planned handover. The successor's clock starts at
+// the ceiling (O1), and a jump beyond GuardWindow expires the guards of all shards. journal/handover.md has the measurements.
+const handoverLeadDivisor = 4
+
 // ownership is the agent's view of the shard record (O1 to O3).
 type ownership struct {
 	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
@@ -22,6 +26,30 @@ type ownership struct {
 	writingShard  *record.Shard
 	isShardDirty  bool
 	shardWatchers []*task // Woken when storedShard changes.
+	// handoverEndsAt is the time until which handoverLeadDivisor applies.
+	handoverEndsAt time.Duration
+}
+
+// ExpectHandover lets the clock approach the ceiling, because another agent is to take the shard within CeilingLead.
+func (a *Agent) ExpectHandover() {
+	a.updateTime()
+	a.handoverEndsAt = a.now + a.config.CeilingLead*3/2
+}
+
+func (a *Agent) scaleLead(lead time.Duration) time.Duration {
+	if a.now < a.handoverEndsAt {
+		return lead / handoverLeadDivisor
+	}
+	return lead
+}
+
+// getGuardEndTs returns the maxCommitTs of a new guard. Before a handover, it stays within the ceiling if that leaves a short window.
+func (a *Agent) getGuardEndTs(attemptNumber uint32) hlc.Timestamp {
+	endTs := a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, attemptNumber))
+	if a.now >= a.handoverEndsAt {
+		return endTs
+	}
+	return min(endTs, max(a.proposedShard.CeilingTs, a.clock.Read()+hlc.ConvertDuration(a.scaleLead(a.config.GuardWindow))))
 }
 
 // readShardForTakeover implements O1.
@@ -101,7 +129,7 @@ func (a *Agent) passCeiling(t *task, timestamp hlc.Timestamp) bool {
 // proposeCeiling raises the proposed ceilingTs if it is below timestamp.
 func (a *Agent) proposeCeiling(timestamp hlc.Timestamp) {
 	if timestamp > a.proposedShard.CeilingTs {
-		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.config.CeilingLead))
+		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.scaleLead(a.config.CeilingLead)))
 		a.isShardDirty = true
 	}
 }
@@ -138,7 +166,7 @@ func (a *Agent) maintainCeiling() time.Duration {
 		return never
 	}
 	margin := max(a.config.CeilingLead-a.config.GuardWindow, 0) / 2
-	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLead-margin))
+	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.scaleLead(a.config.CeilingLead-margin)))
 	return a.now + max(margin/2, a.config.RetryInterval)
 }
 

@@ -167,7 +167,7 @@ func (r *prepareRequest) executeKeys() {
 	for index := range r.keys {
 		key := &r.keys[index]
 		if !key.conditionFootprint.IsEmpty() {
-			r.maxCommitTs = a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, r.attempt.Number))
+			r.maxCommitTs = a.getGuardEndTs(r.attempt.Number)
 			key.addGuard(r.maxCommitTs)
 			r.originTs = key.findOriginTs(max(r.originTs, r.body.KnownTs)) // V4
 		}

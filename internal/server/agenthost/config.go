@@ -25,6 +25,7 @@ type StateMachine interface {
 	Receive(from agent.Address, m *message.Message)
 	Flush() time.Duration
 	IsReady() bool
+	ExpectHandover()
 	StopServing()
 	Err() error
 	GetSettled() *record.Settled

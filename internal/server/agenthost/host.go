@@ -62,6 +62,17 @@ func (h *Host) StopAgent(shard int) {
 	}
 }
 
+// ExpectHandover calls that method of the agent of shard, if there is one. It does not block.
+func (h *Host) ExpectHandover(shard int) {
+	if started := h.slots[shard].Load(); started != nil {
+		started.postCall(func() {
+			if started.agent != nil {
+				started.agent.ExpectHandover()
+			}
+		})
+	}
+}
+
 // TakeMessageCount returns the number of messages that the agent of shard has received since the last call.
 func (h *Host) TakeMessageCount(shard int) uint64 {
 	if started := h.slots[shard].Load(); started != nil {

@@ -60,6 +60,7 @@ func (a *fakeAgent) Flush() time.Duration {
 
 func (a *fakeAgent) IsReady() bool                   { return true }
 func (a *fakeAgent) StopServing()                    {}
+func (a *fakeAgent) ExpectHandover()                 {}
 func (a *fakeAgent) Err() error                      { return a.err }
 func (a *fakeAgent) GetSettled() *record.Settled     { return a.settled }
 func (a *fakeAgent) GetStatistics() agent.Statistics { return agent.Statistics{Epoch: fakeEpoch} }

@@ -206,6 +206,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		BlockCacheBytes:       GetCacheSizes(n.config.CacheBytes).BlockBytes,
 		LeaseReads:            n.config.LeaseReads,
 		OnLeaderChange:        n.handleLeaderChange,
+		OnHandoverPlanned:     n.agents.ExpectHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
 		MinBalancedRate:       float64(minBalancedRatePerCore * runtime.GOMAXPROCS(0)),
 		Logger:                n.config.Logger,

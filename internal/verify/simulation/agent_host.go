@@ -59,10 +59,17 @@ func (s *simulation) scheduleTakeovers() {
 	s.schedule(s.drawDuration(0, 2*s.takeoverInterval), func() {
 		if s.areFaultsEnabled {
 			s.countPath("fault: takeover from a running agent")
-			s.startAgent(s.random.IntN(s.shardCount))
+			shard := s.random.IntN(s.shardCount)
+			s.startAgent(shard)
+			s.announceHandover((shard + 1) % s.shardCount)
 			s.scheduleTakeovers()
 		}
 	})
+}
+
+func (s *simulation) announceHandover(shard int) {
+	host := s.getNewestHost(shard)
+	host.runStep(host.agent.ExpectHandover)
 }
 
 // scheduleClockSkew stands for traffic from the rest of a large cluster, whose clocks are ahead (T1).
