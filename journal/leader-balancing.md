@@ -70,7 +70,7 @@ those 15 s, in ms.
 - Four of the runs at 17,000/s were stopped before their check. The other 20 had no violation.
 - Two runs returned a shard to a node that was still slow, and removed it again within 4 s. Since then only a sender that is slow itself may do so. That rule, and the
   limit on steps, were measured only in the model.
-- A handover is not free. With one, the worst second had a p99 of 390 to 710 ms at 9,000/s, against about 220 ms with no move on quiet hosts. Moving pays only if the slowness lasts.
+- A handover is not free. With one, the worst second had a p99 of 390 to 710 ms at 9,000/s, against about 220 ms with no move on quiet hosts. Moving pays only if the slowness lasts. [Later changes](handover.md) reduced that cost.
 
 ## Placement
 
@@ -79,6 +79,5 @@ CPU in the storage processes; packets were not counted. Under overload it passes
 
 ## Not tried
 
-- A shorter handover. The new agent starts cold, and clients park a shard after three redirects.
 - Moving replicas by load, which a group without spare capacity would need.
 - The new rules on 400 nodes, or for longer than a minute on machines.
