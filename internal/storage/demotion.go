@@ -16,7 +16,7 @@ const learnerReportTimeoutTicks = 4 * electionTicks
 func (r *replica) isNodeDown(id NodeID) bool {
 	peer, config := r.findPeer(id), r.incarnation.config
 	timeoutTicks := uint64(config.DemotionTimeout / config.TickInterval)
-	return r.isUnresponsive(id) && r.incarnation.tickCount > max(peer.session.heardTick, peer.indirectReceiveTick)+timeoutTicks
+	return r.isUnresponsive(id) && r.incarnation.tickCount > max(peer.session.receiveTick, peer.indirectReceiveTick)+timeoutTicks
 }
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is

@@ -19,7 +19,7 @@ const (
 
 // isHealthy reports whether the peer answers, and is neither slow, hot nor catching up.
 func (s *session) isHealthy() bool {
-	return s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.heardTick+maxSilentTicks
+	return s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.receiveTick+maxSilentTicks
 }
 
 // isLazyFollower reports whether leader should form its quorums with other, and not with follower. Between

@@ -82,7 +82,7 @@ func (r *replica) updateLeadership() {
 
 // getProgress returns the leader's record of a follower, and whether that follower is answering.
 func (r *replica) getProgress(peer *replicaPeer) (progress tracker.Progress, isLive bool) {
-	if r.leadership == nil || peer.heardTick == 0 || r.incarnation.tickCount > peer.heardTick+electionTicks {
+	if r.leadership == nil || peer.receiveTick == 0 || r.incarnation.tickCount > peer.receiveTick+electionTicks {
 		return progress, false
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, visited tracker.Progress) {

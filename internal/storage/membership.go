@@ -70,7 +70,7 @@ func isVoterOnly(messageType raftpb.MessageType) bool {
 func (r *replica) searchForGroup() {
 	inc := r.incarnation
 	leader := r.findPeer(r.leader)
-	if inc.tickCount%electionTicks != 0 || r.leadership != nil || (leader != nil && inc.tickCount <= leader.heardTick+electionTicks) {
+	if inc.tickCount%electionTicks != 0 || r.leadership != nil || (leader != nil && inc.tickCount <= leader.receiveTick+electionTicks) {
 		return
 	}
 	for _, peer := range r.peers {

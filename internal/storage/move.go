@@ -116,7 +116,7 @@ func (r *replica) areCurrent(nodes []NodeID) bool {
 
 func (r *replica) isUnresponsive(id NodeID) bool {
 	peer := r.findPeer(id)
-	return peer != nil && r.incarnation.tickCount > max(peer.heardTick, peer.startTick, r.leadership.startTick)+silentTicks
+	return peer != nil && r.incarnation.tickCount > max(peer.receiveTick, peer.startTick, r.leadership.startTick)+silentTicks
 }
 
 // getAssignedNodes returns the nodes that the table assigns to the shard, with the preferred leader first.

@@ -96,8 +96,8 @@ type replicaPeer struct {
 	report *storagepb.StateReport
 	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
 	isLost bool
-	// heardTick is the tick of its last Raft message, or zero.
-	heardTick uint64
+	// receiveTick is the tick of its last Raft message, or zero.
+	receiveTick uint64
 	// indirectReceiveTick is the tick at which a follower last reported a message from it.
 	indirectReceiveTick uint64
 	// acceptedTerm is the term of its last append response, or zero if that was a rejection. In any other
@@ -191,7 +191,7 @@ func (r *replica) handleTick() {
 		if isHeartbeatTick && peer.isLost {
 			r.requestReport(peer.session)
 		}
-		if peer.transfer != nil && r.incarnation.tickCount > peer.heardTick+transferTimeoutTicks {
+		if peer.transfer != nil && r.incarnation.tickCount > peer.receiveTick+transferTimeoutTicks {
 			peer.transfer.cancel()
 		}
 	}
@@ -210,7 +210,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 	if r.raft == nil {
 		return
 	}
-	peer.heardTick = inc.tickCount
+	peer.receiveTick = inc.tickCount
 	message := decodeRaftMessage(peer.session.peer, inc.config.NodeID, encoded)
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:

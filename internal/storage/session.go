@@ -38,8 +38,8 @@ type session struct {
 	refusedIncarnation uint64
 	peerLoad           nodeLoad
 	roundTrips         roundTripMeter
-	// heardTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.
-	heardTick, refusalTick uint64
+	// receiveTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.
+	receiveTick, refusalTick uint64
 	fragmentState
 
 	// frame collects the output of the current loop iteration. It is nil if there is none.
@@ -166,7 +166,7 @@ func (inc *incarnation) admitMessage(s *session, shard uint32, generation uint64
 }
 
 func (inc *incarnation) dispatchFrame(s *session, frame *storagepb.Frame) {
-	s.heardTick = inc.tickCount
+	s.receiveTick = inc.tickCount
 	s.observeLoad(frame)
 	for _, fragment := range frame.Fragments {
 		s.handleFragment(fragment)

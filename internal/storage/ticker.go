@@ -49,7 +49,7 @@ func (inc *incarnation) isIdle() bool {
 	}
 	for _, r := range inc.replicas {
 		leader := r.findPeer(r.leader)
-		isFollowing := leader != nil && inc.tickCount <= leader.heardTick+2*heartbeatTicks
+		isFollowing := leader != nil && inc.tickCount <= leader.receiveTick+2*heartbeatTicks
 		if !r.recovery.isCaughtUp || (!isFollowing && !r.isReadyLeader()) {
 			return false
 		}

@@ -8,13 +8,13 @@ import (
 )
 
 func TestNodeIsIdleOnlyWithoutLoadAndWithLiveLeaders(t *testing.T) {
-	leader := &replicaPeer{session: &session{peer: 2}, heardTick: 98}
+	leader := &replicaPeer{session: &session{peer: 2}, receiveTick: 98}
 	follower := &replica{leader: 2, peers: []*replicaPeer{leader}, recovery: recovery{isCaughtUp: true}}
 	inc := &incarnation{tickCount: 100, replicas: map[uint32]*replica{0: follower}}
 	require.True(t, inc.isIdle())
 	inc.meter.operationRate = 2 * maxIdleOperationRate
 	require.False(t, inc.isIdle())
-	inc.meter.operationRate, leader.heardTick = 0, 90
+	inc.meter.operationRate, leader.receiveTick = 0, 90
 	require.False(t, inc.isIdle())
 }
 

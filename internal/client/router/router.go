@@ -18,8 +18,8 @@ type Router interface {
 	// already applied. Send returns false if it dropped the request, because no replica is reachable
 	// or a queue is full. The caller must not modify request afterwards.
 	Send(request *message.Message, isRetry bool) bool
-	// GetLeader returns the node that last served shard, and the silence that the rate of its replies explains.
-	GetLeader(shard int) (node topology.NodeID, normalSilence time.Duration)
+	// GetLeader returns the node that last served shard, and the longest expected interval between its replies.
+	GetLeader(shard int) (node topology.NodeID, expectedReplyInterval time.Duration)
 	// Close releases the connections. The Receiver is not called after Close returns.
 	Close() error
 }

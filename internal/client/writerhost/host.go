@@ -99,8 +99,8 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
 	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byID: map[topology.NodeID]*node{}}
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
-		found, normalSilence := h.findNode(shard)
-		return &found.peer, normalSilence
+		found, expectedReplyInterval := h.findNode(shard)
+		return &found.peer, expectedReplyInterval
 	}
 	config.RequestIDStride = uint64(stripeCount)
 	// Calls that wait for down shards leave at least half of the capacity to the others.

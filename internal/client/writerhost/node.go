@@ -54,10 +54,10 @@ type nodeTable struct {
 }
 
 // findNode is writer.PeerFinder, for the whole node.
-func (h *Host) findNode(shard int) (found *node, normalSilence time.Duration) {
-	id, normalSilence := h.router.GetLeader(shard)
+func (h *Host) findNode(shard int) (found *node, expectedReplyInterval time.Duration) {
+	id, expectedReplyInterval := h.router.GetLeader(shard)
 	if found = h.nodes.byShard[shard].Load(); found != nil && found.id == id {
-		return found, normalSilence
+		return found, expectedReplyInterval
 	}
 	h.nodes.mutex.Lock()
 	defer h.nodes.mutex.Unlock()
@@ -70,7 +70,7 @@ func (h *Host) findNode(shard int) (found *node, normalSilence time.Duration) {
 		// Its waiting calls may need only this shard. The next slow reply makes it congested again.
 		previous.window.congestedUntil.Store(0)
 	}
-	return found, normalSilence
+	return found, expectedReplyInterval
 }
 
 func (h *Host) newNode(id topology.NodeID) *node {

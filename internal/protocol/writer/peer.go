@@ -28,9 +28,9 @@ type PeerObserver interface {
 	ObserveReply(sample LatencySample, now time.Duration)
 }
 
-// PeerFinder returns the Peer of the node that last served shard, and the silence that the rate of that
-// node's replies explains.
-type PeerFinder func(shard int) (peer *Peer, normalSilence time.Duration)
+// PeerFinder returns the Peer of the node that last served shard, and the longest expected interval
+// between that node's replies.
+type PeerFinder func(shard int) (peer *Peer, expectedReplyInterval time.Duration)
 
 // newPeerPerShard returns a PeerFinder for shards that share no node.
 func newPeerPerShard(shardCount int) PeerFinder {
@@ -61,9 +61,9 @@ func (e *latencyEstimator) getTimeout() time.Duration {
 // findPeer returns the Peer of shard, and the timeout of the first copy of a request to it. The latency
 // of all peers is a lower bound, because it follows a slowdown of this process sooner than that of one.
 func (w *Writer) findPeer(shard int) (*Peer, time.Duration) {
-	peer, normalSilence := w.config.FindPeer(shard)
+	peer, expectedReplyInterval := w.config.FindPeer(shard)
 	timeout := max(min(peer.latency.getTimeout(), maxPeerTimeouts*w.config.MaxTimeout), min(w.latency.getTimeout(), w.config.MaxTimeout))
-	return peer, max(timeout, w.config.MinTimeout) + normalSilence
+	return peer, max(timeout, w.config.MinTimeout) + expectedReplyInterval
 }
 
 func (w *Writer) getTimeout(shard int) time.Duration {

@@ -59,11 +59,11 @@ func TestOvertakenRequestIsRetransmitted(t *testing.T) {
 }
 
 func TestTimeoutFollowsTheTrafficOfThePeer(t *testing.T) {
-	const normalSilence = 300 * time.Millisecond
+	const expectedReplyInterval = 300 * time.Millisecond
 	h, peer := newHarness(t), &Peer{}
-	h.writer.config.FindPeer = func(int) (*Peer, time.Duration) { return peer, normalSilence }
+	h.writer.config.FindPeer = func(int) (*Peer, time.Duration) { return peer, expectedReplyInterval }
 	h.startRead(0)
-	h.advanceTime(normalSilence + h.writer.config.MinTimeout - 1)
+	h.advanceTime(expectedReplyInterval + h.writer.config.MinTimeout - 1)
 	h.expectMessages("Read 0")
 	h.advanceTime(1)
 	h.expectMessages("Read 0", "Probe 0")
