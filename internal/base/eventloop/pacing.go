@@ -34,7 +34,8 @@ func (p *pacing) startCycle(now time.Duration, values *tuning.Values) {
 	p.cycleStartedAt, p.busyTime = now, 0
 	slackUtilization := float64(values.SlackPercent) / 100
 	excess := min(max(p.utilization-slackUtilization, 0)/(1-slackUtilization), 1)
-	interval := time.Duration(excess * excess * float64(values.MaxCycleInterval))
+	// A cycle lasts the interval times the utilization, so overlapping ones start more often to stay as short.
+	interval := time.Duration(excess * excess * float64(values.MaxCycleInterval) / max(p.utilization, 1))
 	period := max(interval, p.meanDuration)
 	if interval < minInterval {
 		interval, period = 0, 0

@@ -71,11 +71,12 @@ func (e *replyEncoder) enqueueReply(connection *transport.Connection, reply *mes
 		return &message.Failure{Reason: message.Failure_IN_PROGRESS, BlockingShard: reply.Shard}
 	case e.queuedBytes >= e.limitBytes && len(queue) > 0:
 		return &message.Failure{Reason: message.Failure_OVERLOADED, Detail: fmt.Sprintf("%d bytes of large replies are waiting on the node", e.queuedBytes)}
-	case len(queue) == 0:
-		go e.sendQueue(connection, reply)
 	}
 	reply.HasWaited = true // Its latency is no reason for the client to delay small requests.
 	e.queues[connection], e.queuedBytes = append(queue, reply), e.queuedBytes+sizeBytes
+	if len(queue) == 0 {
+		go e.sendQueue(connection, reply)
+	}
 	return nil
 }
 
