@@ -190,7 +190,7 @@ func newFailedPrepare(stateTs uint64) *message.PrepareReply {
 
 func (h *harness) requireIdle() {
 	h.t.Helper()
-	require.Empty(h.t, h.writer.requests)
+	require.Zero(h.t, h.writer.requests.length)
 	require.Zero(h.t, h.writer.parkedCount)
 	require.Equal(h.t, Never, h.writer.GetNextTimer())
 }

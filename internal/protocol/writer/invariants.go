@@ -10,7 +10,7 @@ func (w *Writer) assertInvariants() {
 		assertTrue(t.timerAt <= min(t.wakeAt, t.call.Deadline), "timerAt covers wakeAt and the deadline", t.operation)
 		liveCount := 0
 		for _, r := range t.requests {
-			assertTrue(w.requests[r.message.RequestId] == r, "requests has every request of a task", t.operation)
+			assertTrue(w.requests.findRequest(r.message.RequestId) == r, "requests has every request of a task", t.operation)
 			if r.isLive {
 				liveCount++
 				assertTrue(r.isParked || r.retransmitAt != Never && t.timerAt <= r.retransmitAt, "a live request is parked or has a timer", t.operation)
@@ -26,7 +26,7 @@ func (w *Writer) assertInvariants() {
 			c.assertInvariants()
 		}
 	}
-	assertTrue(requestCount == len(w.requests) && parkedCount == w.parkedCount, "requests and parkedCount match the tasks", w)
+	assertTrue(requestCount == w.requests.length && parkedCount == w.parkedCount, "requests and parkedCount match the tasks", w)
 }
 
 func (c *Commit) assertInvariants() {

@@ -49,7 +49,7 @@ func (t *task) sendRequest(r *request, shard int) {
 	r.message.Shard, r.message.RequestId, r.message.Clock = uint32(shard), w.nextRequestID, w.clock
 	w.nextRequestID += w.config.RequestIDStride
 	r.task, r.isLive, r.firstSentAt, r.isWrite = t, true, w.now, t.isCommit()
-	w.requests[r.message.RequestId] = r
+	w.requests.addRequest(r)
 	t.requests = append(t.requests, r)
 	t.liveCount++
 	w.observeRequest(r)

@@ -98,7 +98,7 @@ func (t *task) runTimers() {
 func (t *task) retireRequests() {
 	for _, r := range t.requests {
 		r.retireRequest()
-		delete(t.writer.requests, r.message.RequestId)
+		t.writer.requests.removeRequest(r)
 	}
 	t.requests, t.wakeAt, t.isOverParkedLimit = t.requests[:0], Never, false
 }

@@ -32,8 +32,8 @@ type Writer struct {
 	// clock is the highest timestamp received (T1).
 	clock         hlc.Timestamp
 	nextRequestID uint64
-	// requests holds the requests of all tasks, also the answered ones (Q2), by request ID. It is never iterated.
-	requests map[uint64]*request
+	// requests holds the requests of all tasks, also the answered ones (Q2), by request ID.
+	requests *requestTable
 	// abandonedRequests holds some requests that were retired without a reply, by request ID. Their
 	// late replies are the only samples of a node that is too slow for any call to finish.
 	abandonedRequests *simplelru.LRU[uint64, transmission]
@@ -54,7 +54,7 @@ func New(config Config, environment Environment) *Writer {
 		config:        config,
 		environment:   environment,
 		nextRequestID: config.FirstRequestID,
-		requests:      make(map[uint64]*request),
+		requests:      newRequestTable(config.RequestIDStride),
 		shards:        make([]shardHealth, config.ShardCount),
 		hotKeys:       newHotKeyCache(),
 		pathCounts:    make(map[string]uint64),
@@ -104,7 +104,7 @@ func (w *Writer) Cancel(operation Operation, cause error) {
 
 // CancelRequest cancels the operation that awaits the reply to requestID, if there is one.
 func (w *Writer) CancelRequest(requestID uint64, cause error) {
-	if r := w.requests[requestID]; r != nil {
+	if r := w.requests.findRequest(requestID); r != nil {
 		w.Cancel(r.task.operation, cause)
 	}
 }
@@ -121,7 +121,7 @@ func (w *Writer) Receive(reply *message.Message) {
 	if checksInvariants {
 		defer w.assertInvariants()
 	}
-	r := w.requests[reply.GetRequestId()]
+	r := w.requests.findRequest(reply.GetRequestId())
 	if int(reply.Shard) >= w.config.ShardCount || r != nil && !isValidReply(&r.message, reply) {
 		w.countPath("malformed reply ignored")
 		return
