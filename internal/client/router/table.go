@@ -103,7 +103,7 @@ func (t *Table) Send(request *message.Message, isRetry bool, maxDelay time.Durat
 		// A target that answers anything would say NOT_OWNER if it were not the leader.
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.target)
 	}
-	if ExpectsReply(request) {
+	if message.ExpectsReply(request) {
 		if current.suspect != 0 && t.view.Load().getActivity(current.suspect).takeProbe(t.getElapsed()) {
 			t.network.Send(current.suspect, transport.ChannelProtocol, request, maxDelay)
 		}
@@ -161,7 +161,7 @@ func (t *Table) Observe(from topology.NodeID, messages []*message.Message) {
 	}
 	hasReply := false
 	for _, m := range messages {
-		if shard := int(m.Shard); IsReply(m) && shard < len(t.shards) {
+		if shard := int(m.Shard); message.IsReply(m) && shard < len(t.shards) {
 			hasReply = true
 			t.observeReply(sender, shard, m.GetFailure())
 		}

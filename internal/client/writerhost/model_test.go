@@ -173,7 +173,7 @@ func (p *process) countMessage(sender *process, m *message.Message) {
 	defer p.mutex.Unlock()
 	kind := strings.TrimPrefix(fmt.Sprintf("%T", m.Body), "*message.Message_")
 	switch {
-	case router.IsReply(m) || !router.ExpectsReply(m):
+	case message.IsReply(m) || !message.ExpectsReply(m):
 	case sender.host == nil:
 		kind = "Query"
 	case p.requestIDs[m.RequestId] || p.getLeader(int(m.Shard)) != uint32(p.address):

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
@@ -36,7 +35,7 @@ func (s *stripe) GetRandom() uint64 { return rand.Uint64() }
 
 // SendRequest reports a request that the router drops as NOT_OWNER, which retransmits it soon.
 func (s *stripe) SendRequest(request *message.Message, isRetry bool) {
-	if s.host.router.Send(request, isRetry) || !router.ExpectsReply(request) {
+	if s.host.router.Send(request, isRetry) || !message.ExpectsReply(request) {
 		return
 	}
 	s.deferredCalls = append(s.deferredCalls, func() {

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -53,7 +52,7 @@ func (h *Host) releaseQueue(shard int, queue *holdQueue) {
 	queue.events, queue.isReleased = nil, true
 	queue.mutex.Unlock()
 	for _, held := range events {
-		if router.IsReply(held.message) {
+		if message.IsReply(held.message) {
 			h.routeReply(held.from, h.newNotOwnerRefusal(held.message))
 		} else {
 			h.routeReply(held.from, h.postRequest(held.from, held.message))

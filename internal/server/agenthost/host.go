@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
-	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // localAddressBit marks the address of an agent of this Host. The other bits are its shard.
@@ -23,7 +23,7 @@ type Host struct {
 	startTime  time.Time
 	slots      []atomic.Pointer[slot]      // By shard; nil unless the shard is started.
 	holds      []atomic.Pointer[holdQueue] // By shard; nil unless its requests are held.
-	settled    *SettledTable
+	settled    *record.SettledTable
 	requesters requesterTable
 	bulk       bulkQueue
 
@@ -33,7 +33,7 @@ type Host struct {
 // New returns a Host that has no agents yet.
 func New(config Config) *Host {
 	config.applyDefaults()
-	h := &Host{config: config, startTime: time.Now(), slots: make([]atomic.Pointer[slot], config.ShardCount), settled: NewSettledTable(config.ShardCount)}
+	h := &Host{config: config, startTime: time.Now(), slots: make([]atomic.Pointer[slot], config.ShardCount), settled: record.NewSettledTable(config.ShardCount)}
 	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	return h
@@ -82,13 +82,13 @@ func (h *Host) TakeMessageCount(shard int) uint64 {
 }
 
 // GetSettledTable returns the table that backs Environment.GetSettled.
-func (h *Host) GetSettledTable() *SettledTable { return h.settled }
+func (h *Host) GetSettledTable() *record.SettledTable { return h.settled }
 
 // Deliver queues messages from the address from, which must be below 1<<63, and does not block.
 // It retains the messages, but not the slice. It returns the replies to the requests that it refused.
 func (h *Host) Deliver(from agent.Address, messages []*message.Message) (refusals []*message.Message) {
 	for _, m := range messages {
-		if router.IsReply(m) {
+		if message.IsReply(m) {
 			if shard, ok := h.requesters.findRequester(m.RequestId); ok {
 				h.postReply(shard, m)
 			}
@@ -152,7 +152,7 @@ func (h *Host) newNotOwnerRefusal(request *message.Message) *message.Message {
 
 // newRefusal returns the reply that carries failure, or nil if request is a notification.
 func newRefusal(request *message.Message, failure *message.Failure) *message.Message {
-	if !router.ExpectsReply(request) {
+	if !message.ExpectsReply(request) {
 		return nil
 	}
 	return &message.Message{Shard: request.Shard, RequestId: request.RequestId, Body: &message.Message_Failure{Failure: failure}}

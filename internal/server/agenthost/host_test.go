@@ -262,7 +262,7 @@ func TestSettledIsPublishedWithoutKeys(t *testing.T) {
 	require.Equal(t, []*record.Exception{{Attempt: attempt, PrepareTs: 8}}, other.Environment.GetSettled(0).Exceptions)
 	a.runOnLoop(t, func() { a.settled = &record.Settled{SettledTs: 9} })
 	f.waitForLoops()
-	expected := &SettledCopy{Version: SettledVersion{Epoch: fakeEpoch, Sequence: 2}, Settled: &record.Settled{SettledTs: 9}}
+	expected := &record.SettledCopy{Version: record.SettledVersion{Epoch: fakeEpoch, Sequence: 2}, Settled: &record.Settled{SettledTs: 9}}
 	require.Equal(t, expected, f.GetSettledTable().Get(0))
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
-	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -46,12 +45,12 @@ type slot struct {
 	lastError        error
 
 	publishedSettled *record.Settled
-	publishedVersion SettledVersion // Zero until the current agent has published.
+	publishedVersion record.SettledVersion // Zero until the current agent has published.
 }
 
 func (s *slot) createAgent() {
 	config := &s.host.config
-	s.createdAt, s.publishedVersion = s.elapsed, SettledVersion{}
+	s.createdAt, s.publishedVersion = s.elapsed, record.SettledVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
 	agentConfig.MaxPendingBytes = min(agentConfig.MaxPendingBytes, getBacklogLimitBytes(config.ExpectedAgentCount))
@@ -70,7 +69,7 @@ func (s *slot) receiveMessage(from agent.Address, m *message.Message) {
 	case s.agent != nil:
 		s.messageCount.Add(1)
 		s.agent.Receive(from, m)
-	case !router.IsReply(m) && !s.host.holdMessage(from, m):
+	case !message.IsReply(m) && !s.host.holdMessage(from, m):
 		s.host.routeReply(from, s.host.newNotOwnerRefusal(m))
 	}
 }
@@ -119,7 +118,7 @@ func (s *slot) publishSettled(settled *record.Settled) {
 	for _, exception := range settled.Exceptions {
 		withoutKeys.Exceptions = append(withoutKeys.Exceptions, &record.Exception{Attempt: exception.Attempt, PrepareTs: exception.PrepareTs})
 	}
-	host.settled.Update(s.shard, &SettledCopy{Version: s.publishedVersion, Settled: withoutKeys})
+	host.settled.Update(s.shard, &record.SettledCopy{Version: s.publishedVersion, Settled: withoutKeys})
 }
 
 func (s *slot) GetElapsed() time.Duration { return s.elapsed }
@@ -141,7 +140,7 @@ func (s *slot) SendRequest(request *message.Message, isRetry bool) {
 		address := localAddressBit | agent.Address(s.shard)
 		host.routeReply(address, host.postRequest(address, request))
 	default:
-		if router.ExpectsReply(request) {
+		if message.ExpectsReply(request) {
 			host.requesters.addRequester(request.RequestId, s.shard, s.elapsed)
 		}
 		host.config.Outbox.SendRequest(request, isRetry)

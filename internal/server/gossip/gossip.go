@@ -14,7 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/clustertime"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
-	"jubilee.example/jubilee/internal/server/agenthost"
+	record "jubilee.example/jubilee/internal/protocol/record"
 )
 
 const (
@@ -39,14 +39,14 @@ type Gossiper struct {
 	network   Network
 	self      topology.NodeID
 	neighbors atomic.Pointer[[]topology.NodeID]
-	settled   *agenthost.SettledTable
+	settled   *record.SettledTable
 	time      *clustertime.Estimator
 	// copyCredit counts the copies that this node may still send. It belongs to Run.
 	copyCredit int
 }
 
 // New returns the Gossiper of the node self. Every node must pass the same set of nodes.
-func New(self topology.NodeID, nodes []topology.NodeID, network Network, settled *agenthost.SettledTable, estimator *clustertime.Estimator) *Gossiper {
+func New(self topology.NodeID, nodes []topology.NodeID, network Network, settled *record.SettledTable, estimator *clustertime.Estimator) *Gossiper {
 	gossiper := &Gossiper{network: network, self: self, settled: settled, time: estimator}
 	gossiper.SetNodes(nodes)
 	return gossiper
@@ -108,7 +108,7 @@ func (g *Gossiper) buildRequest(buildCopies func() *Exchange) *Exchange {
 }
 
 // buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.
-func (g *Gossiper) buildExchange(peerVersions []agenthost.SettledVersion) *Exchange {
+func (g *Gossiper) buildExchange(peerVersions []record.SettledVersion) *Exchange {
 	exchange := &Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs()}
 	shardCount := g.settled.GetShardCount()
 	firstShard, byteCount := rand.N(shardCount), 0
@@ -135,14 +135,14 @@ func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*Exchange, err
 	if exchange.IsTimeOnly {
 		return &Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs()}, nil
 	}
-	peerVersions := make([]agenthost.SettledVersion, g.settled.GetShardCount())
+	peerVersions := make([]record.SettledVersion, g.settled.GetShardCount())
 	for _, received := range exchange.Copies {
 		if int(received.Shard) >= len(peerVersions) {
 			return nil, fmt.Errorf("gossip names shard %d, which is not below the shard count %d", received.Shard, len(peerVersions))
 		}
-		version := agenthost.SettledVersion{Epoch: received.Epoch, Sequence: received.Sequence}
+		version := record.SettledVersion{Epoch: received.Epoch, Sequence: received.Sequence}
 		peerVersions[received.Shard] = version
-		g.settled.Update(int(received.Shard), &agenthost.SettledCopy{Version: version, Settled: received.Settled})
+		g.settled.Update(int(received.Shard), &record.SettledCopy{Version: version, Settled: received.Settled})
 	}
 	if exchange.IsReply {
 		return nil, nil

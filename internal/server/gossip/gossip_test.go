@@ -12,7 +12,6 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/server/agenthost"
 )
 
 // simulatedNetwork delivers each exchange at once, or loses it. gossipers is indexed by node ID - 1.
@@ -32,7 +31,7 @@ func newSimulatedNetwork(t *testing.T, nodeCount, shardCount int) *simulatedNetw
 	}
 	clock := clustertime.Clock{GetElapsedMs: func() int64 { return 0 }, GetSystemMs: func() int64 { return 1234 }}
 	for _, node := range nodes {
-		network.gossipers = append(network.gossipers, New(node, nodes, network, agenthost.NewSettledTable(shardCount), clustertime.New(nodeCount, clock)))
+		network.gossipers = append(network.gossipers, New(node, nodes, network, record.NewSettledTable(shardCount), clustertime.New(nodeCount, clock)))
 	}
 	return network
 }
@@ -62,10 +61,10 @@ func (n *simulatedNetwork) runRound() {
 	}
 }
 
-func newCopy(epoch, sequence uint64, exceptionCount int) *agenthost.SettledCopy {
+func newCopy(epoch, sequence uint64, exceptionCount int) *record.SettledCopy {
 	exception := &record.Exception{Attempt: &record.AttemptRef{IdHigh: 1, IdLow: 2, Number: 3, Nonce: 4}, PrepareTs: 5}
-	return &agenthost.SettledCopy{
-		Version: agenthost.SettledVersion{Epoch: epoch, Sequence: sequence},
+	return &record.SettledCopy{
+		Version: record.SettledVersion{Epoch: epoch, Sequence: sequence},
 		Settled: &record.Settled{SettledTs: 100, Exceptions: slices.Repeat([]*record.Exception{exception}, exceptionCount)},
 	}
 }
@@ -96,7 +95,7 @@ func TestCopiesAndTimeReachEveryNode(t *testing.T) {
 
 func TestNewestWholeCopyWins(t *testing.T) {
 	network := newSimulatedNetwork(t, 3, 2)
-	for index, copies := range [][2]*agenthost.SettledCopy{
+	for index, copies := range [][2]*record.SettledCopy{
 		{newCopy(1, 9, 3), newCopy(4, 2, 0)},
 		{newCopy(2, 1, 1), newCopy(4, 1, 2)},
 		{newCopy(1, 8, 0), newCopy(3, 7, 1)},

@@ -19,7 +19,7 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 	peerNode := connection.GetPeer().NodeID // 0 unless the peer is a storage node.
 	router.DecodeFrames(connection, frames, func(messages []*message.Message) {
 		if peerNode == 0 {
-			messages = slices.DeleteFunc(messages, router.IsReply) // Only agents answer an agent.
+			messages = slices.DeleteFunc(messages, message.IsReply) // Only agents answer an agent.
 		}
 		n.routes.Observe(peerNode, messages)
 		messages = authorizeSnapshotRequests(connection, messages)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -11,7 +10,7 @@ import (
 type relayHandler struct{ node *Node }
 
 func (h relayHandler) HandleRequest(returnAddress uint64, request *message.Message) {
-	if router.IsReply(request) { // Only agents answer an agent.
+	if message.IsReply(request) { // Only agents answer an agent.
 		return
 	}
 	for _, refusal := range h.node.agents.Deliver(agent.Address(returnAddress), []*message.Message{request}) {
@@ -20,7 +19,7 @@ func (h relayHandler) HandleRequest(returnAddress uint64, request *message.Messa
 }
 
 func (h relayHandler) HandleReply(from topology.NodeID, reply *message.Message) {
-	if replies := []*message.Message{reply}; router.IsReply(reply) {
+	if replies := []*message.Message{reply}; message.IsReply(reply) {
 		h.node.routes.Observe(from, replies)
 		h.node.agents.Deliver(0, replies)
 	}

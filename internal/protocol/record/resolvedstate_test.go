@@ -1,16 +1,14 @@
-package agenthost
+package record
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 func TestSettledTableFollowsAShardWhoseEpochMovedBack(t *testing.T) {
-	lost := &SettledCopy{Version: SettledVersion{Epoch: 9, Sequence: 1}, Settled: &record.Settled{SettledTs: 10}}
-	expected := &SettledCopy{Version: SettledVersion{Epoch: 7, Sequence: 1}, Settled: &record.Settled{SettledTs: 11}}
+	lost := &SettledCopy{Version: SettledVersion{Epoch: 9, Sequence: 1}, Settled: &Settled{SettledTs: 10}}
+	expected := &SettledCopy{Version: SettledVersion{Epoch: 7, Sequence: 1}, Settled: &Settled{SettledTs: 11}}
 	table := NewSettledTable(1)
 	for _, candidate := range []*SettledCopy{lost, expected, lost} {
 		table.Update(0, candidate)

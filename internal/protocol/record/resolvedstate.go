@@ -1,12 +1,10 @@
-package agenthost
+package record
 
 import (
 	"sync/atomic"
-
-	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// SettledVersion orders the copies of one shard's record.Settled that have the same settledTs, and
+// SettledVersion orders the copies of one shard's Settled that have the same settledTs, and
 // may have different exceptions. The zero value is older than every copy.
 type SettledVersion struct{ Epoch, Sequence uint64 }
 
@@ -15,10 +13,10 @@ func (v SettledVersion) IsNewerThan(other SettledVersion) bool {
 	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Sequence > other.Sequence
 }
 
-// SettledCopy is one immutable, whole copy of a shard's record.Settled, without exception keys.
+// SettledCopy is one immutable, whole copy of a shard's Settled, without exception keys.
 type SettledCopy struct {
 	Version SettledVersion
-	Settled *record.Settled
+	Settled *Settled
 }
 
 // isNewerThan compares settledTs first, because the epoch moves back if the shard loses writes.

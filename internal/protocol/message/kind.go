@@ -1,0 +1,14 @@
+package message
+
+// IsReply reports whether m is a reply, as opposed to a request or a notification.
+func IsReply(m *Message) bool {
+	switch m.Body.(type) {
+	case *Message_ReadReply, *Message_PrepareReply, *Message_Outcome,
+		*Message_StatusReply, *Message_SnapshotReply, *Message_Failure:
+		return true
+	}
+	return false
+}
+
+// ExpectsReply reports whether m, which is not a reply, is a request, as opposed to a notification.
+func ExpectsReply(m *Message) bool { return m.GetResolve() == nil }
