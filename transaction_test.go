@@ -292,7 +292,7 @@ func TestClosureMisuseCommitsNothing(t *testing.T) {
 
 // Each run of the closure waits until a plain write has committed, or has been held back. Without a
 // reservation that holds writes back, every run would conflict.
-func TestWholeItemClosureGetsItsTurnOnABusyList(t *testing.T) {
+func TestWholeItemClosureIsNotStarvedByFieldWrites(t *testing.T) {
 	t.Parallel()
 	client := startCluster(t).Client
 	writerContext, stopWriters := context.WithCancel(t.Context())

@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	registerCommand[checkCommand]("check", "Check recorded histories against the promises.")
+	registerCommand[checkCommand]("check", "Check recorded histories against the guarantees.")
 }
 
 // peerFlags make a command one of several processes that work together.
@@ -81,5 +81,5 @@ func (c *checkCommand) Run(ctx context.Context, env *environment) error {
 	if err := env.printResult(report, report.String()); err != nil || report.ViolationCount == 0 {
 		return err
 	}
-	return withExitCode(exitViolation, fmt.Errorf("check history: %d events violate a promise", report.ViolationCount))
+	return withExitCode(exitViolation, fmt.Errorf("check history: %d events violate a guarantee", report.ViolationCount))
 }

@@ -83,8 +83,8 @@ func (c *cluster) hasRecovered(id NodeID) bool {
 	return true
 }
 
-// waitUntilSettled waits until the assigned nodes, and no other running node, have replicas, which all vote.
-func (c *cluster) waitUntilSettled() {
+// waitUntilMembershipStable waits until the assigned nodes, and no other running node, have replicas, which all vote.
+func (c *cluster) waitUntilMembershipStable() {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("the voters are %v", c.replicas), func() bool {
 		for _, id := range c.ids {
@@ -94,7 +94,7 @@ func (c *cluster) waitUntilSettled() {
 			}
 		}
 		return slices.EqualFunc(c.observed, c.replicas, func(actual Configuration, expected []NodeID) bool {
-			return actual.IsSettled && slices.Equal(actual.Voters, slices.Sorted(slices.Values(expected)))
+			return actual.IsStable && slices.Equal(actual.Voters, slices.Sorted(slices.Values(expected)))
 		})
 	})
 }

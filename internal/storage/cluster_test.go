@@ -297,7 +297,7 @@ func (c *cluster) waitForLeader(candidates ...NodeID) *machine {
 
 func (c *cluster) waitUntilBalanced() {
 	c.t.Helper()
-	c.waitUntilSettled()
+	c.waitUntilMembershipStable()
 	for shard, ids := range c.replicas {
 		c.waitUntil(fmt.Sprintf("node %d leads shard %d", ids[0], shard), func() bool { return c.machines[ids[0]].getShardStatus(shard).IsReadyLeader })
 	}

@@ -59,14 +59,14 @@ func (w *workload) finishAndCheck() {
 	c.t.Helper()
 	c.removeFaults()
 	w.waitForProgress()
-	c.waitUntilSettled()
+	c.waitUntilMembershipStable()
 	for _, load := range []*kvtest.Load{w.hot, w.cold} {
 		summary, err := load.StopAndCheck()
 		require.NoError(c.t, err)
 		c.t.Logf("%+v", summary)
 	}
 	c.requireEqualReplicas()
-	c.waitUntilSettled()
+	c.waitUntilMembershipStable()
 }
 
 // The scripted scenarios use one key of shard 0.

@@ -89,7 +89,7 @@ func newConfState(c *configuration) *raftpb.ConfState {
 func describeConfiguration(c *configuration) Configuration {
 	described := Configuration{Generation: c.Generation}
 	described.Voters, described.Learners = splitMembers(c)
-	described.IsSettled = c.Generation == 0 || (!isJoint(c) && len(c.Voters) == replicaCount && len(described.Learners) == 0)
+	described.IsStable = c.Generation == 0 || (!isJoint(c) && len(c.Voters) == replicaCount && len(described.Learners) == 0)
 	if c.Generation > 0 {
 		described.Encoded = encodeConfiguration(c)
 	}

@@ -143,5 +143,5 @@ func (inc *incarnation) moveLeader() bool {
 
 // isMovable reports whether this replica leads, has measured its shard, and is not moving replicas.
 func (r *replica) isMovable() bool {
-	return r.isReadyLeader() && r.leadership.rateSampleCount >= minRateSamples && r.isHandoverAllowed() && r.description.IsSettled && !r.isSendingSnapshot()
+	return r.isReadyLeader() && r.leadership.rateSampleCount >= minRateSamples && r.isHandoverAllowed() && r.description.IsStable && !r.isSendingSnapshot()
 }

@@ -42,7 +42,7 @@ func (r *replica) planConfiguration() *configuration {
 		return r.planVoterChange(c.Voters) // An old table moves nothing, but nodes still fail and return.
 	}
 	assigned := r.getAssignedNodes()
-	if r.description.IsSettled && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) || r.isNodeDown(id) }) {
+	if r.description.IsStable && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) || r.isNodeDown(id) }) {
 		return nil
 	}
 	next := cmp.Or(r.planVoterChange(assigned), r.planLearnerChange(assigned))

@@ -89,7 +89,7 @@ func TestOldReplicaKeepsItsDataUntilThreeVotersAreCurrent(t *testing.T) {
 		c.waitForMembers(nodeA, []NodeID{nodeA, nodeB, nodeC}, []NodeID{nodeD})
 		require.True(t, c.machines[nodeC].hasKeys())
 		c.removeFaults()
-		c.waitUntilSettled()
+		c.waitUntilMembershipStable()
 	})
 }
 
@@ -119,13 +119,13 @@ func TestDeadNodeBlocksNoRestartDuringOrAfterItsReplacement(t *testing.T) {
 	}
 	c.network.setFilter(nil)
 	c.deliverPlacement(c.ids...)
-	c.waitUntilSettled()
+	c.waitUntilMembershipStable()
 	c.restartNode(nodeA, nodeB, nodeD)
 	c.requireValue("new", nodeA, nodeB, nodeD)
 
 	// The dead node returns with its own disk and no table.
 	c.startNodes(nodeC)
-	c.waitUntilSettled()
+	c.waitUntilMembershipStable()
 }
 
 func TestDeadLeaderIsReplaced(t *testing.T) {
@@ -149,7 +149,7 @@ func TestForcedConfigurationUnblocksTheReplacementAfterASecondRestart(t *testing
 		c.startMove(nodeA, nodeB, nodeC)
 		c.waitForMembers(nodeB, []NodeID{nodeA, nodeB, nodeD}, []NodeID{nodeC})
 		c.startNodes(nodeC)
-		c.waitUntilSettled()
+		c.waitUntilMembershipStable()
 		c.requireEqualReplicas()
 		require.Positive(t, c.machines[nodeC].getStatus().InstalledSnapshotCount)
 	})
@@ -256,7 +256,7 @@ func TestReplicaThatReturnsIgnoresTheMessagesOfItsPredecessor(t *testing.T) {
 			require.True(t, progress.Node != nodeC || progress.MatchIndex == 0, "%+v", progress)
 		}
 		c.removeFaults()
-		c.waitUntilSettled()
+		c.waitUntilMembershipStable()
 		c.requireEqualReplicas()
 	})
 }
@@ -268,7 +268,7 @@ func TestLeaderWithAnOldTableDoesNotUndoAMove(t *testing.T) {
 		c.waitUntilBalanced()
 		c.assignShard(0, nodeB, nodeA, nodeD)
 		c.deliverPlacement(nodeB)
-		c.waitUntilSettled()
+		c.waitUntilMembershipStable()
 		expected := c.observed[0]
 		c.closeNode(nodeB)
 		c.waitForLeader(nodeA, nodeD)

@@ -29,8 +29,8 @@ type Configuration struct {
 	Generation uint64
 	// Voters and Learners are in ascending order.
 	Voters, Learners []NodeID
-	// IsSettled means that no move is in progress: there are no learners, and as many voters as initially.
-	IsSettled bool
+	// IsStable means that no move is in progress: there are no learners, and as many voters as initially.
+	IsStable bool
 	// Encoded is the value for Assignment.Configuration. It is nil in generation 0.
 	Encoded []byte
 }

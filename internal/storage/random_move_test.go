@@ -19,7 +19,7 @@ func TestRandomMoves(t *testing.T) {
 			injector.reportPeerLosses()
 			if injector.random.IntN(8) == 0 {
 				injector.removeFaults()
-				injector.waitUntilSettled()
+				injector.waitUntilMembershipStable()
 			}
 		}
 		injector.workload.finishAndCheck()

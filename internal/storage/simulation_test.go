@@ -193,7 +193,7 @@ func (s *simulation) waitUntilConverged() {
 	assigned := slices.Sorted(slices.Values(s.placement.Shards[0].Replicas))
 	s.runUntil("the replicas have converged", progressTimeout, func() bool {
 		first := s.nodes[assigned[0]-1].getReplica()
-		return first != nil && first.description.IsSettled && slices.Equal(first.description.Voters, assigned) &&
+		return first != nil && first.description.IsStable && slices.Equal(first.description.Voters, assigned) &&
 			!slices.ContainsFunc(s.nodes, func(node *simulatedNode) bool {
 				r := node.getReplica()
 				return !s.hasRecovered(node) || (r != nil && (r.log.last != first.log.last || r.log.applied != r.log.last || len(r.unsynced) > 0))

@@ -27,7 +27,7 @@ func (c *cluster) requireNoServiceInPartition() {
 func (c *cluster) requireRecovery(expected string) {
 	c.t.Helper()
 	c.removeFaults()
-	c.waitUntilSettled()
+	c.waitUntilMembershipStable()
 	c.requireValue(expected, c.replicas[0]...)
 	c.requireEqualReplicas()
 }
@@ -61,7 +61,7 @@ func TestRemovedNodesFindTheShardThroughEachOther(t *testing.T) {
 		c.writeValue("new", c.replicas[0]...)
 		c.requireNoServiceInPartition()
 		c.network.unblockLinks()
-		c.waitUntilSettled()
+		c.waitUntilMembershipStable()
 		c.requireValue("new", c.replicas[0]...)
 	})
 }
@@ -93,7 +93,7 @@ func TestTableDeletesAReplicaThatReachesNoPeer(t *testing.T) {
 	c.isolateNode(nodeA)
 	c.startNodes(nodeA)
 	c.deliverPlacement(nodeA)
-	c.waitUntilSettled()
+	c.waitUntilMembershipStable()
 }
 
 func TestMovedShardWithoutAnyCopyDoesNotRestartEmpty(t *testing.T) {

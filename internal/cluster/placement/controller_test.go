@@ -88,7 +88,7 @@ func TestControllerRestoresATableThatTheStoreHasLost(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 }
 
-func TestMonitorProbesRarelyAndNoticesSilence(t *testing.T) {
+func TestMonitorProbesRarelyAndDetectsMissingReports(t *testing.T) {
 	const nodeCount, silentNode, duration = 400, 7, 2 * time.Minute
 	current, active, probeCount := newModel(t, 1, nodeCount, 2000, 1).current, newMonitor(nil), 0
 	for range duration / tickInterval {

@@ -25,15 +25,15 @@ func (p *planner) balanceLeaders() {
 		isChanged = false
 		minCount := len(slices.MinFunc(slices.Collect(maps.Values(ledShards)), func(a, b []int) int { return len(a) - len(b) }))
 		for _, node := range p.nodes {
-			if len(ledShards[node]) >= minCount+2 && p.passLeadership(node, ledShards) {
+			if len(ledShards[node]) >= minCount+2 && p.shiftLeadership(node, ledShards) {
 				isChanged = true
 			}
 		}
 	}
 }
 
-// passLeadership searches breadth-first for a chain from first, and shifts one leadership along it.
-func (p *planner) passLeadership(first *nodeState, ledShards map[*nodeState][]int) bool {
+// shiftLeadership searches breadth-first for a chain from first, and shifts one leadership along it.
+func (p *planner) shiftLeadership(first *nodeState, ledShards map[*nodeState][]int) bool {
 	reachedThrough := map[*nodeState]int{first: -1}
 	for queue := []*nodeState{first}; len(queue) > 0; queue = queue[1:] {
 		node := queue[0]

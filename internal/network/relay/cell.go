@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// silenceTimeout is how long requests may stay without any reply before their path is avoided.
-	silenceTimeout = 250 * time.Millisecond
+	// replyTimeout is how long requests may stay without any reply before their path is avoided.
+	replyTimeout = 250 * time.Millisecond
 	// bypassDuration is how long requests then go directly, unless a relayed reply arrives.
 	bypassDuration = 2 * time.Second
 	// An origin compares its relay with another member about once per meanReviewInterval, and changes if
@@ -78,7 +78,7 @@ func (m *member) choosePath(now time.Duration, expectsReply bool, network links)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	hasFailed := c.updateRelay(now, network)
-	if m.waitingSince != 0 && now-m.waitingSince > silenceTimeout+bypassDuration {
+	if m.waitingSince != 0 && now-m.waitingSince > replyTimeout+bypassDuration {
 		m.waitingSince = 0
 	}
 	if shouldBypass = hasFailed || isSilent(m.waitingSince, now); !shouldBypass && expectsReply {
@@ -88,12 +88,12 @@ func (m *member) choosePath(now time.Duration, expectsReply bool, network links)
 }
 
 func isSilent(waitingSince, now time.Duration) bool {
-	return waitingSince != 0 && now-waitingSince >= silenceTimeout
+	return waitingSince != 0 && now-waitingSince >= replyTimeout
 }
 
 // updateRelay reports whether the relay is unreachable or silent, and has no connected successor yet.
 func (c *cell) updateRelay(now time.Duration, network links) (hasFailed bool) {
-	if c.waitingSince != 0 && now-c.waitingSince > silenceTimeout+bypassDuration {
+	if c.waitingSince != 0 && now-c.waitingSince > replyTimeout+bypassDuration {
 		c.waitingSince, c.successor = 0, nil
 	}
 	hasFailed = isSilent(c.waitingSince, now) || network.GetFailure(c.relay.id) != nil
@@ -146,7 +146,7 @@ func (m *member) observeEnvelope(now time.Duration, relay topology.NodeID, recei
 		c.relay.load, c.relay.loadExpiresAt, c.waitingSince = received.relayLoad, now+loadLifetime, 0
 	}
 	if received.hop == hopRefusal {
-		m.waitingSince = now - silenceTimeout
+		m.waitingSince = now - replyTimeout
 	} else {
 		m.load, m.loadExpiresAt, m.waitingSince = received.destinationLoad, now+loadLifetime, 0
 	}

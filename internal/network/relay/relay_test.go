@@ -123,7 +123,7 @@ func TestRequestsAvoidASilentRelay(t *testing.T) {
 	startEndpoint(t, cluster, 3)
 	client := startClient(t, cluster, 2, 3) // Node 1 never answers.
 	client.sendRead(2, 1)
-	client.elapsed.Add(int64(silenceTimeout))
+	client.elapsed.Add(int64(replyTimeout))
 	expectRoundTrip(t, client, destination, 2)
 }
 
@@ -134,7 +134,7 @@ func TestRequestsGoDirectlyWhileTheRelayLosesThem(t *testing.T) {
 	client := startClient(t, cluster, 1, 2)
 	client.sendRead(2, 1)
 	expectRoundTrip(t, client, relay, 2)
-	client.elapsed.Add(int64(silenceTimeout))
+	client.elapsed.Add(int64(replyTimeout))
 	client.sendRead(2, 3)
 	require.Equal(t, delivery{requestID: 3, isDirect: true}, transporttest.Receive(t, destination.deliveries))
 

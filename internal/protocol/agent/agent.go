@@ -130,9 +130,9 @@ func (a *Agent) Err() error { return a.err }
 // StopServing ends the agent, because the shard is passing to another.
 func (a *Agent) StopServing() { a.stopWithError(ErrDeposed) }
 
-// GetSettled returns the stored settledTs and exceptions of the shard (G5), or nil. The caller
+// GetResolvedState returns the stored resolvedTs and unresolved versions of the shard (G5), or nil. The caller
 // must not modify the result.
-func (a *Agent) GetSettled() *record.Settled { return a.storedShard.GetSettled() }
+func (a *Agent) GetResolvedState() *record.ResolvedState { return a.storedShard.GetResolvedState() }
 
 func (a *Agent) updateTime() {
 	a.now = a.environment.GetElapsed()

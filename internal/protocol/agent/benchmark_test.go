@@ -40,9 +40,11 @@ type benchmarkShard struct {
 	lastVersion kv.Version
 }
 
-func (s *benchmarkShard) GetElapsed() time.Duration            { return s.now }
-func (s *benchmarkShard) GetClusterTimeMs() int64              { return benchmarkStartMs + s.now.Milliseconds() }
-func (s *benchmarkShard) GetSettled(shard int) *record.Settled { return s.agents[shard].GetSettled() }
+func (s *benchmarkShard) GetElapsed() time.Duration { return s.now }
+func (s *benchmarkShard) GetClusterTimeMs() int64   { return benchmarkStartMs + s.now.Milliseconds() }
+func (s *benchmarkShard) GetResolvedState(shard int) *record.ResolvedState {
+	return s.agents[shard].GetResolvedState()
+}
 
 func (s *benchmarkShard) SendRequest(request *message.Message, _ bool) {
 	s.events = append(s.events, func() { s.agents[request.Shard].Receive(Address(s.shard+1), request) })

@@ -41,7 +41,7 @@ func (a *Agent) collectGarbage() {
 	// The agents of one host run at the same times, so that the writes of idle shards share a sync.
 	a.scheduleAfter(a.config.CollectInterval-a.now%a.config.CollectInterval, a.collectGarbage)
 	if a.isShardDirty = true; a.isScanned() { // The shard record also stores the progress of the scans.
-		a.proposeSettled()
+		a.proposeResolvedState()
 	}
 	a.proposeHorizon()
 	a.expirePins()
@@ -55,27 +55,27 @@ func (a *Agent) collectGarbage() {
 	a.startPeriodicScans()
 }
 
-// proposeSettled implements G5.
-func (a *Agent) proposeSettled() {
-	previousTs, lag := a.proposedShard.Settled.GetSettledTs(), hlc.ConvertDuration(a.config.HistoryRetention)
-	settledTs := max(previousTs, max(a.clock.Read(), lag)-lag)
-	var exceptions []*record.Exception
+// proposeResolvedState implements G5.
+func (a *Agent) proposeResolvedState() {
+	previousTs, lag := a.proposedShard.ResolvedState.GetResolvedTs(), hlc.ConvertDuration(a.config.HistoryRetention)
+	resolvedTs := max(previousTs, max(a.clock.Read(), lag)-lag)
+	var unresolvedVersions []*record.UnresolvedVersion
 	for k := range a.activeKeys.iterateValues() {
 		for _, v := range k.unsettled {
-			if v.stored.PrepareTs <= settledTs {
-				exceptions = append(exceptions, &record.Exception{Key: k.key, Attempt: v.stored.Attempt, PrepareTs: v.stored.PrepareTs})
+			if v.stored.PrepareTs <= resolvedTs {
+				unresolvedVersions = append(unresolvedVersions, &record.UnresolvedVersion{Key: k.key, Attempt: v.stored.Attempt, PrepareTs: v.stored.PrepareTs})
 			}
 		}
 	}
-	if len(exceptions) > a.config.MaxExceptions {
-		a.countPath(pathExceptionsFull)
-		slices.SortStableFunc(exceptions, func(x, y *record.Exception) int { return cmp.Compare(x.PrepareTs, y.PrepareTs) })
-		settledTs = max(previousTs, exceptions[a.config.MaxExceptions].PrepareTs-1)
-		exceptions = slices.DeleteFunc(exceptions, func(exception *record.Exception) bool { return exception.PrepareTs > settledTs })
+	if len(unresolvedVersions) > a.config.MaxUnresolvedVersions {
+		a.countPath(pathUnresolvedVersionsFull)
+		slices.SortStableFunc(unresolvedVersions, func(x, y *record.UnresolvedVersion) int { return cmp.Compare(x.PrepareTs, y.PrepareTs) })
+		resolvedTs = max(previousTs, unresolvedVersions[a.config.MaxUnresolvedVersions].PrepareTs-1)
+		unresolvedVersions = slices.DeleteFunc(unresolvedVersions, func(unresolved *record.UnresolvedVersion) bool { return unresolved.PrepareTs > resolvedTs })
 	}
-	if len(exceptions) > 0 {
-		a.countPath(pathExceptionsListed)
+	if len(unresolvedVersions) > 0 {
+		a.countPath(pathUnresolvedVersionsListed)
 	}
-	a.proposedShard.Settled = &record.Settled{SettledTs: settledTs, Exceptions: exceptions}
-	a.proposeCeiling(settledTs) // O2
+	a.proposedShard.ResolvedState = &record.ResolvedState{ResolvedTs: resolvedTs, UnresolvedVersions: unresolvedVersions}
+	a.proposeCeiling(resolvedTs) // O2
 }

@@ -12,17 +12,17 @@ type Config struct {
 	IDRetention time.Duration
 	// IDFutureTolerance is how far the time in an ID may exceed the cluster time.
 	IDFutureTolerance time.Duration
-	// CeilingLead is how far ceilingTs is raised above the clock (O2). It must exceed GuardWindow.
-	CeilingLead time.Duration
+	// CeilingLookahead is how far ceilingTs is raised above the clock (O2). It must exceed GuardWindow.
+	CeilingLookahead time.Duration
 	// GuardWindow is the lifetime of the guard of a first attempt (C3). Later attempts get more.
 	GuardWindow time.Duration
 	// CommitWindow is how far the maxCommitTs of a version is above its prepareTs (C4). It should exceed
-	// OrphanTimeout, and CeilingLead, by which a takeover advances the clocks.
+	// OrphanTimeout, and CeilingLookahead, by which a takeover advances the clocks.
 	CommitWindow time.Duration
-	// ValidityLeadPercent is how far the validUntilTs of a read may exceed the clock, in percent of the
-	// mean duration of a CAS (R3). MaxValidityLead bounds it.
-	ValidityLeadPercent int
-	MaxValidityLead     time.Duration
+	// ValidityLookaheadPercent is how far the validUntilTs of a read may exceed the clock, in percent of the
+	// mean duration of a CAS (R3). MaxValidityLookahead bounds it.
+	ValidityLookaheadPercent int
+	MaxValidityLookahead     time.Duration
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
 	RequestTimeout time.Duration
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
@@ -38,10 +38,10 @@ type Config struct {
 	OrphanTimeout time.Duration
 	// RewriteDelay is how long a resolved record waits for the key's next write (C7).
 	RewriteDelay time.Duration
-	// HistoryRetention is how long old states and status records stay in memory. settledTs trails
+	// HistoryRetention is how long old states and status records stay in memory. resolvedTs trails
 	// the clock by the same duration (G5).
 	HistoryRetention time.Duration
-	// CollectInterval is the period of settledTs and idHorizon updates.
+	// CollectInterval is the period of resolvedTs and idHorizon updates.
 	CollectInterval time.Duration
 	// ScanInterval is the least pause between two scans of the data records (G8).
 	ScanInterval time.Duration
@@ -54,8 +54,8 @@ type Config struct {
 	MaxPendingRequests, MaxPendingBytes int
 	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
 	MaxKeyVersions int
-	// MaxExceptions bounds the exceptions of G5. At the bound, settledTs stops advancing.
-	MaxExceptions int
+	// MaxUnresolvedVersions bounds the unresolved versions of G5. At the bound, resolvedTs stops advancing.
+	MaxUnresolvedVersions int
 	// CacheBytes bounds the memory of idle keys that have entries; others get a 32nd of it.
 	// Those not recently used are evicted.
 	CacheBytes int
@@ -68,35 +68,35 @@ type Config struct {
 // NewConfig returns the default configuration of the agent of shard.
 func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) Config {
 	return Config{
-		Shard:               shard,
-		ShardCount:          shardCount,
-		Owner:               owner,
-		IDRetention:         idRetention,
-		IDFutureTolerance:   min(max(idRetention, time.Minute), 10*time.Minute),
-		CeilingLead:         time.Second,
-		GuardWindow:         400 * time.Millisecond,
-		CommitWindow:        1500 * time.Millisecond,
-		ValidityLeadPercent: 100,
-		MaxValidityLead:     25 * time.Millisecond,
-		RequestTimeout:      2 * time.Second,
-		RetryInterval:       100 * time.Millisecond,
-		MinBlockerTimeout:   10 * time.Millisecond,
-		MaxHoldTime:         5 * time.Second,
-		QueueSampleInterval: 100 * time.Millisecond,
-		OverloadedLockWait:  25 * time.Millisecond,
-		OrphanTimeout:       time.Second,
-		RewriteDelay:        500 * time.Millisecond,
-		HistoryRetention:    time.Second,
-		CollectInterval:     2 * time.Second,
-		ScanInterval:        10 * time.Minute,
-		ScanPageInterval:    10 * time.Millisecond,
-		ScanPageSize:        256,
-		MaxPendingRequests:  16384,
-		MaxPendingBytes:     128 << 20,
-		MaxKeyVersions:      1024,
-		MaxExceptions:       1024,
-		CacheBytes:          64 << 20,
-		MaxInlineBytes:      4 << 10,
-		ChunkBytes:          256 << 10,
+		Shard:                    shard,
+		ShardCount:               shardCount,
+		Owner:                    owner,
+		IDRetention:              idRetention,
+		IDFutureTolerance:        min(max(idRetention, time.Minute), 10*time.Minute),
+		CeilingLookahead:         time.Second,
+		GuardWindow:              400 * time.Millisecond,
+		CommitWindow:             1500 * time.Millisecond,
+		ValidityLookaheadPercent: 100,
+		MaxValidityLookahead:     25 * time.Millisecond,
+		RequestTimeout:           2 * time.Second,
+		RetryInterval:            100 * time.Millisecond,
+		MinBlockerTimeout:        10 * time.Millisecond,
+		MaxHoldTime:              5 * time.Second,
+		QueueSampleInterval:      100 * time.Millisecond,
+		OverloadedLockWait:       25 * time.Millisecond,
+		OrphanTimeout:            time.Second,
+		RewriteDelay:             500 * time.Millisecond,
+		HistoryRetention:         time.Second,
+		CollectInterval:          2 * time.Second,
+		ScanInterval:             10 * time.Minute,
+		ScanPageInterval:         10 * time.Millisecond,
+		ScanPageSize:             256,
+		MaxPendingRequests:       16384,
+		MaxPendingBytes:          128 << 20,
+		MaxKeyVersions:           1024,
+		MaxUnresolvedVersions:    1024,
+		CacheBytes:               64 << 20,
+		MaxInlineBytes:           4 << 10,
+		ChunkBytes:               256 << 10,
 	}
 }

@@ -20,9 +20,9 @@ type Environment interface {
 	// GetClusterTimeMs returns the cluster's estimate of wall time in Unix milliseconds, or 0 if it
 	// has none yet. It decides only when IDs expire.
 	GetClusterTimeMs() int64
-	// GetSettled returns one copy, however stale, of the value that Agent.GetSettled returned for
-	// shard, or nil (G7). The keys of the exceptions may be omitted.
-	GetSettled(shard int) *record.Settled
+	// GetResolvedState returns one copy, however stale, of the value that Agent.GetResolvedState returned for
+	// shard, or nil (G7). The keys of the unresolved versions may be omitted.
+	GetResolvedState(shard int) *record.ResolvedState
 	// SendRequest sends request to the agent of request.Shard, which may be the caller. isRetry
 	// reports that an earlier request to that shard timed out. The reply goes to Agent.Receive.
 	SendRequest(request *message.Message, isRetry bool)

@@ -54,7 +54,7 @@ func (a *Agent) removeGuards(attempt *attemptState, isRemoved func(*guard) bool)
 	})
 }
 
-// removeGuards removes the guards of this request, which no reply has promised.
+// removeGuards removes the guards of this request, which no reply has guaranteed.
 func (r *prepareRequest) removeGuards() {
 	hasGuard := false
 	for index := range r.keys {

@@ -50,9 +50,9 @@ func newHarness(adjustConfig func(*Config)) *harness {
 	return h
 }
 
-func (h *harness) GetElapsed() time.Duration      { return h.now }
-func (h *harness) GetClusterTimeMs() int64        { return testTimeMs + h.now.Milliseconds() }
-func (h *harness) GetSettled(int) *record.Settled { return nil }
+func (h *harness) GetElapsed() time.Duration                  { return h.now }
+func (h *harness) GetClusterTimeMs() int64                    { return testTimeMs + h.now.Milliseconds() }
+func (h *harness) GetResolvedState(int) *record.ResolvedState { return nil }
 
 func (h *harness) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 	h.store.Submit(0, batch, deferCompletion(h, done))

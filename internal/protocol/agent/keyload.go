@@ -81,7 +81,7 @@ func (l *keyLoad) makeProgress() {
 	}
 	// O5: a deposed agent must not resolve versions that a delayed CAS recreated. A missing chunk
 	// means that the record was replaced, which also suggests another owner.
-	if (len(l.data.Versions) > 0 || l.isAnyChunkMissing) && !a.passOwnershipCheck(&l.task) {
+	if (len(l.data.Versions) > 0 || l.isAnyChunkMissing) && !a.waitForOwnershipCheck(&l.task) {
 		return
 	}
 	if l.isAnyChunkMissing {
@@ -95,7 +95,7 @@ func (l *keyLoad) makeProgress() {
 }
 
 // removeDelayedVersions implements G6, and reports whether it started a CAS. The loaded record may
-// be older than the scan that let settledTs pass a version, which an earlier owner has resolved
+// be older than the scan that let resolvedTs pass a version, which an earlier owner has resolved
 // meanwhile. Only the success of the CAS shows that the version came from a delayed CAS.
 func (l *keyLoad) removeDelayedVersions() bool {
 	a, k, loadedCount := l.agent, l.key, len(l.data.Versions)
@@ -126,7 +126,7 @@ func (l *keyLoad) installRecord() {
 		state = item.New(data.Value)
 		k.chunks = restoreEntries(state, data, l.chunks)
 	}
-	k.base = item.NewBase(state, data.BaseTs, a.GetSettled().GetSettledTs())
+	k.base = item.NewBase(state, data.BaseTs, a.GetResolvedState().GetResolvedTs())
 	k.isLoaded, k.storeVersion, k.storedEpoch, k.storedRuns = true, l.storeVersion, data.Epoch, data.ChunkRuns
 	k.unsettled, k.loadCheckCount = resetSlice(k.unsettled), a.startedCheckCount
 	a.clock.Observe(data.BaseTs) // T1
@@ -138,11 +138,11 @@ func (l *keyLoad) installRecord() {
 	a.markChanged(k)
 }
 
-// isFromDelayedCAS implements G6 for an unresolved version. It uses the proposed settledTs, so that
+// isFromDelayedCAS implements G6 for an unresolved version. It uses the proposed resolvedTs, so that
 // no version in memory is at or below that without being listed (G5).
 func (a *Agent) isFromDelayedCAS(k *keyState, stored *record.Version) bool {
-	settled := a.proposedShard.Settled
-	return stored.PrepareTs <= settled.GetSettledTs() && !slices.ContainsFunc(settled.GetExceptions(), func(exception *record.Exception) bool {
-		return exception.Key == k.key && exception.PrepareTs == stored.PrepareTs && exception.Attempt.Decode() == stored.Attempt.Decode()
+	resolvedState := a.proposedShard.ResolvedState
+	return stored.PrepareTs <= resolvedState.GetResolvedTs() && !slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), func(unresolved *record.UnresolvedVersion) bool {
+		return unresolved.Key == k.key && unresolved.PrepareTs == stored.PrepareTs && unresolved.Attempt.Decode() == stored.Attempt.Decode()
 	})
 }

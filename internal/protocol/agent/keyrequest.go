@@ -16,8 +16,8 @@ type keyRequest struct {
 	refreshes []*refresh
 	// newestAwaitedTs is the largest newestCommitTs of the completed refreshes.
 	newestAwaitedTs hlc.Timestamp
-	// doubtfulStatusCount is that field of the agent before the request's ownership check began.
-	doubtfulStatusCount uint64
+	// unverifiedStatusCount is that field of the agent before the request's ownership check began.
+	unverifiedStatusCount uint64
 }
 
 type keyPin struct {
@@ -49,9 +49,9 @@ func (r *keyRequest) wasReloaded() bool {
 	return false
 }
 
-// hasDoubtfulStatus reports whether the agent has used a doubtful status since the check began (O6).
-func (r *keyRequest) hasDoubtfulStatus() bool {
-	return r.doubtfulStatusCount != r.agent.doubtfulStatusCount
+// hasUnverifiedStatus reports whether the agent has used an unverified status since the check began (O6).
+func (r *keyRequest) hasUnverifiedStatus() bool {
+	return r.unverifiedStatusCount != r.agent.unverifiedStatusCount
 }
 
 // waitForKey suspends the request until k changes. blocker is the attempt that it waits for, or nil.

@@ -97,7 +97,7 @@ func (a *Agent) writeKey(k *keyState) {
 		if k.isCollected = isDeletion; k.isCollected {
 			a.countPath(pathTombstoneDeleted)
 			a.hasDeletedKey = true
-			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetSettled().GetSettledTs())
+			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetResolvedState().GetResolvedTs())
 		}
 		a.completeWrite(k, versionCount)
 	}
@@ -158,7 +158,7 @@ func (a *Agent) canDeleteTombstone(k *keyState) bool {
 	if a.isTombstonePinned(k) {
 		return false
 	}
-	settled := a.GetSettled()
-	isListed := slices.ContainsFunc(settled.GetExceptions(), func(exception *record.Exception) bool { return exception.Key == k.key })
-	return k.base.GetTs() <= settled.GetSettledTs() && !isListed
+	resolvedState := a.GetResolvedState()
+	isListed := slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), func(unresolved *record.UnresolvedVersion) bool { return unresolved.Key == k.key })
+	return k.base.GetTs() <= resolvedState.GetResolvedTs() && !isListed
 }

@@ -8,13 +8,13 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// activeCeilingLeads is how long after its last request, in units of CeilingLead, an agent keeps
+// activeCeilingLookaheads is how long after its last request, in units of CeilingLookahead, an agent keeps
 // raising the ceiling ahead of need.
-const activeCeilingLeads = 10
+const activeCeilingLookaheads = 10
 
-// handoverLeadDivisor shortens CeilingLead and GuardWindow before a planned handover. The successor's clock starts at
+// handoverLookaheadDivisor shortens CeilingLookahead and GuardWindow before a planned handover. The successor's clock starts at
 // the ceiling (O1), and a jump beyond GuardWindow expires the guards of all shards. journal/handover.md has the measurements.
-const handoverLeadDivisor = 4
+const handoverLookaheadDivisor = 4
 
 // ownership is the agent's view of the shard record (O1 to O3).
 type ownership struct {
@@ -26,21 +26,21 @@ type ownership struct {
 	writingShard  *record.Shard
 	isShardDirty  bool
 	shardWatchers []*task // Woken when storedShard changes.
-	// handoverEndsAt is the time until which handoverLeadDivisor applies.
+	// handoverEndsAt is the time until which handoverLookaheadDivisor applies.
 	handoverEndsAt time.Duration
 }
 
-// ExpectHandover lets the clock approach the ceiling, because another agent is to take the shard within CeilingLead.
+// ExpectHandover lets the clock approach the ceiling, because another agent is to take the shard within CeilingLookahead.
 func (a *Agent) ExpectHandover() {
 	a.updateTime()
-	a.handoverEndsAt = a.now + a.config.CeilingLead*3/2
+	a.handoverEndsAt = a.now + a.config.CeilingLookahead*3/2
 }
 
-func (a *Agent) scaleLead(lead time.Duration) time.Duration {
+func (a *Agent) scaleLookahead(lookahead time.Duration) time.Duration {
 	if a.now < a.handoverEndsAt {
-		return lead / handoverLeadDivisor
+		return lookahead / handoverLookaheadDivisor
 	}
-	return lead
+	return lookahead
 }
 
 // getGuardEndTs returns the maxCommitTs of a new guard. Before a handover, it stays within the ceiling if that leaves a short window.
@@ -49,7 +49,7 @@ func (a *Agent) getGuardEndTs(attemptNumber uint32) hlc.Timestamp {
 	if a.now >= a.handoverEndsAt {
 		return endTs
 	}
-	return min(endTs, max(a.proposedShard.CeilingTs, a.clock.Read()+hlc.ConvertDuration(a.scaleLead(a.config.GuardWindow))))
+	return min(endTs, max(a.proposedShard.CeilingTs, a.clock.Read()+hlc.ConvertDuration(a.scaleLookahead(a.config.GuardWindow))))
 }
 
 // readShardForTakeover implements O1.
@@ -66,7 +66,7 @@ func (a *Agent) readShardForTakeover() {
 		a.clock.Observe(shard.CeilingTs + 1)
 		shard.HasIntents = shard.HasIntents || shard.Epoch == 0 // G10
 		shard.Epoch, shard.Owner = shard.Epoch+1, a.config.Owner
-		shard.CeilingTs = a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLead)
+		shard.CeilingTs = a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLookahead)
 		takeover := kv.Operation{Kind: kv.CompareAndSwap, Key: record.ShardKey, ExpectedVersion: result.Version, Value: record.Encode(shard)}
 		a.executeOperation(takeover, func(result kv.Result) {
 			if result.Mismatch {
@@ -88,7 +88,7 @@ func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 // copyShard returns a copy that shares the messages in shard, which are immutable.
 func copyShard(shard *record.Shard) *record.Shard {
 	return &record.Shard{
-		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, Settled: shard.Settled,
+		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan,
 	}
@@ -114,9 +114,9 @@ func (a *Agent) verifyEpoch(epoch uint64) bool {
 	return a.err == nil
 }
 
-// passCeiling reports whether the stored ceilingTs covers a promise about timestamp (O2). If not,
+// waitForCeiling reports whether the stored ceilingTs covers a guarantee about timestamp (O2). If not,
 // t is woken when it may.
-func (a *Agent) passCeiling(t *task, timestamp hlc.Timestamp) bool {
+func (a *Agent) waitForCeiling(t *task, timestamp hlc.Timestamp) bool {
 	if timestamp <= a.storedShard.CeilingTs {
 		return true
 	}
@@ -129,7 +129,7 @@ func (a *Agent) passCeiling(t *task, timestamp hlc.Timestamp) bool {
 // proposeCeiling raises the proposed ceilingTs if it is below timestamp.
 func (a *Agent) proposeCeiling(timestamp hlc.Timestamp) {
 	if timestamp > a.proposedShard.CeilingTs {
-		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.scaleLead(a.config.CeilingLead)))
+		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead)))
 		a.isShardDirty = true
 	}
 }
@@ -146,9 +146,9 @@ func (a *Agent) getRetentionStartMs() int64 {
 	return a.environment.GetClusterTimeMs() - a.config.IDRetention.Milliseconds()
 }
 
-// passHorizon reports whether the stored idHorizon is current for id, so that an ID expires at the
+// waitForIDHorizon reports whether the stored idHorizon is current for id, so that an ID expires at the
 // end of its retention period and not at the next collection. If not, t is woken when it may be.
-func (a *Agent) passHorizon(t *task, id record.ID) bool {
+func (a *Agent) waitForIDHorizon(t *task, id record.ID) bool {
 	if id.GetTimeMs() < a.storedShard.IdHorizonMs || id.GetTimeMs() >= a.getRetentionStartMs() {
 		return true
 	}
@@ -162,11 +162,11 @@ func (a *Agent) passHorizon(t *task, id record.ID) bool {
 // maintainCeiling keeps the ceiling of a busy shard above the guards that it will grant. It returns
 // the time at which it must run again.
 func (a *Agent) maintainCeiling() time.Duration {
-	if a.now-a.lastRequestAt > activeCeilingLeads*a.config.CeilingLead {
+	if a.now-a.lastRequestAt > activeCeilingLookaheads*a.config.CeilingLookahead {
 		return never
 	}
-	margin := max(a.config.CeilingLead-a.config.GuardWindow, 0) / 2
-	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.scaleLead(a.config.CeilingLead-margin)))
+	margin := max(a.config.CeilingLookahead-a.config.GuardWindow, 0) / 2
+	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead-margin)))
 	return a.now + max(margin/2, a.config.RetryInterval)
 }
 

@@ -53,8 +53,8 @@ const (
 	pathExpiredVersionRemoved
 	pathFoldBlocked
 	pathVersionOverwritten
-	pathExceptionsListed
-	pathExceptionsFull
+	pathUnresolvedVersionsListed
+	pathUnresolvedVersionsFull
 	pathDelayedVersionDropped
 	pathTombstoneDeleted
 	pathStatusKept
@@ -141,8 +141,8 @@ var pathNames = [pathCount]string{
 	pathExpiredVersionRemoved:     "G3 expired version removed",
 	pathFoldBlocked:               "G4 fold blocked",
 	pathVersionOverwritten:        "G9 overwritten version dropped",
-	pathExceptionsListed:          "G5 exceptions listed",
-	pathExceptionsFull:            "G5 settledTs held back",
+	pathUnresolvedVersionsListed:  "G5 unresolved versions listed",
+	pathUnresolvedVersionsFull:    "G5 resolvedTs held back",
 	pathDelayedVersionDropped:     "G6 unlisted version dropped",
 	pathTombstoneDeleted:          "G6 tombstone deleted",
 	pathStatusKept:                "G7 status record kept",

@@ -69,7 +69,7 @@ func (a *Agent) resumeScan(progress **record.ScanProgress, s *scan) {
 }
 
 func (a *Agent) getPagePause(entries []kv.Entry) time.Duration {
-	if !a.proposedShard.HasIntents { // settledTs waits for this scan.
+	if !a.proposedShard.HasIntents { // resolvedTs waits for this scan.
 		return a.config.ScanPageInterval / 4
 	}
 	costBytes := len(entries) * bytesPerPageInterval / recordsPerPageInterval

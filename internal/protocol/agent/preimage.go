@@ -56,7 +56,7 @@ func (a *Agent) waitForPreImage(k *keyState) bool {
 // or keep G9 from freeing it (S6).
 func (a *Agent) shouldYieldPin(k *keyState, blocker *version) bool {
 	isFull := 4*(len(k.committed)+len(k.undecided)) > 3*a.config.MaxKeyVersions || 4*k.versionBytes > 3*maxVersionBytes
-	return isFull || a.isStatusUnreachable(blocker.attempt) && a.getSilence(blocker.attempt) >= 2*a.config.RequestTimeout
+	return isFull || a.isStatusUnreachable(blocker.attempt) && a.getTimeWithoutReply(blocker.attempt) >= 2*a.config.RequestTimeout
 }
 
 // refreshKeyAt asks about the versions of k that could commit at or below snapshotTs, which the
@@ -84,8 +84,8 @@ func (k *keyState) getItemAt(snapshotTs hlc.Timestamp) *record.Item {
 // far stores the same value, so a mismatch means success.
 func (w *preImageWrite) makeProgress() {
 	a, k := w.agent, w.key
-	isCovered := a.passCeiling(&w.task, w.snapshotTs)
-	if isChecked := a.passOwnershipCheck(&w.task); !isChecked || !isCovered {
+	isCovered := a.waitForCeiling(&w.task, w.snapshotTs)
+	if isChecked := a.waitForOwnershipCheck(&w.task); !isChecked || !isCovered {
 		return
 	}
 	w.isEnded = true

@@ -79,7 +79,7 @@ func (r *prepareRequest) makeProgress() {
 		}
 	}
 	if r.phase == prepareLoading && r.waitForLoads() {
-		if r.refreshTs, r.phase = r.agent.flushTs, prepareLoaded; r.meetsLateQuery() {
+		if r.refreshTs, r.phase = r.agent.flushTs, prepareLoaded; r.overlapsTimedOutQuery() {
 			r.startRefresh() // The request will probably fail, and should not store its versions first.
 		}
 	}
@@ -92,7 +92,7 @@ func (r *prepareRequest) makeProgress() {
 		r.phase = prepareRefreshing
 	}
 	if r.phase == prepareRefreshing && r.waitForRefresh() {
-		r.phase, r.isCheckedByWrite = prepareConfirming, r.isCheckedByWrite && !r.hasDoubtfulStatus() // O6
+		r.phase, r.isCheckedByWrite = prepareConfirming, r.isCheckedByWrite && !r.hasUnverifiedStatus() // O6
 	}
 	if r.phase == prepareConfirming {
 		r.confirmReply()
@@ -121,8 +121,8 @@ func (r *prepareRequest) pinKeys() bool {
 	return true
 }
 
-// meetsLateQuery reports whether a write overlaps a version whose status shard is not answering.
-func (r *prepareRequest) meetsLateQuery() bool {
+// overlapsTimedOutQuery reports whether a write overlaps a version whose status shard is not answering.
+func (r *prepareRequest) overlapsTimedOutQuery() bool {
 	for index := 0; index < len(r.keys) && r.agent.lateQueryCount > 0; index++ {
 		for v := range r.keys[index].key.iterateOverlapping(&r.keys[index].write.Footprint) {
 			if v.attempt.hasLateQuery() {
@@ -162,7 +162,7 @@ func (r *prepareRequest) executeKeys() {
 		r.phase, r.maxCommitTs, r.isCheckedByWrite = prepareConfirming, 0, false
 		return
 	}
-	r.phase, r.doubtfulStatusCount = prepareWriting, a.doubtfulStatusCount
+	r.phase, r.unverifiedStatusCount = prepareWriting, a.unverifiedStatusCount
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
 	for index := range r.keys {
 		key := &r.keys[index]
@@ -246,8 +246,8 @@ func (r *prepareRequest) waitForWrites() bool {
 // confirmReply replies once the ceiling covers the guards (O2) and an ownership check has passed (O3).
 func (r *prepareRequest) confirmReply() {
 	a := r.agent
-	isCovered := a.passCeiling(&r.task, r.maxCommitTs)
-	if isChecked := r.isCheckedByWrite || a.passOwnershipCheck(&r.task); !isChecked || !isCovered {
+	isCovered := a.waitForCeiling(&r.task, r.maxCommitTs)
+	if isChecked := r.isCheckedByWrite || a.waitForOwnershipCheck(&r.task); !isChecked || !isCovered {
 		return
 	}
 	if r.refusal != nil {
@@ -269,7 +269,7 @@ func (r *prepareRequest) confirmReply() {
 			}
 		}
 		reply.KeyLoadPercent = max(reply.KeyLoadPercent, a.getKeyLoadPercent(key.key))
-		if a.isBusyList(key.key, r.body.Keys[index].Operations) {
+		if a.hasHighFieldWriteRate(key.key, r.body.Keys[index].Operations) {
 			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))
 		} else if key.key.writeRate.isHot(a.now) {
 			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))

@@ -189,11 +189,11 @@ func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
 // isStatusUnreachable reports whether the status shard of attempt has been silent for so long that
 // waiting requests should fail, instead of filling the request table.
 func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
-	return attempt.hasLateQuery() && a.getSilence(attempt) >= a.config.RequestTimeout/4
+	return attempt.hasLateQuery() && a.getTimeWithoutReply(attempt) >= a.config.RequestTimeout/4
 }
 
-// getSilence returns how long attempt, which has a late query, has waited without any reply from its status shard.
-func (a *Agent) getSilence(attempt *attemptState) time.Duration {
+// getTimeWithoutReply returns how long attempt, which has a late query, has waited without any reply from its status shard.
+func (a *Agent) getTimeWithoutReply(attempt *attemptState) time.Duration {
 	return a.now - max(attempt.queriedAt, attempt.queryQueue.inFlight[0].sentAt)
 }
 
@@ -223,7 +223,7 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 			a.learnExpiry(attempt)
 		case message.Outcome_UNDECIDED:
 			if outcome.MayBeRecreated {
-				a.doubtfulStatusCount++
+				a.unverifiedStatusCount++
 			}
 			attempt.undecidedAtTs = max(attempt.undecidedAtTs, q.message.GetStatus().ReadTs)
 			a.markAttemptKeysChanged(attempt)

@@ -74,7 +74,7 @@ func (r *readRequest) makeProgress() {
 		}
 		r.phase, r.isCheckOutdated = readRefreshing, r.isChecking
 		r.adoptPassedCheck()
-		r.passCheck()
+		r.waitForConcurrentCheck()
 	}
 	if r.phase == readRefreshing {
 		if !r.waitForRefresh() {
@@ -88,10 +88,10 @@ func (r *readRequest) makeProgress() {
 			return
 		}
 		r.reply, r.phase = r.buildReply(), readConfirming
-		r.isCheckOutdated = r.isCheckOutdated || r.hasDoubtfulStatus()
+		r.isCheckOutdated = r.isCheckOutdated || r.hasUnverifiedStatus()
 	}
-	isCovered := r.agent.passCeiling(&r.task, r.refreshTs)
-	if r.passCheck() && isCovered {
+	isCovered := r.agent.waitForCeiling(&r.task, r.refreshTs)
+	if r.waitForConcurrentCheck() && isCovered {
 		r.extendValidity()
 		r.finishWithReply(r.reply)
 	}
@@ -105,32 +105,32 @@ func (r *readRequest) adoptPassedCheck() {
 	isRecent := r.body.SnapshotTs != 0 || check.number > r.arrivalCheckCount
 	if isRecent && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
 		r.agent.countPath(pathCheckAdopted)
-		r.isChecking, r.isPassed, r.doubtfulStatusCount = true, true, check.doubtfulStatusCount
+		r.isChecking, r.isPassed, r.unverifiedStatusCount = true, true, check.unverifiedStatusCount
 		r.readTs = min(r.readTs, check.clockTs) // V2: a later owner may have acknowledged writes since.
 	}
 }
 
-// passCheck is passOwnershipCheck for a check that runs concurrently with the refresh (O6). It starts
+// waitForConcurrentCheck is waitForOwnershipCheck for a check that runs concurrently with the refresh (O6). It starts
 // another if the first does not cover the reply.
-func (r *readRequest) passCheck() bool {
+func (r *readRequest) waitForConcurrentCheck() bool {
 	if r.isCheckOutdated && r.isPassed {
 		r.isCheckOutdated, r.isChecking, r.isPassed = false, false, false
 	}
 	if !r.isChecking {
-		r.doubtfulStatusCount = r.agent.doubtfulStatusCount
+		r.unverifiedStatusCount = r.agent.unverifiedStatusCount
 	}
-	return r.agent.passOwnershipCheck(&r.task)
+	return r.agent.waitForOwnershipCheck(&r.task)
 }
 
 // extendValidity raises validUntilTs as far as the states are known to hold (R3). The keys of a
 // read are served at different times, and this saves the second round at those that were early.
 func (r *readRequest) extendValidity() {
 	reply := r.reply.GetReadReply()
-	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() || r.hasDoubtfulStatus() {
+	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() || r.hasUnverifiedStatus() {
 		return
 	}
 	a := r.agent
-	untilTs := min(a.clock.Read()+hlc.ConvertDuration(a.getValidityLead()), a.storedShard.CeilingTs)
+	untilTs := min(a.clock.Read()+hlc.ConvertDuration(a.getValidityLookahead()), a.storedShard.CeilingTs)
 	for _, pin := range r.pins {
 		k := pin.key
 		if len(k.undecided) > 0 { // A Prepare may be waiting for the clock to pass validUntilTs.
@@ -151,10 +151,10 @@ func (r *readRequest) extendValidity() {
 	}
 }
 
-// getValidityLead returns how far validUntilTs may exceed the clock (R3). A write that follows the
+// getValidityLookahead returns how far validUntilTs may exceed the clock (R3). A write that follows the
 // read spends about that long on its CAS anyway. journal/hot-cards.md has the measurements.
-func (a *Agent) getValidityLead() time.Duration {
-	return min(a.writeLatency*time.Duration(a.config.ValidityLeadPercent)/100, a.config.MaxValidityLead)
+func (a *Agent) getValidityLookahead() time.Duration {
+	return min(a.writeLatency*time.Duration(a.config.ValidityLookaheadPercent)/100, a.config.MaxValidityLookahead)
 }
 
 func (r *readRequest) pinKeys() {

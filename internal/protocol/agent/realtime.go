@@ -106,8 +106,8 @@ func (a *Agent) findBarrier(commitTs hlc.Timestamp) *record.SnapshotPin {
 	return nil
 }
 
-// passBarriers reports whether commitTs may be issued. If not, the request is woken when that may have changed.
-func (r *commitRequest) passBarriers(commitTs hlc.Timestamp) bool {
+// waitForBarriers reports whether commitTs may be issued. If not, the request is woken when that may have changed.
+func (r *commitRequest) waitForBarriers(commitTs hlc.Timestamp) bool {
 	a := r.agent
 	pin := a.findBarrier(commitTs)
 	if pin == nil {

@@ -27,12 +27,12 @@ func (r *idScan) makeProgress() {
 	}
 	if r.phase == snapshotListing {
 		// From here on, each ID that can commit at or below snapshotTs has a record in the store.
-		if a.clock.Observe(snapshotTs); a.passCeiling(&r.task, snapshotTs) {
+		if a.clock.Observe(snapshotTs); a.waitForCeiling(&r.task, snapshotTs) {
 			r.startListing()
 		}
 		return
 	}
-	if r.pendingIDs = slices.DeleteFunc(r.pendingIDs, r.resolvePendingID); len(r.pendingIDs) == 0 && a.passOwnershipCheck(&r.task) {
+	if r.pendingIDs = slices.DeleteFunc(r.pendingIDs, r.resolvePendingID); len(r.pendingIDs) == 0 && a.waitForOwnershipCheck(&r.task) {
 		r.reply.IdHorizonMs = max(r.reply.IdHorizonMs, a.proposedShard.IdHorizonMs) // G7 may have deleted records meanwhile.
 		r.finishWithReply(a.wrapSnapshotReply(r.reply))
 	}
@@ -78,7 +78,7 @@ func (r *idScan) resolvePendingID(id record.ID) bool {
 	if !a.waitForStatus(&r.task, status) {
 		return false
 	}
-	if !a.canPromiseUndecided(status, r.body.SnapshotTs) {
+	if !a.canGuaranteeUndecided(status, r.body.SnapshotTs) {
 		a.writeStatus(&r.task, status, status.copyRecord(record.Status_PENDING))
 		return false
 	}
@@ -103,7 +103,7 @@ type idRestore struct {
 func (r *idRestore) releaseResources() {}
 
 func (r *idRestore) makeProgress() {
-	if r.decidedIDs = slices.DeleteFunc(r.decidedIDs, r.storeRecord); len(r.decidedIDs) == 0 && r.agent.passOwnershipCheck(&r.task) {
+	if r.decidedIDs = slices.DeleteFunc(r.decidedIDs, r.storeRecord); len(r.decidedIDs) == 0 && r.agent.waitForOwnershipCheck(&r.task) {
 		r.finishWithReply(r.agent.wrapSnapshotReply(&message.SnapshotReply{}))
 	}
 }

@@ -87,7 +87,7 @@ func (r *pinRequest) makeProgress() {
 	}
 	if !isStored {
 		a.shardWatchers = append(a.shardWatchers, &r.task)
-	} else if a.passOwnershipCheck(&r.task) {
+	} else if a.waitForOwnershipCheck(&r.task) {
 		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
 	}
 }
@@ -188,7 +188,7 @@ func (a *Agent) releasePin(snapshotTs hlc.Timestamp) {
 
 func (a *Agent) expirePins() {
 	for _, pin := range a.proposedShard.SnapshotPins {
-		a.isShardDirty = true // Stores renewals also while settledTs stands still.
+		a.isShardDirty = true // Stores renewals also while resolvedTs stands still.
 		if pin.ExpiryTs < a.clock.Read() {
 			a.countPath(pathPinExpired)
 			a.releasePin(pin.SnapshotTs)

@@ -47,7 +47,7 @@ func (r *snapshotScan) makeProgress() {
 	}
 	if r.phase == snapshotListing {
 		// From here on, each version that can commit at or below snapshotTs is in the store.
-		if a.clock.Observe(snapshotTs); a.passCeiling(&r.task, snapshotTs) {
+		if a.clock.Observe(snapshotTs); a.waitForCeiling(&r.task, snapshotTs) {
 			start := record.GetDataKey(r.body.StartAfter) + "\x00"
 			r.scanStore(kv.ScanRequest{Start: start, End: record.DataKeyEnd, Limit: int(r.body.Limit)}, r.addRows)
 		}
@@ -64,7 +64,7 @@ func (r *snapshotScan) makeProgress() {
 		}
 		r.phase = snapshotConfirming
 	}
-	if r.phase == snapshotConfirming && a.passOwnershipCheck(&r.task) {
+	if r.phase == snapshotConfirming && a.waitForOwnershipCheck(&r.task) {
 		r.finishWithReply(a.wrapSnapshotReply(r.buildReply()))
 	}
 }

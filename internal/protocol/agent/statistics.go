@@ -12,10 +12,10 @@ const (
 	// hotWritesPerSecond is the write rate from which a key is reported as hot.
 	hotWritesPerSecond = 50
 	maxReportedHotKeys = 10
-	// From busyListShardCount shards on, the messages of a node rarely share a packet, and a list with
-	// busyListWritesPerSecond saturates its node with status requests. journal/hot-nodes.md has the measurements.
-	busyListShardCount      = 160
-	busyListWritesPerSecond = 1000
+	// From statusOffloadShardCount shards on, the messages of a node rarely share a packet, and a list with
+	// statusOffloadWritesPerSecond saturates its node with status requests. journal/hot-nodes.md has the measurements.
+	statusOffloadShardCount      = 160
+	statusOffloadWritesPerSecond = 1000
 )
 
 // Statistics describes the state of an Agent.
@@ -131,10 +131,10 @@ func (m *rateMeter) getRate(now time.Duration) int {
 
 func (m *rateMeter) isHot(now time.Duration) bool { return m.getRate(now) >= hotWritesPerSecond }
 
-// isBusyList reports whether the writers of k should put their status keys on other shards (T3). That holds only
+// hasHighFieldWriteRate reports whether the writers of k should put their status keys on other shards (T3). That holds only
 // if operations set or delete fields: such versions rarely overlap, so this agent rarely has to ask for a status.
-func (a *Agent) isBusyList(k *keyState, operations []*record.Operation) bool {
-	return a.config.ShardCount >= busyListShardCount && len(operations) > 0 && k.writeRate.getRate(a.now) >= busyListWritesPerSecond &&
+func (a *Agent) hasHighFieldWriteRate(k *keyState, operations []*record.Operation) bool {
+	return a.config.ShardCount >= statusOffloadShardCount && len(operations) > 0 && k.writeRate.getRate(a.now) >= statusOffloadWritesPerSecond &&
 		!slices.ContainsFunc(operations, func(operation *record.Operation) bool {
 			return operation.Kind != record.Operation_SET_FIELD && operation.Kind != record.Operation_DELETE_FIELD
 		})

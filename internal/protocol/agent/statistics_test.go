@@ -8,8 +8,8 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-func TestOnlyFrequentFieldWritesInALargeClusterMakeABusyList(t *testing.T) {
-	isBusyList := func(shardCount, writeCount int, kinds ...record.Operation_Kind) bool {
+func TestOnlyFrequentFieldWritesInALargeClusterOffloadStatusKeys(t *testing.T) {
+	hasHighFieldWriteRate := func(shardCount, writeCount int, kinds ...record.Operation_Kind) bool {
 		a, key := &Agent{config: Config{ShardCount: shardCount}}, &keyState{}
 		for range writeCount {
 			key.writeRate.countEvent(a.now)
@@ -18,12 +18,12 @@ func TestOnlyFrequentFieldWritesInALargeClusterMakeABusyList(t *testing.T) {
 		for _, kind := range kinds {
 			operations = append(operations, &record.Operation{Kind: kind})
 		}
-		return a.isBusyList(key, operations)
+		return a.hasHighFieldWriteRate(key, operations)
 	}
-	assert.True(t, isBusyList(busyListShardCount, busyListWritesPerSecond, record.Operation_SET_FIELD, record.Operation_DELETE_FIELD))
-	assert.False(t, isBusyList(busyListShardCount-1, busyListWritesPerSecond, record.Operation_SET_FIELD))
-	assert.False(t, isBusyList(busyListShardCount, busyListWritesPerSecond-1, record.Operation_SET_FIELD))
-	assert.False(t, isBusyList(busyListShardCount, busyListWritesPerSecond, record.Operation_SET_FIELD, record.Operation_PUT))
-	assert.False(t, isBusyList(busyListShardCount, busyListWritesPerSecond, record.Operation_ADD_COUNTER))
-	assert.False(t, isBusyList(busyListShardCount, busyListWritesPerSecond), "a condition alone")
+	assert.True(t, hasHighFieldWriteRate(statusOffloadShardCount, statusOffloadWritesPerSecond, record.Operation_SET_FIELD, record.Operation_DELETE_FIELD))
+	assert.False(t, hasHighFieldWriteRate(statusOffloadShardCount-1, statusOffloadWritesPerSecond, record.Operation_SET_FIELD))
+	assert.False(t, hasHighFieldWriteRate(statusOffloadShardCount, statusOffloadWritesPerSecond-1, record.Operation_SET_FIELD))
+	assert.False(t, hasHighFieldWriteRate(statusOffloadShardCount, statusOffloadWritesPerSecond, record.Operation_SET_FIELD, record.Operation_PUT))
+	assert.False(t, hasHighFieldWriteRate(statusOffloadShardCount, statusOffloadWritesPerSecond, record.Operation_ADD_COUNTER))
+	assert.False(t, hasHighFieldWriteRate(statusOffloadShardCount, statusOffloadWritesPerSecond), "a condition alone")
 }

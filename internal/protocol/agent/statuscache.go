@@ -29,9 +29,9 @@ type statusState struct {
 type statusCache struct {
 	statuses      map[record.ID]*statusState
 	evictionQueue delayQueue[*statusState]
-	// doubtfulStatusCount counts the answers and the loaded PENDING records that a delayed CAS may have
+	// unverifiedStatusCount counts the answers and the loaded PENDING records that a delayed CAS may have
 	// caused after collection. Only a later ownership check excludes that (O6).
-	doubtfulStatusCount uint64
+	unverifiedStatusCount uint64
 }
 
 func (a *Agent) getStatus(id record.ID) *statusState {
@@ -79,7 +79,7 @@ func (a *Agent) loadStatus(status *statusState) {
 				return
 			}
 			if status.record.State == record.Status_PENDING {
-				a.doubtfulStatusCount++
+				a.unverifiedStatusCount++
 			}
 		}
 		a.completeStatusOperation(status, result.Version, horizonMs)
@@ -154,9 +154,9 @@ func (s *statusState) getOutcome(attempt record.Attempt) *message.Outcome {
 	return outcome
 }
 
-// canPromiseUndecided reports whether the agent can say, without waiting, that an undecided
+// canGuaranteeUndecided reports whether the agent can say, without waiting, that an undecided
 // attempt of the ID will commit above timestamp (R2). The clock must have reached timestamp.
-func (a *Agent) canPromiseUndecided(status *statusState, timestamp hlc.Timestamp) bool {
+func (a *Agent) canGuaranteeUndecided(status *statusState, timestamp hlc.Timestamp) bool {
 	isCommitInFlight := status.inFlightCommitTs != 0 && status.inFlightCommitTs <= timestamp
 	// An earlier owner's commit CAS may still apply to a PENDING record of its epoch.
 	isUnfenced := status.record.GetState() == record.Status_PENDING && status.record.Epoch < a.getEpoch()
@@ -167,5 +167,5 @@ func (a *Agent) canPromiseUndecided(status *statusState, timestamp hlc.Timestamp
 // needs the answer passes its own ownership check afterwards.
 func (a *Agent) isLocallyUndecided(attempt record.Attempt, timestamp hlc.Timestamp) bool {
 	status := a.statuses[attempt.ID]
-	return status != nil && status.isPending(attempt) && a.canPromiseUndecided(status, timestamp) && timestamp <= a.storedShard.CeilingTs
+	return status != nil && status.isPending(attempt) && a.canGuaranteeUndecided(status, timestamp) && timestamp <= a.storedShard.CeilingTs
 }

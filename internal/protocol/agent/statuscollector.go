@@ -87,7 +87,7 @@ func (a *Agent) visitStatusRecord(s *scan, entry kv.Entry) bool {
 	if !a.decodeRecord(entry.Key, entry.Value, &status) {
 		return true
 	}
-	if status.State == record.Status_COMMITTED && !a.isSettledEverywhere(entry.Key, &status) {
+	if status.State == record.Status_COMMITTED && !a.isResolvedEverywhere(entry.Key, &status) {
 		a.countPath(pathStatusKept)
 		a.keepStatusRecord(entry.Key)
 		return true
@@ -104,18 +104,18 @@ func (a *Agent) keepStatusRecord(storeKey string) {
 	}
 }
 
-// isSettledEverywhere reports whether every version of a committed transaction is durably resolved.
-func (a *Agent) isSettledEverywhere(storeKey string, status *record.Status) bool {
-	isListed := func(exception *record.Exception) bool {
-		attempt := exception.Attempt.Decode()
+// isResolvedEverywhere reports whether every version of a committed transaction is durably resolved.
+func (a *Agent) isResolvedEverywhere(storeKey string, status *record.Status) bool {
+	isListed := func(unresolved *record.UnresolvedVersion) bool {
+		attempt := unresolved.Attempt.Decode()
 		return attempt.Nonce == status.AttemptNonce && record.GetStatusKey(attempt.ID) == storeKey
 	}
 	for _, shard := range status.WrittenShards {
-		settled := a.GetSettled()
+		resolvedState := a.GetResolvedState()
 		if int(shard) != a.config.Shard {
-			settled = a.environment.GetSettled(int(shard))
+			resolvedState = a.environment.GetResolvedState(int(shard))
 		}
-		if settled.GetSettledTs() < status.CommitTs || slices.ContainsFunc(settled.GetExceptions(), isListed) {
+		if resolvedState.GetResolvedTs() < status.CommitTs || slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), isListed) {
 			return false
 		}
 	}

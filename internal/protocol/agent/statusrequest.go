@@ -19,7 +19,7 @@ func (r *attemptRequest) releaseResources() {}
 
 // confirmReply replies with the outcome, after an ownership check unless the ID is committed (O3).
 func (r *attemptRequest) confirmReply() {
-	if r.outcome.CommitTs != 0 || r.agent.passOwnershipCheck(&r.task) {
+	if r.outcome.CommitTs != 0 || r.agent.waitForOwnershipCheck(&r.task) {
 		r.agent.applyHorizon(r.attempt.ID, r.outcome)
 		r.sendOutcome(r.outcome)
 	}
@@ -90,7 +90,7 @@ func (r *beginRequest) makeProgress() {
 
 func (r *beginRequest) examineRecord() {
 	a, id := r.agent, r.attempt.ID
-	if !a.passHorizon(&r.task, id) {
+	if !a.waitForIDHorizon(&r.task, id) {
 		return
 	}
 	status := a.getStatus(id)
@@ -113,7 +113,7 @@ func (r *beginRequest) examineRecord() {
 	case futureFailure != nil:
 		r.finishWithFailure(futureFailure)
 	case status.isPending(r.attempt) && status.record.Epoch == a.getEpoch():
-		r.sendOutcome(outcome) // This promises nothing: the commit CAS validates it.
+		r.sendOutcome(outcome) // This guarantees nothing: the commit CAS validates it.
 	default:
 		next := newStatusRecord(record.Status_PENDING, r.attempt)
 		next.WrittenShards, next.Digest = r.body.WrittenShards, r.body.Digest
@@ -169,8 +169,8 @@ func (r *commitRequest) writeDecision(status *statusState) {
 	case r.body.MaxCommitTs != 0 && commitTs > r.body.MaxCommitTs:
 		a.countPath(pathCommitAboveMax)
 		a.writeStatus(&r.task, status, newStatusRecord(record.Status_ABORTED, r.attempt))
-	case !r.passBarriers(commitTs):
-	case a.passCeiling(&r.task, commitTs): // The next owner issues only higher commit timestamps.
+	case !r.waitForBarriers(commitTs):
+	case a.waitForCeiling(&r.task, commitTs): // The next owner issues only higher commit timestamps.
 		a.countPath(pathCommit)
 		next := status.copyRecord(record.Status_COMMITTED)
 		next.CommitTs = commitTs
@@ -196,7 +196,7 @@ func (r *statusRequest) releaseResources() {}
 func (r *statusRequest) makeProgress() {
 	a := r.agent
 	a.clock.Observe(r.body.GetReadTs()) // R2: a later commit timestamp is above the clock.
-	isComplete, needsCheck, promiseTs := true, false, hlc.Timestamp(0)
+	isComplete, needsCheck, guaranteedTs := true, false, hlc.Timestamp(0)
 	for index, query := range r.body.GetQueries() {
 		if r.outcomes[index] == nil {
 			if r.outcomes[index] = r.examineRecord(query); r.isEnded {
@@ -206,14 +206,14 @@ func (r *statusRequest) makeProgress() {
 		outcome := r.outcomes[index]
 		isComplete, needsCheck = isComplete && outcome != nil, needsCheck || outcome.GetCommitTs() == 0
 		if outcome.GetState() == message.Outcome_UNDECIDED {
-			promiseTs = r.body.ReadTs
+			guaranteedTs = r.body.ReadTs
 		}
 	}
 	if !isComplete {
 		return
 	}
-	isCovered := a.passCeiling(&r.task, promiseTs)
-	if isChecked := !needsCheck || a.passOwnershipCheck(&r.task); !isChecked || !isCovered {
+	isCovered := a.waitForCeiling(&r.task, guaranteedTs)
+	if isChecked := !needsCheck || a.waitForOwnershipCheck(&r.task); !isChecked || !isCovered {
 		return
 	}
 	for index, query := range r.body.GetQueries() {
@@ -225,12 +225,12 @@ func (r *statusRequest) makeProgress() {
 // examineRecord returns the outcome for query, or nil if the request must wait.
 func (r *statusRequest) examineRecord(query *message.StatusQuery) *message.Outcome {
 	a, attempt := r.agent, query.Attempt.Decode()
-	if !a.passHorizon(&r.task, attempt.ID) {
+	if !a.waitForIDHorizon(&r.task, attempt.ID) {
 		return nil
 	}
 	status := a.getStatus(attempt.ID)
-	canPromise := !query.ShouldAbort && a.canPromiseUndecided(status, r.body.ReadTs)
-	if isAnswerable := canPromise && status.isPending(attempt); !isAnswerable && !a.waitForStatus(&r.task, status) {
+	canGuarantee := !query.ShouldAbort && a.canGuaranteeUndecided(status, r.body.ReadTs)
+	if isAnswerable := canGuarantee && status.isPending(attempt); !isAnswerable && !a.waitForStatus(&r.task, status) {
 		a.countPath(pathStatusWait)
 		return nil
 	}
@@ -238,7 +238,7 @@ func (r *statusRequest) examineRecord(query *message.StatusQuery) *message.Outco
 	switch {
 	case outcome.State != message.Outcome_UNDECIDED:
 		return outcome
-	case canPromise:
+	case canGuarantee:
 		a.countPath(pathStatusUndecided)
 		return outcome
 	case !query.ShouldAbort:

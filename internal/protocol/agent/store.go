@@ -42,8 +42,8 @@ type storeQueue struct {
 // checkStart is the state of the agent when it submitted an ownership check.
 type checkStart struct {
 	// number is startedCheckCount, including that check.
-	number, doubtfulStatusCount uint64
-	clockTs                     hlc.Timestamp
+	number, unverifiedStatusCount uint64
+	clockTs                       hlc.Timestamp
 }
 
 // readRecord queues a relaxed Get. That suffices: it reflects the takeover and every completed
@@ -69,9 +69,9 @@ func (a *Agent) encodeAndWriteRecord(storeKey string, expected kv.Version, next 
 	a.queuedWrites = append(a.queuedWrites, storeOperation{operation, done})
 }
 
-// passOwnershipCheck reports whether a check that began after the first call for t has passed (O3).
+// waitForOwnershipCheck reports whether a check that began after the first call for t has passed (O3).
 // If not, t is woken when it has.
-func (a *Agent) passOwnershipCheck(t *task) bool {
+func (a *Agent) waitForOwnershipCheck(t *task) bool {
 	if !t.isChecking {
 		t.isChecking = true
 		a.queuedChecks = append(a.queuedChecks, t)
@@ -139,7 +139,7 @@ func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done fu
 	if isChecked {
 		batch.Operations = append(batch.Operations, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
 		a.startedCheckCount++
-		check = checkStart{a.startedCheckCount, a.doubtfulStatusCount, a.clock.Read()}
+		check = checkStart{a.startedCheckCount, a.unverifiedStatusCount, a.clock.Read()}
 	}
 	a.environment.Submit(batch, func(results []kv.Result, err error) {
 		if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(operations)])) {

@@ -30,10 +30,10 @@ type undoRecord struct {
 }
 
 // NewBase returns a base without history. A blank base, whose ts is 0, has no state below
-// settledTs, because its tombstone may have been deleted (G6).
-func NewBase(item *Item, ts, settledTs hlc.Timestamp) Base {
+// resolvedTs, because its tombstone may have been deleted (G6).
+func NewBase(item *Item, ts, resolvedTs hlc.Timestamp) Base {
 	if ts == 0 {
-		return Base{floorTs: settledTs}
+		return Base{floorTs: resolvedTs}
 	}
 	return Base{item: item, ts: ts, floorTs: ts, floorVersion: ts}
 }

@@ -898,8 +898,8 @@ func (x *Status) GetDigest() []byte {
 	return nil
 }
 
-// Exception is an unresolved version at or below settled_ts (G5).
-type Exception struct {
+// UnresolvedVersion is an unresolved version at or below resolved_ts (G5).
+type UnresolvedVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Attempt       *AttemptRef            `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -908,20 +908,20 @@ type Exception struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Exception) Reset() {
-	*x = Exception{}
+func (x *UnresolvedVersion) Reset() {
+	*x = UnresolvedVersion{}
 	mi := &file_jubilee_record_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Exception) String() string {
+func (x *UnresolvedVersion) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Exception) ProtoMessage() {}
+func (*UnresolvedVersion) ProtoMessage() {}
 
-func (x *Exception) ProtoReflect() protoreflect.Message {
+func (x *UnresolvedVersion) ProtoReflect() protoreflect.Message {
 	mi := &file_jubilee_record_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -933,55 +933,55 @@ func (x *Exception) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Exception.ProtoReflect.Descriptor instead.
-func (*Exception) Descriptor() ([]byte, []int) {
+// Deprecated: Use UnresolvedVersion.ProtoReflect.Descriptor instead.
+func (*UnresolvedVersion) Descriptor() ([]byte, []int) {
 	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Exception) GetKey() string {
+func (x *UnresolvedVersion) GetKey() string {
 	if x != nil {
 		return x.Key
 	}
 	return ""
 }
 
-func (x *Exception) GetAttempt() *AttemptRef {
+func (x *UnresolvedVersion) GetAttempt() *AttemptRef {
 	if x != nil {
 		return x.Attempt
 	}
 	return nil
 }
 
-func (x *Exception) GetPrepareTs() uint64 {
+func (x *UnresolvedVersion) GetPrepareTs() uint64 {
 	if x != nil {
 		return x.PrepareTs
 	}
 	return 0
 }
 
-// Settled states that every version of a shard at or below settled_ts is resolved or listed (G5).
-type Settled struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SettledTs     uint64                 `protobuf:"fixed64,1,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"`
-	Exceptions    []*Exception           `protobuf:"bytes,2,rep,name=exceptions,proto3" json:"exceptions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// ResolvedState states that every version of a shard at or below resolved_ts is resolved or listed (G5).
+type ResolvedState struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ResolvedTs         uint64                 `protobuf:"fixed64,1,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
+	UnresolvedVersions []*UnresolvedVersion   `protobuf:"bytes,2,rep,name=unresolved_versions,json=unresolvedVersions,proto3" json:"unresolved_versions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
-func (x *Settled) Reset() {
-	*x = Settled{}
+func (x *ResolvedState) Reset() {
+	*x = ResolvedState{}
 	mi := &file_jubilee_record_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Settled) String() string {
+func (x *ResolvedState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Settled) ProtoMessage() {}
+func (*ResolvedState) ProtoMessage() {}
 
-func (x *Settled) ProtoReflect() protoreflect.Message {
+func (x *ResolvedState) ProtoReflect() protoreflect.Message {
 	mi := &file_jubilee_record_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -993,21 +993,21 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Settled.ProtoReflect.Descriptor instead.
-func (*Settled) Descriptor() ([]byte, []int) {
+// Deprecated: Use ResolvedState.ProtoReflect.Descriptor instead.
+func (*ResolvedState) Descriptor() ([]byte, []int) {
 	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Settled) GetSettledTs() uint64 {
+func (x *ResolvedState) GetResolvedTs() uint64 {
 	if x != nil {
-		return x.SettledTs
+		return x.ResolvedTs
 	}
 	return 0
 }
 
-func (x *Settled) GetExceptions() []*Exception {
+func (x *ResolvedState) GetUnresolvedVersions() []*UnresolvedVersion {
 	if x != nil {
-		return x.Exceptions
+		return x.UnresolvedVersions
 	}
 	return nil
 }
@@ -1019,8 +1019,8 @@ type Shard struct {
 	Owner     uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	CeilingTs uint64                 `protobuf:"fixed64,3,opt,name=ceiling_ts,json=ceilingTs,proto3" json:"ceiling_ts,omitempty"`
 	// IDs whose UUIDv7 time, in Unix milliseconds, is below id_horizon_ms have expired (G7).
-	IdHorizonMs int64    `protobuf:"varint,4,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
-	Settled     *Settled `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
+	IdHorizonMs   int64          `protobuf:"varint,4,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
+	ResolvedState *ResolvedState `protobuf:"bytes,5,opt,name=resolved_state,json=resolvedState,proto3" json:"resolved_state,omitempty"`
 	// In ascending order of snapshot_ts.
 	SnapshotPins []*SnapshotPin `protobuf:"bytes,10,rep,name=snapshot_pins,json=snapshotPins,proto3" json:"snapshot_pins,omitempty"`
 	// The id_horizon_ms of the latest restore, and whether it is incomplete (S8).
@@ -1094,9 +1094,9 @@ func (x *Shard) GetIdHorizonMs() int64 {
 	return 0
 }
 
-func (x *Shard) GetSettled() *Settled {
+func (x *Shard) GetResolvedState() *ResolvedState {
 	if x != nil {
-		return x.Settled
+		return x.ResolvedState
 	}
 	return nil
 }
@@ -1602,25 +1602,23 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
-	"\aABORTED\x10\x03\"u\n" +
-	"\tException\x12\x10\n" +
+	"\aABORTED\x10\x03\"}\n" +
+	"\x11UnresolvedVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1d\n" +
 	"\n" +
-	"prepare_ts\x18\x03 \x01(\x06R\tprepareTs\"f\n" +
-	"\aSettled\x12\x1d\n" +
-	"\n" +
-	"settled_ts\x18\x01 \x01(\x06R\tsettledTs\x12<\n" +
-	"\n" +
-	"exceptions\x18\x02 \x03(\v2\x1c.jubilee.record.v1.ExceptionR\n" +
-	"exceptions\"\x9d\x04\n" +
+	"prepare_ts\x18\x03 \x01(\x06R\tprepareTs\"\x87\x01\n" +
+	"\rResolvedState\x12\x1f\n" +
+	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
+	"resolvedTs\x12U\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersions\"\xb0\x04\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
 	"\n" +
 	"ceiling_ts\x18\x03 \x01(\x06R\tceilingTs\x12\"\n" +
-	"\rid_horizon_ms\x18\x04 \x01(\x03R\vidHorizonMs\x124\n" +
-	"\asettled\x18\x05 \x01(\v2\x1a.jubilee.record.v1.SettledR\asettled\x12C\n" +
+	"\rid_horizon_ms\x18\x04 \x01(\x03R\vidHorizonMs\x12G\n" +
+	"\x0eresolved_state\x18\x05 \x01(\v2 .jubilee.record.v1.ResolvedStateR\rresolvedState\x12C\n" +
 	"\rsnapshot_pins\x18\n" +
 	" \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\fsnapshotPins\x12&\n" +
 	"\x0frestore_time_ms\x18\v \x01(\x03R\rrestoreTimeMs\x12!\n" +
@@ -1672,27 +1670,27 @@ func file_jubilee_record_v1_record_proto_rawDescGZIP() []byte {
 var file_jubilee_record_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_jubilee_record_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_jubilee_record_v1_record_proto_goTypes = []any{
-	(Operation_Kind)(0),  // 0: jubilee.record.v1.Operation.Kind
-	(Condition_Kind)(0),  // 1: jubilee.record.v1.Condition.Kind
-	(Status_State)(0),    // 2: jubilee.record.v1.Status.State
-	(*AttemptRef)(nil),   // 3: jubilee.record.v1.AttemptRef
-	(*Operation)(nil),    // 4: jubilee.record.v1.Operation
-	(*Condition)(nil),    // 5: jubilee.record.v1.Condition
-	(*Entry)(nil),        // 6: jubilee.record.v1.Entry
-	(*Version)(nil),      // 7: jubilee.record.v1.Version
-	(*ChunkRun)(nil),     // 8: jubilee.record.v1.ChunkRun
-	(*Data)(nil),         // 9: jubilee.record.v1.Data
-	(*Chunk)(nil),        // 10: jubilee.record.v1.Chunk
-	(*Status)(nil),       // 11: jubilee.record.v1.Status
-	(*Exception)(nil),    // 12: jubilee.record.v1.Exception
-	(*Settled)(nil),      // 13: jubilee.record.v1.Settled
-	(*Shard)(nil),        // 14: jubilee.record.v1.Shard
-	(*ScanProgress)(nil), // 15: jubilee.record.v1.ScanProgress
-	(*Intent)(nil),       // 16: jubilee.record.v1.Intent
-	(*SnapshotPin)(nil),  // 17: jubilee.record.v1.SnapshotPin
-	(*Item)(nil),         // 18: jubilee.record.v1.Item
-	(*DecidedId)(nil),    // 19: jubilee.record.v1.DecidedId
-	(*ItemBlock)(nil),    // 20: jubilee.record.v1.ItemBlock
+	(Operation_Kind)(0),       // 0: jubilee.record.v1.Operation.Kind
+	(Condition_Kind)(0),       // 1: jubilee.record.v1.Condition.Kind
+	(Status_State)(0),         // 2: jubilee.record.v1.Status.State
+	(*AttemptRef)(nil),        // 3: jubilee.record.v1.AttemptRef
+	(*Operation)(nil),         // 4: jubilee.record.v1.Operation
+	(*Condition)(nil),         // 5: jubilee.record.v1.Condition
+	(*Entry)(nil),             // 6: jubilee.record.v1.Entry
+	(*Version)(nil),           // 7: jubilee.record.v1.Version
+	(*ChunkRun)(nil),          // 8: jubilee.record.v1.ChunkRun
+	(*Data)(nil),              // 9: jubilee.record.v1.Data
+	(*Chunk)(nil),             // 10: jubilee.record.v1.Chunk
+	(*Status)(nil),            // 11: jubilee.record.v1.Status
+	(*UnresolvedVersion)(nil), // 12: jubilee.record.v1.UnresolvedVersion
+	(*ResolvedState)(nil),     // 13: jubilee.record.v1.ResolvedState
+	(*Shard)(nil),             // 14: jubilee.record.v1.Shard
+	(*ScanProgress)(nil),      // 15: jubilee.record.v1.ScanProgress
+	(*Intent)(nil),            // 16: jubilee.record.v1.Intent
+	(*SnapshotPin)(nil),       // 17: jubilee.record.v1.SnapshotPin
+	(*Item)(nil),              // 18: jubilee.record.v1.Item
+	(*DecidedId)(nil),         // 19: jubilee.record.v1.DecidedId
+	(*ItemBlock)(nil),         // 20: jubilee.record.v1.ItemBlock
 }
 var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	0,  // 0: jubilee.record.v1.Operation.kind:type_name -> jubilee.record.v1.Operation.Kind
@@ -1704,9 +1702,9 @@ var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	7,  // 6: jubilee.record.v1.Data.versions:type_name -> jubilee.record.v1.Version
 	6,  // 7: jubilee.record.v1.Chunk.entries:type_name -> jubilee.record.v1.Entry
 	2,  // 8: jubilee.record.v1.Status.state:type_name -> jubilee.record.v1.Status.State
-	3,  // 9: jubilee.record.v1.Exception.attempt:type_name -> jubilee.record.v1.AttemptRef
-	12, // 10: jubilee.record.v1.Settled.exceptions:type_name -> jubilee.record.v1.Exception
-	13, // 11: jubilee.record.v1.Shard.settled:type_name -> jubilee.record.v1.Settled
+	3,  // 9: jubilee.record.v1.UnresolvedVersion.attempt:type_name -> jubilee.record.v1.AttemptRef
+	12, // 10: jubilee.record.v1.ResolvedState.unresolved_versions:type_name -> jubilee.record.v1.UnresolvedVersion
+	13, // 11: jubilee.record.v1.Shard.resolved_state:type_name -> jubilee.record.v1.ResolvedState
 	17, // 12: jubilee.record.v1.Shard.snapshot_pins:type_name -> jubilee.record.v1.SnapshotPin
 	15, // 13: jubilee.record.v1.Shard.data_scan:type_name -> jubilee.record.v1.ScanProgress
 	15, // 14: jubilee.record.v1.Shard.chunk_scan:type_name -> jubilee.record.v1.ScanProgress

@@ -31,7 +31,7 @@ func TestDecodeNamesBothFormatVersions(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(Encode(&Data{Epoch: 3, Exists: true, Entries: []*Entry{{Name: "a", HasField: true}}, Versions: []*Version{{PrepareTs: 4}}}))
 	f.Add(Encode(&Status{State: Status_COMMITTED, CommitTs: 9, WrittenShards: []uint32{1, 2}}))
-	f.Add(Encode(&Shard{Epoch: 1, Settled: &Settled{Exceptions: []*Exception{{Key: "k"}}}}))
+	f.Add(Encode(&Shard{Epoch: 1, ResolvedState: &ResolvedState{UnresolvedVersions: []*UnresolvedVersion{{Key: "k"}}}}))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, value []byte) {
 		for _, pair := range [][2]Record{{&Data{}, &Data{}}, {&Chunk{}, &Chunk{}}, {&Status{}, &Status{}}, {&Shard{}, &Shard{}}} {

@@ -630,7 +630,7 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Exception) MarshalVT() (dAtA []byte, err error) {
+func (m *UnresolvedVersion) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -643,12 +643,12 @@ func (m *Exception) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Exception) MarshalToVT(dAtA []byte) (int, error) {
+func (m *UnresolvedVersion) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Exception) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *UnresolvedVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -686,7 +686,7 @@ func (m *Exception) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Settled) MarshalVT() (dAtA []byte, err error) {
+func (m *ResolvedState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -699,12 +699,12 @@ func (m *Settled) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Settled) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ResolvedState) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ResolvedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -716,9 +716,9 @@ func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Exceptions) > 0 {
-		for iNdEx := len(m.Exceptions) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Exceptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.UnresolvedVersions) > 0 {
+		for iNdEx := len(m.UnresolvedVersions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnresolvedVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -728,9 +728,9 @@ func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.SettledTs != 0 {
+	if m.ResolvedTs != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettledTs))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ResolvedTs))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -842,8 +842,8 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x52
 		}
 	}
-	if m.Settled != nil {
-		size, err := m.Settled.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ResolvedState != nil {
+		size, err := m.ResolvedState.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1446,7 +1446,7 @@ func (m *Status) SizeVT() (n int) {
 	return n
 }
 
-func (m *Exception) SizeVT() (n int) {
+func (m *UnresolvedVersion) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1467,17 +1467,17 @@ func (m *Exception) SizeVT() (n int) {
 	return n
 }
 
-func (m *Settled) SizeVT() (n int) {
+func (m *ResolvedState) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.SettledTs != 0 {
+	if m.ResolvedTs != 0 {
 		n += 9
 	}
-	if len(m.Exceptions) > 0 {
-		for _, e := range m.Exceptions {
+	if len(m.UnresolvedVersions) > 0 {
+		for _, e := range m.UnresolvedVersions {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1504,8 +1504,8 @@ func (m *Shard) SizeVT() (n int) {
 	if m.IdHorizonMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdHorizonMs))
 	}
-	if m.Settled != nil {
-		l = m.Settled.SizeVT()
+	if m.ResolvedState != nil {
+		l = m.ResolvedState.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.SnapshotPins) > 0 {
@@ -3137,7 +3137,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Exception) UnmarshalVT(dAtA []byte) error {
+func (m *UnresolvedVersion) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3160,10 +3160,10 @@ func (m *Exception) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Exception: wiretype end group for non-group")
+			return fmt.Errorf("proto: UnresolvedVersion: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Exception: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UnresolvedVersion: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3266,7 +3266,7 @@ func (m *Exception) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Settled) UnmarshalVT(dAtA []byte) error {
+func (m *ResolvedState) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3289,25 +3289,25 @@ func (m *Settled) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Settled: wiretype end group for non-group")
+			return fmt.Errorf("proto: ResolvedState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Settled: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ResolvedState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettledTs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTs", wireType)
 			}
-			m.SettledTs = 0
+			m.ResolvedTs = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SettledTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ResolvedTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exceptions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresolvedVersions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3334,8 +3334,8 @@ func (m *Settled) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Exceptions = append(m.Exceptions, &Exception{})
-			if err := m.Exceptions[len(m.Exceptions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.UnresolvedVersions = append(m.UnresolvedVersions, &UnresolvedVersion{})
+			if err := m.UnresolvedVersions[len(m.UnresolvedVersions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3450,7 +3450,7 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3477,10 +3477,10 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Settled == nil {
-				m.Settled = &Settled{}
+			if m.ResolvedState == nil {
+				m.ResolvedState = &ResolvedState{}
 			}
-			if err := m.Settled.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ResolvedState.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5879,7 +5879,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Exception) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *UnresolvedVersion) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5902,10 +5902,10 @@ func (m *Exception) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Exception: wiretype end group for non-group")
+			return fmt.Errorf("proto: UnresolvedVersion: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Exception: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UnresolvedVersion: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6012,7 +6012,7 @@ func (m *Exception) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Settled) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ResolvedState) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6035,25 +6035,25 @@ func (m *Settled) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Settled: wiretype end group for non-group")
+			return fmt.Errorf("proto: ResolvedState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Settled: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ResolvedState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettledTs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTs", wireType)
 			}
-			m.SettledTs = 0
+			m.ResolvedTs = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SettledTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ResolvedTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exceptions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresolvedVersions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6080,8 +6080,8 @@ func (m *Settled) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Exceptions = append(m.Exceptions, &Exception{})
-			if err := m.Exceptions[len(m.Exceptions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.UnresolvedVersions = append(m.UnresolvedVersions, &UnresolvedVersion{})
+			if err := m.UnresolvedVersions[len(m.UnresolvedVersions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6196,7 +6196,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6223,10 +6223,10 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Settled == nil {
-				m.Settled = &Settled{}
+			if m.ResolvedState == nil {
+				m.ResolvedState = &ResolvedState{}
 			}
-			if err := m.Settled.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ResolvedState.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -4,42 +4,44 @@ import (
 	"sync/atomic"
 )
 
-// SettledVersion orders the copies of one shard's Settled that have the same settledTs, and
-// may have different exceptions. The zero value is older than every copy.
-type SettledVersion struct{ Epoch, Sequence uint64 }
+// ResolvedStateVersion orders the copies of one shard's ResolvedState that have the same resolvedTs, and
+// may have different unresolved versions. The zero value is older than every copy.
+type ResolvedStateVersion struct{ Epoch, Sequence uint64 }
 
 // IsNewerThan reports whether v was published after other.
-func (v SettledVersion) IsNewerThan(other SettledVersion) bool {
+func (v ResolvedStateVersion) IsNewerThan(other ResolvedStateVersion) bool {
 	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Sequence > other.Sequence
 }
 
-// SettledCopy is one immutable, whole copy of a shard's Settled, without exception keys.
-type SettledCopy struct {
-	Version SettledVersion
-	Settled *Settled
+// ResolvedStateCopy is one immutable, whole copy of a shard's ResolvedState, without the keys of its unresolved versions.
+type ResolvedStateCopy struct {
+	Version       ResolvedStateVersion
+	ResolvedState *ResolvedState
 }
 
-// isNewerThan compares settledTs first, because the epoch moves back if the shard loses writes.
-func (c *SettledCopy) isNewerThan(other *SettledCopy) bool {
-	if settledTs := c.Settled.GetSettledTs(); settledTs != other.Settled.GetSettledTs() {
-		return settledTs > other.Settled.GetSettledTs()
+// isNewerThan compares resolvedTs first, because the epoch moves back if the shard loses writes.
+func (c *ResolvedStateCopy) isNewerThan(other *ResolvedStateCopy) bool {
+	if resolvedTs := c.ResolvedState.GetResolvedTs(); resolvedTs != other.ResolvedState.GetResolvedTs() {
+		return resolvedTs > other.ResolvedState.GetResolvedTs()
 	}
 	return c.Version.IsNewerThan(other.Version)
 }
 
-// SettledTable holds the newest known SettledCopy of each shard. It is lock-free.
-type SettledTable struct{ copies []atomic.Pointer[SettledCopy] }
+// ResolvedStateTable holds the newest known ResolvedStateCopy of each shard. It is lock-free.
+type ResolvedStateTable struct {
+	copies []atomic.Pointer[ResolvedStateCopy]
+}
 
-// NewSettledTable returns a table with no copies.
-func NewSettledTable(shardCount int) *SettledTable {
-	return &SettledTable{copies: make([]atomic.Pointer[SettledCopy], shardCount)}
+// NewResolvedStateTable returns a table with no copies.
+func NewResolvedStateTable(shardCount int) *ResolvedStateTable {
+	return &ResolvedStateTable{copies: make([]atomic.Pointer[ResolvedStateCopy], shardCount)}
 }
 
 // GetShardCount returns the number of shards.
-func (t *SettledTable) GetShardCount() int { return len(t.copies) }
+func (t *ResolvedStateTable) GetShardCount() int { return len(t.copies) }
 
 // Get returns the copy of shard, or nil.
-func (t *SettledTable) Get(shard int) *SettledCopy {
+func (t *ResolvedStateTable) Get(shard int) *ResolvedStateCopy {
 	if shard < 0 || shard >= len(t.copies) {
 		return nil
 	}
@@ -47,7 +49,7 @@ func (t *SettledTable) Get(shard int) *SettledCopy {
 }
 
 // Update stores candidate if it is newer than the copy of shard.
-func (t *SettledTable) Update(shard int, candidate *SettledCopy) {
+func (t *ResolvedStateTable) Update(shard int, candidate *ResolvedStateCopy) {
 	for {
 		current := t.copies[shard].Load()
 		if current != nil && !candidate.isNewerThan(current) || t.copies[shard].CompareAndSwap(current, candidate) {

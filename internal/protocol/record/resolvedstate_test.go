@@ -6,11 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSettledTableFollowsAShardWhoseEpochMovedBack(t *testing.T) {
-	lost := &SettledCopy{Version: SettledVersion{Epoch: 9, Sequence: 1}, Settled: &Settled{SettledTs: 10}}
-	expected := &SettledCopy{Version: SettledVersion{Epoch: 7, Sequence: 1}, Settled: &Settled{SettledTs: 11}}
-	table := NewSettledTable(1)
-	for _, candidate := range []*SettledCopy{lost, expected, lost} {
+func TestResolvedStateTableFollowsAShardWhoseEpochMovedBack(t *testing.T) {
+	lost := &ResolvedStateCopy{Version: ResolvedStateVersion{Epoch: 9, Sequence: 1}, ResolvedState: &ResolvedState{ResolvedTs: 10}}
+	expected := &ResolvedStateCopy{Version: ResolvedStateVersion{Epoch: 7, Sequence: 1}, ResolvedState: &ResolvedState{ResolvedTs: 11}}
+	table := NewResolvedStateTable(1)
+	for _, candidate := range []*ResolvedStateCopy{lost, expected, lost} {
 		table.Update(0, candidate)
 	}
 	require.Same(t, expected, table.Get(0))

@@ -241,7 +241,7 @@ func TestDefaultHomeIsTheHottestWrittenKey(t *testing.T) {
 	require.Equal(t, 3, h.writer.NewID(findKey(3), findKey(2)).GetShard(testShardCount))
 }
 
-func TestBusyListIsTheLastChoiceOfHome(t *testing.T) {
+func TestKeyWithHighFieldWriteRateIsTheLastChoiceOfHome(t *testing.T) {
 	h := newHarness(t)
 	h.startCommit(CommitRequest{Writes: newPuts(2)})
 	h.replyPrepare(h.sent[len(h.sent)-1], &message.PrepareReply{MinCommitTs: 1, BusyKeyIndexes: []uint32{0}})

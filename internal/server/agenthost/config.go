@@ -28,7 +28,7 @@ type StateMachine interface {
 	ExpectHandover()
 	StopServing()
 	Err() error
-	GetSettled() *record.Settled
+	GetResolvedState() *record.ResolvedState
 	GetStatistics() agent.Statistics
 }
 

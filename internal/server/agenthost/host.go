@@ -19,13 +19,13 @@ const localAddressBit agent.Address = 1 << 63
 
 // Host runs the agents of one process. Its methods are safe for concurrent use.
 type Host struct {
-	config     Config
-	startTime  time.Time
-	slots      []atomic.Pointer[slot]      // By shard; nil unless the shard is started.
-	holds      []atomic.Pointer[holdQueue] // By shard; nil unless its requests are held.
-	settled    *record.SettledTable
-	requesters requesterTable
-	bulk       bulkQueue
+	config        Config
+	startTime     time.Time
+	slots         []atomic.Pointer[slot]      // By shard; nil unless the shard is started.
+	holds         []atomic.Pointer[holdQueue] // By shard; nil unless its requests are held.
+	resolvedState *record.ResolvedStateTable
+	requesters    requesterTable
+	bulk          bulkQueue
 
 	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent.
 }
@@ -33,7 +33,7 @@ type Host struct {
 // New returns a Host that has no agents yet.
 func New(config Config) *Host {
 	config.applyDefaults()
-	h := &Host{config: config, startTime: time.Now(), slots: make([]atomic.Pointer[slot], config.ShardCount), settled: record.NewSettledTable(config.ShardCount)}
+	h := &Host{config: config, startTime: time.Now(), slots: make([]atomic.Pointer[slot], config.ShardCount), resolvedState: record.NewResolvedStateTable(config.ShardCount)}
 	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	return h
@@ -81,8 +81,8 @@ func (h *Host) TakeMessageCount(shard int) uint64 {
 	return 0
 }
 
-// GetSettledTable returns the table that backs Environment.GetSettled.
-func (h *Host) GetSettledTable() *record.SettledTable { return h.settled }
+// GetResolvedStateTable returns the table that backs Environment.GetResolvedState.
+func (h *Host) GetResolvedStateTable() *record.ResolvedStateTable { return h.resolvedState }
 
 // Deliver queues messages from the address from, which must be below 1<<63, and does not block.
 // It retains the messages, but not the slice. It returns the replies to the requests that it refused.

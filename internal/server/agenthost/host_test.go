@@ -27,13 +27,13 @@ const (
 // fakeAgent answers each request at its next Flush. The clock of a reply is the number of that Flush.
 type fakeAgent struct {
 	agent.Environment
-	slot       *slot
-	replies    chan *message.Message // Those that the agent received.
-	pending    []func()
-	flushCount uint64
-	deadline   time.Duration
-	settled    *record.Settled
-	err        error
+	slot          *slot
+	replies       chan *message.Message // Those that the agent received.
+	pending       []func()
+	flushCount    uint64
+	deadline      time.Duration
+	resolvedState *record.ResolvedState
+	err           error
 }
 
 func (a *fakeAgent) Receive(from agent.Address, m *message.Message) {
@@ -58,12 +58,12 @@ func (a *fakeAgent) Flush() time.Duration {
 	return noDeadline
 }
 
-func (a *fakeAgent) IsReady() bool                   { return true }
-func (a *fakeAgent) StopServing()                    {}
-func (a *fakeAgent) ExpectHandover()                 {}
-func (a *fakeAgent) Err() error                      { return a.err }
-func (a *fakeAgent) GetSettled() *record.Settled     { return a.settled }
-func (a *fakeAgent) GetStatistics() agent.Statistics { return agent.Statistics{Epoch: fakeEpoch} }
+func (a *fakeAgent) IsReady() bool                           { return true }
+func (a *fakeAgent) StopServing()                            {}
+func (a *fakeAgent) ExpectHandover()                         {}
+func (a *fakeAgent) Err() error                              { return a.err }
+func (a *fakeAgent) GetResolvedState() *record.ResolvedState { return a.resolvedState }
+func (a *fakeAgent) GetStatistics() agent.Statistics         { return agent.Statistics{Epoch: fakeEpoch} }
 
 // runOnLoop runs action as an event of the agent, and waits for it.
 func (a *fakeAgent) runOnLoop(t *testing.T, action func()) {
@@ -249,21 +249,21 @@ func TestStoppedAgentIsReplacedWithoutItsCompletions(t *testing.T) {
 	require.NotNil(t, transporttest.Receive(t, f.replies).GetOutcome())
 }
 
-func TestSettledIsPublishedWithoutKeys(t *testing.T) {
+func TestResolvedStateIsPublishedWithoutKeys(t *testing.T) {
 	f := newHostFixture(t)
 	a, other := f.startFakeAgent(0), f.startFakeAgent(1)
-	require.Nil(t, other.Environment.GetSettled(0))
-	require.Nil(t, other.Environment.GetSettled(4))
+	require.Nil(t, other.Environment.GetResolvedState(0))
+	require.Nil(t, other.Environment.GetResolvedState(4))
 	attempt := &record.AttemptRef{Number: 3}
 	a.runOnLoop(t, func() {
-		a.settled = &record.Settled{SettledTs: 9, Exceptions: []*record.Exception{{Key: "k", Attempt: attempt, PrepareTs: 8}}}
+		a.resolvedState = &record.ResolvedState{ResolvedTs: 9, UnresolvedVersions: []*record.UnresolvedVersion{{Key: "k", Attempt: attempt, PrepareTs: 8}}}
 	})
 	f.waitForLoops()
-	require.Equal(t, []*record.Exception{{Attempt: attempt, PrepareTs: 8}}, other.Environment.GetSettled(0).Exceptions)
-	a.runOnLoop(t, func() { a.settled = &record.Settled{SettledTs: 9} })
+	require.Equal(t, []*record.UnresolvedVersion{{Attempt: attempt, PrepareTs: 8}}, other.Environment.GetResolvedState(0).UnresolvedVersions)
+	a.runOnLoop(t, func() { a.resolvedState = &record.ResolvedState{ResolvedTs: 9} })
 	f.waitForLoops()
-	expected := &record.SettledCopy{Version: record.SettledVersion{Epoch: fakeEpoch, Sequence: 2}, Settled: &record.Settled{SettledTs: 9}}
-	require.Equal(t, expected, f.GetSettledTable().Get(0))
+	expected := &record.ResolvedStateCopy{Version: record.ResolvedStateVersion{Epoch: fakeEpoch, Sequence: 2}, ResolvedState: &record.ResolvedState{ResolvedTs: 9}}
+	require.Equal(t, expected, f.GetResolvedStateTable().Get(0))
 }
 
 func TestCutOffShardExchangesNothing(t *testing.T) {
@@ -275,17 +275,17 @@ func TestCutOffShardExchangesNothing(t *testing.T) {
 	cutOff.runOnLoop(t, func() {
 		cutOff.SendRequest(newRead(3, 3, "k"), false)
 		cutOff.Receive(clientAddress, newRead(0, 4, "k"))
-		cutOff.settled = &record.Settled{SettledTs: 9}
+		cutOff.resolvedState = &record.ResolvedState{ResolvedTs: 9}
 	})
 	f.waitForLoops()
 	require.Zero(t, len(f.requests)+len(f.replies)+len(other.replies))
-	require.Nil(t, f.GetSettledTable().Get(0))
+	require.Nil(t, f.GetResolvedStateTable().Get(0))
 
 	f.isShard0CutOff.Store(false)
 	f.deliverOne(newRead(0, 5, "k"))
 	require.Equal(t, uint64(5), transporttest.Receive(t, f.replies).RequestId)
 	f.waitForLoops()
-	require.NotNil(t, f.GetSettledTable().Get(0))
+	require.NotNil(t, f.GetResolvedStateTable().Get(0))
 }
 
 func TestRequesterTableKeepsTwoGenerations(t *testing.T) {

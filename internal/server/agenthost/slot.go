@@ -44,13 +44,13 @@ type slot struct {
 	replacementCount int
 	lastError        error
 
-	publishedSettled *record.Settled
-	publishedVersion record.SettledVersion // Zero until the current agent has published.
+	publishedResolvedState *record.ResolvedState
+	publishedVersion       record.ResolvedStateVersion // Zero until the current agent has published.
 }
 
 func (s *slot) createAgent() {
 	config := &s.host.config
-	s.createdAt, s.publishedVersion = s.elapsed, record.SettledVersion{}
+	s.createdAt, s.publishedVersion = s.elapsed, record.ResolvedStateVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
 	agentConfig.MaxPendingBytes = min(agentConfig.MaxPendingBytes, getBacklogLimitBytes(config.ExpectedAgentCount))
@@ -88,8 +88,8 @@ func (s *slot) flushAgent() {
 	}
 	if err := s.agent.Err(); err != nil {
 		s.scheduleReplacement(err)
-	} else if settled := s.agent.GetSettled(); settled != nil && settled != s.publishedSettled && s.agent.IsReady() {
-		s.publishSettled(settled)
+	} else if resolvedState := s.agent.GetResolvedState(); resolvedState != nil && resolvedState != s.publishedResolvedState && s.agent.IsReady() {
+		s.publishResolvedState(resolvedState)
 	}
 }
 
@@ -104,30 +104,30 @@ func (s *slot) scheduleReplacement(err error) {
 	s.host.config.Logger.Warn("shard agent stopped", "shard_id", s.shard, "replacement_delay", delay, "error", err)
 }
 
-func (s *slot) publishSettled(settled *record.Settled) {
+func (s *slot) publishResolvedState(resolvedState *record.ResolvedState) {
 	host := s.host
 	if host.config.IsShardCutOff(s.shard) {
 		return
 	}
-	s.publishedSettled = settled
+	s.publishedResolvedState = resolvedState
 	if s.publishedVersion.Epoch == 0 {
 		s.publishedVersion.Epoch = s.agent.GetStatistics().Epoch // Costly, and constant for a ready agent.
 	}
 	s.publishedVersion.Sequence++
-	withoutKeys := &record.Settled{SettledTs: settled.SettledTs}
-	for _, exception := range settled.Exceptions {
-		withoutKeys.Exceptions = append(withoutKeys.Exceptions, &record.Exception{Attempt: exception.Attempt, PrepareTs: exception.PrepareTs})
+	withoutKeys := &record.ResolvedState{ResolvedTs: resolvedState.ResolvedTs}
+	for _, unresolved := range resolvedState.UnresolvedVersions {
+		withoutKeys.UnresolvedVersions = append(withoutKeys.UnresolvedVersions, &record.UnresolvedVersion{Attempt: unresolved.Attempt, PrepareTs: unresolved.PrepareTs})
 	}
-	host.settled.Update(s.shard, &record.SettledCopy{Version: s.publishedVersion, Settled: withoutKeys})
+	host.resolvedState.Update(s.shard, &record.ResolvedStateCopy{Version: s.publishedVersion, ResolvedState: withoutKeys})
 }
 
 func (s *slot) GetElapsed() time.Duration { return s.elapsed }
 
 func (s *slot) GetClusterTimeMs() int64 { return s.host.config.GetClusterTimeMs() }
 
-func (s *slot) GetSettled(shard int) *record.Settled {
-	if settledCopy := s.host.settled.Get(shard); settledCopy != nil {
-		return settledCopy.Settled
+func (s *slot) GetResolvedState(shard int) *record.ResolvedState {
+	if resolvedStateCopy := s.host.resolvedState.Get(shard); resolvedStateCopy != nil {
+		return resolvedStateCopy.ResolvedState
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLargeCallsLeaveRoomForSmallerOnes(t *testing.T) {
+func TestLargeCallsLeaveCapacityForSmallerOnes(t *testing.T) {
 	const maxCalls, maxBytes = 8192, 256 << 20
 	handler, totalBytes := &admissionHandler{budget: newBudget(maxCalls, maxBytes)}, int64(0)
 	countAdmitted := func(byteCount int64) (count int) {

@@ -85,13 +85,13 @@ func (c testCluster) waitUntilServing(description string) {
 	c.waitForStatus("every shard serves "+description, func(status *admin.ClusterStatus) bool { return status.ServingShardCount == shardCount })
 }
 
-// runDuel lets two nodes compete for every shard, until agents have deposed each other many times.
-func (c testCluster) runDuel() {
+// runCompetingOwners lets two nodes compete for every shard, until agents have deposed each other many times.
+func (c testCluster) runCompetingOwners() {
 	for _, node := range c.StorageNodes[1:] {
 		node.Command = append(node.Command, "--ignore-leases")
 		require.NoError(c.t, node.Restart())
 	}
-	c.waitForStatus("agents have duelled", func(status *admin.ClusterStatus) bool {
+	c.waitForStatus("agents have deposed each other", func(status *admin.ClusterStatus) bool {
 		depositionCount := uint32(0)
 		for _, node := range status.Nodes {
 			for _, replica := range node.Status.GetReplicas() {
@@ -104,7 +104,7 @@ func (c testCluster) runDuel() {
 		node.Command = node.Command[:len(node.Command)-1]
 		require.NoError(c.t, node.Restart())
 	}
-	c.waitUntilServing("after the duel")
+	c.waitUntilServing("after the competing owners")
 }
 
 // checkLoadDuringFaults runs the checked workload while it injects faults of the agents, and then restartStore.
@@ -133,7 +133,7 @@ func (c testCluster) checkLoadDuringFaults(restartStore func()) {
 	c.waitUntilServing("without a paused agent")
 	require.NoError(t, c.StorageNodes[1].Resume())
 	restartStore()
-	c.runDuel()
+	c.runCompetingOwners()
 
 	require.NoError(t, <-benchErr)
 	t.Log(result)

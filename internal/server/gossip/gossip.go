@@ -1,4 +1,4 @@
-// Package gossip spreads each shard's settledTs (G7), and each node's estimate of wall time, among
+// Package gossip spreads each shard's resolvedTs (G7), and each node's estimate of wall time, among
 // the storage nodes. A node's cost depends on neither the number of nodes nor that of shards.
 package gossip
 
@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	record "jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/gossip/gossippb"
 )
 
 const (
@@ -36,18 +37,18 @@ type Network interface {
 
 // Gossiper is one node's side of the gossip. Receive may be called concurrently.
 type Gossiper struct {
-	network   Network
-	self      topology.NodeID
-	neighbors atomic.Pointer[[]topology.NodeID]
-	settled   *record.SettledTable
-	time      *clustertime.Estimator
+	network       Network
+	self          topology.NodeID
+	neighbors     atomic.Pointer[[]topology.NodeID]
+	resolvedState *record.ResolvedStateTable
+	time          *clustertime.Estimator
 	// copyCredit counts the copies that this node may still send. It belongs to Run.
 	copyCredit int
 }
 
 // New returns the Gossiper of the node self. Every node must pass the same set of nodes.
-func New(self topology.NodeID, nodes []topology.NodeID, network Network, settled *record.SettledTable, estimator *clustertime.Estimator) *Gossiper {
-	gossiper := &Gossiper{network: network, self: self, settled: settled, time: estimator}
+func New(self topology.NodeID, nodes []topology.NodeID, network Network, resolvedState *record.ResolvedStateTable, estimator *clustertime.Estimator) *Gossiper {
+	gossiper := &Gossiper{network: network, self: self, resolvedState: resolvedState, time: estimator}
 	gossiper.SetNodes(nodes)
 	return gossiper
 }
@@ -92,33 +93,33 @@ func (g *Gossiper) Run(ctx context.Context) {
 func (g *Gossiper) runRound(random *rand.Rand) {
 	g.time.Update()
 	neighbors := g.GetNeighbors()
-	buildCopies := sync.OnceValue(func() *Exchange { return g.buildExchange(nil) })
+	buildCopies := sync.OnceValue(func() *gossippb.Exchange { return g.buildExchange(nil) })
 	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
 		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(buildCopies), 0)
 	}
 }
 
 // buildRequest returns the result of buildCopies, or a request with only the time.
-func (g *Gossiper) buildRequest(buildCopies func() *Exchange) *Exchange {
-	if g.copyCredit += meanCopiesPerExchange; g.copyCredit < g.settled.GetShardCount() {
-		return &Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs()}
+func (g *Gossiper) buildRequest(buildCopies func() *gossippb.Exchange) *gossippb.Exchange {
+	if g.copyCredit += meanCopiesPerExchange; g.copyCredit < g.resolvedState.GetShardCount() {
+		return &gossippb.Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs()}
 	}
-	g.copyCredit %= g.settled.GetShardCount()
+	g.copyCredit %= g.resolvedState.GetShardCount()
 	return buildCopies()
 }
 
 // buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.
-func (g *Gossiper) buildExchange(peerVersions []record.SettledVersion) *Exchange {
-	exchange := &Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs()}
-	shardCount := g.settled.GetShardCount()
+func (g *Gossiper) buildExchange(peerVersions []record.ResolvedStateVersion) *gossippb.Exchange {
+	exchange := &gossippb.Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs()}
+	shardCount := g.resolvedState.GetShardCount()
 	firstShard, byteCount := rand.N(shardCount), 0
 	for offset := 0; offset < shardCount && byteCount < maxExchangeBytes; offset++ {
 		shard := (firstShard + offset) % shardCount
-		known := g.settled.Get(shard)
+		known := g.resolvedState.Get(shard)
 		if known == nil || exchange.IsReply && !known.Version.IsNewerThan(peerVersions[shard]) {
 			continue
 		}
-		encoded := &Copy{Shard: uint32(shard), Epoch: known.Version.Epoch, Sequence: known.Version.Sequence, Settled: known.Settled}
+		encoded := &gossippb.Copy{Shard: uint32(shard), Epoch: known.Version.Epoch, Sequence: known.Version.Sequence, ResolvedState: known.ResolvedState}
 		exchange.Copies = append(exchange.Copies, encoded)
 		byteCount += encoded.SizeVT()
 	}
@@ -126,23 +127,23 @@ func (g *Gossiper) buildExchange(peerVersions []record.SettledVersion) *Exchange
 }
 
 // Receive merges the message in payload, which the node from sent, and returns the reply or nil.
-func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*Exchange, error) {
-	exchange := &Exchange{}
+func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*gossippb.Exchange, error) {
+	exchange := &gossippb.Exchange{}
 	if err := exchange.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("decode gossip: %w", err)
 	}
 	g.time.Observe(from, exchange.TimeMs)
 	if exchange.IsTimeOnly {
-		return &Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs()}, nil
+		return &gossippb.Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs()}, nil
 	}
-	peerVersions := make([]record.SettledVersion, g.settled.GetShardCount())
+	peerVersions := make([]record.ResolvedStateVersion, g.resolvedState.GetShardCount())
 	for _, received := range exchange.Copies {
 		if int(received.Shard) >= len(peerVersions) {
 			return nil, fmt.Errorf("gossip names shard %d, which is not below the shard count %d", received.Shard, len(peerVersions))
 		}
-		version := record.SettledVersion{Epoch: received.Epoch, Sequence: received.Sequence}
+		version := record.ResolvedStateVersion{Epoch: received.Epoch, Sequence: received.Sequence}
 		peerVersions[received.Shard] = version
-		g.settled.Update(int(received.Shard), &record.SettledCopy{Version: version, Settled: received.Settled})
+		g.resolvedState.Update(int(received.Shard), &record.ResolvedStateCopy{Version: version, ResolvedState: received.ResolvedState})
 	}
 	if exchange.IsReply {
 		return nil, nil

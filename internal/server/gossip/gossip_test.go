@@ -12,6 +12,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/gossip/gossippb"
 )
 
 // simulatedNetwork delivers each exchange at once, or loses it. gossipers is indexed by node ID - 1.
@@ -31,19 +32,19 @@ func newSimulatedNetwork(t *testing.T, nodeCount, shardCount int) *simulatedNetw
 	}
 	clock := clustertime.Clock{GetElapsedMs: func() int64 { return 0 }, GetSystemMs: func() int64 { return 1234 }}
 	for _, node := range nodes {
-		network.gossipers = append(network.gossipers, New(node, nodes, network, record.NewSettledTable(shardCount), clustertime.New(nodeCount, clock)))
+		network.gossipers = append(network.gossipers, New(node, nodes, network, record.NewResolvedStateTable(shardCount), clustertime.New(nodeCount, clock)))
 	}
 	return network
 }
 
 func (n *simulatedNetwork) Send(node topology.NodeID, _ transport.Channel, payload transport.Payload, _ time.Duration) bool {
-	if reply := n.deliver(n.sender, node, payload.(*Exchange)); reply != nil {
+	if reply := n.deliver(n.sender, node, payload.(*gossippb.Exchange)); reply != nil {
 		require.Nil(n.t, n.deliver(node, n.sender, reply))
 	}
 	return true
 }
 
-func (n *simulatedNetwork) deliver(from, to topology.NodeID, exchange *Exchange) *Exchange {
+func (n *simulatedNetwork) deliver(from, to topology.NodeID, exchange *gossippb.Exchange) *gossippb.Exchange {
 	if n.random.Float64() < n.lossProbability {
 		return nil
 	}
@@ -61,11 +62,11 @@ func (n *simulatedNetwork) runRound() {
 	}
 }
 
-func newCopy(epoch, sequence uint64, exceptionCount int) *record.SettledCopy {
-	exception := &record.Exception{Attempt: &record.AttemptRef{IdHigh: 1, IdLow: 2, Number: 3, Nonce: 4}, PrepareTs: 5}
-	return &record.SettledCopy{
-		Version: record.SettledVersion{Epoch: epoch, Sequence: sequence},
-		Settled: &record.Settled{SettledTs: 100, Exceptions: slices.Repeat([]*record.Exception{exception}, exceptionCount)},
+func newCopy(epoch, sequence uint64, unresolvedCount int) *record.ResolvedStateCopy {
+	unresolved := &record.UnresolvedVersion{Attempt: &record.AttemptRef{IdHigh: 1, IdLow: 2, Number: 3, Nonce: 4}, PrepareTs: 5}
+	return &record.ResolvedStateCopy{
+		Version:       record.ResolvedStateVersion{Epoch: epoch, Sequence: sequence},
+		ResolvedState: &record.ResolvedState{ResolvedTs: 100, UnresolvedVersions: slices.Repeat([]*record.UnresolvedVersion{unresolved}, unresolvedCount)},
 	}
 }
 
@@ -78,7 +79,7 @@ func TestCopiesAndTimeReachEveryNode(t *testing.T) {
 		network := newSimulatedNetwork(t, test.nodeCount, shardCount)
 		network.lossProbability = test.lossProbability
 		for shard := range shardCount {
-			network.gossipers[shard*13%test.nodeCount].settled.Update(shard, newCopy(1, 1, 0))
+			network.gossipers[shard*13%test.nodeCount].resolvedState.Update(shard, newCopy(1, 1, 0))
 		}
 		isIncomplete := func(g *Gossiper) bool {
 			return len(g.buildExchange(nil).Copies) < shardCount || g.time.GetClusterTimeMs() != 1234
@@ -95,18 +96,18 @@ func TestCopiesAndTimeReachEveryNode(t *testing.T) {
 
 func TestNewestWholeCopyWins(t *testing.T) {
 	network := newSimulatedNetwork(t, 3, 2)
-	for index, copies := range [][2]*record.SettledCopy{
+	for index, copies := range [][2]*record.ResolvedStateCopy{
 		{newCopy(1, 9, 3), newCopy(4, 2, 0)},
 		{newCopy(2, 1, 1), newCopy(4, 1, 2)},
 		{newCopy(1, 8, 0), newCopy(3, 7, 1)},
 	} {
-		network.gossipers[index].settled.Update(0, copies[0])
-		network.gossipers[index].settled.Update(1, copies[1])
+		network.gossipers[index].resolvedState.Update(0, copies[0])
+		network.gossipers[index].resolvedState.Update(1, copies[1])
 	}
 	network.runRound()
 	for _, gossiper := range network.gossipers {
-		require.Len(t, gossiper.settled.Get(0).Settled.Exceptions, 1)
-		require.Empty(t, gossiper.settled.Get(1).Settled.Exceptions)
+		require.Len(t, gossiper.resolvedState.Get(0).ResolvedState.UnresolvedVersions, 1)
+		require.Empty(t, gossiper.resolvedState.Get(1).ResolvedState.UnresolvedVersions)
 	}
 	require.Empty(t, network.deliver(1, 2, network.gossipers[0].buildExchange(nil)).Copies)
 }
@@ -115,11 +116,11 @@ func TestMeanExchangeSizeDoesNotGrowWithTheShardCount(t *testing.T) {
 	for _, shardCount := range []int{500, 4000} {
 		gossiper := newSimulatedNetwork(t, 3, shardCount).gossipers[0]
 		for shard := range shardCount {
-			gossiper.settled.Update(shard, newCopy(1, 1, 0))
+			gossiper.resolvedState.Update(shard, newCopy(1, 1, 0))
 		}
 		copyCount := 0
 		for range 100 {
-			copyCount += len(gossiper.buildRequest(func() *Exchange { return gossiper.buildExchange(nil) }).Copies)
+			copyCount += len(gossiper.buildRequest(func() *gossippb.Exchange { return gossiper.buildExchange(nil) }).Copies)
 		}
 		require.Equal(t, 100*meanCopiesPerExchange, copyCount)
 	}
@@ -128,14 +129,14 @@ func TestMeanExchangeSizeDoesNotGrowWithTheShardCount(t *testing.T) {
 func TestExchangeSizeIsBounded(t *testing.T) {
 	gossiper := newSimulatedNetwork(t, 3, 200).gossipers[0]
 	for shard := range 200 {
-		gossiper.settled.Update(shard, newCopy(1, 1, 1024))
+		gossiper.resolvedState.Update(shard, newCopy(1, 1, 1024))
 	}
 	require.InEpsilon(t, maxExchangeBytes, gossiper.buildExchange(nil).SizeVT(), 0.02)
 }
 
 func TestMalformedExchangeIsRefused(t *testing.T) {
 	gossiper := newSimulatedNetwork(t, 3, 2).gossipers[0]
-	encoded, err := (&Exchange{Copies: []*Copy{{Shard: 2}}}).MarshalVT()
+	encoded, err := (&gossippb.Exchange{Copies: []*gossippb.Copy{{Shard: 2}}}).MarshalVT()
 	require.NoError(t, err)
 	_, err = gossiper.Receive(2, encoded)
 	require.ErrorContains(t, err, "shard 2, which is not below the shard count 2")

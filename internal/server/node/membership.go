@@ -208,7 +208,7 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))
 		}
 		entry, configuration := current.GetTable().Shards[shard.Shard], shard.Configuration
-		if entry.Move != nil && shard.IsReadyLeader && configuration.IsSettled &&
+		if entry.Move != nil && shard.IsReadyLeader && configuration.IsStable &&
 			slices.Equal(convertNodeIDs[topology.NodeID](configuration.Voters), slices.Sorted(slices.Values(entry.Replicas))) {
 			report.ConvergedShards[uint32(shard.Shard)] = configuration.Encoded
 		}

@@ -177,7 +177,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
 		Logger:             config.Logger,
 	})
-	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetSettledTable(), n.clusterTime)
+	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetResolvedStateTable(), n.clusterTime)
 	n.initializeMembership(placement)
 	n.adminServer = admin.NewServer(n)
 	return n

@@ -186,9 +186,9 @@ func TestClusterServesAndReportsStatus(t *testing.T) {
 	require.Len(t, status.Nodes[0].Status.Replicas, testShardCount)
 
 	for _, node := range c.nodes {
-		transporttest.WaitUntil(t, "gossip has delivered the time and every settledTs", func() bool {
+		transporttest.WaitUntil(t, "gossip has delivered the time and every resolvedTs", func() bool {
 			return node.clusterTime.GetClusterTimeMs() != 0 && !slices.ContainsFunc([]int{0, 1, 2}, func(shard int) bool {
-				return node.agents.GetSettledTable().Get(shard) == nil
+				return node.agents.GetResolvedStateTable().Get(shard) == nil
 			})
 		})
 	}

@@ -15,7 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/message"
-	"jubilee.example/jubilee/internal/server/remotestore"
+	"jubilee.example/jubilee/internal/server/remotestore/remotestorepb"
 )
 
 // sendAsRole returns the payloads that node 1 sends back on channel, and the connection.
@@ -44,7 +44,7 @@ func TestClientCertificatePermitsOnlyTransactions(t *testing.T) {
 		// permittedRole is answered, which shows that only the role causes the refusal.
 		permittedRole credentials.Role
 	}{
-		"raw scan":   {transport.ChannelStore, &remotestore.Request{ScanLimit: 1}, credentials.RoleAgent},
+		"raw scan":   {transport.ChannelStore, &remotestorepb.Request{ScanLimit: 1}, credentials.RoleAgent},
 		"Raft":       {transport.ChannelRaft, transport.Bytes{}, ""},
 		"gossip":     {transport.ChannelGossip, transport.Bytes{}, ""},
 		"status":     {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_GetStatus{GetStatus: &admin.StatusOptions{}}}, credentials.RoleAdmin},

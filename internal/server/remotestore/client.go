@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/server/remotestore/remotestorepb"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 )
@@ -38,7 +39,7 @@ type Client struct {
 // call is a request that waits for its reply.
 type call struct {
 	target  topology.NodeID
-	replies chan *Reply
+	replies chan *remotestorepb.Reply
 }
 
 // NewClient loads the agent certificate of cluster. logger may be nil.
@@ -75,7 +76,7 @@ func (c *Client) GetResendCount() uint64 { return c.resendCount.Load() }
 
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	for _, frame := range frames {
-		reply := &Reply{}
+		reply := &remotestorepb.Reply{}
 		if frame.Channel == transport.ChannelPlacement {
 			c.follower.Receive(connection, frame.Payload)
 		}
@@ -90,7 +91,7 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 	}
 }
 
-func (c *Client) completeCall(reply *Reply) {
+func (c *Client) completeCall(reply *remotestorepb.Reply) {
 	if pending, isPending := c.calls.LoadAndDelete(reply.Id); isPending {
 		pending.(call).replies <- reply
 	}
@@ -99,28 +100,28 @@ func (c *Client) completeCall(reply *Reply) {
 func (c *Client) handleUnreachableNode(node topology.NodeID) {
 	for id, pending := range c.calls.Range {
 		if pending.(call).target == node {
-			c.completeCall(&Reply{Id: id.(uint64), Error: "the connection failed"})
+			c.completeCall(&remotestorepb.Reply{Id: id.(uint64), Error: "the connection failed"})
 		}
 	}
 }
 
 // sendRequest reports a failure in the Error of the reply.
-func (c *Client) sendRequest(ctx context.Context, target topology.NodeID, request *Request) *Reply {
+func (c *Client) sendRequest(ctx context.Context, target topology.NodeID, request *remotestorepb.Request) *remotestorepb.Reply {
 	if err := c.transport.GetFailure(target); err != nil {
-		return &Reply{Error: err.Error()}
+		return &remotestorepb.Reply{Error: err.Error()}
 	}
-	pending := call{target: target, replies: make(chan *Reply, 1)}
+	pending := call{target: target, replies: make(chan *remotestorepb.Reply, 1)}
 	request.Id = c.lastRequestID.Add(1)
 	c.calls.Store(request.Id, pending)
 	if !c.transport.Send(target, transport.ChannelStore, request, 0) {
-		c.completeCall(&Reply{Id: request.Id, Error: "the request was dropped"})
+		c.completeCall(&remotestorepb.Reply{Id: request.Id, Error: "the request was dropped"})
 	}
 	select {
 	case reply := <-pending.replies:
 		return reply
 	case <-ctx.Done():
 		c.calls.Delete(request.Id)
-		return &Reply{Error: ctx.Err().Error()}
+		return &remotestorepb.Reply{Error: ctx.Err().Error()}
 	}
 }
 
@@ -140,7 +141,7 @@ type shardClient struct {
 }
 
 // callLeader repeats request until the leader answers it, or ctx ends. It uses no reply from an earlier route.
-func (s *shardClient) callLeader(ctx context.Context, request *Request) (*Reply, error) {
+func (s *shardClient) callLeader(ctx context.Context, request *remotestorepb.Request) (*remotestorepb.Reply, error) {
 	request.Shard = s.shard
 	for ; ; s.client.resendCount.Add(1) {
 		current := s.route.Load()
@@ -182,7 +183,7 @@ func (s *shardClient) Execute(ctx context.Context, operations, finalGets []adapt
 		return s.executeSequentially(ctx, operations, finalGets)
 	}
 	all := slices.Concat(operations, finalGets)
-	reply, err := s.callLeader(ctx, &Request{HasFinalGet: len(finalGets) == 1, Operations: encodeItems(all, func(operation adapter.Operation, item *Item) {
+	reply, err := s.callLeader(ctx, &remotestorepb.Request{HasFinalGet: len(finalGets) == 1, Operations: encodeItems(all, func(operation adapter.Operation, item *remotestorepb.Item) {
 		item.Kind, item.Key, item.Version, item.Value = uint32(operation.Kind), []byte(operation.Key), uint64(operation.ExpectedVersion), operation.Value
 	})})
 	if err != nil {
@@ -214,7 +215,7 @@ func (s *shardClient) executeSequentially(ctx context.Context, parts ...[]adapte
 
 // Scan implements adapter.Server.
 func (s *shardClient) Scan(ctx context.Context, _ int, request kv.ScanRequest) (page kv.ScanResult, err error) {
-	reply, err := s.callLeader(ctx, &Request{ScanStart: []byte(request.Start), ScanEnd: []byte(request.End), ScanLimit: uint32(min(request.Limit, maxScanLimit))})
+	reply, err := s.callLeader(ctx, &remotestorepb.Request{ScanStart: []byte(request.Start), ScanEnd: []byte(request.End), ScanLimit: uint32(min(request.Limit, maxScanLimit))})
 	if err != nil {
 		return page, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/server/remotestore/remotestorepb"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -19,27 +20,27 @@ type Server struct {
 
 // HandleRequest starts the request in payload and does not block.
 func (s Server) HandleRequest(connection *transport.Connection, payload []byte) {
-	request := &Request{}
+	request := &remotestorepb.Request{}
 	if err := request.UnmarshalVT(payload); err != nil {
 		connection.Refuse(fmt.Errorf("decode store request: %w", err))
 		return
 	}
 	shard := int(request.Shard)
-	sendReply := func(reply *Reply, err error) {
+	sendReply := func(reply *remotestorepb.Reply, err error) {
 		if err != nil {
-			reply = &Reply{Error: err.Error(), Leader: s.GetLeader(shard)}
+			reply = &remotestorepb.Reply{Error: err.Error(), Leader: s.GetLeader(shard)}
 		}
 		if reply.Id = request.Id; reply.SizeVT() > transport.MaxPayloadBytes {
-			reply = &Reply{Id: request.Id, IsTooLarge: true}
+			reply = &remotestorepb.Reply{Id: request.Id, IsTooLarge: true}
 		}
 		connection.Send(transport.ChannelStore, reply, 0) // If it is lost, the call times out.
 	}
 	switch {
 	case s.Store == nil:
-		sendReply(&Reply{IsRefused: true}, nil)
+		sendReply(&remotestorepb.Reply{IsRefused: true}, nil)
 	case request.ScanLimit > 0:
 		s.Store.Scan(shard, kv.ScanRequest{Start: string(request.ScanStart), End: string(request.ScanEnd), Limit: int(request.ScanLimit)}, func(page kv.ScanResult, err error) {
-			sendReply(&Reply{HasMore: page.HasMore, Items: encodeItems(page.Entries, func(entry kv.Entry, item *Item) {
+			sendReply(&remotestorepb.Reply{HasMore: page.HasMore, Items: encodeItems(page.Entries, func(entry kv.Entry, item *remotestorepb.Item) {
 				item.Key, item.Version, item.Value = []byte(entry.Key), uint64(entry.Version), entry.Value
 			})}, err)
 		})
@@ -49,7 +50,7 @@ func (s Server) HandleRequest(connection *transport.Connection, payload []byte) 
 			batch.Operations[index] = kv.Operation{Kind: kv.OperationKind(item.Kind), Key: string(item.Key), ExpectedVersion: kv.Version(item.Version), Value: item.Value}
 		}
 		s.Store.Submit(shard, batch, func(results []kv.Result, err error) {
-			sendReply(&Reply{Items: encodeItems(results, func(result kv.Result, item *Item) {
+			sendReply(&remotestorepb.Reply{Items: encodeItems(results, func(result kv.Result, item *remotestorepb.Item) {
 				item.Version, item.Value, item.Mismatch = uint64(result.Version), result.Value, result.Mismatch
 			})}, err)
 		})
@@ -57,8 +58,8 @@ func (s Server) HandleRequest(connection *transport.Connection, payload []byte) 
 }
 
 // encodeItems allocates all items together.
-func encodeItems[T any](sources []T, encode func(T, *Item)) []*Item {
-	items, pointers := make([]Item, len(sources)), make([]*Item, len(sources))
+func encodeItems[T any](sources []T, encode func(T, *remotestorepb.Item)) []*remotestorepb.Item {
+	items, pointers := make([]remotestorepb.Item, len(sources)), make([]*remotestorepb.Item, len(sources))
 	for index, source := range sources {
 		pointers[index] = &items[index]
 		encode(source, pointers[index])

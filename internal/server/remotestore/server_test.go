@@ -11,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/server/remotestore/remotestorepb"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 	"jubilee.example/jubilee/kv/memory"
@@ -49,7 +50,7 @@ func TestOnlyTheAgentRoleMayUseTheStore(t *testing.T) {
 		replies := make(chan struct{}, 1)
 		connection, err := newTransport(t, cluster, credentials.Identity{Role: role}, nil).Dial(t.Context(), 1, func(*transport.Connection, []transport.Frame) { replies <- struct{}{} })
 		require.NoError(t, err)
-		require.True(t, connection.Send(transport.ChannelStore, &Request{Operations: []*Item{{Kind: uint32(kv.CompareAndSwap), Key: []byte(role)}}}, 0))
+		require.True(t, connection.Send(transport.ChannelStore, &remotestorepb.Request{Operations: []*remotestorepb.Item{{Kind: uint32(kv.CompareAndSwap), Key: []byte(role)}}}, 0))
 		select {
 		case <-replies:
 		case <-connection.GetContext().Done():

@@ -77,7 +77,7 @@ func (d *Directory) Verify(ctx context.Context, concurrency int, logger *slog.Lo
 func (d *Directory) verifyBlocks(ctx context.Context, concurrency int, logger *slog.Logger) (_ Result, idHorizonMs int64, _ error) {
 	meter, horizonsMs := startMeter("verify", Options{Logger: logger}), make([]int64, d.ShardCount)
 	if d.FormatVersion == 1 {
-		horizonsMs[0] = d.Time.Add(unlistedIDLead).UnixMilli()
+		horizonsMs[0] = d.Time.Add(unlistedIDLookahead).UnixMilli()
 	}
 	meter.totalSteps.Store(int64(d.ShardCount))
 	err := visitShards(ctx, listShards(0, d.ShardCount), concurrency, func(ctx context.Context, shard int) error {

@@ -10,9 +10,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// unlistedIDLead bounds how far the IDs in a backup of format 1, which lists none, are ahead of its
-// time: by the largest tolerance of an agent, and by the lead of the pin.
-const unlistedIDLead = 10*time.Minute + maxLead + maxLead/16
+// unlistedIDLookahead bounds how far the IDs in a backup of format 1, which lists none, are ahead of its
+// time: by the largest tolerance of an agent, and by the lookahead of the pin.
+const unlistedIDLookahead = 10*time.Minute + maxLookahead + maxLookahead/16
 
 // scanIDs passes the decided IDs of shard that are not in the past to consume (S9).
 func (r *snapshotReader) scanIDs(ctx context.Context, shard int, consume func(*record.ItemBlock) error) error {

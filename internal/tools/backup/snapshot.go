@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// firstLead and maxLead bound how far above the clocks a snapshot is pinned (S1). The lead doubles
-	// each time that a clock passes it first. The clocks jump by up to the lead (V6), and firstLead expires no guard.
-	firstLead = 250 * time.Millisecond
-	maxLead   = 32 * time.Second
-	// maxBarrierTimeout bounds how long a commit waits for a run that stalls at the barrier. The lead does too.
+	// firstLookahead and maxLookahead bound how far above the clocks a snapshot is pinned (S1). The lookahead doubles
+	// each time that a clock passes it first. The clocks jump by up to the lookahead (V6), and firstLookahead expires no guard.
+	firstLookahead = 250 * time.Millisecond
+	maxLookahead   = 32 * time.Second
+	// maxBarrierTimeout bounds how long a commit waits for a run that stalls at the barrier. The lookahead does too.
 	maxBarrierTimeout = time.Second
 	// maxRenewalInterval also bounds the time until a run notices that a shard has lost the snapshot.
 	maxRenewalInterval = 5 * time.Second
@@ -57,13 +57,13 @@ type snapshotReader struct {
 
 // pinSnapshot implements S1. The snapshot has every commit that was acknowledged before the call.
 func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
-	for lead := firstLead; ; lead *= 2 {
+	for lookahead := firstLookahead; ; lookahead *= 2 {
 		highest, err := r.callAllShards(ctx, r.options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
 		if err != nil {
 			return fmt.Errorf("start a snapshot: %w", err)
 		}
 		// The random part keeps two runs from sharing a pin.
-		offset, probeTime := hlc.ConvertDuration(lead)+rand.Uint64N(hlc.ConvertDuration(lead/16)), time.Now()
+		offset, probeTime := hlc.ConvertDuration(lookahead)+rand.Uint64N(hlc.ConvertDuration(lookahead/16)), time.Now()
 		r.snapshot = Snapshot{
 			FormatVersion: FormatVersion, ClusterID: r.id, ShardCount: r.shardCount,
 			Timestamp: highest.ClockTs + offset, Time: time.UnixMilli(highest.ClusterTimeMs).UTC(),
@@ -71,23 +71,23 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 		if highest.ClusterTimeMs == 0 {
 			r.snapshot.Time = probeTime.UTC()
 		}
-		if err = r.pinShards(ctx, lead); err == nil {
+		if err = r.pinShards(ctx, lookahead); err == nil {
 			return nil
 		}
 		if r.releaseSnapshot(ctx); !errors.Is(err, ErrSnapshotLost) {
 			return fmt.Errorf("start a snapshot: %w", err)
 		}
-		if lead >= maxLead {
-			return fmt.Errorf("start a snapshot: the shards did not all accept it within %s", lead)
+		if lookahead >= maxLookahead {
+			return fmt.Errorf("start a snapshot: the shards did not all accept it within %s", lookahead)
 		}
 	}
 }
 
 // pinShards pins the snapshot behind a barrier, which it ends once every clock has reached the snapshot (V6).
-func (r *snapshotReader) pinShards(ctx context.Context, lead time.Duration) error {
+func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration) error {
 	for _, action := range []message.SnapshotRequest_Action{message.SnapshotRequest_PIN, message.SnapshotRequest_ADVANCE, message.SnapshotRequest_END_BARRIER} {
-		request := r.newLeaseRequest(action, lead)
-		request.BarrierTimeoutMs = uint32(min(lead, maxBarrierTimeout).Milliseconds())
+		request := r.newLeaseRequest(action, lookahead)
+		request.BarrierTimeoutMs = uint32(min(lookahead, maxBarrierTimeout).Milliseconds())
 		if _, err := r.callAllShards(ctx, r.options.Timeout, 0, request); err != nil {
 			return err
 		}
@@ -95,8 +95,8 @@ func (r *snapshotReader) pinShards(ctx context.Context, lead time.Duration) erro
 	return nil
 }
 
-func (r *snapshotReader) newLeaseRequest(action message.SnapshotRequest_Action, lead time.Duration) *message.SnapshotRequest {
-	return &message.SnapshotRequest{Action: action, SnapshotTs: r.snapshot.Timestamp, LeaseMs: uint32((lead + r.options.Lease).Milliseconds())}
+func (r *snapshotReader) newLeaseRequest(action message.SnapshotRequest_Action, lookahead time.Duration) *message.SnapshotRequest {
+	return &message.SnapshotRequest{Action: action, SnapshotTs: r.snapshot.Timestamp, LeaseMs: uint32((lookahead + r.options.Lease).Milliseconds())}
 }
 
 // adoptSnapshot continues with the snapshot that the file at path names.

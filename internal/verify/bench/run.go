@@ -28,7 +28,7 @@ const headroomBytes = 512 << 20
 
 const checkerGCPercent = 50
 
-// ErrViolation is matched by the error of a run in which an answer broke a promise.
+// ErrViolation is matched by the error of a run in which an answer violated a guarantee.
 var ErrViolation = errors.New("consistency violation")
 
 // runner holds the state of one run.
@@ -57,7 +57,7 @@ type runner struct {
 }
 
 // Run preloads the data, offers the load, reads every key back and checks the history. It returns a
-// result only if the cluster served every key at the end and no answer broke a promise. After a
+// result only if the cluster served every key at the end and no answer violated a guarantee. After a
 // violation it keeps the history, whose path the error names. In a distributed run, only process 0 has
 // a result.
 func Run(ctx context.Context, options Options) (*Result, error) {

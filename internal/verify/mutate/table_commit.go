@@ -27,7 +27,7 @@ var commitMutations = []mutation{
 	newMutation("C2.afterWrite", "TestRaceWriteFollowsAcknowledgedWriteFromFasterClock", "protocol/agent/prepare.go",
 		"r.phase == prepareRefreshing && r.waitForRefresh() {", "r.phase == prepareRefreshing {"),
 	newMutation("C2.recreated", "TestRaceCheckOfWriteDoesNotCoverRecreatedStatus", "protocol/agent/prepare.go",
-		" && !r.hasDoubtfulStatus()", ""),
+		" && !r.hasUnverifiedStatus()", ""),
 	newMutation("C2.lateQuery", "TestBlockedWriteStoresNoVersion", "protocol/agent/prepare.go",
 		"if v.attempt.hasLateQuery() {", "if v.attempt.hasLateQuery() && false {"),
 	newMutation("C3.guardUntilMax", "all", "protocol/agent/attempt.go",

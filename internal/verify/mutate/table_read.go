@@ -59,7 +59,7 @@ var readMutations = []mutation{
 	newMutation("R3.leadEvicted", "all", "protocol/agent/keycache.go",
 		"a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)", ""),
 	newMutation("R3.leadCeiling", "all", "protocol/agent/read.go",
-		"(a.getValidityLead()), a.storedShard.CeilingTs)", "(a.getValidityLead()), hlc.Infinity)"),
+		"(a.getValidityLookahead()), a.storedShard.CeilingTs)", "(a.getValidityLookahead()), hlc.Infinity)"),
 	newMutation("R3.leadStarvation", "TestReadsDoNotStarveWrite", "protocol/agent/read.go",
 		"untilTs = min(untilTs, a.clock.Read())", ""),
 	newMutation("R3.history", "all", "protocol/item/base.go",

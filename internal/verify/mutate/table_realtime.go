@@ -38,7 +38,7 @@ var realTimeMutations = []mutation{
 	newMutation("V5.restarts", "TestDistantClosureFollowsHotPointer", "protocol/writer/read.go",
 		"r.transaction.failedValidationCount++", ""),
 	newMutation("V6.barrier", "TestRealTimeOrderOfPinnedSnapshot", "protocol/agent/statusrequest.go",
-		"case !r.passBarriers(commitTs):", ""),
+		"case !r.waitForBarriers(commitTs):", ""),
 	newMutation("V6.advance", "TestRealTimeOrderOfPinnedSnapshot", "protocol/agent/snapshotpin.go",
 		"a.clock.Observe(body.SnapshotTs) // V6", ""),
 	newMutation("V6.intact", "TestRealTimeOrderOfPinnedSnapshot", "protocol/agent/realtime.go",

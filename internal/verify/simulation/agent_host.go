@@ -22,7 +22,7 @@ type agentHost struct {
 	// clusterTimeKnownAt is the simulated time until which there is no cluster time.
 	clusterTimeKnownAt time.Duration
 	startSequence      uint64
-	lastSettled        *record.Settled
+	lastResolvedState  *record.ResolvedState
 	lastSentClock      hlc.Timestamp
 	reads              map[requestKey]receivedRead
 	stall              stall
@@ -122,9 +122,9 @@ func (h *agentHost) Flush() time.Duration {
 		h.handleStop(err)
 		return never
 	}
-	if settled := h.agent.GetSettled(); settled != h.lastSettled && settled != nil && !h.isCut[h.zone] {
-		h.lastSettled = settled
-		h.settledCopies[h.zone] = append(h.settledCopies[h.zone], settled)
+	if resolvedState := h.agent.GetResolvedState(); resolvedState != h.lastResolvedState && resolvedState != nil && !h.isCut[h.zone] {
+		h.lastResolvedState = resolvedState
+		h.resolvedStateCopies[h.zone] = append(h.resolvedStateCopies[h.zone], resolvedState)
 	}
 	return deadline
 }
@@ -138,7 +138,7 @@ func (h *agentHost) handleStop(err error) {
 	if !errors.Is(err, agent.ErrDeposed) {
 		h.reportViolation("agent-error", "%s stopped: %v", h.name, err)
 	}
-	if h.drawFault(h.duelRate) {
+	if h.drawFault(h.competingOwnerRate) {
 		h.countPath("fault: deposed agent took the shard back")
 		h.schedule(h.drawLongDelay(h.maxDelay), func() { h.startAgent(h.zone) })
 	}
@@ -153,16 +153,16 @@ func (h *agentHost) GetClusterTimeMs() int64 {
 	return h.getWallTimeMs() + h.clusterTimeError.Milliseconds()
 }
 
-// GetSettled implements agent.Environment.
-func (h *agentHost) GetSettled(shard int) *record.Settled {
-	copies := h.settledCopies[shard]
+// GetResolvedState implements agent.Environment.
+func (h *agentHost) GetResolvedState(shard int) *record.ResolvedState {
+	copies := h.resolvedStateCopies[shard]
 	if len(copies) == 0 {
 		return nil
 	}
-	if h.drawFault(h.staleSettledRate) {
+	if h.drawFault(h.staleResolvedStateRate) {
 		return copies[max(len(copies)-1-h.random.IntN(6), 0)]
 	}
-	if newest := h.getNewestHost(shard).lastSettled; newest != nil && !h.areFaultsEnabled {
+	if newest := h.getNewestHost(shard).lastResolvedState; newest != nil && !h.areFaultsEnabled {
 		return newest
 	}
 	return copies[len(copies)-1]

@@ -154,7 +154,7 @@ func (s *scenario) holdNextScan(shard int) func() {
 }
 
 // holdShardRecord waits for the next CAS of the shard record by the agent of shard, and takes it
-// out of transit. The agent can then store no ceilingTs, settledTs or idHorizon.
+// out of transit. The agent can then store no ceilingTs, resolvedTs or idHorizon.
 func (s *scenario) holdShardRecord(shard int) *heldBatch {
 	owner := s.getNewestHost(shard)
 	return s.holdNextBatch(func(host *agentHost, o kv.Operation) bool {

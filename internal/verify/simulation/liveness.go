@@ -51,18 +51,18 @@ func (s *simulation) skipToNewestID() {
 	s.wallTimeOffset += time.Duration(newestMs-s.getWallTimeMs()) * time.Millisecond
 }
 
-// waitUntilClear runs events until findObstacle returns "", or reports its last result as a violation.
-func (s *simulation) waitUntilClear(kind string, findObstacle func() string) {
+// waitUntilClear runs events until findLivenessViolation returns "", or reports its last result as a violation.
+func (s *simulation) waitUntilClear(kind string, findLivenessViolation func() string) {
 	s.logEvent("CHECK %s", kind)
 	deadline := s.now + livenessTimeout
 	for s.violation == nil {
-		obstacle := findObstacle()
-		if obstacle == "" {
+		description := findLivenessViolation()
+		if description == "" {
 			return
 		}
 		if s.now >= deadline {
 			s.oracle.checkHistory() // A wrong result explains more than its consequence.
-			s.reportViolation(kind, "%v after the check began: %s", livenessTimeout, obstacle)
+			s.reportViolation(kind, "%v after the check began: %s", livenessTimeout, description)
 		}
 		s.runFor(pollInterval)
 	}
@@ -73,7 +73,7 @@ func (s *simulation) waitUntilClear(kind string, findObstacle func() string) {
 func (s *simulation) checkLiveness() {
 	if slices.Contains(s.isCut[:], true) {
 		s.checkProgress("partition-progress")
-		if s.agentConfig.MaxExceptions >= unlimited {
+		if s.agentConfig.MaxUnresolvedVersions >= unlimited {
 			s.waitUntilClear("partition-collection", s.findCollectableStatus)
 			s.countPath("partition: healthy shards collected")
 			s.checkProgress("partition-progress")
@@ -117,13 +117,13 @@ func (s *simulation) loadDataRecord(key string) *record.Data {
 
 // checkProgress requires a transaction that reads and writes all available keys to commit.
 func (s *simulation) checkProgress(kind string) {
-	isRunning, isDone, obstacle := false, false, "the transaction is still running"
+	isRunning, isDone, description := false, false, "the transaction is still running"
 	s.waitUntilClear(kind, func() string {
 		if isDone {
 			return ""
 		}
 		if isRunning {
-			return obstacle
+			return description
 		}
 		keys := slices.DeleteFunc(slices.Clone(s.keys), func(key string) bool { return !s.isKeyAvailable(key) })
 		if len(keys) == 0 {
@@ -135,10 +135,10 @@ func (s *simulation) checkProgress(kind string) {
 			if isDone {
 				s.countPath("liveness: " + kind)
 			} else {
-				obstacle = fmt.Sprintf("the last transaction on %v failed: %v", keys, commit.Err)
+				description = fmt.Sprintf("the last transaction on %v failed: %v", keys, commit.Err)
 			}
 		})
-		return obstacle
+		return description
 	})
 }
 
@@ -220,7 +220,7 @@ func (s *simulation) checkCollection() {
 	}
 }
 
-// findMetadata describes a status record, version, tombstone, exception or unreferenced chunk in
+// findMetadata describes a status record, version, tombstone, unresolved version or unreferenced chunk in
 // the store, or unfinished work in an agent.
 func (s *simulation) findMetadata() string {
 	for shard := range s.shardCount {
@@ -251,7 +251,7 @@ func (s *simulation) isMetadata(key *storedKey) bool {
 		return err != nil || !slices.Contains(listChunks(id.Key, s.loadDataRecord(id.Key)), id)
 	case record.ShardKey:
 		shard := s.loadShardRecord(key.shard)
-		return len(shard.GetSettled().GetExceptions())+len(shard.SnapshotPins) > 0
+		return len(shard.GetResolvedState().GetUnresolvedVersions())+len(shard.SnapshotPins) > 0
 	default:
 		return true
 	}

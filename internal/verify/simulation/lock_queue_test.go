@@ -27,7 +27,7 @@ func TestConflictsNeedNoTimeout(t *testing.T) {
 	t.Parallel()
 	l := newClosureLoad(t, func(config *agent.Config) {
 		config.MinBlockerTimeout, config.OrphanTimeout, config.RequestTimeout = time.Minute, time.Minute, time.Minute
-		config.GuardWindow, config.CeilingLead, config.CommitWindow = time.Minute, time.Hour, time.Hour
+		config.GuardWindow, config.CeilingLookahead, config.CommitWindow = time.Minute, time.Hour, time.Hour
 	})
 	for range 100 {
 		for range 12 {

@@ -125,10 +125,10 @@ func (p *modelProcess) deliverMessage(from agent.Address, m *message.Message) {
 	})
 }
 
-func (p *modelProcess) GetElapsed() time.Duration      { return p.now }
-func (p *modelProcess) GetRandom() uint64              { return p.random.Uint64() }
-func (p *modelProcess) GetClusterTimeMs() int64        { return startTimeMs + p.now.Milliseconds() }
-func (p *modelProcess) GetSettled(int) *record.Settled { return nil }
+func (p *modelProcess) GetElapsed() time.Duration                  { return p.now }
+func (p *modelProcess) GetRandom() uint64                          { return p.random.Uint64() }
+func (p *modelProcess) GetClusterTimeMs() int64                    { return startTimeMs + p.now.Milliseconds() }
+func (p *modelProcess) GetResolvedState(int) *record.ResolvedState { return nil }
 
 func (p *modelProcess) SendRequest(request *message.Message, _ bool) {
 	p.countRequest(p, request)

@@ -57,10 +57,10 @@ type parameters struct {
 	minWriterTimeout, downTimeout time.Duration
 	// lateFlushRate: further events may reach a process before its Flush.
 	lateFlushRate float64
-	// duelRate: a deposed agent is restarted although its successor is running.
-	duelRate float64
-	// staleSettledRate: GetSettled returns an old copy.
-	staleSettledRate                           float64
+	// competingOwnerRate: a deposed agent is restarted although its successor is running.
+	competingOwnerRate float64
+	// staleResolvedStateRate: GetResolvedState returns an old copy.
+	staleResolvedStateRate                     float64
 	maxClockRate                               float64
 	maxClockJump, maxClusterTimeError          time.Duration
 	takeoverInterval                           time.Duration
@@ -97,7 +97,7 @@ func drawParameters(s *scheduler) parameters {
 		},
 		stallFaults:    drawStallFaults(s, 0, 0, 0.03),
 		agentFaultRate: choose(s, 0, 0.001, 0.004), writerFaultRate: choose(s, 0, 0.005, 0.02),
-		lateFlushRate: choose(s, 0, 0.2, 0.8), duelRate: choose(s, 0, 0.3), staleSettledRate: choose(s, 0, 0.5),
+		lateFlushRate: choose(s, 0, 0.2, 0.8), competingOwnerRate: choose(s, 0, 0.3), staleResolvedStateRate: choose(s, 0, 0.5),
 		maxClockRate: choose(s, 1, 1.1, 3), maxClockJump: chooseMilliseconds(s, 5, 100, 3000, 262_000),
 		maxClusterTimeError: chooseMilliseconds(s, 0, 0, 0, 10, 100), takeoverInterval: chooseMilliseconds(s, 30, 100, 1000),
 		skewInterval: chooseMilliseconds(s, 3, 20, 1000), maxSkew: chooseMilliseconds(s, 3, 20, 500),
@@ -113,9 +113,9 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config := agent.NewConfig(0, 0, 0, chooseMilliseconds(s, 30, 80, 200))
 	config.IDFutureTolerance = chooseMilliseconds(s, 50, 1000)
 	config.GuardWindow = chooseMilliseconds(s, 6, 30, 200)
-	config.CeilingLead = config.GuardWindow + chooseMilliseconds(s, 10, 40, 300)
+	config.CeilingLookahead = config.GuardWindow + chooseMilliseconds(s, 10, 40, 300)
 	config.CommitWindow = chooseMilliseconds(s, 10, 30, 300)
-	config.ValidityLeadPercent, config.MaxValidityLead = choose(s, 0, 100, 1000), 4*time.Millisecond
+	config.ValidityLookaheadPercent, config.MaxValidityLookahead = choose(s, 0, 100, 1000), 4*time.Millisecond
 	config.RequestTimeout = chooseMilliseconds(s, 20, 100)
 	config.RetryInterval = chooseMilliseconds(s, 2, 6)
 	config.MinBlockerTimeout = chooseMilliseconds(s, 1, 4, 15)
@@ -129,7 +129,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.ScanPageSize = choose(s, 1, 2, 3, 64)
 	config.MaxPendingRequests = choose(s, 3, unlimited, unlimited, unlimited, unlimited, unlimited)
 	config.MaxKeyVersions = choose(s, 2, 4, unlimited, unlimited)
-	config.MaxExceptions = choose(s, 0, 1, unlimited, unlimited)
+	config.MaxUnresolvedVersions = choose(s, 0, 1, unlimited, unlimited)
 	config.CacheBytes = choose(s, 0, 0, 1000, 1<<20)
 	config.MaxInlineBytes = choose(s, 1, 12, 40, 4096)
 	config.ChunkBytes = choose(s, 1, 20, 4096)

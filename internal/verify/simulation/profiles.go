@@ -23,7 +23,7 @@ var profiles = []profile{
 	{"deposed", favorDeposedAgents},
 	{"conditions", favorConditions},
 	{"retries", favorRetries},
-	{"exceptions", favorExceptions},
+	{"exceptions", favorUnresolvedVersions},
 	{"sessions", favorSessions},
 	{"chunks", favorChunks},
 	{"partition", favorPartition},
@@ -79,7 +79,7 @@ func favorTakeovers(s *scheduler, p *parameters) {
 	p.takeoverInterval, p.agentFaultRate = chooseMilliseconds(s, 20, 50), choose(s, 0, 0.001, 0.003)
 	p.stallFaults = drawStallFaults(s, 0, 0.05)
 	p.staleRouteRate, p.duplicateRate, p.slowStoreRate = choose(s, 0.2, 0.4), 0.3, choose(s, 0.005, 0.02)
-	p.agentConfig.GuardWindow, p.agentConfig.CeilingLead = 8*time.Millisecond, chooseMilliseconds(s, 10, 30)
+	p.agentConfig.GuardWindow, p.agentConfig.CeilingLookahead = 8*time.Millisecond, chooseMilliseconds(s, 10, 30)
 }
 
 // favorDeposedAgents keeps agents answering after a takeover, to clients whose clocks do not reveal it.
@@ -89,7 +89,7 @@ func favorDeposedAgents(s *scheduler, p *parameters) {
 	p.staleRequests, p.resolveDropRate = requestClass(s.random.IntN(int(requestClassCount))), choose(s, 0, 1.0)
 	p.readRate, p.closureRate, p.conditionRate, p.secondWriterRate = 0.4, choose(s, 0, 0.3), choose(s, 0, 0.4), choose(s, 0, 0.2)
 	p.stallFaults, p.staleRouteRate, p.newWriterRate, p.clockLossRate = drawStallFaults(s, 0.05, 0.15), choose(s, 0.3, 0.6), 0.8, choose(s, 0, 1.0, 1)
-	p.storeErrorRate, p.slowStoreRate, p.delayRate, p.agentFaultRate, p.duelRate = 0, 0, choose(s, 0, 0.02), 0, 0
+	p.storeErrorRate, p.slowStoreRate, p.delayRate, p.agentFaultRate, p.competingOwnerRate = 0, 0, choose(s, 0, 0.02), 0, 0
 	p.takeoverInterval, p.faultDuration, p.minWriterTimeout = time.Second, 80*time.Millisecond, 3*time.Millisecond
 	p.skewInterval, p.maxSkew, p.maxClusterTimeError, p.maxClockRate = chooseMilliseconds(s, 3, 10, 1000), chooseMilliseconds(s, 20, 500), 0, 1
 	config := &p.agentConfig
@@ -106,10 +106,10 @@ func favorLateQueries(s *scheduler, p *parameters) {
 	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = 2, choose(s, 2, 3), choose(s, 2, 3), chooseMilliseconds(s, 1, 3)
 	p.readRate, p.closureRate, p.conditionRate, p.largeDeltaRate = 0.5, choose(s, 0, 0.2), choose(s, 0, 0.1), 0
 	p.stallFaults, p.resolveDropRate, p.lateCreateRate = stallFaults{queryStallRate: choose(s, 0.1, 0.3)}, 1, 1
-	p.storeErrorRate, p.slowStoreRate, p.delayRate, p.agentFaultRate, p.duelRate, p.staleSettledRate = 0, 0, 0, 0, 0, 0
+	p.storeErrorRate, p.slowStoreRate, p.delayRate, p.agentFaultRate, p.competingOwnerRate, p.staleResolvedStateRate = 0, 0, 0, 0, 0, 0
 	p.staleRouteRate, p.clockLossRate, p.faultDuration = choose(s, 0, 0.05), choose(s, 0, 1.0), 200*time.Millisecond
 	p.takeoverInterval, p.skewInterval, p.maxSkew = time.Second, chooseMilliseconds(s, 10, 1000), 3*time.Millisecond
-	p.agentConfig.RequestTimeout, p.agentConfig.MaxExceptions = 100*time.Millisecond, unlimited
+	p.agentConfig.RequestTimeout, p.agentConfig.MaxUnresolvedVersions = 100*time.Millisecond, unlimited
 }
 
 // favorConditions runs conflicting conditions and closures, with guards that expire or are lost in takeovers.
@@ -146,15 +146,15 @@ func favorRetries(s *scheduler, p *parameters) {
 	}
 }
 
-// favorExceptions keeps versions unresolved while settledTs passes them, and lets late CASes
+// favorUnresolvedVersions keeps versions unresolved while resolvedTs passes them, and lets late CASes
 // recreate deleted keys.
-func favorExceptions(s *scheduler, p *parameters) {
+func favorUnresolvedVersions(s *scheduler, p *parameters) {
 	collectQuickly(s, p)
 	disablePartitionsAndLoss(p)
 	p.shardCount, p.keyCount, p.sessionCount, p.stepInterval = 2, 2, choose(s, 2, 3), chooseMilliseconds(s, 3, 10)
 	p.deleteRate, p.lateCreateRate, p.duplicateRate, p.resolveDropRate = 0.75, 0.9, 0.5, choose(s, 0.5, 1)
 	p.delayRate, p.storeErrorRate, p.faultDuration = choose(s, 0.05, 0.2), choose(s, 0, 0.1), 200*time.Millisecond
-	p.agentConfig.MaxExceptions, p.agentConfig.OrphanTimeout = unlimited, 60*time.Millisecond
+	p.agentConfig.MaxUnresolvedVersions, p.agentConfig.OrphanTimeout = unlimited, 60*time.Millisecond
 	p.agentConfig.IDRetention = chooseMilliseconds(s, 25, 120)
 }
 
@@ -166,7 +166,7 @@ func favorSessions(s *scheduler, p *parameters) {
 	p.handOffRate, p.deleteRate, p.closureRate, p.conditionRate = 0.3, choose(s, 0.1, 0.6), choose(s, 0, 0.3), choose(s, 0, 0.5)
 	p.clockLossRate, p.stallRate = choose(s, 0, 1.0, 1), 0
 	p.storeErrorRate, p.slowStoreRate, p.faultDuration = 0, 0, 100*time.Millisecond
-	p.agentConfig.GuardWindow, p.agentConfig.CeilingLead = 2*time.Second, 5*time.Second
+	p.agentConfig.GuardWindow, p.agentConfig.CeilingLookahead = 2*time.Second, 5*time.Second
 	p.agentConfig.CommitWindow = 10 * time.Second
 	p.agentConfig.CollectInterval, p.agentConfig.HistoryRetention = chooseMilliseconds(s, 4, 40), chooseMilliseconds(s, 1, 1000)
 }
@@ -182,7 +182,7 @@ func favorInversions(s *scheduler, p *parameters) {
 	p.singleShardRate, p.writerFaultRate, p.maxClockRate = 0.7, choose(s, 0, 0.01), choose(s, 1, 3.0)
 	config := &p.agentConfig
 	config.MinBlockerTimeout, config.OrphanTimeout, config.MaxKeyVersions = chooseMilliseconds(s, 2, 15), 60*time.Millisecond, unlimited
-	config.IDRetention, config.ValidityLeadPercent = 200*time.Millisecond, choose(s, 0, 100)
+	config.IDRetention, config.ValidityLookaheadPercent = 200*time.Millisecond, choose(s, 0, 100)
 }
 
 // favorChunks rewrites the chunks of items with many entries during takeovers and store errors.
@@ -201,5 +201,5 @@ func favorChunks(s *scheduler, p *parameters) {
 func favorPartition(s *scheduler, p *parameters) {
 	p.shardCount, p.keyCount, p.sessionCount = choose(s, 3, 4), 6, 4
 	p.hasLastingPartition, p.faultDuration = true, 90*time.Millisecond
-	p.agentConfig.MaxExceptions = choose(s, 1, unlimited, unlimited, unlimited)
+	p.agentConfig.MaxUnresolvedVersions = choose(s, 1, unlimited, unlimited, unlimited)
 }

@@ -120,7 +120,7 @@ func TestRaceLocalStatusWaitsForCeiling(t *testing.T) {
 		s.advanceClock(2, 30*time.Second)
 		s.holdMessages(isResolve)
 		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
-		// A promise that the put commits above this read would let the increment be folded first.
+		// A guarantee that the put commits above this read would let the increment be folded first.
 		s.startFutureRead(key)
 		s.holdMessages(func(e envelope) bool { return isRead(e) || isStatus(e) })
 		s.runFor(40 * time.Millisecond)
@@ -148,13 +148,13 @@ func TestRaceCommitWaitsForCeiling(t *testing.T) {
 	})
 }
 
-func TestRaceSettledTsStaysBelowCeiling(t *testing.T) {
+func TestRaceResolvedTsStaysBelowCeiling(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.advanceClock(0, time.Minute) // The agent is now idle, and stops raising its ceiling ahead of need.
 		s.runFor(100 * time.Millisecond)
 		stored := s.loadShardRecord(0)
-		s.Greater(stored.Settled.SettledTs, hlc.ConvertDuration(time.Minute))
-		s.LessOrEqual(stored.Settled.SettledTs, stored.CeilingTs)
+		s.Greater(stored.ResolvedState.ResolvedTs, hlc.ConvertDuration(time.Minute))
+		s.LessOrEqual(stored.ResolvedState.ResolvedTs, stored.CeilingTs)
 	})
 }
 
@@ -299,7 +299,7 @@ func TestRaceDeposedAgentDoesNotResolveRecreatedVersion(t *testing.T) {
 func TestRaceRepeatedPrepareFencesEarlierOwner(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		waitForCommit, createCAS, prepares := s.startWithLateCreate()
-		s.holdShardRecord(0) // It proposes a settledTs above the version, and never stores it.
+		s.holdShardRecord(0) // It proposes a resolvedTs above the version, and never stores it.
 		s.Positive(createCAS.applyCASes())
 		waitForCAS, reader := s.holdNextCAS(record.GetDataKey(s.keys[0])), s.addClient()
 		s.startRead(reader, s.keys[0])
@@ -313,21 +313,21 @@ func TestRaceRepeatedPrepareFencesEarlierOwner(t *testing.T) {
 	})
 }
 
-func TestRaceVersionBelowProposedSettledTsIsReplaced(t *testing.T) {
+func TestRaceVersionBelowProposedResolvedTsIsReplaced(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		waitForCommit, createCAS, prepares := s.startWithLateCreate()
-		settledCAS := s.holdShardRecord(0)
+		resolvedStateCAS := s.holdShardRecord(0)
 		s.Positive(createCAS.applyCASes())
 		s.holdMessages(isResolve)
 		prepares.deliverAll()
 		s.NoError(waitForCommit().Err)
-		s.Positive(settledCAS.applyCASes())
+		s.Positive(resolvedStateCAS.applyCASes())
 		s.restartAgent(0)
 		s.requireCounters(1, 1)
 	})
 }
 
-func TestRaceExceptionDoesNotCoverEarlierCopyOfVersion(t *testing.T) {
+func TestRaceUnresolvedVersionDoesNotCoverEarlierCopyOfVersion(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		storeKey := record.GetDataKey(s.keys[0])
 		waitForCommit, createCAS, prepares := s.startWithLateCreate()
@@ -340,7 +340,7 @@ func TestRaceExceptionDoesNotCoverEarlierCopyOfVersion(t *testing.T) {
 		waitForCAS := s.holdNextCAS(storeKey)
 		prepares.deliverAll()
 		duplicateCAS := waitForCAS()
-		s.waitUntil("the duplicate is listed", func() bool { return len(s.loadShardRecord(0).Settled.Exceptions) > 0 })
+		s.waitUntil("the duplicate is listed", func() bool { return len(s.loadShardRecord(0).ResolvedState.UnresolvedVersions) > 0 })
 		s.Positive(createCAS.applyCASes())
 		duplicateCAS.submit()
 		s.runFor(10 * time.Millisecond)

@@ -121,7 +121,7 @@ func TestRaceFailedConditionOnBlankKeyRaisesToken(t *testing.T) {
 	})
 }
 
-func TestRaceTombstoneOutlivesUnstoredSettledTs(t *testing.T) {
+func TestRaceTombstoneOutlivesUnstoredResolvedTs(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.holdShardRecord(0)
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))

@@ -29,7 +29,7 @@ func TestLoadThatOverlapsFirstScanKeepsCommittedVersion(t *testing.T) {
 		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
 		resolution := s.holdNextCAS(storeKey)()
 		s.getNewestHost(0).isCrashed = true
-		s.removeIntents() // An intent record would make settledTs wait for the load.
+		s.removeIntents() // An intent record would make resolvedTs wait for the load.
 		submitScan := s.holdNextScan(0)
 		s.takeOver(0)
 

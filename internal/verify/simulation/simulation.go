@@ -32,8 +32,8 @@ type simulation struct {
 
 	partition partition
 	isCut     [maxShardCount]bool
-	// settledCopies holds, for each shard, the results of Agent.GetSettled that other shards can know.
-	settledCopies [maxShardCount][]*record.Settled
+	// resolvedStateCopies holds, for each shard, the results of Agent.GetResolvedState that other shards can know.
+	resolvedStateCopies [maxShardCount][]*record.ResolvedState
 	// wallTimeOffset is added to the wall time.
 	wallTimeOffset time.Duration
 	// mayStoreFutureIDs reports that an agent had no cluster time, and so could not refuse IDs from the future.

@@ -12,7 +12,7 @@ import (
 
 // favorSnapshots reads pinned snapshots during the faults of another profile.
 func favorSnapshots(s *scheduler, p *parameters) {
-	choose(s, collectQuickly, favorTakeovers, favorDeposedAgents, favorExceptions, favorSessions, favorChunks, favorPartition)(s, p)
+	choose(s, collectQuickly, favorTakeovers, favorDeposedAgents, favorUnresolvedVersions, favorSessions, favorChunks, favorPartition)(s, p)
 	p.snapshotReaderCount, p.keyCount = choose(s, 1, 2, 3), choose(s, 2, 3, 6)
 	p.maxSkew, p.staleRequests = min(p.maxSkew, chooseMilliseconds(s, 1, 20)), allRequests
 	if s.drawChance(0.3) { // A key that waits for its pre-image then fills up (S6).
@@ -31,7 +31,7 @@ type snapshotReader struct {
 	handlers       map[uint64]func(*message.Message)
 	start          callContext
 	snapshotTs     hlc.Timestamp
-	lead           time.Duration
+	lookahead      time.Duration
 	hasPredecessor [maxShardCount]bool // An agent that never learns of the pin may still write.
 	// mustComplete makes the reader retry after the faults have stopped.
 	mustComplete, hasCompleted bool
@@ -44,7 +44,7 @@ func (s *simulation) startSnapshotReaders() {
 }
 
 func (s *simulation) startSnapshotReader() *snapshotReader {
-	r := &snapshotReader{process: s.newProcess("snapshot reader", s.shardCount), lead: chooseMilliseconds(s.scheduler, 1, 5)}
+	r := &snapshotReader{process: s.newProcess("snapshot reader", s.shardCount), lookahead: chooseMilliseconds(s.scheduler, 1, 5)}
 	r.machine = r
 	r.runLater(r.probeShards)
 	return r
@@ -114,7 +114,7 @@ func (r *snapshotReader) sendToAllShards(body *message.SnapshotRequest, visit fu
 	for shard := range r.shardCount {
 		r.sendRequest(shard, body, func(m *message.Message) {
 			if m.GetFailure() != nil {
-				r.lead *= 2
+				r.lookahead *= 2
 				r.endSnapshot()
 			} else if visit(shard, m.GetSnapshotReply()); len(r.handlers) == 0 {
 				next()
@@ -126,22 +126,22 @@ func (r *snapshotReader) sendToAllShards(body *message.SnapshotRequest, visit fu
 func (r *snapshotReader) probeShards() {
 	r.handlers, r.snapshotTs, r.start = map[uint64]func(*message.Message){}, 0, callContext{startSequence: r.sequence}
 	r.sendToAllShards(&message.SnapshotRequest{}, func(_ int, reply *message.SnapshotReply) {
-		r.snapshotTs = max(r.snapshotTs, reply.ClockTs+hlc.ConvertDuration(r.lead))
+		r.snapshotTs = max(r.snapshotTs, reply.ClockTs+hlc.ConvertDuration(r.lookahead))
 	}, r.pinShards)
 }
 
 func (r *snapshotReader) pinShards() {
 	r.snapshotTs += r.random.Uint64N(hlc.ConvertDuration(time.Millisecond)) // The timestamp identifies the pin (S1).
-	lease := r.lead + chooseMilliseconds(r.scheduler, 20, 1000, 1000)
+	lease := r.lookahead + chooseMilliseconds(r.scheduler, 20, 1000, 1000)
 	pin := &message.SnapshotRequest{Action: message.SnapshotRequest_PIN, SnapshotTs: r.snapshotTs, LeaseMs: uint32(lease.Milliseconds())}
-	pin.BarrierTimeoutMs = uint32((r.lead * choose[time.Duration](r.scheduler, 1, 4, 10)).Milliseconds())
+	pin.BarrierTimeoutMs = uint32((r.lookahead * choose[time.Duration](r.scheduler, 1, 4, 10)).Milliseconds())
 	r.sendToAllShards(pin, func(shard int, _ *message.SnapshotReply) {
 		r.hasPredecessor[shard] = len(r.hosts[shard]) > 1
-	}, r.passBarrier)
+	}, r.waitForBarrier)
 }
 
-// passBarrier implements V6.
-func (r *snapshotReader) passBarrier() {
+// waitForBarrier implements V6.
+func (r *snapshotReader) waitForBarrier() {
 	ignoreReply := func(int, *message.SnapshotReply) {}
 	r.sendToAllShards(&message.SnapshotRequest{Action: message.SnapshotRequest_ADVANCE, SnapshotTs: r.snapshotTs}, ignoreReply, func() {
 		r.sendToAllShards(&message.SnapshotRequest{Action: message.SnapshotRequest_END_BARRIER, SnapshotTs: r.snapshotTs}, ignoreReply, r.startScan)
@@ -153,7 +153,7 @@ func (r *snapshotReader) startScan() {
 	for _, key := range r.keys {
 		seen.parts = append(seen.parts, viewPart{key: key, names: wholeItem})
 	}
-	r.oracle.views, r.lead = append(r.oracle.views, seen), max(r.lead/2, time.Millisecond)
+	r.oracle.views, r.lookahead = append(r.oracle.views, seen), max(r.lookahead/2, time.Millisecond)
 	r.runLater(func() { r.scanShard(0, "") })
 }
 
@@ -218,7 +218,7 @@ func (r *snapshotReader) endSnapshot() {
 			r.sendMessage(envelope{sender: r.process, message: &message.Message{Shard: uint32(shard), RequestId: r.random.Uint64(), Body: release}})
 		}
 	}
-	if r.lead = min(r.lead, 250*time.Millisecond); r.areFaultsEnabled || r.mustComplete && !r.hasCompleted {
+	if r.lookahead = min(r.lookahead, 250*time.Millisecond); r.areFaultsEnabled || r.mustComplete && !r.hasCompleted {
 		r.runLater(r.probeShards)
 	}
 }

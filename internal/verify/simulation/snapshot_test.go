@@ -12,11 +12,11 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-const snapshotLead = 20 * time.Second
+const snapshotLookahead = 20 * time.Second
 
-// pinSnapshot pins a snapshot on shard 0, snapshotLead above its clock, for a lease that no script outlasts.
+// pinSnapshot pins a snapshot on shard 0, snapshotLookahead above its clock, for a lease that no script outlasts.
 func (s *scenario) pinSnapshot() (snapshotTs hlc.Timestamp) {
-	snapshotTs = s.loadShardRecord(0).CeilingTs + hlc.ConvertDuration(snapshotLead)
+	snapshotTs = s.loadShardRecord(0).CeilingTs + hlc.ConvertDuration(snapshotLookahead)
 	s.sendSnapshotRequest(&message.SnapshotRequest{Action: message.SnapshotRequest_PIN, SnapshotTs: snapshotTs, LeaseMs: 3_600_000})
 	s.waitUntil("the pin is stored", s.isPinned)
 	s.runFor(2 * time.Millisecond) // The agent gets the result of its CAS.
@@ -32,7 +32,7 @@ func (s *scenario) isPinned() bool { return len(s.loadShardRecord(0).SnapshotPin
 func TestRaceDeposedAgentStoresNoPreImage(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		snapshotTs, deposed := s.pinSnapshot(), s.getNewestHost(0)
-		s.advanceClock(2, 2*snapshotLead)
+		s.advanceClock(2, 2*snapshotLookahead)
 		held := s.commitInDoubt(setField(s.keys[0], "b"))
 		deposed.pause()
 		s.takeOver(0)
@@ -55,7 +55,7 @@ func TestPinYieldsToPutOnKeyWhoseStatusShardIsCutOff(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.pinSnapshot()
 		s.commitInDoubt(addCounter(s.keys[0], 1))
-		s.advanceClock(0, 2*snapshotLead)
+		s.advanceClock(0, 2*snapshotLookahead)
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
 		s.runFor(s.agentConfig.RequestTimeout)
 		s.True(s.isPinned(), "an outage as long as a failover must not end the snapshot")
@@ -101,7 +101,7 @@ func TestRacePreImageWaitsForCeiling(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		snapshotTs, owner := s.pinSnapshot(), s.getNewestHost(0)
 		s.holdShardRecord(0)
-		s.advanceClock(2, 2*snapshotLead)
+		s.advanceClock(2, 2*snapshotLookahead)
 		held := s.commitInDoubt(setField(s.keys[0], "b"))
 
 		// Of the agent's further writes only pre-images apply, so its successor does not learn the commitTs.
@@ -142,7 +142,7 @@ func TestRaceDeposedAgentKeepsPreImagesOfLaterPin(t *testing.T) {
 		s.holdShardRecord(0) // The agent's next ownership check follows a deletion.
 		deposed := s.deposeSilently(0)
 		snapshotTs := s.pinSnapshot()
-		s.advanceClock(0, 2*snapshotLead)
+		s.advanceClock(0, 2*snapshotLookahead)
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 7))
 		s.runFor(100 * time.Millisecond)
 		deposed.adjustClock(s.agentConfig.ScanInterval, 0)

@@ -48,7 +48,7 @@ func (s *scenario) listRecords(prefix string) []*storedKey {
 // removeIntents gives shard 0 the records of a release without G10.
 func (s *scenario) removeIntents() {
 	stored := s.loadShardRecord(0)
-	s.storeRecord(record.ShardKey, &record.Shard{Epoch: stored.Epoch, Owner: stored.Owner, CeilingTs: stored.CeilingTs, Settled: stored.Settled})
+	s.storeRecord(record.ShardKey, &record.Shard{Epoch: stored.Epoch, Owner: stored.Owner, CeilingTs: stored.CeilingTs, ResolvedState: stored.ResolvedState})
 	for _, key := range s.listRecords(record.IntentKeyPrefix) {
 		s.storeRecord(key.key, nil)
 	}
@@ -173,11 +173,11 @@ func TestStatusDeletionsAreSpreadOverTheCollectInterval(t *testing.T) {
 
 func TestKeptStatusRecordIsVisitedAgain(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		settledCAS := s.holdShardRecord(1)
+		resolvedStateCAS := s.holdShardRecord(1)
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 1), putCounter(s.keys[1], 1))
 		s.runFor(scenarioRetention + 300*time.Millisecond)
 		s.Len(s.listRecords(record.StatusKeyPrefix), 1)
-		settledCAS.submit()
+		resolvedStateCAS.submit()
 		s.runFor(300 * time.Millisecond)
 		s.Empty(s.listRecords(record.StatusKeyPrefix))
 	}, func(config *agent.Config) { config.ScanInterval = scenarioRetention })

@@ -6,7 +6,7 @@
 // 	protoc        (unknown)
 // source: jubilee/gossip/v1/gossip.proto
 
-package gossip
+package gossippb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -95,13 +95,13 @@ func (x *Exchange) GetIsTimeOnly() bool {
 	return false
 }
 
-// Copy is one whole copy of a shard's settledTs and exceptions, without the exceptions' keys.
+// Copy is one whole copy of a shard's resolvedTs and unresolved versions, without the unresolved versions' keys.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Settled       *record.Settled        `protobuf:"bytes,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	ResolvedState *record.ResolvedState  `protobuf:"bytes,4,opt,name=resolved_state,json=resolvedState,proto3" json:"resolved_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,9 +157,9 @@ func (x *Copy) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Copy) GetSettled() *record.Settled {
+func (x *Copy) GetResolvedState() *record.ResolvedState {
 	if x != nil {
-		return x.Settled
+		return x.ResolvedState
 	}
 	return nil
 }
@@ -174,12 +174,12 @@ const file_jubilee_gossip_v1_gossip_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12/\n" +
 	"\x06copies\x18\x03 \x03(\v2\x17.jubilee.gossip.v1.CopyR\x06copies\x12 \n" +
 	"\fis_time_only\x18\x04 \x01(\bR\n" +
-	"isTimeOnly\"\x84\x01\n" +
+	"isTimeOnly\"\x97\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x124\n" +
-	"\asettled\x18\x04 \x01(\v2\x1a.jubilee.record.v1.SettledR\asettledB0Z.jubilee.example/jubilee/internal/server/gossipb\x06proto3"
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12G\n" +
+	"\x0eresolved_state\x18\x04 \x01(\v2 .jubilee.record.v1.ResolvedStateR\rresolvedStateB9Z7jubilee.example/jubilee/internal/server/gossip/gossippbb\x06proto3"
 
 var (
 	file_jubilee_gossip_v1_gossip_proto_rawDescOnce sync.Once
@@ -195,13 +195,13 @@ func file_jubilee_gossip_v1_gossip_proto_rawDescGZIP() []byte {
 
 var file_jubilee_gossip_v1_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_jubilee_gossip_v1_gossip_proto_goTypes = []any{
-	(*Exchange)(nil),       // 0: jubilee.gossip.v1.Exchange
-	(*Copy)(nil),           // 1: jubilee.gossip.v1.Copy
-	(*record.Settled)(nil), // 2: jubilee.record.v1.Settled
+	(*Exchange)(nil),             // 0: jubilee.gossip.v1.Exchange
+	(*Copy)(nil),                 // 1: jubilee.gossip.v1.Copy
+	(*record.ResolvedState)(nil), // 2: jubilee.record.v1.ResolvedState
 }
 var file_jubilee_gossip_v1_gossip_proto_depIdxs = []int32{
 	1, // 0: jubilee.gossip.v1.Exchange.copies:type_name -> jubilee.gossip.v1.Copy
-	2, // 1: jubilee.gossip.v1.Copy.settled:type_name -> jubilee.record.v1.Settled
+	2, // 1: jubilee.gossip.v1.Copy.resolved_state:type_name -> jubilee.record.v1.ResolvedState
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -2,7 +2,7 @@
 // protoc-gen-go-vtproto version: v0.6.1-0.20240319094008-0393e58bdf10
 // source: jubilee/gossip/v1/gossip.proto
 
-package gossip
+package gossippb
 
 import (
 	fmt "fmt"
@@ -120,8 +120,8 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Settled != nil {
-		if vtmsg, ok := interface{}(m.Settled).(interface {
+	if m.ResolvedState != nil {
+		if vtmsg, ok := interface{}(m.ResolvedState).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -131,7 +131,7 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Settled)
+			encoded, err := proto.Marshal(m.ResolvedState)
 			if err != nil {
 				return 0, err
 			}
@@ -200,13 +200,13 @@ func (m *Copy) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
-	if m.Settled != nil {
-		if size, ok := interface{}(m.Settled).(interface {
+	if m.ResolvedState != nil {
+		if size, ok := interface{}(m.ResolvedState).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Settled)
+			l = proto.Size(m.ResolvedState)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -446,7 +446,7 @@ func (m *Copy) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -473,17 +473,17 @@ func (m *Copy) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Settled == nil {
-				m.Settled = &record.Settled{}
+			if m.ResolvedState == nil {
+				m.ResolvedState = &record.ResolvedState{}
 			}
-			if unmarshal, ok := interface{}(m.Settled).(interface {
+			if unmarshal, ok := interface{}(m.ResolvedState).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settled); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ResolvedState); err != nil {
 					return err
 				}
 			}

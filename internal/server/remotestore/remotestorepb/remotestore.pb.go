@@ -6,7 +6,7 @@
 // 	protoc        (unknown)
 // source: jubilee/remotestore/v1/remotestore.proto
 
-package remotestore
+package remotestorepb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -321,7 +321,7 @@ const file_jubilee_remotestore_v1_remotestore_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1a\n" +
-	"\bmismatch\x18\x05 \x01(\bR\bmismatchB5Z3jubilee.example/jubilee/internal/server/remotestoreb\x06proto3"
+	"\bmismatch\x18\x05 \x01(\bR\bmismatchBCZAjubilee.example/jubilee/internal/server/remotestore/remotestorepbb\x06proto3"
 
 var (
 	file_jubilee_remotestore_v1_remotestore_proto_rawDescOnce sync.Once
