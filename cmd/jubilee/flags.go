@@ -2,12 +2,10 @@ package main
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
 	"jubilee.example/jubilee/internal/base/tuning"
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 func getFlagValue[T any](flag *T, defaultValue T) T {
@@ -42,11 +40,7 @@ func checkFlagRange[T int | int64 | time.Duration](name string, value, minimum, 
 type tuningFlag struct{ values tuning.Values }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (f *tuningFlag) UnmarshalText(text []byte) error {
-	decoder := yaml.NewDecoder(strings.NewReader("{" + string(text) + "}"))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&f.values); err != nil {
-		return err
-	}
-	return f.values.Validate()
+func (f *tuningFlag) UnmarshalText(text []byte) (err error) {
+	f.values, err = topology.ParseTuning(string(text))
+	return err
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/base/tuning"
 )
 
 const sampleFile = `format_version: 1
@@ -111,4 +113,30 @@ func FuzzParse(f *testing.F) {
 		require.Equal(t, config.StorageNodes, decoded.StorageNodes)
 		require.Equal(t, NewPlacement(config).GetFingerprint(), NewPlacement(decoded).GetFingerprint())
 	})
+}
+
+func TestTuningHasTheSameRulesInTheFileAndOnOneLine(t *testing.T) {
+	const validFields = "max_cycle_interval: 1.5ms, relay_start_rate: 15000"
+	expected := tuning.Values{MaxCycleInterval: 1500 * time.Microsecond, RelayStartRate: 15_000}
+	actual, err := ParseTuning(validFields)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	config, err := Parse([]byte(sampleFile + "tuning: {" + validFields + "}"))
+	require.NoError(t, err)
+	require.Equal(t, expected, config.Tuning)
+
+	for fields, expectedError := range map[string]string{
+		"relay_start_rate: 15.000": "number 15.000 is not a plain decimal integer",
+		"slack_percent: 030":       "number 030 is not a plain decimal integer",
+		"slack_percent: 100":       "tuning.slack_percent 100 is outside the range 0 to 99",
+		"resolve_delay: 1s":        "tuning.resolve_delay 1s is outside the range 0s to 50ms",
+		"resolve_delay: 3":         "resolve_delay: 3",
+		"relay_cell_size: -1":      "tuning.relay_cell_size -1 is negative",
+		"resolve-delay: 1ms":       "field resolve-delay not found",
+	} {
+		_, err := ParseTuning(fields)
+		require.ErrorContains(t, err, expectedError)
+		_, err = Parse([]byte(sampleFile + "tuning: {" + fields + "}"))
+		require.ErrorContains(t, err, expectedError)
+	}
 }

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"jubilee.example/jubilee/internal/base/tuning"
 )
 
 const fileHeader = `# Jubilee cluster configuration, for the nodes and clients of one cluster.
@@ -37,33 +40,47 @@ func Load(path string) (*Config, error) {
 // Parse decodes and validates the content of a configuration file. An unknown field is an error.
 func Parse(content []byte) (*Config, error) {
 	config := &Config{}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	err := decoder.Decode(config)
-	var typeError *yaml.TypeError
-	switch {
-	case errors.Is(err, io.EOF):
-		return nil, errors.New("the file is empty")
-	case config.FormatVersion > FormatVersion: // Explains the unknown fields of a later format.
+	err := decodeDocument(content, config)
+	if config.FormatVersion > FormatVersion { // Explains the unknown fields of a later format.
 		return nil, newVersionError(config.FormatVersion)
-	case errors.As(err, &typeError):
-		return nil, quoteSourceLine(typeError.Errors[0], content)
-	case err != nil:
-		return nil, quoteSourceLine(strings.TrimPrefix(err.Error(), "yaml: "), content)
-	case !errors.Is(decoder.Decode(&yaml.Node{}), io.EOF):
-		return nil, errors.New("the file has content after the first YAML document")
 	}
-	var document yaml.Node
-	if err := yaml.Unmarshal(content, &document); err != nil {
-		return nil, err
-	}
-	if node := findAmbiguousNumber(&document); node != nil {
-		return nil, quoteSourceLine(fmt.Sprintf("line %d: number %s is not a plain decimal integer", node.Line, node.Value), content)
-	}
-	if err := config.Validate(); err != nil {
+	if err := cmp.Or(err, config.Validate()); err != nil {
 		return nil, err
 	}
 	return config, nil
+}
+
+// ParseTuning decodes and validates the fields of the section "tuning", separated by commas, with the rules of Parse.
+func ParseTuning(fields string) (tuning.Values, error) {
+	var values tuning.Values
+	err := decodeDocument([]byte("{"+fields+"}"), &values)
+	return values, cmp.Or(err, values.Validate())
+}
+
+// decodeDocument decodes the only YAML document of content. It rejects unknown fields and ambiguous numbers.
+func decodeDocument(content []byte, target any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	err := decoder.Decode(target)
+	var typeError *yaml.TypeError
+	switch {
+	case errors.Is(err, io.EOF):
+		return errors.New("the file is empty")
+	case errors.As(err, &typeError):
+		return quoteSourceLine(typeError.Errors[0], content)
+	case err != nil:
+		return quoteSourceLine(strings.TrimPrefix(err.Error(), "yaml: "), content)
+	case !errors.Is(decoder.Decode(&yaml.Node{}), io.EOF):
+		return errors.New("the file has content after the first YAML document")
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(content, &document); err != nil {
+		return err
+	}
+	if node := findAmbiguousNumber(&document); node != nil {
+		return quoteSourceLine(fmt.Sprintf("line %d: number %s is not a plain decimal integer", node.Line, node.Value), content)
+	}
+	return nil
 }
 
 var decimalPattern = regexp.MustCompile(`^-?(0|[1-9][0-9]*)$`)
