@@ -17,11 +17,11 @@ const (
 	maxRecipientDelayRatio = 1.25
 
 	// A slow point expires after minBackoffSamples to twice that. The bound grows by backoffFactor whenever the
-	// node is slow again within maxRelapseSamples of an expiry.
-	minBackoffSamples = 40
-	maxBackoffSamples = 1280
-	backoffFactor     = 4
-	maxRelapseSamples = 240
+	// node is slow again within maxRecurrenceSamples of an expiry.
+	minBackoffSamples    = 40
+	maxBackoffSamples    = 1280
+	backoffFactor        = 4
+	maxRecurrenceSamples = 240
 
 	// These intervals let a recipient measure its new shards and report their effect before the next move.
 	evacuationIntervalSamples = 4
@@ -93,8 +93,8 @@ type loadPolicy struct {
 	hasDisplacedShard bool
 	// moveSample is the sample of the last handover, and expirySample that at which slowPoint ends or ended.
 	moveSample, expirySample, backoffSamples uint64
-	// surgeSample is the last one with a jump of the rate. A new leader first receives a burst of retransmissions.
-	surgeSample uint64
+	// rateSpikeSample is the last one with a jump of the rate. A new leader first receives a burst of retransmissions.
+	rateSpikeSample uint64
 	// refillSample is the one at which the node has maxStepBurst steps again.
 	refillSample uint64
 	// movedRate is the sum over the handovers since the last interval without any.
@@ -111,7 +111,7 @@ func (p *loadPolicy) addSample(sample loadPoint, peers []*nodeLoad) {
 		delaySum += delay
 	}
 	if sample.requestRate > maxReturnRatio*p.requestRate {
-		p.surgeSample = p.sampleCount
+		p.rateSpikeSample = p.sampleCount
 	}
 	p.loadPoint = loadPoint{sample.requestRate, delaySum / delayWindowSamples}
 	if slices.ContainsFunc(peers, p.isSlowerThan) {
@@ -126,7 +126,7 @@ func (p *loadPolicy) addSample(sample loadPoint, peers []*nodeLoad) {
 func (p *loadPolicy) recordSlowPoint() {
 	switch {
 	case p.slowPoint.delay != 0:
-	case p.expirySample != 0 && p.sampleCount < p.expirySample+maxRelapseSamples:
+	case p.expirySample != 0 && p.sampleCount < p.expirySample+maxRecurrenceSamples:
 		p.backoffSamples = min(backoffFactor*p.backoffSamples, maxBackoffSamples)
 	default:
 		p.backoffSamples = minBackoffSamples
@@ -175,7 +175,7 @@ func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
 }
 
 func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
-	return p.requestRate >= p.minRate && p.sampleCount >= p.surgeSample+moveIntervalSamples && move.shardRate >= minMovedShare*p.requestRate &&
+	return p.requestRate >= p.minRate && p.sampleCount >= p.rateSpikeSample+moveIntervalSamples && move.shardRate >= minMovedShare*p.requestRate &&
 		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move)
 }
 

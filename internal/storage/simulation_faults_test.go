@@ -31,7 +31,7 @@ var simulatedFaults = []struct {
 	{"restart during an outage", 1, (*simulation).restartDuringOutage},
 	{"lose two disks of three current ones", 1, (*simulation).loseTwoRedundantDisks},
 	{"erase two disks", 1, (*simulation).eraseTwoDisks},
-	{"give up the only current disk", 1, (*simulation).giveUpCurrentDisk},
+	{"give up the only current disk", 1, (*simulation).acceptLossOfCurrentDisk},
 	{"fence a running node", 1, (*simulation).fenceRunningNode},
 }
 
@@ -237,8 +237,8 @@ func (s *simulation) forgetWrites() {
 	clear(s.history.appliedTerms)
 }
 
-// giveUpCurrentDisk checks that a lost node rejoins although the survivors have reused its terms and indexes.
-func (s *simulation) giveUpCurrentDisk(nodes []*simulatedNode) {
+// acceptLossOfCurrentDisk checks that a lost node rejoins although the survivors have reused its terms and indexes.
+func (s *simulation) acceptLossOfCurrentDisk(nodes []*simulatedNode) {
 	voters := s.selectConvergedVoters(nodes)
 	s.crashNodes(voters[0])
 	s.runUntilNextFault()

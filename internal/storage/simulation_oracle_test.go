@@ -79,7 +79,7 @@ func (s *simulation) checkResult(node *simulatedNode, minCount, count, id uint64
 	oracle.observedCount, oracle.writeIDs[count] = max(oracle.observedCount, count), id
 }
 
-// replicaHistory holds the facts on which all replicas must agree.
+// replicaHistory holds the values on which all replicas must agree.
 type replicaHistory struct {
 	leaders        map[uint64]NodeID         // By term.
 	appliedTerms   map[uint64]uint64         // By index.
@@ -99,12 +99,12 @@ func newReplicaHistory() replicaHistory {
 	}
 }
 
-// recordFact stores actual under key, and returns the value that was first stored there.
-func recordFact[V any](facts map[uint64]V, key uint64, actual V) V {
-	if _, isKnown := facts[key]; !isKnown {
-		facts[key] = actual
+// loadOrStore stores actual under key, and returns the value that was first stored there.
+func loadOrStore[V any](observed map[uint64]V, key uint64, actual V) V {
+	if _, isKnown := observed[key]; !isKnown {
+		observed[key] = actual
 	}
-	return facts[key]
+	return observed[key]
 }
 
 // checkInvariants runs after each step of node.
@@ -132,13 +132,13 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	if r.configuration.Generation+minForcedGenerationStep/2 < h.latest.Generation {
 		return
 	}
-	if expected := recordFact(h.configurations, r.configuration.Generation, r.configuration); !proto.Equal(expected, r.configuration) {
+	if expected := loadOrStore(h.configurations, r.configuration.Generation, r.configuration); !proto.Equal(expected, r.configuration) {
 		s.failRun("node %d has configuration %v, expected %v", node.id, r.configuration, expected)
 	}
-	if applied := r.log.applied; recordFact(h.appliedTerms, applied.Index, applied.Term) != applied.Term {
+	if applied := r.log.applied; loadOrStore(h.appliedTerms, applied.Index, applied.Term) != applied.Term {
 		s.failRun("node %d applied entry %+v, expected term %d", node.id, applied, h.appliedTerms[applied.Index])
 	}
-	if l := r.leadership; l != nil && recordFact(h.leaders, l.term, node.id) != node.id {
+	if l := r.leadership; l != nil && loadOrStore(h.leaders, l.term, node.id) != node.id {
 		s.failRun("nodes %d and %d both lead in term %d", node.id, h.leaders[l.term], l.term)
 	}
 }

@@ -72,7 +72,7 @@ func waitUntilTransactionAge(t *testing.T, server *storeserver.Server, age time.
 	require.Eventually(t, func() bool { return server.ExecuteSQL(query) == "1" }, waitTimeout, pollInterval)
 }
 
-func TestLocksOfAVanishedAgentAreReleased(t *testing.T) {
+func TestLocksOfAnUnresponsiveAgentAreReleased(t *testing.T) {
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	successor := openStore(t, newConfig(server))

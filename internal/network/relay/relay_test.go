@@ -143,7 +143,7 @@ func TestRequestsGoDirectlyWhileTheRelayLosesThem(t *testing.T) {
 	expectRoundTrip(t, client, destination, 4)
 }
 
-func TestRelayGivesBackARequestForANodeThatItDoesNotKnow(t *testing.T) {
+func TestRelayReturnsARequestForANodeThatItDoesNotKnow(t *testing.T) {
 	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
 	relay, destination := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2)
 	older := *cluster.Config

@@ -83,7 +83,7 @@ func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, 
 	}
 	return t.openSession(ctx, connection,
 		func(socket net.Conn) *tls.Conn { return tls.Client(socket, withFullRecords(tlsConfig)) },
-		func(_ context.Context, s *session) error { return t.greetServer(s, address, lane, purpose) })
+		func(_ context.Context, s *session) error { return t.sendHello(s, address, lane, purpose) })
 }
 
 // withFullRecords disables the small initial TLS records, each of which would be a separate batch.
@@ -92,8 +92,8 @@ func withFullRecords(config *tls.Config) *tls.Config {
 	return config
 }
 
-// openSession completes the TLS handshake of stream and then greet within HandshakeTimeout, or else closes connection.
-func (t *Transport) openSession(ctx context.Context, connection net.Conn, newStream func(net.Conn) *tls.Conn, greet func(context.Context, *session) error) (*session, error) {
+// openSession completes the TLS handshake of stream and then exchangeHello within HandshakeTimeout, or else closes connection.
+func (t *Transport) openSession(ctx context.Context, connection net.Conn, newStream func(net.Conn) *tls.Conn, exchangeHello func(context.Context, *session) error) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.config.HandshakeTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, func() { connection.Close() })
@@ -103,7 +103,7 @@ func (t *Transport) openSession(ctx context.Context, connection net.Conn, newStr
 		err = opened.authenticatePeer()
 	}
 	if err == nil {
-		err = greet(ctx, opened)
+		err = exchangeHello(ctx, opened)
 	}
 	if !keepOpen() {
 		err = ctx.Err()
@@ -127,8 +127,8 @@ func (s *session) authenticatePeer() (err error) {
 	return nil
 }
 
-// greetServer exchanges the hellos on the side that has dialled address.
-func (t *Transport) greetServer(s *session, address string, lane lane, purpose purpose) error {
+// sendHello exchanges the hellos on the side that has dialled address.
+func (t *Transport) sendHello(s *session, address string, lane lane, purpose purpose) error {
 	local := hello{t.newHelloHeader(lane), helloBody{Purpose: purpose, Process: t.getReferenceProcess(purpose)}}
 	// If the peer refused this side's certificate, the read returns the reason, so its error comes first.
 	writeErr := binary.Write(s.stream, binary.BigEndian, local)
@@ -155,8 +155,8 @@ func (t *Transport) greetServer(s *session, address string, lane lane, purpose p
 	return nil
 }
 
-// greetClient exchanges the hellos on the side that has accepted the connection.
-func (t *Transport) greetClient(ctx context.Context, s *session) error {
+// acceptHello exchanges the hellos on the side that has accepted the connection.
+func (t *Transport) acceptHello(ctx context.Context, s *session) error {
 	local := hello{t.newHelloHeader(laneProtocol), helloBody{Process: t.getOwnProcess()}}
 	remote, err := s.readHello(local.Header)
 	claimed, purpose := remote.Body.Process, remote.Body.Purpose

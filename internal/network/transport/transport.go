@@ -228,7 +228,7 @@ func (t *Transport) Serve(listener net.Listener) {
 			}
 			pendingHandshakes <- struct{}{}
 			t.goroutines.Go(func() {
-				session, err := t.openSession(t.ctx, socket, func(socket net.Conn) *tls.Conn { return tls.Server(socket, tlsConfig) }, t.greetClient)
+				session, err := t.openSession(t.ctx, socket, func(socket net.Conn) *tls.Conn { return tls.Server(socket, tlsConfig) }, t.acceptHello)
 				<-pendingHandshakes
 				if err != nil {
 					t.logRefusal(err)

@@ -268,7 +268,7 @@ func TestNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
 	require.NoError(t, err)
 	_, err = client.openSession(t.Context(), socket, func(socket net.Conn) *tls.Conn { return tls.Client(socket, tlsConfig) },
 		func(_ context.Context, s *session) error {
-			return client.greetServer(s, "", laneProtocol, purposeClient)
+			return client.sendHello(s, "", laneProtocol, purposeClient)
 		})
 	require.Error(t, err)
 	require.Zero(t, node.GetStatistics().ConnectionCount)
