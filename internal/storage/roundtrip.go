@@ -21,8 +21,10 @@ const (
 // carries and echoes. They include the wait for a processor on both nodes, but no disk. Times are
 // microseconds since the start of the incarnation that took them.
 type roundTripMeter struct {
-	// peerTime is the timestamp of the peer's last frame, or zero once that has been echoed.
+	// peerTime is the timestamp of the peer's last frame, or zero. Every frame echoes it, so the peer also
+	// measures a stall that begins while none of its frames is unanswered.
 	peerTime, receiveTime uint64
+	isEchoed              bool
 	// baseline is the least recent sample, in seconds. delay is the last result of takeDelay.
 	baseline    float64
 	delay       time.Duration
@@ -34,13 +36,13 @@ type roundTripMeter struct {
 // stampFrame adds to the echo the time for which this node has held it.
 func (m *roundTripMeter) stampFrame(frame *storagepb.Frame, now uint64) {
 	if frame.SendTimeUs = now; m.peerTime != 0 {
-		frame.EchoTimeUs, m.peerTime = m.peerTime+now-m.receiveTime, 0
+		frame.EchoTimeUs, m.isEchoed = m.peerTime+now-m.receiveTime, true
 	}
 }
 
 func (m *roundTripMeter) observeFrame(frame *storagepb.Frame, now uint64) {
-	if m.peerTime == 0 { // Of several frames, the first has waited longest.
-		m.peerTime, m.receiveTime = frame.SendTimeUs, now
+	if m.peerTime == 0 || m.isEchoed { // Of several frames, the first has waited longest.
+		m.peerTime, m.receiveTime, m.isEchoed = frame.SendTimeUs, now, false
 	}
 	if frame.EchoTimeUs == 0 || frame.EchoTimeUs > now {
 		return
