@@ -8,7 +8,7 @@ On machines, a second with a planned handover had a commit p99 of 390 to 710 ms.
 
 Three local nodes with 15 shards delayed each message by 0 to 3 ms when sending and again when receiving (`set-faults`). They ran `bench --workload boards --keys 20000 --rate 2000`
 for 24 s, with their data in memory. A temporary patch handed over one shard every 3 s, and logged the steps of each handover and the duration of each call.
-The machine was shared, so the shares below are more reliable than the times. Each variant ran once.
+The machine was shared, so the shares below are more reliable than the times. Each column is one run.
 
 ## Where the time went
 
@@ -29,7 +29,7 @@ The shard was out for 51 ms, but a commit that met it took 247 ms at the median,
 
 *Hold*: both leaders [queue the requests](../docs/network.md#handovers), and the old one redirects those in progress too. A node that is closing waits until it knows the successor.
 
-*Announce*: the agent gets 0.75 s of notice, and uses a quarter of CeilingLead. Its guards end at the ceiling, but last at least 100 ms. Only durations change, so no safety rule does.
+*Announce*: the agent gets 0.75 s of notice, and uses a quarter of CeilingLookahead. Its guards end at the ceiling, but last at least 100 ms. Only durations change, so no safety rule does.
 The simulator announces handovers at random.
 
 | Commits | Before | Hold | Hold and announce |
@@ -40,6 +40,8 @@ The simulator announces handovers at random.
 | On other shards, started in the first 60 ms: retried | 8.3% | 9.1% | 0.7% |
 | All in the second of a handover: p99, ms | 309 | 133 | 79 |
 | All in other seconds: p99, ms; retried | 116; 0.7% | 178; 0.7% | 60; 0.6% |
+
+A second run of the last column had 55 / 178 ms in the first row, and a p99 of 86 ms in the second of a handover, against 82 ms otherwise.
 
 ## Not done
 

@@ -15,6 +15,7 @@ On 400 nodes, leaders moved 1,424 times in 11 minutes, and the cluster collapsed
 |---|---|
 | Samples of 250 ms; four in a row make a node slow | A garbage collection marks for 60 to 210 ms, and touches at most two. |
 | Delay counts from the least round trip of about 16 s | The least of the same sample hides a standing queue. |
+| Every frame echoes the peer's last timestamp | With one echo per timestamp, a paced event loop missed the stalls that began after all its frames had been answered. Tested only in simulated time. |
 | A recipient's predicted delay grows with the square of its work | Measured delay grew about linearly: 2 ms at 7,000 messages/s, 5 ms at 20,000. The square leaves slack, and replaces three rate limits. |
 | A node advertises the rate and delay at which it was last slow | It replaces the hold-down. The node accepts load below that rate from a peer that is slow too, and more from one that is much worse off. |
 | That record expires after 10 s, four times later after each relapse, with jitter | A node that is slow only under load is probed rarely, and no common period arises. |
