@@ -74,7 +74,7 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 	return client, nil
 }
 
-// Send implements Router.
+// Send implements Router. It keeps no reference to request, whose values may be those of the application.
 func (c *Client) Send(request *message.Message, isRetry bool) bool {
 	var maxDelay time.Duration
 	if c.guards.isDeferrable(request) {
