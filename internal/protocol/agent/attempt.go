@@ -76,6 +76,9 @@ func (s *attemptState) markReplied(now time.Duration) {
 func (a *Agent) handleResolve(resolve *message.Resolve) {
 	attempt := resolve.GetAttempt().Decode()
 	if a.learnOutcome(attempt, resolve.GetCommitTs()); !resolve.GetKeepsReservations() {
+		for _, ended := range a.reservations[attempt.ID] {
+			ended.isInterrupted = resolve.GetIsInterrupted()
+		}
 		a.releaseReservations(attempt.ID)
 	}
 }

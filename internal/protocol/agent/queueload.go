@@ -10,6 +10,8 @@ import (
 const (
 	// maxUnusedGrants exclusive reservations in a row that end without an update show that a key is mostly read.
 	maxUnusedGrants = 3
+	// The first maxInterruptions interrupted ones do not count. The overload of another key interrupts many updates.
+	maxInterruptions = 16
 	// After updatesPerProbe updates of such a key, one more first run takes its lock.
 	updatesPerProbe = 8
 	// minMeasuredGrants is the number of samples from which holdTime is used.
@@ -33,8 +35,8 @@ type queueLoad struct {
 	holdTime   time.Duration
 	grantCount int
 
-	updatedAt                           time.Duration
-	unusedGrantCount, updatesUntilProbe int
+	updatedAt                                              time.Duration
+	unusedGrantCount, interruptionCount, updatesUntilProbe int
 	// firstRunsUpdate reports that an optional lock and the one before it were used for updates, since the key was last mostly read.
 	firstRunsUpdate bool
 	// suspectedWriters have let their latest lease on the key expire.
@@ -55,15 +57,27 @@ func (q *queueLoad) observeUpdate(now time.Duration) {
 	}
 }
 
-// observeRelease counts an exclusive lock. isOptional means that the agent chose to take it (Q5).
-func (q *queueLoad) observeRelease(grantedAt, now time.Duration, isOptional bool) {
-	if q.updatedAt < grantedAt {
+// observeUse learns from the exclusive lock l, which ends, whether the key is mostly read (Q5).
+func (q *queueLoad) observeUse(l *lock) {
+	switch {
+	case q.updatedAt >= l.reservation.grantedAt:
+		if l.isOptional || q.unusedGrantCount < maxUnusedGrants {
+			q.unusedGrantCount, q.firstRunsUpdate = 0, q.firstRunsUpdate || l.isOptional && q.unusedGrantCount == 0
+		}
+		q.interruptionCount = 0
+	case l.reservation.isInterrupted && q.interruptionCount < maxInterruptions:
+		q.interruptionCount++
+	default:
 		if q.unusedGrantCount++; q.unusedGrantCount >= maxUnusedGrants {
 			q.updatesUntilProbe, q.growth, q.firstRunsUpdate = updatesPerProbe, 0, false
 		}
-	} else if isOptional || q.unusedGrantCount < maxUnusedGrants {
-		q.unusedGrantCount, q.firstRunsUpdate = 0, q.firstRunsUpdate || isOptional && q.unusedGrantCount == 0
 	}
+}
+
+// observeRelease counts the exclusive lock l.
+func (q *queueLoad) observeRelease(l *lock, now time.Duration) {
+	q.observeUse(l)
+	grantedAt := l.reservation.grantedAt
 	if q.grantCount++; q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
 		q.holdTime = min(cmp.Or(q.holdTime, never), now-grantedAt)
 	} else {

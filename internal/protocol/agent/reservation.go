@@ -24,6 +24,8 @@ type reservation struct {
 	grantedAt time.Duration
 	// fullKey is set if its queue has refused the reservation (Q6).
 	fullKey *keyState
+	// isInterrupted reports that the reservation ended by its lease, or by a failed read of its transaction.
+	isInterrupted bool
 }
 
 // readLock is the lock of one selection.
@@ -167,6 +169,7 @@ func (a *Agent) expireLease(expired *reservation) {
 	a.countPath(pathLeaseExpired)
 	k := expired.locks[0].key
 	isSuspected := slices.Contains(k.load.suspectedWriters, expired.writer)
+	expired.isInterrupted = true
 	a.releaseReservation(expired)
 	if !isSuspected {
 		k.load.suspectedWriters = append(k.load.suspectedWriters[len(k.load.suspectedWriters)/maxSuspectedWriters:], expired.writer)
@@ -186,7 +189,7 @@ func (a *Agent) releaseReservation(released *reservation) {
 		if !l.isGranted() {
 			l.key.load.shedCount++
 		} else if l.isUpdate() && !l.isPreempted {
-			l.key.load.observeRelease(released.grantedAt, a.now, l.isOptional)
+			l.key.load.observeRelease(&l.lock, a.now)
 		}
 		a.dequeueLock(&l.lock)
 	}

@@ -100,6 +100,15 @@ func TestReservations(t *testing.T) {
 			t2.sendRetraction().expect("T3 granted"),
 			t3.sendRetraction().expect("T4 answered", "T5 answered"),
 		}},
+		{name: "interrupted holders do not end the queue", steps: []step{
+			t1.sendRead(exclusive).expect("T1 granted"),
+			t2.sendRead(noLock).expect("T2 waits for older"),
+			t3.sendRead(noLock).expect("T3 waits for older"),
+			t4.sendRead(noLock).expect("T4 waits for older"),
+			t5.sendRead(noLock).expect("T5 waits for older"),
+			advanceTime(80*time.Millisecond).expect("T2 granted", "T3 granted"),
+			t3.sendMessage(&message.Message{Body: &message.Message_Resolve{Resolve: &message.Resolve{Attempt: t3.getAttempt(1), IsInterrupted: true}}}).expect("T4 granted"),
+		}},
 		{name: "the lock of a page ends at the next entry", steps: []step{
 			t1.sendPrepare(setField("b"), setField("d")).expect("T1 prepared"),
 			t1.sendCommit(),

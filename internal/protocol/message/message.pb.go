@@ -1866,8 +1866,10 @@ type Resolve struct {
 	CommitTs uint64                 `protobuf:"fixed64,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// The transaction continues, so its reservations stay (Q4).
 	KeepsReservations bool `protobuf:"varint,3,opt,name=keeps_reservations,json=keepsReservations,proto3" json:"keeps_reservations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A read of the transaction failed, so it had no chance to use its reservations (Q5).
+	IsInterrupted bool `protobuf:"varint,4,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
@@ -1917,6 +1919,13 @@ func (x *Resolve) GetCommitTs() uint64 {
 func (x *Resolve) GetKeepsReservations() bool {
 	if x != nil {
 		return x.KeepsReservations
+	}
+	return false
+}
+
+func (x *Resolve) GetIsInterrupted() bool {
+	if x != nil {
+		return x.IsInterrupted
 	}
 	return false
 }
@@ -2388,11 +2397,12 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aABORTED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\"F\n" +
 	"\vStatusReply\x127\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\x8e\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xb5\x01\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
-	"\x12keeps_reservations\x18\x03 \x01(\bR\x11keepsReservations\"\xfb\x03\n" +
+	"\x12keeps_reservations\x18\x03 \x01(\bR\x11keepsReservations\x12%\n" +
+	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\"\xfb\x03\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +

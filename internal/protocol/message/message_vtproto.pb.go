@@ -1596,6 +1596,16 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInterrupted {
+		i--
+		if m.IsInterrupted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.KeepsReservations {
 		i--
 		if m.KeepsReservations {
@@ -2652,6 +2662,9 @@ func (m *Resolve) SizeVT() (n int) {
 		n += 9
 	}
 	if m.KeepsReservations {
+		n += 2
+	}
+	if m.IsInterrupted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6100,6 +6113,26 @@ func (m *Resolve) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsReservations = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInterrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInterrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

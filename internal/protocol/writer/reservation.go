@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ type reservations struct {
 	// reservedShards may have a reservation of reservedID.
 	reservedID     record.ID
 	reservedShards []int
+	// isInterrupted means that the latest read has ended the call.
+	isInterrupted bool
 }
 
 func (s *reservations) addReservedShard(id record.ID, shard int) {
@@ -30,7 +33,7 @@ func (t *task) releaseReservations(s *reservations, releasedShards []int) {
 	shards := slices.DeleteFunc(s.reservedShards, func(shard int) bool { return slices.Contains(releasedShards, shard) })
 	if s.reservedShards = nil; len(shards) > 0 {
 		unused := record.Attempt{ID: s.reservedID, Number: 1, Nonce: t.writer.environment.GetRandom()}
-		t.sendResolve(shards, &message.Resolve{Attempt: unused.Encode()})
+		t.sendResolve(shards, &message.Resolve{Attempt: unused.Encode(), IsInterrupted: s.isInterrupted})
 	}
 }
 
@@ -92,6 +95,7 @@ func (t *Transaction) markExclusive(key string) {
 
 // endReservations notes the requests that may still wait for a lock. A failed one-shot read releases its locks.
 func (r *Read) endReservations() {
+	r.reservations.isInterrupted = r.Err != nil && !errors.Is(r.Err, ErrRestart)
 	for _, pending := range r.requests {
 		if reserver := pending.message.GetRead().GetReserver(); pending.isLive && reserver != nil {
 			r.reservations.addReservedShard(reserver.Attempt.Decode().ID, pending.getShard())
