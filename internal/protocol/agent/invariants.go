@@ -65,6 +65,8 @@ func (a *Agent) assertLockInvariants(k *keyState) {
 		}
 		a.assertTrue(index == 0 || k.locks[index-1].compareAge(l.priority) <= 0, "locks is in priority order (Q1)", k.key)
 		a.assertTrue(l.isQueued && (l.isGranted() || !l.getRequest().isEnded), "a queued lock is granted or has a running request", k.key)
+		isWoken := l.isCandidate || l.predecessor != nil && l.predecessor.isQueued && slices.Contains(l.predecessor.successors, l)
+		a.assertTrue(l.isGranted() || isWoken, "a waiting lock is a candidate or a successor", k.key)
 		a.assertTrue(l.predecessor == nil || l.predecessor.compareAge(l.priority) < 0, "a lock waits only for an older lock (Q1)", k.key)
 	}
 	a.assertTrue(readLockCount == k.readLockCount && capacityWaiterCount == k.capacityWaiterCount, "the counts of the lock queue match its locks", k.key)

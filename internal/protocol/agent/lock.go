@@ -34,11 +34,13 @@ type lock struct {
 
 	// predecessor is the latest result of findPredecessor, or nil if that must be called again.
 	predecessor *lock
+	// successors has every lock whose predecessor is this one.
+	successors []*lock
 	// The Prepares with a sequence up to lastOvertakerSequence may overtake the lock. That is 0 until the first does.
 	sequence, lastOvertakerSequence uint64
 	// depth is the number of grants that the lock waits for, as of the latest review.
-	depth    int32
-	isQueued bool
+	depth                 int32
+	isQueued, isCandidate bool
 	// isPreempted reports that an older conflicting lock arrived after the grant.
 	isPreempted bool
 	// isOptional reports that the agent chose to take the lock (Q5).
@@ -48,6 +50,8 @@ type lock struct {
 // lockQueue is the part of a keyState that orders conflicting transactions.
 type lockQueue struct {
 	locks []*lock // By priority.
+	// candidates has every waiting lock that may have no predecessor, so that a change of the key does not visit all.
+	candidates []*lock
 	// readLockCount counts the locks that have a readPart.
 	readLockCount int
 	// capacityWaiterCount counts the locks that await version capacity.
@@ -84,10 +88,25 @@ func (l *lock) enqueueLock() {
 		k.readLockCount++
 	}
 	for _, younger := range k.locks[index:] {
-		younger.predecessor, younger.isPreempted = nil, younger.isPreempted || younger.isGranted() && l.conflictsWith(younger)
+		if !l.conflictsWith(younger) {
+			continue
+		}
+		if younger.isPreempted = younger.isGranted(); younger.isPreempted {
+			continue
+		}
+		if younger.resetPredecessor(); younger.reservation != nil && younger.isUpdate() {
+			break // The later locks keep valid predecessors, and count l through this one.
+		}
 	}
 	k.pinCount++
 	k.locks, l.isQueued = slices.Insert(k.locks, index, l), true
+	l.resetPredecessor()
+}
+
+func (l *lock) resetPredecessor() {
+	if l.predecessor = nil; l.isQueued && !l.isCandidate {
+		l.isCandidate, l.key.candidates = true, append(l.key.candidates, l)
+	}
 }
 
 func (a *Agent) dequeueLock(l *lock) {
@@ -100,19 +119,20 @@ func (a *Agent) dequeueLock(l *lock) {
 	}
 	k.pinCount--
 	k.locks, l.isQueued, l.predecessor = removeElement(k.locks, l), false, nil
-	if len(k.locks) > 0 {
-		a.markChanged(k)
+	for _, successor := range l.successors {
+		if successor.predecessor == l {
+			successor.resetPredecessor()
+		}
 	}
+	l.successors = nil
+	a.markChanged(k)
 }
 
 // findPredecessor returns the youngest of the older locks that l must wait for, or nil. For a reservation it prefers
 // another reservation, so that depth counts them all.
 func (l *lock) findPredecessor() *lock {
-	if l.predecessor != nil && l.predecessor.isQueued {
+	if l.predecessor != nil || !l.mayConflict() {
 		return l.predecessor
-	}
-	if l.predecessor = nil; !l.mayConflict() {
-		return nil
 	}
 	for _, older := range slices.Backward(l.key.locks[:l.countOlderLocks()]) {
 		if (l.predecessor == nil || older.reservation != nil) && !l.mayOvertake(older) && l.conflictsWith(older) {
@@ -120,6 +140,9 @@ func (l *lock) findPredecessor() *lock {
 				break
 			}
 		}
+	}
+	if l.predecessor != nil {
+		l.predecessor.successors = append(l.predecessor.successors, l)
 	}
 	return l.predecessor
 }
@@ -149,36 +172,24 @@ func (a *Agent) markOvertakenLocks(l *lock) {
 	}
 }
 
-// reviewLocks wakes the Prepares, and then the reads, whose locks on k have no predecessor. It refuses the
-// reservations that are too far behind (Q6).
+// reviewLocks wakes the Prepares, and then the reads, whose locks on k have no predecessor.
 func (a *Agent) reviewLocks(k *keyState) {
-	if len(k.locks) == k.capacityWaiterCount {
+	if k.load != nil {
+		a.refuseExcessLocks(k)
+	}
+	if len(k.candidates) == 0 || len(k.locks) > 0 && len(k.locks) == k.capacityWaiterCount && len(k.candidates) < 2*len(k.locks) {
 		return
 	}
-	k.load.observeLength(k.locks, a.now, a.config.QueueSampleInterval)
-	for _, l := range k.locks {
-		if l.prepare != nil && !l.awaitsCapacity() && l.findPredecessor() == nil {
-			a.wakeTask(&l.getRequest().task)
-		}
-	}
-	for index, l := range k.locks {
-		if l.depth = 0; l.prepare != nil && l.predecessor != nil {
-			l.depth = l.predecessor.depth
-		}
-		if l.prepare != nil || l.isGranted() {
-			continue
-		}
-		predecessor := l.findPredecessor()
-		if predecessor == nil {
-			a.wakeTask(&l.getRequest().task)
-			continue
-		}
-		if l.depth = predecessor.depth; l.needsExclusiveGrant() {
-			l.depth++
-		}
-		if a.shouldRefuseLock(l, index) {
-			l.depth, l.reservation.fullKey = predecessor.depth, k
-			a.wakeTask(&l.getRequest().task)
+	k.candidates = slices.DeleteFunc(k.candidates, func(l *lock) bool {
+		l.isCandidate = l.isQueued && !l.isGranted() && l.findPredecessor() == nil
+		return !l.isCandidate
+	})
+	slices.SortStableFunc(k.candidates, func(x, y *lock) int { return x.compareAge(y.priority) })
+	for _, isPrepare := range [...]bool{true, false} {
+		for _, l := range k.candidates {
+			if isPrepare == (l.prepare != nil) && !l.awaitsCapacity() {
+				a.wakeTask(&l.getRequest().task)
+			}
 		}
 	}
 }

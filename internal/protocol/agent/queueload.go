@@ -27,9 +27,11 @@ const (
 	recoveryIntervals = 10
 	// minOverloadedDepth waiters keep an overloaded key busy, however long each holds it.
 	minOverloadedDepth = 3
+	// locksExaminedPerChange bounds the mean cost of refuseExcessLocks.
+	locksExaminedPerChange = 32
 )
 
-// queueLoad measures the exclusive reservations of one key. Its methods accept nil, except observeRelease.
+// queueLoad measures the exclusive reservations of one key.
 type queueLoad struct {
 	// holdTime is a moving average of the time from a grant to its release.
 	holdTime   time.Duration
@@ -46,8 +48,10 @@ type queueLoad struct {
 	sampledAt                        time.Duration
 	sampledLength, sampledGrantCount int
 	// shedCount counts the waiters that have left without a grant in the current interval.
-	shedCount      int
-	growth         int
+	shedCount int
+	growth    int
+	// changeCount counts the changes of the key since refuseExcessLocks examined its queue.
+	changeCount    int
 	overloadEndsAt time.Duration
 }
 
@@ -94,10 +98,11 @@ func (l *lock) needsExclusiveGrant() bool {
 
 // observeLength detects overload from the number of exclusive reservations among locks, by a cumulative sum.
 func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
-	if q == nil || now-q.sampledAt < interval {
+	if now-q.sampledAt < interval {
 		return
 	}
 	length := 0
+	q.changeCount = len(locks) // The queue is examined at least once per interval.
 	for _, l := range locks {
 		if l.needsExclusiveGrant() {
 			length++
@@ -119,6 +124,28 @@ func (q *queueLoad) getRetryAfterUs(now time.Duration) uint32 {
 		return 0
 	}
 	return uint32(q.holdTime.Microseconds() / 2)
+}
+
+// refuseExcessLocks refuses the reservations that are too far behind in the queue of k (Q6).
+func (a *Agent) refuseExcessLocks(k *keyState) {
+	q := k.load
+	q.observeLength(k.locks, a.now, a.config.QueueSampleInterval)
+	if q.changeCount++; q.changeCount*locksExaminedPerChange < len(k.locks) {
+		return
+	}
+	q.changeCount = 0
+	for index, l := range k.locks {
+		if l.depth = 0; l.isGranted() || l.findPredecessor() == nil {
+			continue
+		}
+		if l.depth = l.predecessor.depth; l.needsExclusiveGrant() {
+			l.depth++
+		}
+		if l.reservation != nil && a.shouldRefuseLock(l, index) {
+			l.depth, l.reservation.fullKey = l.predecessor.depth, k
+			a.wakeTask(&l.getRequest().task)
+		}
+	}
 }
 
 // shouldRefuseLock implements Q6 for the lock of a waiting reservation, which is at index in its queue. One key leaves half of

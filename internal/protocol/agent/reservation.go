@@ -125,7 +125,7 @@ func (a *Agent) updateRange(l *readLock) {
 	_, end := l.key.getStateAt(hlc.Infinity, &unbounded).Item.ListRange(page.StartAfter, int(page.Limit))
 	if l.isQueued && end != l.rangeEnd {
 		for _, other := range l.key.locks {
-			other.predecessor = nil
+			other.resetPredecessor()
 		}
 		a.markChanged(l.key)
 	}
