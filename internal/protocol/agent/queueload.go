@@ -39,9 +39,9 @@ type queueLoad struct {
 
 	updatedAt                                              time.Duration
 	unusedGrantCount, interruptionCount, updatesUntilProbe int
-	// firstRunsUpdate reports that an optional lock and the one before it were used for updates, since the key was last mostly read.
-	firstRunsUpdate bool
-	// suspectedWriters have let their latest lease on the key expire.
+	// firstRunsOnlyRead lasts from maxUnusedGrants unused grants until an optional lock and the one before it are used.
+	firstRunsOnlyRead bool
+	// suspectedWriters have let a lease on the key expire, and have not requested or released a lock on it since.
 	suspectedWriters []Address
 
 	// sampledLength and sampledGrantCount are from sampledAt, the start of the current interval.
@@ -66,14 +66,14 @@ func (q *queueLoad) observeUse(l *lock) {
 	switch {
 	case q.updatedAt >= l.reservation.grantedAt:
 		if l.isOptional || q.unusedGrantCount < maxUnusedGrants {
-			q.unusedGrantCount, q.firstRunsUpdate = 0, q.firstRunsUpdate || l.isOptional && q.unusedGrantCount == 0
+			q.unusedGrantCount, q.firstRunsOnlyRead = 0, q.firstRunsOnlyRead && (!l.isOptional || q.unusedGrantCount > 0)
 		}
 		q.interruptionCount = 0
 	case l.reservation.isInterrupted && q.interruptionCount < maxInterruptions:
 		q.interruptionCount++
 	default:
 		if q.unusedGrantCount++; q.unusedGrantCount >= maxUnusedGrants {
-			q.updatesUntilProbe, q.growth, q.firstRunsUpdate = updatesPerProbe, 0, false
+			q.updatesUntilProbe, q.growth, q.firstRunsOnlyRead = updatesPerProbe, 0, true
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (q *queueLoad) isReadMostly() bool { return q != nil && q.updatesUntilProbe
 
 // needsExclusiveGrant is false for the optional locks that will probably be dequeued without a grant (Q5). They are no load.
 func (l *lock) needsExclusiveGrant() bool {
-	return l.reservation != nil && l.isUpdate() && (!l.isOptional || l.key.load.firstRunsUpdate)
+	return l.reservation != nil && l.isUpdate() && (!l.isOptional || !l.key.load.firstRunsOnlyRead)
 }
 
 // observeLength detects overload from the number of exclusive reservations among locks, by a cumulative sum.

@@ -108,7 +108,7 @@ func (r *readRequest) enqueueLocks() bool {
 		if k.load == nil {
 			k.load = &queueLoad{}
 		}
-		own.locks = append(own.locks, l)
+		own.locks, k.load.suspectedWriters = append(own.locks, l), removeElement(k.load.suspectedWriters, r.from)
 		l.enqueueLock()
 		a.markChanged(k)
 	}

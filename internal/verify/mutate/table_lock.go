@@ -76,7 +76,7 @@ var lockMutations = []mutation{
 	newMutation("Q6.stall", "TestStallIsNotOverload", "protocol/agent/queueload.go",
 		"growth = min(growth, 0)", ""),
 	newMutation("Q6.readers", "TestReadersOfAnUpdatedKeyAreNotRefused", "protocol/agent/queueload.go",
-		" && (!l.isOptional || l.key.load.firstRunsUpdate)", ""),
+		" && (!l.isOptional || !l.key.load.firstRunsOnlyRead)", ""),
 	newMutation("Q7.abort", "TestDeadHolderIsAbortedByItsWaiter", "protocol/agent/blocker.go",
 		"a.requestAbort(blocker)", ""),
 }
