@@ -161,7 +161,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	directory := t.TempDir()
 	w := &fixtureWriter{t: t}
-	runBinary(t, exitSuccess, "", "bench", "--workload=boards", "--keys=200", "--members=20", "--rate=200", "--warmup=0s", "--duration=1s",
+	runBinary(t, exitSuccess, "", "bench", "--workload=boards", "--keys=200", "--members=20", "--rate=300", "--warmup=0s", "--duration=1s",
 		"--abandon-rate=10", "--storage-nodes=3", "--history", filepath.Join(directory, historyName))
 
 	// A restart divides the items between the engine's table files and the Raft log.
