@@ -9,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
@@ -40,4 +41,26 @@ func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
 		client.RequestRefresh()
 		return client.GetPlacement().GetVersion() == initial.GetVersion()
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestOnlyStorageNodesCanReplaceThePlacementTable(t *testing.T) {
+	t.Parallel()
+	for senderID, expectedTableCount := range map[topology.NodeID]int{0: 0, 2: 1} { // 0 is a client.
+		cluster := transporttest.NewCluster(t, 3, 3)
+		// Neither is started, so the tables that they accept stay in their queues.
+		receiver, sender := newTestFollower(t, cluster, cluster.Config, 1), newTestFollower(t, cluster, cluster.Config, senderID)
+		table := proto.CloneOf(receiver.GetPlacement().GetTable())
+		table.Version += 1000
+		newer, err := topology.NewPlacementFromTable(table)
+		require.NoError(t, err)
+		replies := make(chan struct{}, 2)
+		connection, err := sender.config.Transport.Dial(t.Context(), 1, func(*transport.Connection, []transport.Frame) { replies <- struct{}{} })
+		require.NoError(t, err)
+		// The second reply shows that the first message has been handled completely.
+		for _, request := range []*topologypb.Message{{Version: table.Version, Table: newer.Encode(), RequestsTable: true}, sender.NewRequest()} {
+			require.True(t, connection.Send(transport.ChannelPlacement, request, 0))
+			transporttest.Receive(t, replies)
+		}
+		require.Len(t, receiver.received, expectedTableCount, "sender %d", senderID)
+	}
 }

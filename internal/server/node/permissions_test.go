@@ -3,14 +3,11 @@ package node
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/credentials"
-	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
@@ -67,17 +64,4 @@ func TestClientCertificatePermitsOnlyTransactions(t *testing.T) {
 	reply := &message.Message{}
 	require.NoError(t, reply.UnmarshalVT(transporttest.Receive(t, replies)))
 	require.Equal(t, "a snapshot request needs the admin role", reply.GetFailure().GetDetail())
-}
-
-func TestClientCannotReplaceThePlacementTable(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, false)
-	table := proto.CloneOf(c.nodes[1].GetPlacement().GetTable())
-	table.Version += 1000
-	newer, err := topology.NewPlacementFromTable(table)
-	require.NoError(t, err)
-	replies, _ := c.sendAsRole(credentials.RoleClient, transport.ChannelPlacement, &topologypb.Message{Version: table.Version, Table: newer.Encode(), RequestsTable: true})
-	transporttest.Receive(t, replies)
-	node := c.nodes[1] // The last call of the condition can overlap the cleanup, which changes c.nodes.
-	require.Never(t, func() bool { return node.GetPlacement().GetVersion() >= table.Version }, time.Second, 10*time.Millisecond)
 }
