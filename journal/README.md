@@ -3,6 +3,7 @@
 Each entry records one decision or investigation: the problem, the options, the measurements and what failed. Its
 figures belong to the commit and machine that it names. [docs/](../docs) describes the present system.
 A commit that is marked "not kept" is not in this repository's history. A rejected design is now committed and then reverted, so that its hash stays valid.
+Entries keep the names of their time: settledTs is now resolvedTs, its exceptions are the unresolved list, and a clock's lead is its lookahead.
 
 ## Design and protocol
 
@@ -10,9 +11,13 @@ A commit that is marked "not kept" is not in this repository's history. A reject
 |---|---|
 | [prior-work.md](prior-work.md) | Jubilee compared with published designs |
 | [agent-design.md](agent-design.md) | The shard agent as a state machine that runs ahead of the store |
+| [real-time-order.md](real-time-order.md) | Real-time order for every observer, without a token: the safety argument and the cost |
+| [lock-queue.md](lock-queue.md) | One lock queue per key: deadlocks, overload, pages and bounded counters |
+| [takeover-cost.md](takeover-cost.md) | Intent records, so that a takeover need not scan the shard |
 | [agent-cost.md](agent-cost.md) | The agent's CPU cost, caches and second read rounds |
 | [large-items.md](large-items.md) | Large items as a log of immutable chunks |
 | [backup.md](backup.md) | A consistent backup that outlasts failovers; imports that resume exactly once |
+| [restore-ids.md](restore-ids.md) | Transaction IDs across a restore |
 | [hot-keys.md](hot-keys.md) | Backlogs, whole-list reads and reservations on a hot key |
 | [hot-key-refresh.md](hot-key-refresh.md) | Shared refreshes of undecided versions, and rule O6 |
 | [protocol-review.md](protocol-review.md) | The safety arguments of O6, shared refreshes, shared memory and snapshots, relays and the later rules; why random seeds missed a flaw; the fault test of a large cluster |
@@ -36,6 +41,8 @@ A commit that is marked "not kept" is not in this repository's history. A reject
 | [overload.md](overload.md) | Admission by latency, and load shedding in the client |
 | [node-admission.md](node-admission.md) | One slow node: credits per node, and timeouts per connection |
 | [coordinator-admission.md](coordinator-admission.md) | Strict decoding, and the limits on calls and bytes |
+| [coordinator-overload.md](coordinator-overload.md) | Saturated CPUs and heavy callers at a coordinator |
+| [error-details.md](error-details.md) | Which API errors state an outcome |
 | [coordinator-throughput.md](coordinator-throughput.md) | The cost of gRPC and JSON, and the `Execute` stream |
 | [typescript-client.md](typescript-client.md) | Unary calls against the stream, and tokens, in the TypeScript client |
 | [example-application.md](example-application.md) | Token cookies, the browser test, injected unknown outcomes, and installation |
@@ -47,12 +54,15 @@ A commit that is marked "not kept" is not in this repository's history. A reject
 | [raft-log.md](raft-log.md) | One Raft log for all shards of a node |
 | [storage-write-path.md](storage-write-path.md) | The baseline's write path |
 | [storage-engine.md](storage-engine.md) | Evaluation on the leader, deltas and the write-back table |
+| [sorted-runs.md](sorted-runs.md) | Sorted runs instead of Pebble |
+| [purging.md](purging.md) | Removing deleted data from the log and the table files |
 | [storage-pacing.md](storage-pacing.md) | Pauses between Raft rounds, and idle ticks |
 | [storage-heap.md](storage-heap.md) | Garbage collection and huge pages on a storage node |
 | [data-beyond-cache.md](data-beyond-cache.md) | Data ten times the caches, under a memory cgroup: disk reads, cache shares, compaction and value separation |
 | [memory-limit.md](memory-limit.md) | Backlogs that follow the memory budget, so that the kernel kills no node |
 | [store-at-60000.md](store-at-60000.md) | The store's stalls and CPU at 60,000 transactions per second |
 | [storage-recovery.md](storage-recovery.md) | How a replica with an empty, old or corrupt disk rejoins safely |
+| [storage-lost-replicas.md](storage-lost-replicas.md) | Detecting and accepting the loss of two replicas; demoting a node that is down |
 | [bootstrap.md](bootstrap.md) | Why empty disks start a shard only once |
 | [large-records.md](large-records.md) | Why values of tens of MiB caused elections |
 | [storage-membership.md](storage-membership.md) | Moving replicas: configurations, ghost groups and dead voters |
@@ -74,11 +84,15 @@ A commit that is marked "not kept" is not in this repository's history. A reject
 | [small-machines.md](small-machines.md) | Packets, syncs and wake-ups on two-core machines |
 | [relays.md](relays.md) | Every packet by kind; relays through cells of nodes; the lazy follower |
 | [hot-nodes.md](hot-nodes.md) | Moving leaders and status keys away from hot and slow nodes |
+| [leader-balancing.md](leader-balancing.md) | Moving leaders off slow nodes by predicted delay |
+| [handover.md](handover.md) | The latency of calls during a leader handover |
 | [transport.md](transport.md) | Which goroutine writes to a socket |
 | [routing.md](routing.md) | How a request finds a new leader |
-| [gossip-and-cluster-time.md](gossip-and-cluster-time.md) | The distribution of settledTs, and a wall time that tolerates wrong clocks |
+| [partial-partitions.md](partial-partitions.md) | Relaying around a broken path |
+| [gossip-and-cluster-time.md](gossip-and-cluster-time.md) | The distribution of resolvedTs, and a wall time that tolerates wrong clocks |
 | [placement.md](placement.md) | The initial placement: shard replicas in groups of nodes |
 | [membership.md](membership.md) | The placement table, its controller and the planner |
+| [copied-clusters.md](copied-clusters.md) | Refusing copies of a cluster, and nodes that run twice |
 | [credentials.md](credentials.md) | The identity and validity of certificates |
 | [monitoring.md](monitoring.md) | Metrics at scrape time, the cost of spans, and what the runbook's drills showed |
 | [local-cluster.md](local-cluster.md) | Ports and child processes of a cluster on one machine |
@@ -89,6 +103,8 @@ A commit that is marked "not kept" is not in this repository's history. A reject
 |---|---|
 | [simulation.md](simulation.md) | What makes random seeds find bugs; mutation checks |
 | [checker.md](checker.md) | The history checker's algorithm and cost |
+| [checking-real-time-order.md](checking-real-time-order.md) | How the checker and the audit test real-time order |
+| [safety-reviews.md](safety-reviews.md) | A model's reviews of the safety arguments since release e4c8eb3 |
 | [storage-fault-tests.md](storage-fault-tests.md) | The store's fault suite and simulated disk |
 | [audit.md](audit.md) | The black-box audit and its runs |
 | [slow-replicas.md](slow-replicas.md) | Latency with a slow disk or follower; round trips of a read and a commit |

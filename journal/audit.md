@@ -304,7 +304,7 @@ Not checked: every promise of time or memory, such as the admission's thresholds
 
 | Planted defect, one run of up to 2 minutes | Reported as |
 |---|---|
-| `unmount-all` also deletes `bootstrapped`, the [documented limit](../docs/storage.md#bootstrap) | `wrong-total` |
+| `unmount-all` also deletes `bootstrapped`, the [documented limit](../docs/recovery.md#bootstrap) | `wrong-total` |
 | A wide commit sends only 256 of its 300 conditions | `cycle` |
 | R3.leadWait | `cycle`, `partial-removal`, `wrong-total`. A first run with only 6,452 calls missed it. |
 | O7.read | **Not detected** in two runs with 133,596 calls, under pauses and partitions. In the simulation, `TestRaceAdoptedCheckDoesNotServeRead` covers it. |
