@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
 )
 
 const (
@@ -110,14 +112,14 @@ func (d *dataDirectory) upgradeIdentity(config *Config) error {
 			err = d.fs.Rename(d.getPath(oldName), d.getPath(formatIdentity(FormatVersion, config)))
 		}
 	}
-	return errors.Join(err, d.syncDirectory(d.path))
+	return errors.Join(err, dirsync.SyncDirectory(d.fs, d.path))
 }
 
 func (d *dataDirectory) createIdentity(config *Config) error {
 	// MkdirAll may have created any ancestor, except one of another user or of a read-only file system.
 	for path := d.path; path != d.fs.PathDir(path); {
 		path = d.fs.PathDir(path)
-		if err := d.syncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+		if err := dirsync.SyncDirectory(d.fs, path); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 			break
 		} else if err != nil {
 			return err
@@ -131,15 +133,7 @@ func (d *dataDirectory) createEmptyFile(name string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), d.syncDirectory(d.path))
-}
-
-func (d *dataDirectory) syncDirectory(path string) error {
-	directory, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(file.Sync(), file.Close(), dirsync.SyncDirectory(d.fs, d.path))
 }
 
 // createState durably creates the directory of the log and the engine, if it does not exist.
@@ -147,7 +141,7 @@ func (d *dataDirectory) createState() error {
 	if err := d.fs.MkdirAll(d.getPath(stateName), 0o700); err != nil {
 		return err
 	}
-	return d.syncDirectory(d.path)
+	return dirsync.SyncDirectory(d.fs, d.path)
 }
 
 // listDamaged returns the names of the corrupt states that await a complete rebuild.
@@ -175,7 +169,7 @@ func (d *dataDirectory) releaseDamaged(shouldRetain bool) error {
 		if shouldRetain {
 			err = errors.Join(err, d.renameWithNumber(name, retainedPrefix))
 		} else {
-			err = errors.Join(err, d.fs.RemoveAll(d.getPath(name)), d.syncDirectory(d.path))
+			err = errors.Join(err, d.fs.RemoveAll(d.getPath(name)), dirsync.SyncDirectory(d.fs, d.path))
 		}
 	}
 	return err
@@ -194,5 +188,5 @@ func (d *dataDirectory) renameWithNumber(name, prefix string) error {
 	if err := d.fs.Rename(d.getPath(name), d.getPath(prefix+strconv.Itoa(number))); err != nil {
 		return err
 	}
-	return d.syncDirectory(d.path)
+	return dirsync.SyncDirectory(d.fs, d.path)
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
 )
 
 // Earlier releases had a setting that let a replica join Raft without the report of a lost node, and recorded
@@ -67,5 +69,5 @@ func (inc *incarnation) removeUnusedLostMarker(id NodeID) error {
 		return nil
 	}
 	d := inc.node.directory
-	return errors.Join(d.fs.RemoveAll(d.getPath(formatLostMarker(id))), d.syncDirectory(d.path))
+	return errors.Join(d.fs.RemoveAll(d.getPath(formatLostMarker(id))), dirsync.SyncDirectory(d.fs, d.path))
 }

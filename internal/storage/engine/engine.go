@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
 )
 
 var (
@@ -110,11 +112,7 @@ func (e *Engine) Close() error {
 func (e *Engine) getPath(name string) string { return e.fs.PathJoin(e.options.Directory, name) }
 
 func (e *Engine) syncDirectory(path string) error {
-	directory, err := e.fs.OpenDir(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	return e.recordFailure(err)
+	return e.recordFailure(dirsync.SyncDirectory(e.fs, path))
 }
 
 func sendSignal(signal chan struct{}) {

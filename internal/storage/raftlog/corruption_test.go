@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/storage/dirsync"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 )
 
@@ -46,7 +47,7 @@ func TestEveryMissingOrTruncatedFileIsCorruption(t *testing.T) {
 	disk := faultfs.NewDisk(1)
 	log := openLog(t, disk)
 	appendEntries(t, log, 1, 1, 10, testSegmentBytes/4)
-	require.NoError(t, syncDirectory(disk.GetFS(), testDirectory))
+	require.NoError(t, dirsync.SyncDirectory(disk.GetFS(), testDirectory))
 	image, files := disk.TakeImage(), disk.ListFiles(testDirectory)
 	require.Len(t, files, 4)
 	for _, file := range files {

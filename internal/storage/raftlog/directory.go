@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
 )
 
 const (
@@ -56,7 +58,7 @@ func openDirectory(options Options) (*directory, error) {
 		return nil, fmt.Errorf("%w: %d segment files but no range marker", ErrCorrupt, len(numbers))
 	case len(markerNames) == 0:
 		d.first = 1
-		if err := syncDirectory(d.fs, d.fs.PathDir(d.path)); err != nil {
+		if err := dirsync.SyncDirectory(d.fs, d.fs.PathDir(d.path)); err != nil {
 			return nil, err
 		}
 		return d, d.createMarker(1, 0)
@@ -85,7 +87,7 @@ func (d *directory) checkLiveSegments(numbers []uint64) error {
 // because a damaged one can exclude live segments.
 func (d *directory) removeLeftovers() error {
 	// The previous process may have died before it synced the newest marker.
-	if err := syncDirectory(d.fs, d.path); err != nil {
+	if err := dirsync.SyncDirectory(d.fs, d.path); err != nil {
 		return err
 	}
 	var errs []error
@@ -124,7 +126,7 @@ func (d *directory) openNextSegment() (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(d.fs, d.path); err != nil {
+	if err := dirsync.SyncDirectory(d.fs, d.path); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -151,7 +153,7 @@ func (d *directory) createMarker(first, last uint64) error {
 	if err := file.Close(); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return dirsync.SyncDirectory(d.fs, d.path)
 }
 
 func (d *directory) retireSegment(number uint64) error {
@@ -160,12 +162,4 @@ func (d *directory) retireSegment(number uint64) error {
 	}
 	d.spares = append(d.spares, number)
 	return nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	file, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

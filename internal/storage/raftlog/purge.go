@@ -3,6 +3,8 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
 )
 
 // StartPurge starts a segment in a new file, and returns its number. No older file is reused from now on. So
@@ -38,5 +40,5 @@ func (d *directory) stopReuse() (err error) {
 func (l *Log) SyncDirectory() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	return syncDirectory(l.options.FS, l.options.Directory)
+	return dirsync.SyncDirectory(l.options.FS, l.options.Directory)
 }
