@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -12,10 +11,8 @@ import (
 	"connectrpc.com/connect"
 	"go.opentelemetry.io/otel/propagation"
 
-	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 const (
@@ -140,79 +137,4 @@ func newBodySizeError(quantity string, byteCount int64) error {
 	return newAPIError(connect.CodeInvalidArgument, fmt.Errorf(
 		"%s %d bytes exceeds the limit of %d bytes for an encoded request (%d bytes of keys and values)",
 		quantity, byteCount, MaxBodyBytes, record.MaxRequestBytes))
-}
-
-type admittedBodyKey struct{}
-
-func getAdmittedBody(ctx context.Context) *admittedBody {
-	return ctx.Value(admittedBodyKey{}).(*admittedBody)
-}
-
-// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read.
-type admittedBody struct {
-	io.ReadCloser
-	reservation
-	// controller is set for a stream, whose reader counts only the current message.
-	controller *http.ResponseController
-	reader     chargedReader
-}
-
-func (b *admittedBody) Read(buffer []byte) (int, error) {
-	count, err := b.reader.Read(buffer)
-	if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
-		b.discardRest()
-	}
-	return count, err
-}
-
-// takeReservation moves the reservation to the caller. The next message of the stream costs only its bytes.
-func (b *admittedBody) takeReservation() (taken reservation) {
-	taken, b.reservation, b.reader.readBytes = b.reservation, reservation{handler: b.handler, isMessage: true}, 0
-	return taken
-}
-
-// chargedReader reserves the bytes that it returns, and fails after MaxBodyBytes.
-type chargedReader struct {
-	source      io.Reader
-	reservation *reservation
-	// quantity names readBytes in an error.
-	quantity  string
-	readBytes int64
-}
-
-func (r *chargedReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	if r.readBytes += int64(count); r.readBytes > MaxBodyBytes {
-		return 0, newBodySizeError(r.quantity+" of at least", r.readBytes)
-	}
-	if err := r.reservation.setReservedBytes(r.reservation.reservedBytes + int64(count)); err != nil {
-		return 0, err
-	}
-	return count, err
-}
-
-// discardRest reads the rest of the body of a refused call. An HTTP/1.1 client that sends the whole body
-// before it reads would otherwise see a connection reset, which means "outcome unknown".
-func (b *admittedBody) discardRest() {
-	b.releaseCapacity()
-	if b.controller == nil { // The body of a stream has no end to wait for.
-		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDiscardedBytes)
-	}
-}
-
-// countElements returns the number of list elements and map entries in a request, up to apiwire.MaxListElements.
-func countElements(message any) (count int) {
-	switch request := message.(type) {
-	case *jubileev1.CommitRequest:
-		count = len(request.GetAfterTransactionIds()) + len(request.GetConditions())
-		for _, write := range request.GetWrites() {
-			count += 1 + len(write.GetPut().GetFields()) + len(write.GetPut().GetCounters())
-		}
-	case *jubileev1.ReadRequest:
-		count = len(request.GetConditions())
-		for _, selector := range request.GetKeys() {
-			count += 1 + len(selector.GetFields())
-		}
-	}
-	return min(count, apiwire.MaxListElements)
 }
