@@ -65,7 +65,7 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	// The first two nodes must resume without the third. The copy from that time then has only them as voters.
 	"long-outage": func(i *injector, nodes []*node) {
 		i.stopNodes(syscall.SIGKILL, nodes[2:3])
-		time.Sleep(demotionTime)
+		time.Sleep(longOutageTime)
 		i.stopNodes(syscall.SIGKILL, nodes[:1])
 		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
 		if i.startNodes(nodes[:1]); i.err == nil {
@@ -77,7 +77,7 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	// A node resumes without knowing that it has lost its votes, while another restarts.
 	"long-pause": func(i *injector, nodes []*node) {
 		i.applyToNodes(nodes[:1], (*node).Pause)
-		time.Sleep(demotionTime)
+		time.Sleep(longOutageTime)
 		i.restartNodes(syscall.SIGKILL, nodes[1:2], func(*node) error { return nodes[0].Resume() })
 	},
 	"messages": func(i *injector, nodes []*node) {
@@ -106,8 +106,8 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 const (
 	untoleratedFault    = "restore-all"
 	messageFaultTimeout = 10 * time.Second
-	// demotionTime is the outage after which, by docs/guarantees.md, the other replicas can restart without a node.
-	demotionTime = 10 * time.Second
+	// longOutageTime is the outage after which, by docs/guarantees.md, the other replicas can restart without a node.
+	longOutageTime = 10 * time.Second
 )
 
 func selectFaults(names []string) ([]string, error) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,8 @@ import (
 const (
 	// deadNodeTimeout is short enough that some faults cause a rebuild.
 	deadNodeTimeout = 3 * time.Second
+	// demotionTimeout is the shortest outage that may cost a replica its vote.
+	demotionTimeout = 6 * time.Second
 	// minMemberCount leaves three active nodes after one is drained and one is dead.
 	minMemberCount = 5
 	maxMemberCount = 9
@@ -64,6 +67,8 @@ var nodeFaults = []nodeFault{
 type round struct {
 	parent *injector
 	steps  errgroup.Group
+	// mayHaveDemotion is set if a node fault has lasted for demotionTimeout.
+	mayHaveDemotion atomic.Bool
 }
 
 func (r *round) startStep(name string, run func(*injector)) {
@@ -123,7 +128,12 @@ func (i *injector) runRound() {
 		for isPermanentFailure && fault.hasRestart {
 			fault = selectElement(i.random, nodeFaults)
 		}
-		r.startStep(fmt.Sprint(fault.name, " of ", target[0].ID), func(i *injector) { fault.applyToNode(i, target) })
+		r.startStep(fmt.Sprint(fault.name, " of ", target[0].ID), func(i *injector) {
+			startTime := time.Now()
+			if fault.applyToNode(i, target); time.Since(startTime) >= demotionTimeout {
+				r.mayHaveDemotion.Store(true)
+			}
+		})
 	}
 	r.startStep("retired nodes", (*injector).restartRetiredNodes)
 	var drainedNode, removedNode *node
@@ -132,6 +142,10 @@ func (i *injector) runRound() {
 
 	endTime := time.Now()
 	i.cluster.retireNodes(deadNode, removedNode)
+	if deadNode != nil && r.mayHaveDemotion.Load() {
+		// The dead node may be one of two voters, which needs this command by docs/guarantees.md. No write may be lost.
+		i.runCommand("node", "accept-loss", fmt.Sprint(deadNode.ID))
+	}
 	i.runCommand("node", "wait-balanced", "--timeout=20s")
 	i.waitForRecovery()
 	i.logger.Printf("balanced in %s", time.Since(endTime).Round(time.Millisecond))
