@@ -41,10 +41,25 @@ Each cluster figure is one run unless stated.
 | The filter lines of all runs are loaded together. `BenchmarkLoadUncachedKey`, alternating. | 11.9, 14.8, 12.5 µs | 8.7, 10.8, 9.4 µs |
 | A loader collects misses for up to 2 ms | Not isolated; see the roofline | |
 | `O_DIRECT` batches. Large data. | Peak 4,896/s; 759 µs | 5,413/s; 662 µs |
-| Scan cursors, and merges and the scrub no faster than needed. Together with a new leader balancer. | Peak 5,413/s; scans 12% and merges 19% of the CPU | 6,994/s; scans under 1%, and no merge was due |
+| Scan cursors, and merges and the scrub no faster than needed. Together with a new leader balancer. | Peak 5,413/s; scans 12% and merges 19% of the CPU | 6,994/s; each under 4% |
+| The background budget, during `node purge` at 2,250/s. Three alternating runs. | Commit p99 372, 348, 172 ms | 104, 184, 114 ms; the purge is about five times slower |
 | Snapshots of only the changed keys, after 100 s of absence at 2,250/s | All 15.7 GB (calculated: over 2 minutes) | All replicas vote 15 and 18 s after the start |
 | Snapshots in rounds, with an empty disk under saturating commits | Not measured | 262 s; 11 of 15 transfers needed a second round |
 | A lagging follower's log entries are read beside the Raft loop, after 15 s of absence. The first run also counted status records twice a second. | Votes after 14 s; worst p99 2.4 s, with refusals | 8.5 s; 1.2 s, with no failure |
+
+## Results before the single event loop
+
+| Run | Cached | Large |
+|---|---|---|
+| 2,250/s, for 3 and 30 minutes: commit p50, p99; failures | 43, 77 ms; 0 | 52, 178 ms; 0 |
+| Peak, for 1 and 3 minutes, the latter after those 30 | 10,384/s | 5,126/s, or 49% |
+
+In the 30 minutes, the commit p50 rose from 38 ms to between 46 and 70 ms once merges and status collection ran, and leaders moved 24 times. So background work still shows.
+The checks of 7.6 million transactions there, and of 5.3 million across the conversion of an e4c8eb3 directory and a rebuild, found no violation. On idle nodes, `node purge`
+took 200 s, and shrank directories of 16,420 to 17,682 MiB to 14,939 MiB.
+
+**Cached data gained nothing in the engine.** In alternating runs with status collection, e4c8eb3 took 241, 271 and 240 µs per transaction at the peak, and the new code 246, 243 and 232.
+The engine's part of the profile rose from 13.5% to 16%, and that of garbage collection fell from 7.6% to 5.3%. Loading all lines of a record before its copy made no difference.
 
 ## Wrong guesses
 
