@@ -16,7 +16,7 @@ import (
 const (
 	// maxWait bounds every wait, which keeps deadlines from overflowing.
 	maxWait = time.Hour
-	// Another cycle starts when one has blocked the driver for one to two times stallTimeout.
+	// Another cycle starts when one task has blocked the driver for one to two times stallTimeout.
 	stallTimeout = 10 * time.Millisecond
 	// Above overlapUtilization, the cycles of a process with more than maxSmallCoreCount cores may overlap.
 	overlapUtilization = 0.6
@@ -51,6 +51,8 @@ type Loop struct {
 	// driverCycle is the number of the cycle that the driver is running, and watchedCycle its value at the start
 	// of the watchdog. 0 means none.
 	driverCycle, watchedCycle uint64
+	// hasProgress means that a cycle has finished a task since the start of the watchdog.
+	hasProgress bool
 
 	pacing     pacing
 	statistics Statistics
@@ -154,6 +156,7 @@ func (l *Loop) runStages(stages []Stage) {
 				})
 			} else if duration := l.runTask(task); stage != Sync {
 				l.pacing.busyTime += duration
+				l.hasProgress = true
 			}
 		}
 	}
@@ -221,7 +224,7 @@ func (l *Loop) wakeBefore(deadline time.Duration) {
 }
 
 func (l *Loop) watchCycle() {
-	if l.watchedCycle = l.driverCycle; l.watchedCycle != 0 && !l.isClosed {
+	if l.watchedCycle, l.hasProgress = l.driverCycle, false; l.watchedCycle != 0 && !l.isClosed {
 		l.watchdog.Reset(stallTimeout)
 	}
 }
@@ -231,7 +234,7 @@ func (l *Loop) watchCycle() {
 func (l *Loop) checkProgress() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.driverCycle != 0 && l.driverCycle == l.watchedCycle {
+	if l.driverCycle != 0 && l.driverCycle == l.watchedCycle && !l.hasProgress {
 		l.driverCycle = 0
 		l.statistics.StallCount++
 		l.assignWork(l.driveCycles)

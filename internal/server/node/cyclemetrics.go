@@ -13,7 +13,7 @@ func collectCycleMetrics(sink metricSink, loop *eventloop.Loop) {
 	sink.emitMetric("cycle_runs_total", "Cycles of the event loop.", float64(statistics.CycleCount))
 	sink.emitMetric("cycle_busy_seconds_total", "Time spent in cycles, without syncs and long tasks. Its rate is the utilization of the event loop.", statistics.BusyTime.Seconds())
 	sink.emitMetric("cycle_interval_seconds", "Least time between the starts of two cycles; 0 while the node has slack.", loop.GetInterval().Seconds())
-	sink.emitMetric("cycle_stalls_total", "Cycles that took over 10 ms, so that another thread started the next.", float64(statistics.StallCount))
+	sink.emitMetric("cycle_stalls_total", "Tasks that blocked the event loop for over 10 ms, so that another thread continued it.", float64(statistics.StallCount))
 	for stage, counters := range statistics.Stages {
 		name := eventloop.Stage(stage).String()
 		sink.emitMetric("cycle_task_seconds_total", "Time spent in tasks.", counters.RunTime.Seconds(), "stage", name)
