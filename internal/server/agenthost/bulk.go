@@ -107,14 +107,21 @@ func (q *bulkQueue) removeActive(index int) {
 // observeReply must see each reply before it is sent. The latency of a bulk request is no reason for its
 // client to delay small ones, so the reply reports a wait.
 func (q *bulkQueue) observeReply(to agent.Address, reply *message.Message) {
+	if q.endRequest(to, reply.RequestId) {
+		reply.HasWaited = true
+	}
+}
+
+func (q *bulkQueue) endRequest(from agent.Address, requestID uint64) (wasActive bool) {
 	if q.activeCount.Load() == 0 {
-		return
+		return false
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if index := findBulkRequest(q.active, to, reply.RequestId); index >= 0 {
-		reply.HasWaited = true
+	index := findBulkRequest(q.active, from, requestID)
+	if index >= 0 {
 		q.removeActive(index)
 		q.task.Schedule()
 	}
+	return index >= 0
 }

@@ -37,11 +37,7 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 				store.Receive(storage.NodeID(peerNode), frame.Payload)
 			}
 		case transport.ChannelGossip:
-			if reply, err := n.gossiper.Receive(peerNode, frame.Payload); err != nil {
-				connection.Refuse(err)
-			} else if reply != nil {
-				connection.Send(transport.ChannelGossip, reply, 0)
-			}
+			n.handleGossip(connection, frame.Payload)
 		case transport.ChannelStore:
 			n.handleStoreRequest(connection, frame.Payload)
 		case transport.ChannelPlacement:

@@ -74,6 +74,8 @@ type Node struct {
 	membership  membership
 	candidates  []shardCandidate // Of an agent node.
 
+	gossipHandlerCount atomic.Int32
+
 	leaders      []atomic.Uint32 // By shard; 0 if unknown.
 	cutOffShards []atomic.Bool   // By shard.
 	faultsMutex  sync.Mutex      // Serializes SetFaults.

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/network/transport"
+)
+
+// maxGossipHandlers bounds the exchanges that are handled at a time. Further ones are dropped.
+const maxGossipHandlers = 4
+
+// handleGossip works beside the event loop, because an exchange can list thousands of unresolved versions.
+func (n *Node) handleGossip(connection *transport.Connection, payload []byte) {
+	if n.gossipHandlerCount.Add(1) > maxGossipHandlers {
+		n.gossipHandlerCount.Add(-1)
+		return
+	}
+	payload = slices.Clone(payload)
+	go func() {
+		defer n.gossipHandlerCount.Add(-1)
+		if reply, err := n.gossiper.Receive(connection.GetPeer().NodeID, payload); err != nil {
+			connection.Refuse(err)
+		} else if reply != nil {
+			connection.Send(transport.ChannelGossip, reply, 0)
+		}
+	}()
+}
