@@ -85,10 +85,14 @@ func requireSuccess(err error) {
 	}
 }
 
-// visitReadable does not block.
+// pollEvents does not block. Only the driver calls it.
+func (p *poller) pollEvents(epoll int) []unix.EpollEvent {
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&p.events[0])), maxEventsPerPoll, 0, 0, 0)
+	return p.events[:max(int(count), 0)]
+}
+
 func (p *poller) visitReadable(visit func(*Task)) {
-	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events[0])), maxEventsPerPoll, 0, 0, 0)
-	for _, event := range p.events[:max(int(count), 0)] {
+	for _, event := range p.pollEvents(p.sockets) {
 		task := p.tasks[event.Fd]
 		if event.Events != unix.EPOLLIN {
 			task.hasHangUp.Store(true)
@@ -106,6 +110,8 @@ func (p *poller) waitForEvent(timeout time.Duration, endsOnInput bool) {
 			requireSuccess(unix.TimerfdSettime(p.timer, 0, &expiry, nil))
 			if endsOnInput {
 				requireSuccess(controlEpoll(p.notifier, unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN))
+				// That reports no earlier input while sockets is still on the ready list of notifier.
+				isDone = len(p.pollEvents(p.notifier)) > 0
 			}
 		}
 		return isDone
