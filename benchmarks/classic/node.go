@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/benchmarks/classic/classicpb"
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -154,10 +155,10 @@ func (n *storeNode) submitRequest(connection *transport.Connection, payload []by
 }
 
 // GetStatus implements admin.Node, with the fields that the readiness check of package localcluster uses.
-func (n *storeNode) GetStatus(context.Context, *admin.StatusOptions) (*admin.NodeStatus, error) {
-	status := &admin.NodeStatus{ClusterTimeMs: time.Now().UnixMilli()}
+func (n *storeNode) GetStatus(context.Context, *adminpb.StatusOptions) (*adminpb.NodeStatus, error) {
+	status := &adminpb.NodeStatus{ClusterTimeMs: time.Now().UnixMilli()}
 	for _, shard := range n.store.GetStatus().Shards {
-		status.Replicas = append(status.Replicas, &admin.ReplicaStatus{
+		status.Replicas = append(status.Replicas, &adminpb.ReplicaStatus{
 			Shard: uint32(shard.Shard), Role: string(shard.Role), Term: shard.Term, IsServing: shard.IsReadyLeader,
 		})
 	}
@@ -165,4 +166,4 @@ func (n *storeNode) GetStatus(context.Context, *admin.StatusOptions) (*admin.Nod
 }
 
 // SetFaults implements admin.Node.
-func (n *storeNode) SetFaults(*admin.Faults) error { return errors.ErrUnsupported }
+func (n *storeNode) SetFaults(*adminpb.Faults) error { return errors.ErrUnsupported }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -25,7 +26,7 @@ type setFaultsCommand struct {
 
 // Run continues after a node fails, so that one stopped node does not leave faults on the others.
 func (c *setFaultsCommand) Run(ctx context.Context, env *environment) error {
-	faults := &admin.Faults{}
+	faults := &adminpb.Faults{}
 	if err := protojson.Unmarshal([]byte(c.Faults), faults); err != nil {
 		return withExitCode(exitUsage, fmt.Errorf("parse faults: %w", err))
 	}

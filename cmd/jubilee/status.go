@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
@@ -35,7 +36,7 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 		}
 	}
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		status := client.GetClusterStatus(ctx, &admin.StatusOptions{CountStatusRecords: c.StatusRecords, IncludePathCounts: c.Verbose, Key: getFlagValue(c.Key, "")})
+		status := client.GetClusterStatus(ctx, &adminpb.StatusOptions{CountStatusRecords: c.StatusRecords, IncludePathCounts: c.Verbose, Key: getFlagValue(c.Key, "")})
 		if status.ReachableNodeCount == 0 {
 			return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
 		}

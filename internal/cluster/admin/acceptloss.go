@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -62,7 +63,7 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 // isWaitingForAny reports whether a replica of shard lacks the report of one of nodes.
 func (s *ClusterStatus) isWaitingForAny(shard int, nodes []topology.NodeID) bool {
 	return slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
-		return slices.ContainsFunc(report.Status.GetReplicas(), func(replica *ReplicaStatus) bool {
+		return slices.ContainsFunc(report.Status.GetReplicas(), func(replica *adminpb.ReplicaStatus) bool {
 			return int(replica.Shard) == shard && slices.ContainsFunc(replica.WaitingFor, func(node topology.NodeID) bool { return slices.Contains(nodes, node) })
 		})
 	})
@@ -79,7 +80,7 @@ func (o *ShardOutage) countNamedNodes(namedNodes []topology.NodeID) int {
 func (c *Client) forceConfiguration(ctx context.Context, shard int, outage *ShardOutage) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	_, err := c.sendRequest(ctx, outage.survivors[0], &Request{Body: &Request_ForceConfiguration{ForceConfiguration: &ForcedConfiguration{
+	_, err := c.sendRequest(ctx, outage.survivors[0], &adminpb.Request{Body: &adminpb.Request_ForceConfiguration{ForceConfiguration: &adminpb.ForcedConfiguration{
 		Shard: uint32(shard), ExpectedGeneration: outage.generation, SecondVoter: outage.survivors[1], UnixTimeUs: time.Now().UnixMicro(),
 	}}})
 	return err

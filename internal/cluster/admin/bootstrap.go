@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -28,7 +29,7 @@ func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
 				if shards = append(shards, int(replica.Shard)); permittedNodes[node.ID] {
 					continue
 				}
-				if _, err := c.sendRequest(ctx, node.ID, &Request{Body: &Request_Bootstrap{Bootstrap: &BootstrapOptions{}}}); err != nil {
+				if _, err := c.sendRequest(ctx, node.ID, &adminpb.Request{Body: &adminpb.Request_Bootstrap{Bootstrap: &adminpb.BootstrapOptions{}}}); err != nil {
 					return fmt.Errorf("storage node %d: %w", node.ID, err)
 				}
 				permittedNodes[node.ID] = true

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -41,8 +42,8 @@ func (c *Client) Close() error {
 }
 
 // GetNodeStatus returns the status of one node. options may be nil.
-func (c *Client) GetNodeStatus(ctx context.Context, node topology.NodeID, options *StatusOptions) (*NodeStatus, error) {
-	reply, err := c.sendRequest(ctx, node, &Request{Body: &Request_GetStatus{GetStatus: cmp.Or(options, &StatusOptions{})}})
+func (c *Client) GetNodeStatus(ctx context.Context, node topology.NodeID, options *adminpb.StatusOptions) (*adminpb.NodeStatus, error) {
+	reply, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_GetStatus{GetStatus: cmp.Or(options, &adminpb.StatusOptions{})}})
 	if err != nil {
 		return nil, fmt.Errorf("get status of storage node %d: %w", node, err)
 	}
@@ -51,8 +52,8 @@ func (c *Client) GetNodeStatus(ctx context.Context, node topology.NodeID, option
 
 // SetFaults replaces the faults of a node that was started with --enable-fault-hooks. nil removes
 // them, and so does a restart.
-func (c *Client) SetFaults(ctx context.Context, node topology.NodeID, faults *Faults) error {
-	if _, err := c.sendRequest(ctx, node, &Request{Body: &Request_SetFaults{SetFaults: cmp.Or(faults, &Faults{})}}); err != nil {
+func (c *Client) SetFaults(ctx context.Context, node topology.NodeID, faults *adminpb.Faults) error {
+	if _, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_SetFaults{SetFaults: cmp.Or(faults, &adminpb.Faults{})}}); err != nil {
 		return fmt.Errorf("set faults of storage node %d: %w", node, err)
 	}
 	return nil
@@ -64,8 +65,8 @@ func (c *Client) GetProfile(ctx context.Context, node topology.NodeID, kind stri
 	if duration < 0 || duration > MaxProfileDuration {
 		return nil, fmt.Errorf("profile duration %s is outside the range 0s to %s", duration, MaxProfileDuration)
 	}
-	options := &ProfileOptions{Kind: kind, DurationMs: uint32(duration.Milliseconds())}
-	reply, err := c.sendRequest(ctx, node, &Request{Body: &Request_GetProfile{GetProfile: options}})
+	options := &adminpb.ProfileOptions{Kind: kind, DurationMs: uint32(duration.Milliseconds())}
+	reply, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_GetProfile{GetProfile: options}})
 	if err != nil {
 		return nil, fmt.Errorf("get %s profile of storage node %d: %w", kind, node, err)
 	}
@@ -76,7 +77,7 @@ func (c *Client) GetProfile(ctx context.Context, node topology.NodeID, kind stri
 func (c *Client) GetPlacement() *topology.Placement { return c.follower.GetPlacement() }
 
 // sendRequest also returns a reply that has an error.
-func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request *Request) (*Reply, error) {
+func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request *adminpb.Request) (*adminpb.Reply, error) {
 	if listsNode := placement.ListsNodes(node); !listsNode(c.GetPlacement()) {
 		if err := c.follower.FetchUntil(ctx, listsNode); err != nil {
 			return nil, err
@@ -94,10 +95,10 @@ func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request 
 }
 
 // exchangeMessages uses a new connection, so that a reply is lost only together with its connection.
-func (c *Client) exchangeMessages(ctx context.Context, node topology.NodeID, request *Request) (*Reply, error) {
-	replies := make(chan *Reply, 1)
+func (c *Client) exchangeMessages(ctx context.Context, node topology.NodeID, request *adminpb.Request) (*adminpb.Reply, error) {
+	replies := make(chan *adminpb.Reply, 1)
 	connection, err := c.transport.Dial(ctx, node, func(connection *transport.Connection, frames []transport.Frame) {
-		reply := &Reply{}
+		reply := &adminpb.Reply{}
 		if err := reply.UnmarshalVT(frames[0].Payload); err != nil {
 			connection.Refuse(fmt.Errorf("decode reply: %w", err))
 			return

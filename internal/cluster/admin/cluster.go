@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -43,7 +43,7 @@ type ClusterStatus struct {
 	// OldestUndecided is nil if no attempt is undecided.
 	OldestUndecided *UndecidedTransaction `json:"oldest_undecided"`
 	// HotKeys lists the most often written keys, in descending order of rate.
-	HotKeys []*HotKey `json:"hot_keys"`
+	HotKeys []*adminpb.HotKey `json:"hot_keys"`
 	// PinnedSnapshots maps the timestamp of each unfinished backup or export to the number of shards that pin it.
 	PinnedSnapshots map[uint64]int `json:"pinned_snapshots"`
 	// Membership describes the placement table.
@@ -66,10 +66,10 @@ type NodeReport struct {
 	Address string          `json:"address"`
 	Zone    string          `json:"zone"`
 	// Membership is "active", "draining" or "leaving". IsDead is set while its replicas are rebuilt elsewhere.
-	Membership string      `json:"membership"`
-	IsDead     bool        `json:"is_dead"`
-	Error      string      `json:"error,omitempty"`
-	Status     *NodeStatus `json:"status"`
+	Membership string              `json:"membership"`
+	IsDead     bool                `json:"is_dead"`
+	Error      string              `json:"error,omitempty"`
+	Status     *adminpb.NodeStatus `json:"status"`
 }
 
 // ShardReport summarizes the replicas of one shard.
@@ -85,27 +85,16 @@ type ShardReport struct {
 	Outage *ShardOutage `json:"outage,omitempty"`
 }
 
-// MarshalJSON prints every field, with the names of the proto file.
-func (s *NodeStatus) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(s)
-}
-
-// UnmarshalJSON is the inverse of MarshalJSON.
-func (s *NodeStatus) UnmarshalJSON(data []byte) error { return protojson.Unmarshal(data, s) }
-
-// IsVoting reports whether the replica has caught up and counts toward a quorum.
-func (r *ReplicaStatus) IsVoting() bool { return r.GetRole() == "follower" || r.GetRole() == "leader" }
-
 // GetClusterStatus asks every node. Those that fail, or do not answer before ctx ends, have an
 // Error in the result. options may be nil.
-func (c *Client) GetClusterStatus(ctx context.Context, options *StatusOptions) *ClusterStatus {
-	current, reports := c.queryNodes(ctx, options, func(*NodeStatus) {})
+func (c *Client) GetClusterStatus(ctx context.Context, options *adminpb.StatusOptions) *ClusterStatus {
+	current, reports := c.queryNodes(ctx, options, func(*adminpb.NodeStatus) {})
 	return summarizeNodes(c.cluster.ClusterID, current, reports, options)
 }
 
 // queryNodes returns the newest table that any node has, and a report for each of its nodes. It calls
 // onStatus, sequentially, as each node answers. Without a table, one report holds the error.
-func (c *Client) queryNodes(ctx context.Context, options *StatusOptions, onStatus func(*NodeStatus)) (*topology.Placement, []NodeReport) {
+func (c *Client) queryNodes(ctx context.Context, options *adminpb.StatusOptions, onStatus func(*adminpb.NodeStatus)) (*topology.Placement, []NodeReport) {
 	if len(c.cluster.Seeds) > 0 && c.GetPlacement().GetVersion() <= topology.InitialVersion {
 		if err := c.follower.Fetch(ctx); c.GetPlacement().GetVersion() == 0 {
 			return c.GetPlacement(), []NodeReport{{Error: err.Error()}}
@@ -132,7 +121,7 @@ func (c *Client) queryNodes(ctx context.Context, options *StatusOptions, onStatu
 	}
 }
 
-func (c *Client) querySomeNodes(ctx context.Context, nodes []topology.Node, options *StatusOptions, onStatus func(*NodeStatus)) []NodeReport {
+func (c *Client) querySomeNodes(ctx context.Context, nodes []topology.Node, options *adminpb.StatusOptions, onStatus func(*adminpb.NodeStatus)) []NodeReport {
 	reports := make([]NodeReport, len(nodes))
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -161,7 +150,7 @@ func (c *Client) CheckReady(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	servingShards := map[uint32]bool{}
-	_, reports := c.queryNodes(ctx, nil, func(status *NodeStatus) {
+	_, reports := c.queryNodes(ctx, nil, func(status *adminpb.NodeStatus) {
 		for _, replica := range status.GetReplicas() {
 			if replica.IsServing {
 				servingShards[replica.Shard] = true
@@ -189,15 +178,15 @@ func (c *Client) WaitUntilReady(ctx context.Context) error {
 	return nil
 }
 
-func summarizeNodes(clusterID string, placement *topology.Placement, nodes []NodeReport, options *StatusOptions) *ClusterStatus {
+func summarizeNodes(clusterID string, placement *topology.Placement, nodes []NodeReport, options *adminpb.StatusOptions) *ClusterStatus {
 	status := &ClusterStatus{
 		ClusterID: clusterID, Nodes: nodes, Shards: make([]ShardReport, placement.GetShardCount()),
-		HotKeys: []*HotKey{}, PinnedSnapshots: map[uint64]int{}, AreCountsComplete: true,
+		HotKeys: []*adminpb.HotKey{}, PinnedSnapshots: map[uint64]int{}, AreCountsComplete: true,
 	}
 	if options.GetCountStatusRecords() {
 		status.StatusRecords = new(int64)
 	}
-	leaders := make([]*ReplicaStatus, len(status.Shards))
+	leaders := make([]*adminpb.ReplicaStatus, len(status.Shards))
 	for _, node := range nodes {
 		if node.Status != nil {
 			status.ReachableNodeCount++
@@ -222,13 +211,13 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 	status.addMembership(placement.GetTable(), leaders)
 	status.addOutages(placement)
 	status.addDiagnosis(options.GetKey())
-	slices.SortStableFunc(status.HotKeys, func(a, b *HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
+	slices.SortStableFunc(status.HotKeys, func(a, b *adminpb.HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
 	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxHotKeys)]
 	return status
 }
 
 // addAgent adds the counts of the agent of shard, which is nil if the shard has none.
-func (s *ClusterStatus) addAgent(shard int, agent *AgentStatus) {
+func (s *ClusterStatus) addAgent(shard int, agent *adminpb.AgentStatus) {
 	if !agent.GetIsScanned() || s.StatusRecords != nil && agent.StatusRecords == nil {
 		s.AreCountsComplete = false
 	}

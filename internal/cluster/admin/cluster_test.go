@@ -6,24 +6,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
 // summarizeExample returns a cluster whose node 3 is down, and whose node 1 is a deposed leader of shard 0.
-func summarizeExample(options *StatusOptions) *ClusterStatus {
+func summarizeExample(options *adminpb.StatusOptions) *ClusterStatus {
 	placement := topology.NewPlacement(&topology.Config{ShardCount: 2, StorageNodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}})
-	newAgent := func(count uint32, id string) *AgentStatus {
-		return &AgentStatus{
+	newAgent := func(count uint32, id string) *adminpb.AgentStatus {
+		return &adminpb.AgentStatus{
 			IsScanned: true, TentativeVersions: count, Tombstones: 2 * count, StatusRecords: new(3 * count), UndecidedAttempts: 1,
-			OldestUndecidedId: id, OldestUndecidedSeconds: float64(count), HotKeys: []*HotKey{{Key: "key of " + id, WritesPerSecond: count}},
+			OldestUndecidedId: id, OldestUndecidedSeconds: float64(count), HotKeys: []*adminpb.HotKey{{Key: "key of " + id, WritesPerSecond: count}},
 		}
 	}
 	return summarizeNodes("cluster", placement, []NodeReport{
-		{ID: 2, Status: &NodeStatus{ClusterTimeMs: 1, ClockOffsetSeconds: 3600, Replicas: []*ReplicaStatus{
+		{ID: 2, Status: &adminpb.NodeStatus{ClusterTimeMs: 1, ClockOffsetSeconds: 3600, Replicas: []*adminpb.ReplicaStatus{
 			{Shard: 0, Role: "leader", Term: 5, IsServing: true, Agent: newAgent(1, "newer")},
 			{Shard: 1, Role: "leader", Term: 1, IsServing: true, Agent: newAgent(10, "older")},
 		}}},
-		{ID: 1, Status: &NodeStatus{Replicas: []*ReplicaStatus{
+		{ID: 1, Status: &adminpb.NodeStatus{Replicas: []*adminpb.ReplicaStatus{
 			{Shard: 0, Role: "leader", Term: 4, IsServing: true, Agent: newAgent(100, "deposed")},
 			{Shard: 1, Role: "recovering", WaitingFor: []uint32{3}},
 		}}},
@@ -32,7 +33,7 @@ func summarizeExample(options *StatusOptions) *ClusterStatus {
 }
 
 func TestSummaryCountsEachShardOnce(t *testing.T) {
-	status := summarizeExample(&StatusOptions{CountStatusRecords: true})
+	status := summarizeExample(&adminpb.StatusOptions{CountStatusRecords: true})
 	require.Equal(t, []int64{11, 22, 33}, []int64{status.TentativeVersions, status.Tombstones, *status.StatusRecords})
 	require.True(t, status.AreCountsComplete)
 	require.Equal(t, 2, status.ReachableNodeCount)
@@ -46,8 +47,8 @@ func TestSummaryCountsEachShardOnce(t *testing.T) {
 }
 
 func TestCountsAreIncompleteWithoutAnAgentOrAScan(t *testing.T) {
-	for _, agent := range []*AgentStatus{nil, {StatusRecords: new(uint32)}, {IsScanned: true}} {
-		status := summarizeExample(&StatusOptions{CountStatusRecords: true})
+	for _, agent := range []*adminpb.AgentStatus{nil, {StatusRecords: new(uint32)}, {IsScanned: true}} {
+		status := summarizeExample(&adminpb.StatusOptions{CountStatusRecords: true})
 		status.addAgent(0, agent)
 		require.False(t, status.AreCountsComplete)
 		require.Regexp(t, `status records +at least 33`, status.Format(false))

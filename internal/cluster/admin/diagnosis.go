@@ -7,8 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -19,12 +18,7 @@ type KeyReport struct {
 	Key   string `json:"key"`
 	Shard int    `json:"shard"`
 	// Status is nil if the shard is unavailable.
-	Status *KeyStatus `json:"status"`
-}
-
-// MarshalJSON prints every field, with the names of the proto file.
-func (s *KeyStatus) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(s)
+	Status *adminpb.KeyStatus `json:"status"`
 }
 
 // addDiagnosis lists the unavailable shards, and takes the status of key from the leader of its shard.

@@ -12,6 +12,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -102,7 +103,7 @@ func formatNode(node NodeReport) string {
 }
 
 // describeState names the most serious problem of a node.
-func describeState(status *NodeStatus) string {
+func describeState(status *adminpb.NodeStatus) string {
 	if status.DiskError != "" {
 		return "disk error: " + status.DiskError
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -30,7 +31,7 @@ func repeatUntilSuccess(ctx context.Context, attempt func() error) error {
 }
 
 // askController sends request to each holder of the table's shard, until isAnswer accepts a reply.
-func (c *Client) askController(ctx context.Context, request *Request, isAnswer func(*Reply) bool) (*Reply, error) {
+func (c *Client) askController(ctx context.Context, request *adminpb.Request, isAnswer func(*adminpb.Reply) bool) (*adminpb.Reply, error) {
 	if c.cluster.Store != nil {
 		return nil, fmt.Errorf("%w: a cluster with an outside store has a fixed membership", ErrRefused)
 	}
@@ -61,9 +62,9 @@ func (c *Client) askController(ctx context.Context, request *Request, isAnswer f
 // ChangeMembership repeats change until the controller has stored or refused it. If ctx ends first, the
 // change may or may not take effect.
 func (c *Client) ChangeMembership(ctx context.Context, change *topologypb.Change) error {
-	request := &Request{Body: &Request_ChangeMembership{ChangeMembership: change}}
+	request := &adminpb.Request{Body: &adminpb.Request_ChangeMembership{ChangeMembership: change}}
 	return repeatUntilSuccess(ctx, func() error {
-		reply, err := c.askController(ctx, request, func(reply *Reply) bool { return !reply.IsRetryable })
+		reply, err := c.askController(ctx, request, func(reply *adminpb.Reply) bool { return !reply.IsRetryable })
 		if reply.GetError() != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, reply.Error)
 		}
@@ -127,9 +128,9 @@ func (c *Client) AddNode(ctx context.Context, node topology.Node, replacedID top
 }
 
 // checkController returns an error unless isDone returns true for the controller's status and its table.
-func (c *Client) checkController(ctx context.Context, isDone func(*ControllerStatus, *topology.Placement) bool) error {
-	request := &Request{Body: &Request_GetStatus{GetStatus: &StatusOptions{}}}
-	reply, err := c.askController(ctx, request, func(reply *Reply) bool { return reply.Status.GetController() != nil })
+func (c *Client) checkController(ctx context.Context, isDone func(*adminpb.ControllerStatus, *topology.Placement) bool) error {
+	request := &adminpb.Request{Body: &adminpb.Request_GetStatus{GetStatus: &adminpb.StatusOptions{}}}
+	reply, err := c.askController(ctx, request, func(reply *adminpb.Reply) bool { return reply.Status.GetController() != nil })
 	if err != nil {
 		return err
 	}
@@ -142,18 +143,18 @@ func (c *Client) checkController(ctx context.Context, isDone func(*ControllerSta
 // WaitUntilBalanced waits until the controller has nothing left to do, and every replica votes.
 func (c *Client) WaitUntilBalanced(ctx context.Context) error {
 	return repeatUntilSuccess(ctx, func() error {
-		if err := c.checkController(ctx, func(status *ControllerStatus, _ *topology.Placement) bool { return status.PendingWork == "" }); err != nil {
+		if err := c.checkController(ctx, func(status *adminpb.ControllerStatus, _ *topology.Placement) bool { return status.PendingWork == "" }); err != nil {
 			return err
 		}
 		// The controller notices a failure only seconds later.
 		current := c.GetPlacement()
 		holders := slices.DeleteFunc(slices.Clone(current.GetNodes()), func(node topology.Node) bool { return len(current.GetShards(node.ID)) == 0 })
-		for _, report := range c.querySomeNodes(ctx, holders, nil, func(*NodeStatus) {}) {
+		for _, report := range c.querySomeNodes(ctx, holders, nil, func(*adminpb.NodeStatus) {}) {
 			if report.Error != "" {
 				return errors.New(report.Error)
 			}
 			for _, shard := range current.GetShards(report.ID) {
-				if !slices.ContainsFunc(report.Status.Replicas, func(replica *ReplicaStatus) bool { return int(replica.Shard) == shard && replica.IsVoting() }) {
+				if !slices.ContainsFunc(report.Status.Replicas, func(replica *adminpb.ReplicaStatus) bool { return int(replica.Shard) == shard && replica.IsVoting() }) {
 					return fmt.Errorf("the replica of shard %d on node %d does not vote", shard, report.ID)
 				}
 			}
@@ -172,7 +173,7 @@ func (c *Client) checkUnchanged(previous *topology.Placement) error {
 // WaitUntilEmpty waits until the nodes have no replicas, and those that are leaving are removed.
 func (c *Client) WaitUntilEmpty(ctx context.Context, nodes []topology.NodeID) error {
 	return repeatUntilSuccess(ctx, func() error {
-		return c.checkController(ctx, func(_ *ControllerStatus, current *topology.Placement) bool {
+		return c.checkController(ctx, func(_ *adminpb.ControllerStatus, current *topology.Placement) bool {
 			return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool {
 				return len(current.GetShards(node)) > 0 || topology.FindNode(current.GetTable(), node).GetState() == topologypb.Node_LEAVING
 			})
@@ -196,19 +197,19 @@ func (c *Client) WaitUntilStoppable(ctx context.Context, nodes []topology.NodeID
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		reports := c.querySomeNodes(attemptContext, peers, nil, func(*NodeStatus) {})
+		reports := c.querySomeNodes(attemptContext, peers, nil, func(*adminpb.NodeStatus) {})
 		return cmp.Or(c.checkUnchanged(current), checkStoppable(current, reports, nodes))
 	})
 }
 
 func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []topology.NodeID) error {
-	replicas := map[int]map[topology.NodeID]*ReplicaStatus{}
+	replicas := map[int]map[topology.NodeID]*adminpb.ReplicaStatus{}
 	for _, node := range nodes {
 		if topology.FindNode(current.GetTable(), node) == nil {
 			return fmt.Errorf("%w: the cluster has no node with id %d", ErrRefused, node)
 		}
 		for _, shard := range current.GetShards(node) {
-			replicas[shard] = map[topology.NodeID]*ReplicaStatus{}
+			replicas[shard] = map[topology.NodeID]*adminpb.ReplicaStatus{}
 		}
 	}
 	for _, report := range reports {
@@ -228,7 +229,7 @@ func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []t
 	return nil
 }
 
-func checkShardSurvives(current *topology.Placement, shard int, replicas map[topology.NodeID]*ReplicaStatus, stoppedNodes []topology.NodeID) error {
+func checkShardSurvives(current *topology.Placement, shard int, replicas map[topology.NodeID]*adminpb.ReplicaStatus, stoppedNodes []topology.NodeID) error {
 	if move := current.GetTable().Shards[shard].Move; move != nil {
 		return fmt.Errorf("shard %d is moving from node %d to node %d", shard, move.Source, move.Target)
 	}
@@ -237,7 +238,7 @@ func checkShardSurvives(current *topology.Placement, shard int, replicas map[top
 	if len(survivors) < topology.ReplicaCount-1 {
 		return fmt.Errorf("%w: shard %d has replicas %v, of which only one may stop at a time", ErrRefused, shard, holders)
 	}
-	var leader *ReplicaStatus
+	var leader *adminpb.ReplicaStatus
 	for _, replica := range replicas {
 		if replica.IsServing && replica.Term >= leader.GetTerm() {
 			leader = replica

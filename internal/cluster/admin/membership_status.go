@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
@@ -33,7 +34,7 @@ type Move struct {
 }
 
 // addMembership fills s.Membership and the fields of s.Nodes that come from table. leaders is indexed by shard.
-func (s *ClusterStatus) addMembership(table *topologypb.Table, leaders []*ReplicaStatus) {
+func (s *ClusterStatus) addMembership(table *topologypb.Table, leaders []*adminpb.ReplicaStatus) {
 	s.Membership = Membership{
 		Version: table.Version, Moves: []Move{},
 		DeadNodeTimeoutSeconds: float64(table.Settings.GetDeadNodeTimeoutMs()) / 1000, MaxMoves: table.Settings.GetMaxMoves(),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
@@ -12,7 +13,7 @@ import (
 func TestNodeIsStoppableOnlyWithTwoCurrentPeers(t *testing.T) {
 	type cluster struct {
 		shard    *topologypb.Shard
-		replicas []*ReplicaStatus // Of nodes 1 to 3.
+		replicas []*adminpb.ReplicaStatus // Of nodes 1 to 3.
 		stopped  []topology.NodeID
 	}
 	for expected, edit := range map[string]func(*cluster){
@@ -26,11 +27,11 @@ func TestNodeIsStoppableOnlyWithTwoCurrentPeers(t *testing.T) {
 		"the cluster has no node with id 40": func(c *cluster) { c.stopped = append(c.stopped, 40) },
 	} {
 		current := topology.NewPlacement(&topology.Config{ShardCount: 1, StorageNodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}})
-		c := &cluster{current.GetTable().Shards[0], []*ReplicaStatus{{Role: "follower"}, {Role: "leader", IsServing: true}, {Role: "follower"}}, []topology.NodeID{1}}
+		c := &cluster{current.GetTable().Shards[0], []*adminpb.ReplicaStatus{{Role: "follower"}, {Role: "leader", IsServing: true}, {Role: "follower"}}, []topology.NodeID{1}}
 		edit(c)
 		var reports []NodeReport
 		for index, replica := range c.replicas {
-			reports = append(reports, NodeReport{ID: topology.NodeID(index + 1), Status: &NodeStatus{Replicas: []*ReplicaStatus{replica}}})
+			reports = append(reports, NodeReport{ID: topology.NodeID(index + 1), Status: &adminpb.NodeStatus{Replicas: []*adminpb.ReplicaStatus{replica}}})
 		}
 		if err := checkStoppable(current, reports, c.stopped); expected == "" {
 			require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -28,7 +29,7 @@ type ShardOutage struct {
 
 type nodeReplica struct {
 	node topology.NodeID
-	*ReplicaStatus
+	*adminpb.ReplicaStatus
 }
 
 // addOutages sets ShardReport.Outage.

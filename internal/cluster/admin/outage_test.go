@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -16,7 +17,7 @@ func TestOutageSelectsALearnerOnlyWithoutTwoCompleteVoters(t *testing.T) {
 	} {
 		var replicas []nodeReplica
 		for _, node := range []topology.NodeID{1, 2, 4} {
-			replicas = append(replicas, nodeReplica{node, &ReplicaStatus{
+			replicas = append(replicas, nodeReplica{node, &adminpb.ReplicaStatus{
 				Voters: []uint32{1, 2, 3}, Learners: []uint32{4}, LastTerm: 1, LastIndex: uint64(node), IsIncomplete: node == 2 && isSecondIncomplete,
 			}})
 		}
@@ -27,7 +28,7 @@ func TestOutageSelectsALearnerOnlyWithoutTwoCompleteVoters(t *testing.T) {
 }
 
 func TestOutageIgnoresADemotedNodeThatNoVoterWaitsFor(t *testing.T) {
-	status := &ReplicaStatus{Voters: []uint32{1, 2}, Learners: []uint32{3}, LastIndex: 5}
+	status := &adminpb.ReplicaStatus{Voters: []uint32{1, 2}, Learners: []uint32{3}, LastIndex: 5}
 	replicas, holders := []nodeReplica{{1, status}, {2, status}}, []topology.NodeID{1, 2, 3}
 	require.Nil(t, findOutage(replicas, holders, map[topology.NodeID]bool{1: true, 2: true}))
 	require.Contains(t, findOutage(replicas[:1], holders, map[topology.NodeID]bool{1: true}).describeOutage(),

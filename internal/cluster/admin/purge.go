@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 )
 
 // maxRewriteDelay bounds the wait for the agents to rewrite the records of earlier commits and to delete
@@ -46,7 +48,7 @@ func (c *Client) Purge(ctx context.Context) (nodeCount int, err error) {
 	var requests sync.WaitGroup
 	for index, node := range rewritten.Nodes {
 		requests.Go(func() {
-			if _, err := c.sendRequest(ctx, node.ID, &Request{Body: &Request_Purge{Purge: &PurgeOptions{}}}); err != nil {
+			if _, err := c.sendRequest(ctx, node.ID, &adminpb.Request{Body: &adminpb.Request_Purge{Purge: &adminpb.PurgeOptions{}}}); err != nil {
 				errs[index] = fmt.Errorf("storage node %d: %w", node.ID, err)
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
@@ -24,8 +25,8 @@ const (
 
 // Node is the storage node that a Server administers.
 type Node interface {
-	GetStatus(ctx context.Context, options *StatusOptions) (*NodeStatus, error)
-	SetFaults(faults *Faults) error
+	GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*adminpb.NodeStatus, error)
+	SetFaults(faults *adminpb.Faults) error
 }
 
 // Member is a Node that follows the placement table.
@@ -33,7 +34,7 @@ type Member interface {
 	GetPlacement() *topology.Placement
 	ChangeMembership(ctx context.Context, change *topologypb.Change) error
 	Bootstrap() error
-	ForceConfiguration(ctx context.Context, request *ForcedConfiguration) error
+	ForceConfiguration(ctx context.Context, request *adminpb.ForcedConfiguration) error
 }
 
 // Server answers the requests on transport.ChannelAdmin, which the transport accepts only from
@@ -51,7 +52,7 @@ func NewServer(node Node) *Server {
 
 // HandleRequest starts the request in payload and does not block. Closing connection cancels it.
 func (s *Server) HandleRequest(connection *transport.Connection, payload []byte) {
-	request := &Request{}
+	request := &adminpb.Request{}
 	if err := request.UnmarshalVT(payload); err != nil {
 		connection.Refuse(fmt.Errorf("decode admin request: %w", err))
 		return
@@ -60,14 +61,14 @@ func (s *Server) HandleRequest(connection *transport.Connection, payload []byte)
 	case s.permits <- struct{}{}:
 	default:
 		message := fmt.Sprintf("%d admin requests are in progress, which is the limit", maxConcurrentRequests)
-		connection.Send(transport.ChannelAdmin, &Reply{Error: message, IsRetryable: true}, 0)
+		connection.Send(transport.ChannelAdmin, &adminpb.Reply{Error: message, IsRetryable: true}, 0)
 		return
 	}
 	s.requests.Go(func() {
 		reply, err := s.executeRequest(connection.GetContext(), request)
 		<-s.permits
 		if err != nil {
-			reply = &Reply{Error: err.Error(), IsRetryable: errors.Is(err, placement.ErrUnavailable)}
+			reply = &adminpb.Reply{Error: err.Error(), IsRetryable: errors.Is(err, placement.ErrUnavailable)}
 		}
 		if member, isMember := s.node.(Member); isMember && member.GetPlacement().GetVersion() > request.PlacementVersion {
 			reply.PlacementTable = member.GetPlacement().Encode()
@@ -79,31 +80,31 @@ func (s *Server) HandleRequest(connection *transport.Connection, payload []byte)
 // Wait returns when no request is in progress. The caller closes the transport first.
 func (s *Server) Wait() { s.requests.Wait() }
 
-func (s *Server) executeRequest(ctx context.Context, request *Request) (reply *Reply, err error) {
-	reply = &Reply{}
+func (s *Server) executeRequest(ctx context.Context, request *adminpb.Request) (reply *adminpb.Reply, err error) {
+	reply = &adminpb.Reply{}
 	switch body := request.Body.(type) {
-	case *Request_GetStatus:
+	case *adminpb.Request_GetStatus:
 		reply.Status, err = s.node.GetStatus(ctx, body.GetStatus)
-	case *Request_SetFaults:
+	case *adminpb.Request_SetFaults:
 		err = s.node.SetFaults(body.SetFaults)
-	case *Request_GetProfile:
+	case *adminpb.Request_GetProfile:
 		reply.Profile, err = collectProfile(ctx, body.GetProfile)
-	case *Request_Purge:
+	case *adminpb.Request_Purge:
 		err = errors.New("the node does not support a purge")
 		if purger, isPurger := s.node.(Purger); isPurger {
 			err = purger.Purge(ctx)
 		}
-	case *Request_ChangeMembership:
+	case *adminpb.Request_ChangeMembership:
 		err = errors.New("the node does not support membership changes")
 		if member, isMember := s.node.(Member); isMember {
 			err = member.ChangeMembership(ctx, body.ChangeMembership)
 		}
-	case *Request_Bootstrap:
+	case *adminpb.Request_Bootstrap:
 		err = errors.New("the node does not support a bootstrap")
 		if member, isMember := s.node.(Member); isMember {
 			err = member.Bootstrap()
 		}
-	case *Request_ForceConfiguration:
+	case *adminpb.Request_ForceConfiguration:
 		err = errors.New("the node does not support forced configurations")
 		if member, isMember := s.node.(Member); isMember {
 			err = member.ForceConfiguration(ctx, body.ForceConfiguration)
@@ -114,7 +115,7 @@ func (s *Server) executeRequest(ctx context.Context, request *Request) (reply *R
 	return reply, err
 }
 
-func collectProfile(ctx context.Context, options *ProfileOptions) ([]byte, error) {
+func collectProfile(ctx context.Context, options *adminpb.ProfileOptions) ([]byte, error) {
 	var output bytes.Buffer
 	if options.GetKind() != "cpu" {
 		profile := pprof.Lookup(options.GetKind())

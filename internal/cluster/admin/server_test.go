@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -29,7 +30,7 @@ func TestRequestBeyondTheConcurrencyLimitIsRetryable(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 
-	reply, err := client.sendRequest(t.Context(), 1, &Request{Body: &Request_ChangeMembership{ChangeMembership: &topologypb.Change{}}})
+	reply, err := client.sendRequest(t.Context(), 1, &adminpb.Request{Body: &adminpb.Request_ChangeMembership{ChangeMembership: &topologypb.Change{}}})
 	require.ErrorContains(t, err, "32 admin requests are in progress")
 	require.True(t, reply.IsRetryable)
 }

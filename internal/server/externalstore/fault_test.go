@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/externalstore"
 	"jubilee.example/jubilee/internal/tools/localcluster"
@@ -71,7 +72,7 @@ func (c testCluster) waitForStatus(description string, isReached func(*admin.Clu
 	c.t.Helper()
 	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
-		status := c.administrator.GetClusterStatus(ctx, &admin.StatusOptions{CountStatusRecords: true})
+		status := c.administrator.GetClusterStatus(ctx, &adminpb.StatusOptions{CountStatusRecords: true})
 		if cancel(); isReached(status) {
 			c.t.Logf("%s after %.1f s", description, time.Since(start).Seconds())
 			return

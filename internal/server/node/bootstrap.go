@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
@@ -50,7 +50,7 @@ func (n *Node) Bootstrap() error {
 }
 
 // ForceConfiguration implements admin.Member.
-func (n *Node) ForceConfiguration(ctx context.Context, request *admin.ForcedConfiguration) error {
+func (n *Node) ForceConfiguration(ctx context.Context, request *adminpb.ForcedConfiguration) error {
 	store := n.store.Load()
 	if store == nil {
 		return errors.New("a cluster with an outside store has no Raft configurations")

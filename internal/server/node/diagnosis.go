@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-func (n *Node) getCertificateStatus() *admin.CertificateStatus {
+func (n *Node) getCertificateStatus() *adminpb.CertificateStatus {
 	material := n.transport.GetCredentials()
-	status := &admin.CertificateStatus{Issuer: material.IssuerFingerprint, TrustedAuthorities: material.TrustedFingerprints, OutdatedPeers: map[string]uint32{}}
+	status := &adminpb.CertificateStatus{Issuer: material.IssuerFingerprint, TrustedAuthorities: material.TrustedFingerprints, OutdatedPeers: map[string]uint32{}}
 	for _, peer := range n.transport.ListOutdatedPeers() {
 		status.OutdatedPeers[peer.String()]++
 	}
@@ -17,7 +17,7 @@ func (n *Node) getCertificateStatus() *admin.CertificateStatus {
 }
 
 // getKeyStatus returns nil if key is empty, or if no agent of this node owns its shard.
-func (n *Node) getKeyStatus(ctx context.Context, key string) *admin.KeyStatus {
+func (n *Node) getKeyStatus(ctx context.Context, key string) *adminpb.KeyStatus {
 	if key == "" {
 		return nil
 	}
@@ -25,11 +25,11 @@ func (n *Node) getKeyStatus(ctx context.Context, key string) *admin.KeyStatus {
 	if !isOwner {
 		return nil
 	}
-	status := &admin.KeyStatus{
+	status := &adminpb.KeyStatus{
 		BlockerCount: uint32(description.BlockerCount), WaitingWriteCount: uint32(description.WaitingWriteCount), WritesPerSecond: uint32(description.WritesPerSecond),
 	}
 	for _, blocker := range description.Blockers {
-		status.Blockers = append(status.Blockers, &admin.KeyBlocker{
+		status.Blockers = append(status.Blockers, &adminpb.KeyBlocker{
 			TransactionId: blocker.ID.String(), Kind: blocker.Kind, StatusShard: uint32(blocker.ID.GetShard(n.config.Cluster.ShardCount)),
 			AgeSeconds: blocker.Age.Seconds(), IsStatusUnreachable: blocker.IsStatusUnreachable,
 		})

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/network/transport"
 )
 
 // SetFaults implements admin.Node. Invalid faults change nothing.
-func (n *Node) SetFaults(faults *admin.Faults) error {
+func (n *Node) SetFaults(faults *adminpb.Faults) error {
 	if !n.config.EnableFaultHooks {
 		return errors.New("fault hooks are disabled: the node was started without --enable-fault-hooks")
 	}

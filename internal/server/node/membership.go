@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -216,7 +216,7 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 	return &topologypb.Message{Version: current.GetVersion(), Report: report}
 }
 
-func (n *Node) addMembershipStatus(status *admin.NodeStatus) {
+func (n *Node) addMembershipStatus(status *adminpb.NodeStatus) {
 	status.PlacementVersion = n.GetPlacement().GetVersion()
 	if participant := n.membership.bootstrap; participant != nil {
 		if err := participant.GetError(); err != nil {
@@ -224,7 +224,7 @@ func (n *Node) addMembershipStatus(status *admin.NodeStatus) {
 		}
 	}
 	if controller := n.membership.controller.GetStatus(); controller != nil {
-		status.Controller = &admin.ControllerStatus{PendingWork: controller.PendingWork}
+		status.Controller = &adminpb.ControllerStatus{PendingWork: controller.PendingWork}
 		if controller.Version != status.PlacementVersion && controller.PendingWork == "" {
 			status.Controller.PendingWork = "the table has just changed"
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/server/monitoring"
 	"jubilee.example/jubilee/internal/storage"
 )
@@ -22,7 +22,7 @@ type monitoredNode struct {
 	mutex sync.Mutex
 	// pathTotals never decrease, although the counts of an agent are lost when its shard's leader changes.
 	pathTotals     map[string]uint64
-	previousAgents map[uint32]*admin.AgentStatus
+	previousAgents map[uint32]*adminpb.AgentStatus
 }
 
 // NewMonitoredProcess returns the metrics and readiness of the node.
@@ -50,7 +50,7 @@ func (m *monitoredNode) Collect(metrics chan<- prometheus.Metric) {
 	defer m.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), monitoring.CollectionTimeout)
 	defer cancel()
-	status, err := m.node.GetStatus(ctx, &admin.StatusOptions{IncludePathCounts: true})
+	status, err := m.node.GetStatus(ctx, &adminpb.StatusOptions{IncludePathCounts: true})
 	if err != nil {
 		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
@@ -77,7 +77,7 @@ func (s metricSink) emitMetric(name, help string, value float64, label ...string
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("jubilee_"+name, help, label[:half], nil), kind, value, label[half:]...)
 }
 
-func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *admin.NodeStatus) {
+func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *adminpb.NodeStatus) {
 	config := &m.node.config
 	sink.emitMetric("node_id", "ID of this node.", float64(config.NodeID))
 	sink.emitMetric("cluster_shards", "Shards of the cluster.", float64(config.Cluster.ShardCount))
@@ -105,7 +105,7 @@ func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *admin.NodeSt
 	}
 }
 
-func collectReplicaMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
+func collectReplicaMetrics(sink metricSink, replicas []*adminpb.ReplicaStatus) {
 	roleCounts := map[storage.Role]float64{storage.RoleFailed: 0, storage.RoleRecovering: 0, storage.RoleLearner: 0, storage.RoleFollower: 0, storage.RoleLeader: 0}
 	var servingCount, degradedCount, unappliedCount float64
 	for _, replica := range replicas {
@@ -122,17 +122,17 @@ func collectReplicaMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
 	sink.emitMetric("storage_unapplied_entries", "Committed log entries that are not yet applied.", unappliedCount)
 }
 
-func collectAgentMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
+func collectAgentMetrics(sink metricSink, replicas []*adminpb.ReplicaStatus) {
 	for _, gauge := range []struct {
 		name, help string
-		getValue   func(*admin.AgentStatus) uint32
+		getValue   func(*adminpb.AgentStatus) uint32
 	}{
-		{"agent_tentative_versions", "Versions that are not yet folded or removed.", (*admin.AgentStatus).GetTentativeVersions},
-		{"agent_tombstones", "Deleted keys whose records are not yet collected.", (*admin.AgentStatus).GetTombstones},
-		{"agent_undecided_attempts", "Transaction attempts without a known outcome, once per shard.", (*admin.AgentStatus).GetUndecidedAttempts},
-		{"agent_pending_requests", "Requests in progress.", (*admin.AgentStatus).GetPendingRequests},
-		{"agent_cached_keys", "Keys in memory.", (*admin.AgentStatus).GetCachedKeys},
-		{"agent_blocked_keys", "Keys with a version whose status shard does not answer.", (*admin.AgentStatus).GetBlockedKeys},
+		{"agent_tentative_versions", "Versions that are not yet folded or removed.", (*adminpb.AgentStatus).GetTentativeVersions},
+		{"agent_tombstones", "Deleted keys whose records are not yet collected.", (*adminpb.AgentStatus).GetTombstones},
+		{"agent_undecided_attempts", "Transaction attempts without a known outcome, once per shard.", (*adminpb.AgentStatus).GetUndecidedAttempts},
+		{"agent_pending_requests", "Requests in progress.", (*adminpb.AgentStatus).GetPendingRequests},
+		{"agent_cached_keys", "Keys in memory.", (*adminpb.AgentStatus).GetCachedKeys},
+		{"agent_blocked_keys", "Keys with a version whose status shard does not answer.", (*adminpb.AgentStatus).GetBlockedKeys},
 	} {
 		var sum float64
 		for _, replica := range replicas {
@@ -152,8 +152,8 @@ func collectAgentMetrics(sink metricSink, replicas []*admin.ReplicaStatus) {
 }
 
 // accumulatePathCounts adds what each agent has counted since the previous scrape. An epoch identifies an agent.
-func (m *monitoredNode) accumulatePathCounts(replicas []*admin.ReplicaStatus) {
-	agents := map[uint32]*admin.AgentStatus{}
+func (m *monitoredNode) accumulatePathCounts(replicas []*adminpb.ReplicaStatus) {
+	agents := map[uint32]*adminpb.AgentStatus{}
 	for _, replica := range replicas {
 		current, previous := replica.Agent, m.previousAgents[replica.Shard]
 		if current.GetEpoch() == 0 {

@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -178,7 +179,7 @@ func TestClusterServesAndReportsStatus(t *testing.T) {
 
 	var status *admin.ClusterStatus
 	transporttest.WaitUntil(t, "the version is folded", func() bool {
-		status = c.admin.GetClusterStatus(c.ctx, &admin.StatusOptions{CountStatusRecords: true})
+		status = c.admin.GetClusterStatus(c.ctx, &adminpb.StatusOptions{CountStatusRecords: true})
 		return status.AreCountsComplete && status.ServingShardCount == testShardCount && status.TentativeVersions == 0
 	})
 	require.Positive(t, *status.StatusRecords)
@@ -199,7 +200,7 @@ func TestClusterServesAndReportsStatus(t *testing.T) {
 	}
 	_, err := c.admin.GetProfile(c.ctx, 1, "disk", 0)
 	require.ErrorContains(t, err, `profile kind "disk" is unknown`)
-	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &admin.Faults{DropProbability: 1}), "without --enable-fault-hooks")
+	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &adminpb.Faults{DropProbability: 1}), "without --enable-fault-hooks")
 }
 
 func TestRequestsFollowAStoppedAndRestartedLeader(t *testing.T) {
@@ -237,11 +238,11 @@ func TestRequestsLeaveASilentLeader(t *testing.T) {
 	c := startTestCluster(t, true)
 	c.commitValue("card", "first")
 	leader, allNodes := c.getLeader("card"), []uint32{1, 2, 3}
-	require.NoError(t, c.admin.SetFaults(c.ctx, leader, &admin.Faults{BlockedDestinations: allNodes, BlocksSendingToClients: true}))
+	require.NoError(t, c.admin.SetFaults(c.ctx, leader, &adminpb.Faults{BlockedDestinations: allNodes, BlocksSendingToClients: true}))
 	require.Equal(t, "first", c.readValue("card"))
 
 	for _, node := range allNodes {
-		faults := &admin.Faults{DropProbability: 0.02, DuplicateProbability: 0.2, ReorderProbability: 0.2, DelayProbability: 0.1, MaxDelayMs: 20}
+		faults := &adminpb.Faults{DropProbability: 0.02, DuplicateProbability: 0.2, ReorderProbability: 0.2, DelayProbability: 0.1, MaxDelayMs: 20}
 		require.NoError(t, c.admin.SetFaults(c.ctx, node, faults))
 	}
 	c.commitValue("card", "second")
@@ -251,13 +252,13 @@ func TestRequestsLeaveASilentLeader(t *testing.T) {
 func TestCutOffShardIsSilentUntilHealed(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, true)
-	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &admin.Faults{CutOffShards: []uint32{3}}), "cut-off shard 3 is not below")
-	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &admin.Faults{BlockedSources: []uint32{4}}), "no node with id 4")
-	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &admin.Faults{DropProbability: 2}), "DropProbability is 2")
+	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &adminpb.Faults{CutOffShards: []uint32{3}}), "cut-off shard 3 is not below")
+	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &adminpb.Faults{BlockedSources: []uint32{4}}), "no node with id 4")
+	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &adminpb.Faults{DropProbability: 2}), "DropProbability is 2")
 
 	cutOffRead := newRead("card")
 	for id := range c.nodes {
-		require.NoError(t, c.admin.SetFaults(c.ctx, id, &admin.Faults{CutOffShards: []uint32{cutOffRead.Shard}}))
+		require.NoError(t, c.admin.SetFaults(c.ctx, id, &adminpb.Faults{CutOffShards: []uint32{cutOffRead.Shard}}))
 	}
 	for range 3 {
 		require.Nil(t, c.sendOnce(cutOffRead, true))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -44,10 +44,10 @@ func TestClientCertificatePermitsOnlyTransactions(t *testing.T) {
 		"raw scan":   {transport.ChannelStore, &remotestorepb.Request{ScanLimit: 1}, credentials.RoleAgent},
 		"Raft":       {transport.ChannelRaft, transport.Bytes{}, ""},
 		"gossip":     {transport.ChannelGossip, transport.Bytes{}, ""},
-		"status":     {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_GetStatus{GetStatus: &admin.StatusOptions{}}}, credentials.RoleAdmin},
-		"profile":    {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_GetProfile{GetProfile: &admin.ProfileOptions{Kind: "heap"}}}, credentials.RoleAdmin},
-		"faults":     {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_SetFaults{SetFaults: &admin.Faults{}}}, credentials.RoleAdmin},
-		"membership": {transport.ChannelAdmin, &admin.Request{Body: &admin.Request_ChangeMembership{ChangeMembership: &topologypb.Change{}}}, credentials.RoleAdmin},
+		"status":     {transport.ChannelAdmin, &adminpb.Request{Body: &adminpb.Request_GetStatus{GetStatus: &adminpb.StatusOptions{}}}, credentials.RoleAdmin},
+		"profile":    {transport.ChannelAdmin, &adminpb.Request{Body: &adminpb.Request_GetProfile{GetProfile: &adminpb.ProfileOptions{Kind: "heap"}}}, credentials.RoleAdmin},
+		"faults":     {transport.ChannelAdmin, &adminpb.Request{Body: &adminpb.Request_SetFaults{SetFaults: &adminpb.Faults{}}}, credentials.RoleAdmin},
+		"membership": {transport.ChannelAdmin, &adminpb.Request{Body: &adminpb.Request_ChangeMembership{ChangeMembership: &topologypb.Change{}}}, credentials.RoleAdmin},
 	} {
 		replies, connection := c.sendAsRole(credentials.RoleClient, request.channel, request.payload)
 		transporttest.Receive(t, connection.GetContext().Done())

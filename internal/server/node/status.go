@@ -9,7 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/diskstat"
 	"jubilee.example/jubilee/internal/base/wait"
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/agenthost"
@@ -19,7 +19,7 @@ import (
 const countPageSize = 4096
 
 // GetStatus implements admin.Node.
-func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*admin.NodeStatus, error) {
+func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*adminpb.NodeStatus, error) {
 	agentStatuses, err := n.agents.GetStatuses(ctx)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 		agents[agentStatus.Shard] = agentStatus
 	}
 	storeStatus, statistics := n.getStoreStatus(), n.transport.GetStatistics()
-	status := &admin.NodeStatus{
+	status := &adminpb.NodeStatus{
 		ProcessId:              uint32(os.Getpid()),
 		UptimeSeconds:          time.Since(n.startTime).Seconds(),
 		CpuSeconds:             getCPUTime().Seconds(),
@@ -57,7 +57,7 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 		status.ClockOffsetSeconds = float64(time.Now().UnixMilli()-status.ClusterTimeMs) / 1000
 	}
 	for _, shard := range storeStatus.Shards {
-		replica := &admin.ReplicaStatus{
+		replica := &adminpb.ReplicaStatus{
 			Shard: uint32(shard.Shard), Role: string(shard.Role), Leader: uint32(shard.Leader),
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
@@ -83,9 +83,9 @@ func (n *Node) GetStatus(ctx context.Context, options *admin.StatusOptions) (*ad
 	return status, nil
 }
 
-func convertAgentStatus(status agenthost.AgentStatus, options *admin.StatusOptions) *admin.AgentStatus {
+func convertAgentStatus(status agenthost.AgentStatus, options *adminpb.StatusOptions) *adminpb.AgentStatus {
 	statistics := status.Statistics
-	converted := &admin.AgentStatus{
+	converted := &adminpb.AgentStatus{
 		Epoch:             statistics.Epoch,
 		IsScanned:         statistics.IsScanned,
 		TentativeVersions: uint32(statistics.TentativeVersions),
@@ -103,7 +103,7 @@ func convertAgentStatus(status agenthost.AgentStatus, options *admin.StatusOptio
 		converted.OldestUndecidedSeconds = statistics.OldestUndecidedAge.Seconds()
 	}
 	for _, hotKey := range statistics.HotKeys {
-		converted.HotKeys = append(converted.HotKeys, &admin.HotKey{Key: hotKey.Key, WritesPerSecond: uint32(hotKey.WritesPerSecond)})
+		converted.HotKeys = append(converted.HotKeys, &adminpb.HotKey{Key: hotKey.Key, WritesPerSecond: uint32(hotKey.WritesPerSecond)})
 	}
 	if options.GetIncludePathCounts() {
 		converted.PathCounts = statistics.PathCounts

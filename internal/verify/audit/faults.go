@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/verify/faults"
 )
@@ -92,13 +93,13 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 		for _, peer := range nodes[1 : 2+i.random.IntN(len(nodes)-1)] {
 			peers = append(peers, peer.ID)
 		}
-		i.holdMessageFaults(nodes[:1], selectElement(i.random, []*admin.Faults{
+		i.holdMessageFaults(nodes[:1], selectElement(i.random, []*adminpb.Faults{
 			{BlockedSources: peers, BlockedDestinations: peers}, {BlockedSources: peers}, {BlockedDestinations: peers},
 			{BlocksSendingToClients: true},
 		}))
 	},
 	"cut-off-shard": func(i *injector, nodes []*node) {
-		i.holdMessageFaults(nodes, &admin.Faults{CutOffShards: []uint32{i.random.Uint32N(uint32(i.cluster.shardCount))}})
+		i.holdMessageFaults(nodes, &adminpb.Faults{CutOffShards: []uint32{i.random.Uint32N(uint32(i.cluster.shardCount))}})
 	},
 	untoleratedFault: (*injector).restoreOldCopies,
 }
@@ -289,14 +290,14 @@ func (i *injector) corruptFile(n *node) error {
 	return os.WriteFile(path, content, 0o600)
 }
 
-func (i *injector) newLossyFaults() *admin.Faults {
-	return &admin.Faults{
+func (i *injector) newLossyFaults() *adminpb.Faults {
+	return &adminpb.Faults{
 		DropProbability: i.random.Float64() * 0.05, DuplicateProbability: 0.1, ReorderProbability: 0.2,
 		DelayProbability: 0.02, MaxDelayMs: selectElement(i.random, []uint32{20, 300, 3000}), Seed: i.random.Uint64(),
 	}
 }
 
-func (i *injector) holdMessageFaults(nodes []*node, messageFaults *admin.Faults) {
+func (i *injector) holdMessageFaults(nodes []*node, messageFaults *adminpb.Faults) {
 	i.runWithMessageFaults(nodes, messageFaults, func() {
 		for range 3 {
 			i.sleepOneStep()
@@ -305,7 +306,7 @@ func (i *injector) holdMessageFaults(nodes []*node, messageFaults *admin.Faults)
 }
 
 // runWithMessageFaults sets and removes faults through one client, which still knows a node that is removed in between.
-func (i *injector) runWithMessageFaults(nodes []*node, messageFaults *admin.Faults, run func()) {
+func (i *injector) runWithMessageFaults(nodes []*node, messageFaults *adminpb.Faults, run func()) {
 	config, err := topology.Load(i.cluster.configPath)
 	if i.err = errors.Join(i.err, err); i.err != nil {
 		return
@@ -315,7 +316,7 @@ func (i *injector) runWithMessageFaults(nodes []*node, messageFaults *admin.Faul
 		return
 	}
 	defer client.Close()
-	settings := map[topology.NodeID]*admin.Faults{}
+	settings := map[topology.NodeID]*adminpb.Faults{}
 	for _, n := range nodes {
 		settings[n.ID] = messageFaults
 	}

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/base/freeport"
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/verify/faults"
 )
@@ -57,7 +57,7 @@ var nodeFaults = []nodeFault{
 				peers = append(peers, id)
 			}
 		}
-		i.holdMessageFaults(target, selectElement(i.random, []*admin.Faults{
+		i.holdMessageFaults(target, selectElement(i.random, []*adminpb.Faults{
 			{BlockedSources: peers, BlockedDestinations: peers}, {BlockedSources: peers}, {BlockedDestinations: peers},
 		}))
 	}},

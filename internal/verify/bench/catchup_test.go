@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/verify/history"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
@@ -19,7 +20,7 @@ func TestCatchUpLastsFromTheReturnUntilEveryReplicaIsCurrent(t *testing.T) {
 			startTime := time.Now()
 			c.observeStatus(&admin.ClusterStatus{
 				Shards: []admin.ShardReport{{IsServing: true, VotingReplicaCount: votingCount}},
-				Nodes:  []admin.NodeReport{{Status: &admin.NodeStatus{Replicas: []*admin.ReplicaStatus{{LaggingNodes: laggingNodes}}}}},
+				Nodes:  []admin.NodeReport{{Status: &adminpb.NodeStatus{Replicas: []*adminpb.ReplicaStatus{{LaggingNodes: laggingNodes}}}}},
 			}, startTime)
 			time.Sleep(time.Second)
 			c.addReply(&workload.Transaction{Kind: workload.Commit}, &reply{outcome: history.OutcomeOK}, startTime, time.Now())

@@ -14,7 +14,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/wait"
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/history"
 	"jubilee.example/jubilee/internal/verify/workload"
@@ -211,9 +211,9 @@ func (s *scenario) injectFault(ctx context.Context) error {
 		start, end = s.node.Pause, s.node.Resume
 	case ScenarioCutShard:
 		start = func() error {
-			return s.setFaults(ctx, &admin.Faults{CutOffShards: []uint32{uint32(s.affectedShards[0])}})
+			return s.setFaults(ctx, &adminpb.Faults{CutOffShards: []uint32{uint32(s.affectedShards[0])}})
 		}
-		end = func() error { return s.setFaults(ctx, &admin.Faults{}) }
+		end = func() error { return s.setFaults(ctx, &adminpb.Faults{}) }
 	default:
 		return nil
 	}
@@ -229,7 +229,7 @@ func (s *scenario) injectFault(ctx context.Context) error {
 	return errors.Join(wait.ForDuration(ctx, time.Until(s.getFaultWindow().end)), end())
 }
 
-func (s *scenario) setFaults(ctx context.Context, faults *admin.Faults) error {
+func (s *scenario) setFaults(ctx context.Context, faults *adminpb.Faults) error {
 	ctx, cancel := context.WithTimeout(ctx, s.runner.options.RecoveryTimeout)
 	defer cancel()
 	var group errgroup.Group

@@ -17,6 +17,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -44,8 +45,8 @@ type Node struct {
 
 // Administrator is the part of admin.Client that injection needs.
 type Administrator interface {
-	SetFaults(ctx context.Context, node topology.NodeID, faults *admin.Faults) error
-	GetClusterStatus(ctx context.Context, options *admin.StatusOptions) *admin.ClusterStatus
+	SetFaults(ctx context.Context, node topology.NodeID, faults *adminpb.Faults) error
+	GetClusterStatus(ctx context.Context, options *adminpb.StatusOptions) *admin.ClusterStatus
 }
 
 // Cluster is the target of the faults.

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -30,7 +31,7 @@ type fakeCluster struct {
 	rebuildEnd         time.Time
 	emptyCount         int
 	staleCount         int
-	settings           []*admin.Faults
+	settings           []*adminpb.Faults
 	isRecoveryDisabled bool
 }
 
@@ -39,7 +40,7 @@ type fakeProcess struct {
 	directory           string
 	startCount          int
 	isRunning, isPaused bool
-	faults              *admin.Faults
+	faults              *adminpb.Faults
 }
 
 func (p *fakeProcess) update(change func()) error {
@@ -75,7 +76,7 @@ func (p *fakeProcess) Start() error {
 	})
 }
 
-func (c *fakeCluster) SetFaults(_ context.Context, node topology.NodeID, faults *admin.Faults) error {
+func (c *fakeCluster) SetFaults(_ context.Context, node topology.NodeID, faults *adminpb.Faults) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	process := c.processes[node]
@@ -87,7 +88,7 @@ func (c *fakeCluster) SetFaults(_ context.Context, node topology.NodeID, faults 
 	return nil
 }
 
-func (c *fakeCluster) GetClusterStatus(context.Context, *admin.StatusOptions) *admin.ClusterStatus {
+func (c *fakeCluster) GetClusterStatus(context.Context, *adminpb.StatusOptions) *admin.ClusterStatus {
 	shard := admin.ShardReport{IsServing: true, VotingReplicaCount: topology.ReplicaCount}
 	if c.isRecoveryDisabled || time.Now().Before(c.rebuildEnd) {
 		shard.VotingReplicaCount--

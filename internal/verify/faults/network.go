@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
 func (in *injector) drawNetworkFault(kind Kind, random *rand.Rand) fault {
 	var description string
-	common := &admin.Faults{}
+	common := &adminpb.Faults{}
 	// A message passes the hooks of its sender and of its receiver, unless one of them is a client.
 	switch kind {
 	case Partition, OneWayPartition:
@@ -35,7 +35,7 @@ func (in *injector) drawNetworkFault(kind Kind, random *rand.Rand) fault {
 		common.ReorderProbability = 0.05 + 0.3*random.Float64()
 		description = fmt.Sprintf("probability %.3f", common.ReorderProbability)
 	}
-	settings := map[topology.NodeID]*admin.Faults{}
+	settings := map[topology.NodeID]*adminpb.Faults{}
 	for _, node := range in.cluster.StorageNodes {
 		common.Seed = random.Uint64()
 		settings[node.ID] = proto.CloneOf(common)
@@ -52,13 +52,13 @@ func (in *injector) drawPartition(kind Kind, random *rand.Rand) fault {
 	}
 	boundary := 1 + random.IntN(len(ids)-1)
 	senders, receivers := ids[:boundary], ids[boundary:]
-	senderFaults, receiverFaults := &admin.Faults{BlockedDestinations: receivers}, &admin.Faults{BlockedSources: senders}
+	senderFaults, receiverFaults := &adminpb.Faults{BlockedDestinations: receivers}, &adminpb.Faults{BlockedSources: senders}
 	description := fmt.Sprintf("from nodes %v to nodes %v", senders, receivers)
 	if kind == Partition {
 		senderFaults.BlockedSources, receiverFaults.BlockedDestinations = receivers, senders
 		description = fmt.Sprintf("between nodes %v and nodes %v", senders, receivers)
 	}
-	settings := map[topology.NodeID]*admin.Faults{}
+	settings := map[topology.NodeID]*adminpb.Faults{}
 	for _, id := range senders {
 		settings[id] = senderFaults
 	}
@@ -68,7 +68,7 @@ func (in *injector) drawPartition(kind Kind, random *rand.Rand) fault {
 	return in.newNetworkFault(description, settings)
 }
 
-func (in *injector) newNetworkFault(description string, settings map[topology.NodeID]*admin.Faults) fault {
+func (in *injector) newNetworkFault(description string, settings map[topology.NodeID]*adminpb.Faults) fault {
 	return fault{description: description, inject: func(ctx context.Context, hold func()) error {
 		if err := SetNetworkFaults(ctx, in.cluster, settings); err != nil {
 			return err
@@ -80,7 +80,7 @@ func (in *injector) newNetworkFault(description string, settings map[topology.No
 
 // SetNetworkFaults sets the faults of each node in settings. It retries each node until it answers or ctx
 // ends, because a concurrent fault may have killed or paused it.
-func SetNetworkFaults(ctx context.Context, administrator Administrator, settings map[topology.NodeID]*admin.Faults) error {
+func SetNetworkFaults(ctx context.Context, administrator Administrator, settings map[topology.NodeID]*adminpb.Faults) error {
 	var group errgroup.Group
 	for id, faults := range settings {
 		group.Go(func() error {
@@ -94,8 +94,8 @@ func SetNetworkFaults(ctx context.Context, administrator Administrator, settings
 }
 
 // ClearNetworkFaults undoes SetNetworkFaults.
-func ClearNetworkFaults(ctx context.Context, administrator Administrator, settings map[topology.NodeID]*admin.Faults) error {
-	cleared := map[topology.NodeID]*admin.Faults{}
+func ClearNetworkFaults(ctx context.Context, administrator Administrator, settings map[topology.NodeID]*adminpb.Faults) error {
+	cleared := map[topology.NodeID]*adminpb.Faults{}
 	for id := range settings {
 		cleared[id] = nil
 	}

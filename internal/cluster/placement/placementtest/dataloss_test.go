@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 )
@@ -72,7 +73,7 @@ func TestTwoNodesRestartWhileTheThirdIsDown(t *testing.T) {
 	require.NoError(t, c.getNode(3).Kill())
 	c.waitForStatus("node 3 is demoted", func(status *admin.ClusterStatus) bool {
 		replicas := status.Nodes[0].Status.GetReplicas()
-		return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica *admin.ReplicaStatus) bool { return len(replica.Learners) == 0 })
+		return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica *adminpb.ReplicaStatus) bool { return len(replica.Learners) == 0 })
 	})
 	c.addMarkers()
 	for _, stopNode := range []func(*localcluster.Node) error{(*localcluster.Node).Kill, (*localcluster.Node).Stop} {

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/verify/commitfault"
@@ -61,8 +61,8 @@ func TestServiceContinuesThroughPartialPartitions(t *testing.T) {
 	c := startCluster(t, 6, "", "", "", "", "", "")
 	holders := c.admin.GetPlacement().GetReplicas(0)
 	leader, follower, otherNode := holders[0], holders[1], c.admin.GetPlacement().GetReplicas(1)[0]
-	withoutClients := &admin.Faults{BlocksSendingToClients: true, BlocksReceivingFromClients: true}
-	for description, faults := range map[string]map[topology.NodeID]*admin.Faults{
+	withoutClients := &adminpb.Faults{BlocksSendingToClients: true, BlocksReceivingFromClients: true}
+	for description, faults := range map[string]map[topology.NodeID]*adminpb.Faults{
 		"replies to clients are dropped":   {leader: {BlocksSendingToClients: true}},
 		"requests of clients are dropped":  {leader: {BlocksReceivingFromClients: true}},
 		"clients reach no replica":         {holders[0]: withoutClients, holders[1]: withoutClients, holders[2]: withoutClients},

@@ -13,6 +13,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -134,13 +135,13 @@ func TestPartitionOfManyNodesMovesNothing(t *testing.T) {
 	isolatedNodes := []topology.NodeID{7, 8, 9}
 	require.NotContains(t, isolatedNodes, controller)
 	// The controller comes first, so that it loses all isolated nodes at the same instant.
-	setFaults := func(faults *admin.Faults) {
+	setFaults := func(faults *adminpb.Faults) {
 		for _, id := range []topology.NodeID{controller, 1, 2, 3, 4, 5, 6} {
 			require.NoError(t, c.admin.SetFaults(c.ctx, id, faults))
 		}
 	}
 	c.runUnderLoad(crashTransactionTimeout, func() {
-		setFaults(&admin.Faults{BlockedSources: isolatedNodes, BlockedDestinations: isolatedNodes})
+		setFaults(&adminpb.Faults{BlockedSources: isolatedNodes, BlockedDestinations: isolatedNodes})
 		status := c.waitForStatus("the controller has decided", func(status *admin.ClusterStatus) bool {
 			return strings.Contains(status.Membership.PendingWork, "suspended") || status.Membership.Version != version
 		})

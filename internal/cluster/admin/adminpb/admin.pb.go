@@ -6,7 +6,7 @@
 // 	protoc        (unknown)
 // source: jubilee/admin/v1/admin.proto
 
-package admin
+package adminpb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -1788,7 +1788,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0f_status_records\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x11writes_per_second\x18\x02 \x01(\rR\x0fwritesPerSecondB0Z.jubilee.example/jubilee/internal/cluster/adminb\x06proto3"
+	"\x11writes_per_second\x18\x02 \x01(\rR\x0fwritesPerSecondB8Z6jubilee.example/jubilee/internal/cluster/admin/adminpbb\x06proto3"
 
 var (
 	file_jubilee_admin_v1_admin_proto_rawDescOnce sync.Once

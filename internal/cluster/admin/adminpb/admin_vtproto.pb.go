@@ -2,7 +2,7 @@
 // protoc-gen-go-vtproto version: v0.6.1-0.20240319094008-0393e58bdf10
 // source: jubilee/admin/v1/admin.proto
 
-package admin
+package adminpb
 
 import (
 	binary "encoding/binary"
