@@ -85,7 +85,7 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	defer memlimit.ReserveHeadroom(loadHeadroomBytes)()
+	defer memlimit.AllocateBallast(loadBallastBytes)()
 	client, err := c.connectAsClient(config)
 	if err != nil {
 		return err

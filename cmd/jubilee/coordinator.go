@@ -16,7 +16,7 @@ import (
 	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
-const coordinatorHeadroomBytes = 64 << 20
+const coordinatorBallastBytes = 64 << 20
 
 func init() {
 	registerCommand[coordinatorCommand]("coordinator", "Run one coordinator, which serves the gRPC and HTTP/JSON API.")
@@ -49,7 +49,7 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, err)
 	}
 	memlimit.Configure()
-	defer memlimit.ReserveHeadroom(coordinatorHeadroomBytes)()
+	defer memlimit.AllocateBallast(coordinatorBallastBytes)()
 	for err == nil && ctx.Err() == nil {
 		err = c.serveUntilClusterChanges(ctx, env, configs)
 	}

@@ -24,7 +24,7 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 	if c.File == "-" {
 		return withExitCode(exitUsage, errors.New("import reads its input twice, so it needs a file instead of standard input"))
 	}
-	defer memlimit.ReserveHeadroom(loadHeadroomBytes)()
+	defer memlimit.AllocateBallast(loadBallastBytes)()
 	config, err := c.loadConfig()
 	if err != nil {
 		return err

@@ -14,8 +14,8 @@ import (
 const (
 	defaultRatePerShard = 1000
 	maxLease            = 7 * 24 * time.Hour
-	// loadHeadroomBytes keeps the small heap of an import or restore from being collected constantly.
-	loadHeadroomBytes = 128 << 20
+	// loadBallastBytes keeps the small heap of an import or restore from being collected constantly.
+	loadBallastBytes = 128 << 20
 )
 
 // transferFlags are the flags that import, export, backup and restore share.

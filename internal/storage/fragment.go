@@ -56,13 +56,13 @@ type fragmentState struct {
 
 func (c *Config) getFragmentBytes() int { return c.LargeValueBytes / fragmentsPerLargeSize }
 
-func (s *session) sendLargeFrame(build func() (*storagepb.Frame, error), onDone func(isDelivered bool)) {
+func (s *peerSession) sendLargeFrame(build func() (*storagepb.Frame, error), onDone func(isDelivered bool)) {
 	if s.queue = append(s.queue, &largeFrame{build: build, onDone: onDone}); len(s.queue) == 1 {
 		s.startEncoding()
 	}
 }
 
-func (s *session) startEncoding() {
+func (s *peerSession) startEncoding() {
 	inc, next := s.incarnation, s.queue[0]
 	inc.startWorker(func() error {
 		frame, err := next.build()
@@ -87,7 +87,7 @@ func (s *session) startEncoding() {
 	})
 }
 
-func (s *session) finishLargeFrame(isDelivered bool) {
+func (s *peerSession) finishLargeFrame(isDelivered bool) {
 	finished := s.queue[0]
 	if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {
 		s.startEncoding()
@@ -96,14 +96,14 @@ func (s *session) finishLargeFrame(isDelivered bool) {
 }
 
 // getTransmittedFrame returns nil unless fragments are being sent.
-func (s *session) getTransmittedFrame() *largeFrame {
+func (s *peerSession) getTransmittedFrame() *largeFrame {
 	if len(s.queue) == 0 || s.queue[0].data == nil {
 		return nil
 	}
 	return s.queue[0]
 }
 
-func (s *session) fillWindow(sent *largeFrame) {
+func (s *peerSession) fillWindow(sent *largeFrame) {
 	for ; sent.inflightCount < maxInflightFragments && sent.sentCount < len(sent.isAcknowledged); sent.sentCount++ {
 		sent.inflightCount++
 		s.sendFragment(sent, sent.sentCount)
@@ -111,7 +111,7 @@ func (s *session) fillWindow(sent *largeFrame) {
 	sent.resendTick = s.incarnation.tickCount + minResendTicks
 }
 
-func (s *session) sendFragment(sent *largeFrame, index int) {
+func (s *peerSession) sendFragment(sent *largeFrame, index int) {
 	fragmentBytes := s.incarnation.config.getFragmentBytes()
 	data := sent.data[index*fragmentBytes : min((index+1)*fragmentBytes, len(sent.data))]
 	frame := s.getFrame(messageOverheadBytes + len(data))
@@ -119,7 +119,7 @@ func (s *session) sendFragment(sent *largeFrame, index int) {
 	s.flushFrame() // A frame with the whole window would be acknowledged only as a whole.
 }
 
-func (s *session) handleFragmentAck(ack *storagepb.FragmentAck) {
+func (s *peerSession) handleFragmentAck(ack *storagepb.FragmentAck) {
 	sent := s.getTransmittedFrame()
 	if sent == nil || sent.number != ack.FrameNumber || int(ack.Index) >= sent.sentCount {
 		return
@@ -134,7 +134,7 @@ func (s *session) handleFragmentAck(ack *storagepb.FragmentAck) {
 }
 
 // advanceFragments runs on every tick.
-func (s *session) advanceFragments() {
+func (s *peerSession) advanceFragments() {
 	tick := s.incarnation.tickCount
 	if s.incoming != nil && s.incoming.fragments != nil && tick > s.incoming.fragmentTick+fragmentTimeoutTicks {
 		s.discardFragments()
@@ -152,20 +152,20 @@ func (s *session) advanceFragments() {
 }
 
 // resetFragments forgets the frames from and to the peer's earlier incarnation.
-func (s *session) resetFragments() {
+func (s *peerSession) resetFragments() {
 	s.discardFragments()
 	s.queue, s.incoming = nil, nil
 }
 
 // discardFragments abandons an incomplete frame. Its sender treats that as the loss of a delivered one.
-func (s *session) discardFragments() {
+func (s *peerSession) discardFragments() {
 	if received := s.incoming; received != nil && received.fragments != nil {
 		s.incarnation.inboxBytes.Add(-int64(received.totalBytes))
 		received.fragments, received.isComplete = nil, true
 	}
 }
 
-func (s *session) handleFragment(fragment *storagepb.Fragment) {
+func (s *peerSession) handleFragment(fragment *storagepb.Fragment) {
 	inc, totalBytes, fragmentBytes := s.incarnation, int(fragment.TotalBytes), s.incarnation.config.getFragmentBytes()
 	if s.incoming == nil || fragment.FrameNumber > s.incoming.number {
 		s.discardFragments()
@@ -189,13 +189,13 @@ func (s *session) handleFragment(fragment *storagepb.Fragment) {
 	s.acknowledgeFragment(received, fragment.Index)
 }
 
-func (s *session) acknowledgeFragment(received *incomingFrame, index uint32) {
+func (s *peerSession) acknowledgeFragment(received *incomingFrame, index uint32) {
 	frame := s.getFrame(messageOverheadBytes)
 	frame.FragmentAcks = append(frame.FragmentAcks, &storagepb.FragmentAck{FrameNumber: received.number, Index: index, IsComplete: received.isComplete})
 }
 
 // startDecoding reports completion only after the dispatch, so that the sender's next append does not overtake the frame.
-func (s *session) startDecoding(received *incomingFrame) {
+func (s *peerSession) startDecoding(received *incomingFrame) {
 	inc, fragments := s.incarnation, received.fragments
 	received.fragments = nil
 	inc.startWorker(func() error {

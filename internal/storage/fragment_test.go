@@ -16,7 +16,7 @@ func FuzzHandleFragment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		node := &Node{config: Config{LargeValueBytes: minLargeValueBytes, Network: &recordingNetwork{}}}
 		node.config.applyDefaults()
-		s := &session{incarnation: &incarnation{id: 1, node: node, config: &node.config, events: newMailbox[func()]()}}
+		s := &peerSession{incarnation: &incarnation{id: 1, node: node, config: &node.config, events: newMailbox[func()]()}}
 		for ; len(input) >= 4; input = input[4:] {
 			s.handleFragment(&storagepb.Fragment{FrameNumber: uint64(input[0]), Index: uint32(input[1]), TotalBytes: uint32(input[2]), Data: make([]byte, input[3])})
 		}

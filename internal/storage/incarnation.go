@@ -47,7 +47,7 @@ type incarnation struct {
 	busyShards map[uint32]bool
 	// placement is nil until the node has been given a table.
 	placement *placementTable
-	sessions  map[NodeID]*session
+	sessions  map[NodeID]*peerSession
 	tickCount uint64
 	ticks     tickSchedule
 	// catchUpTick is the last tick at which any replica was far behind its leader.
@@ -87,7 +87,7 @@ type logReadError struct{ error }
 func openIncarnation(node *Node) (*incarnation, error) {
 	inc := &incarnation{
 		node: node, config: &node.config, id: rand.Uint64() | 1,
-		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*session{},
+		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events: newMailbox[func()](), logWrites: newMailbox[[]logWrite](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
 	}

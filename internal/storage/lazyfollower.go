@@ -18,7 +18,7 @@ const (
 )
 
 // isHealthy reports whether the peer answers, and is neither slow, hot nor catching up.
-func (s *session) isHealthy() bool {
+func (s *peerSession) isHealthy() bool {
 	return s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.receiveTick+maxSilentTicks
 }
 
@@ -51,7 +51,7 @@ func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
 }
 
 // flushDueFrame sends the frame, or returns how much longer all its messages can wait.
-func (s *session) flushDueFrame() time.Duration {
+func (s *peerSession) flushDueFrame() time.Duration {
 	if s.frame != nil && !s.isFrameUrgent && s.frameBytes < maxDelayedBytes {
 		if s.delayedSince.IsZero() {
 			s.delayedSince = time.Now()

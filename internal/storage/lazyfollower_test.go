@@ -17,7 +17,7 @@ func newBusyReplica(self NodeID, network Network) *replica {
 	inc.tasks.isBusy, inc.balancer.acceptsLeaders = true, true
 	r := &replica{incarnation: inc, configuration: &configuration{}}
 	for _, id := range []NodeID{(self + 1) % 3, (self + 2) % 3} {
-		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &session{incarnation: inc, peer: id, peerLoad: nodeLoad{acceptsLeaders: true}}})
+		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &peerSession{incarnation: inc, peer: id, peerLoad: nodeLoad{acceptsLeaders: true}}})
 	}
 	return r
 }

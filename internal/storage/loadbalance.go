@@ -31,7 +31,7 @@ func (n *Node) IsSlow() bool {
 
 func (b *loadBalancer) getTimestamp() uint64 { return uint64(time.Since(b.startTime).Microseconds()) }
 
-func (s *session) reportLoad(frame *storagepb.Frame) {
+func (s *peerSession) reportLoad(frame *storagepb.Frame) {
 	b := &s.incarnation.balancer
 	frame.RequestRate, frame.DelayUs = uint32(b.requestRate), uint32(b.delay.Microseconds())
 	frame.SlowRequestRate, frame.SlowDelayUs = uint32(b.slowPoint.requestRate), uint32(b.slowPoint.delay.Microseconds())
@@ -39,7 +39,7 @@ func (s *session) reportLoad(frame *storagepb.Frame) {
 	s.roundTrips.stampFrame(frame, b.getTimestamp())
 }
 
-func (s *session) observeLoad(frame *storagepb.Frame) {
+func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 	s.peerLoad = nodeLoad{
 		loadPoint:  loadPoint{float64(frame.RequestRate), time.Duration(frame.DelayUs) * time.Microsecond},
 		slowPoint:  loadPoint{float64(frame.SlowRequestRate), time.Duration(frame.SlowDelayUs) * time.Microsecond},
@@ -53,7 +53,7 @@ func (s *session) observeLoad(frame *storagepb.Frame) {
 
 // acceptsMovedLeaders waits until a peer that has just returned has taken back its own shards and measured
 // them. Until then it reports no load.
-func (s *session) acceptsMovedLeaders() bool {
+func (s *peerSession) acceptsMovedLeaders() bool {
 	return s.peerLoad.isEligible && s.incarnation.tickCount >= s.refusalTick+moveIntervalSamples*loadSampleTicks
 }
 

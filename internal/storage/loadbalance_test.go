@@ -120,7 +120,7 @@ func checkLeadersLeaveANodeThatStalls(t *testing.T) {
 
 func TestReturningPeerReceivesNoMovedLeaderUntilItHasMeasuredItsOwn(t *testing.T) {
 	inc := &incarnation{tickCount: 1000}
-	s := &session{incarnation: inc}
+	s := &peerSession{incarnation: inc}
 	s.observeLoad(&storagepb.Frame{})
 	for elapsedTicks := 1; elapsedTicks <= moveIntervalSamples*loadSampleTicks; elapsedTicks++ {
 		inc.tickCount++

@@ -23,14 +23,14 @@ func (inc *incarnation) learnConfiguration(hosted *hostedShard, committed *confi
 }
 
 // sendNotice tells the peer the configuration that this node knows. One that knows a later one answers with that.
-func (s *session) sendNotice(hosted *hostedShard) {
+func (s *peerSession) sendNotice(hosted *hostedShard) {
 	frame, shard := s.getFrame(messageOverheadBytes), uint32(hosted.requests.shard)
 	if count := len(frame.Notices); count == 0 || frame.Notices[count-1].Shard != shard || frame.Notices[count-1].Configuration != hosted.configuration {
 		frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{Shard: shard, Configuration: hosted.configuration})
 	}
 }
 
-func (inc *incarnation) handleNotice(s *session, hosted *hostedShard, notice *storagepb.ConfigurationNotice) {
+func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice *storagepb.ConfigurationNotice) {
 	_, peer := inc.findReplicaPeer(s, notice.Shard)
 	if peer == nil || !peer.isLost {
 		inc.learnConfiguration(hosted, notice.Configuration)

@@ -64,7 +64,7 @@ func (r *replica) listIncarnations() []uint64 {
 	return incarnations
 }
 
-func (r *replica) requestReport(s *session) {
+func (r *replica) requestReport(s *peerSession) {
 	frame := s.getFrame(messageOverheadBytes)
 	frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{
 		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: r.listIncarnations(),

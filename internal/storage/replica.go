@@ -87,7 +87,7 @@ type replica struct {
 
 // replicaPeer is what a replica knows of another replica of its shard.
 type replicaPeer struct {
-	session        *session
+	session        *peerSession
 	joinGeneration uint64
 	isVoter        bool
 	// startTick is the tick at which it became a member or last restarted.
@@ -322,10 +322,10 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	r.sendRaftMessage(peer, message)
 }
 
-func (r *replica) sendDeferred(peer *replicaPeer, slot **raftpb.Message) {
-	if *slot != nil {
-		r.sendRaftMessage(peer, *slot)
-		*slot = nil
+func (r *replica) sendDeferred(peer *replicaPeer, deferred **raftpb.Message) {
+	if *deferred != nil {
+		r.sendRaftMessage(peer, *deferred)
+		*deferred = nil
 	}
 }
 

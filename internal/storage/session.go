@@ -18,7 +18,7 @@ const (
 	frameTargetBytes = 4 << 20
 )
 
-// session exchanges frames with one peer, and fences the messages of earlier incarnations of both
+// peerSession exchanges frames with one peer, and fences the messages of earlier incarnations of both
 // nodes. It guarantees:
 //
 //   - An accepted frame was sent after this incarnation started, because it names this incarnation.
@@ -26,7 +26,7 @@ const (
 //     echo the current epoch, which was created when its predecessor was accepted, and which an
 //     incarnation that had ended by then cannot know. One that still runs, as when a node is started
 //     twice, is refused because it is established, and must recover again as a new incarnation.
-type session struct {
+type peerSession struct {
 	incarnation *incarnation
 	peer        NodeID
 	epoch       uint64
@@ -51,17 +51,19 @@ type session struct {
 }
 
 // getSession creates the session if necessary. Sessions are never removed, because their epochs must not repeat.
-func (inc *incarnation) getSession(peer NodeID) *session {
+func (inc *incarnation) getSession(peer NodeID) *peerSession {
 	if inc.sessions[peer] == nil {
-		inc.sessions[peer] = &session{incarnation: inc, peer: peer}
+		inc.sessions[peer] = &peerSession{incarnation: inc, peer: peer}
 	}
 	return inc.sessions[peer]
 }
 
 // getFrame returns the frame to which the caller adds a payload of about payloadBytes.
-func (s *session) getFrame(payloadBytes int) *storagepb.Frame { return s.growFrame(payloadBytes, true) }
+func (s *peerSession) getFrame(payloadBytes int) *storagepb.Frame {
+	return s.growFrame(payloadBytes, true)
+}
 
-func (s *session) growFrame(payloadBytes int, isUrgent bool) *storagepb.Frame {
+func (s *peerSession) growFrame(payloadBytes int, isUrgent bool) *storagepb.Frame {
 	if s.frameBytes >= frameTargetBytes {
 		s.flushFrame()
 	}
@@ -72,14 +74,14 @@ func (s *session) growFrame(payloadBytes int, isUrgent bool) *storagepb.Frame {
 	return s.frame
 }
 
-func (s *session) flushFrame() {
+func (s *peerSession) flushFrame() {
 	if s.frame != nil {
 		s.sendFrame(s.frame, &storagepb.Endpoint{Incarnation: s.peerIncarnation, Epoch: s.peerEpoch})
 		s.frame, s.frameBytes, s.isFrameUrgent, s.delayedSince = nil, 0, false, time.Time{}
 	}
 }
 
-func (s *session) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoint) {
+func (s *peerSession) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoint) {
 	frame.Sender = &storagepb.Endpoint{Incarnation: s.incarnation.id, Epoch: s.epoch, IsEstablished: s.isEstablished}
 	frame.Recipient = recipient
 	inc := s.incarnation
@@ -90,7 +92,7 @@ func (s *session) sendFrame(frame *storagepb.Frame, recipient *storagepb.Endpoin
 
 // acceptFrame reports whether the payload of frame may be used. If not, it answers with an empty
 // frame, from which a live sender learns this incarnation and its epoch.
-func (s *session) acceptFrame(frame *storagepb.Frame) bool {
+func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 	inc := s.incarnation
 	switch isForThisIncarnation := frame.Recipient.GetIncarnation() == inc.id; {
 	case isForThisIncarnation && frame.Recipient.IsSuperseded:
@@ -145,7 +147,7 @@ func (inc *incarnation) enqueueFrame(from NodeID, frame *storagepb.Frame, encode
 }
 
 // findReplicaPeer returns a nil peer unless both nodes have a replica of shard.
-func (inc *incarnation) findReplicaPeer(s *session, shard uint32) (*replica, *replicaPeer) {
+func (inc *incarnation) findReplicaPeer(s *peerSession, shard uint32) (*replica, *replicaPeer) {
 	if r := inc.replicas[shard]; r != nil {
 		return r, r.findPeer(s.peer)
 	}
@@ -154,7 +156,7 @@ func (inc *incarnation) findReplicaPeer(s *session, shard uint32) (*replica, *re
 
 // admitMessage returns the recipient and the sender of a message, or a nil peer if it must be dropped. If
 // the cause is a difference in configuration, it starts an exchange of them.
-func (inc *incarnation) admitMessage(s *session, shard uint32, generation uint64, requiresVoter bool) (*replica, *replicaPeer) {
+func (inc *incarnation) admitMessage(s *peerSession, shard uint32, generation uint64, requiresVoter bool) (*replica, *replicaPeer) {
 	switch r, peer := inc.findReplicaPeer(s, shard); {
 	case peer != nil && peer.isLost:
 	case peer != nil && r.acceptsGeneration(peer, generation) && (peer.isVoter || !requiresVoter):
@@ -165,7 +167,7 @@ func (inc *incarnation) admitMessage(s *session, shard uint32, generation uint64
 	return nil, nil
 }
 
-func (inc *incarnation) dispatchFrame(s *session, frame *storagepb.Frame) {
+func (inc *incarnation) dispatchFrame(s *peerSession, frame *storagepb.Frame) {
 	s.receiveTick = inc.tickCount
 	s.observeLoad(frame)
 	for _, fragment := range frame.Fragments {
@@ -178,7 +180,7 @@ func (inc *incarnation) dispatchFrame(s *session, frame *storagepb.Frame) {
 }
 
 // dispatchPayload delivers the messages of frame to their shards.
-func (inc *incarnation) dispatchPayload(s *session, frame *storagepb.Frame) {
+func (inc *incarnation) dispatchPayload(s *peerSession, frame *storagepb.Frame) {
 	for _, notice := range frame.Notices {
 		if int(notice.Shard) < len(inc.node.shards) {
 			inc.handleNotice(s, inc.node.shards[notice.Shard], notice)

@@ -23,11 +23,11 @@ func TestSessionNeverReturnsToAnEarlierIncarnation(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		network := &recordingNetwork{}
-		var sessions [2]*session
+		var sessions [2]*peerSession
 		var incarnationCount uint64
 		restartNode := func(id NodeID) {
 			incarnationCount++
-			sessions[id] = &session{incarnation: &incarnation{id: incarnationCount, config: &Config{Network: network}}, peer: 1 - id}
+			sessions[id] = &peerSession{incarnation: &incarnation{id: incarnationCount, config: &Config{Network: network}}, peer: 1 - id}
 		}
 		deliverFrame := func(id NodeID, maxAge int) {
 			sessions[1-id].getFrame(0)
@@ -61,13 +61,13 @@ func TestSessionStopsASupersededIncarnation(t *testing.T) {
 	for _, restartsPeer := range []bool{false, true} {
 		network := &recordingNetwork{}
 		var incarnationCount uint64
-		startNode := func(id NodeID) *session {
+		startNode := func(id NodeID) *peerSession {
 			incarnationCount++
 			inc := &incarnation{id: incarnationCount, config: &Config{Network: network}}
 			inc.lifetime, inc.stop = context.WithCancelCause(t.Context())
-			return &session{incarnation: inc, peer: 1 - id}
+			return &peerSession{incarnation: inc, peer: 1 - id}
 		}
-		exchangeReports := func(sessions ...*session) {
+		exchangeReports := func(sessions ...*peerSession) {
 			network.frames = [2][]*storagepb.Frame{}
 			for step := range 10 {
 				s := sessions[step%2]

@@ -8,7 +8,7 @@ import (
 )
 
 func TestNodeIsIdleOnlyWithoutLoadAndWithLiveLeaders(t *testing.T) {
-	leader := &replicaPeer{session: &session{peer: 2}, receiveTick: 98}
+	leader := &replicaPeer{session: &peerSession{peer: 2}, receiveTick: 98}
 	follower := &replica{leader: 2, peers: []*replicaPeer{leader}, recovery: recovery{isCaughtUp: true}}
 	inc := &incarnation{tickCount: 100, replicas: map[uint32]*replica{0: follower}}
 	require.True(t, inc.isIdle())

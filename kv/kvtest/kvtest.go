@@ -34,7 +34,7 @@ type Config struct {
 // clause is one named check. Each check uses keys under its own prefix.
 type clause struct {
 	name  string
-	check func(*session)
+	check func(*shardClient)
 }
 
 var clauses = []clause{
@@ -73,14 +73,14 @@ func (c clause) run(t require.TestingT, config Config) {
 	if config.GetResendCount == nil {
 		config.GetResendCount = func() uint64 { return 0 }
 	}
-	s := &session{Assertions: require.New(t), config: config, prefix: c.name + "/", shard: config.ShardCount - 1}
+	s := &shardClient{Assertions: require.New(t), config: config, prefix: c.name + "/", shard: config.ShardCount - 1}
 	s.caller.timeout = config.Timeout
 	c.check(s)
 	s.NoError(s.caller.getViolation())
 }
 
-// session gives one check blocking access to one shard.
-type session struct {
+// shardClient gives one check blocking access to one shard.
+type shardClient struct {
 	*require.Assertions
 	config Config
 	caller caller
@@ -88,22 +88,22 @@ type session struct {
 	shard  int
 }
 
-func (s *session) formatKey(index int) string {
+func (s *shardClient) formatKey(index int) string {
 	return fmt.Sprintf("%s%06d", s.prefix, index)
 }
 
-func (s *session) submitBatch(batch kv.Batch) []kv.Result {
+func (s *shardClient) submitBatch(batch kv.Batch) []kv.Result {
 	results, err := s.caller.submitBatch(s.config.Store, s.shard, batch)
 	s.NoError(err, "Submit")
 	return results
 }
 
-func (s *session) submitOperations(operations ...kv.Operation) []kv.Result {
+func (s *shardClient) submitOperations(operations ...kv.Operation) []kv.Result {
 	return s.submitBatch(kv.Batch{Operations: operations})
 }
 
 // mustApply submits CAS operations on distinct keys that are all expected to apply, and returns the new versions.
-func (s *session) mustApply(operations ...kv.Operation) (versions []kv.Version) {
+func (s *shardClient) mustApply(operations ...kv.Operation) (versions []kv.Version) {
 	resendCount := s.config.GetResendCount()
 	results := s.submitOperations(operations...)
 	isResent := s.config.GetResendCount() > resendCount
@@ -121,23 +121,23 @@ func (s *session) mustApply(operations ...kv.Operation) (versions []kv.Version) 
 }
 
 // mustSwap performs a CompareAndSwap that is expected to apply, and returns the new version.
-func (s *session) mustSwap(key string, expectedVersion kv.Version, value string) kv.Version {
+func (s *shardClient) mustSwap(key string, expectedVersion kv.Version, value string) kv.Version {
 	return s.mustApply(newSwap(key, expectedVersion, value))[0]
 }
 
-func (s *session) mustDelete(key string, expectedVersion kv.Version) {
+func (s *shardClient) mustDelete(key string, expectedVersion kv.Version) {
 	s.mustApply(newDelete(key, expectedVersion))
 }
 
-func (s *session) requireMismatch(operation kv.Operation) {
+func (s *shardClient) requireMismatch(operation kv.Operation) {
 	s.True(s.submitOperations(operation)[0].Mismatch, "Mismatch for key %.80q with wrong version %d", operation.Key, operation.ExpectedVersion)
 }
 
-func (s *session) requireState(key string, expectedVersion kv.Version, expectedValue string) {
+func (s *shardClient) requireState(key string, expectedVersion kv.Version, expectedValue string) {
 	s.requireRead(s.submitOperations(newGet(key))[0], key, expectedVersion, expectedValue)
 }
 
-func (s *session) requireRead(actual kv.Result, key string, expectedVersion kv.Version, expectedValue string) {
+func (s *shardClient) requireRead(actual kv.Result, key string, expectedVersion kv.Version, expectedValue string) {
 	s.False(actual.Mismatch, "Mismatch in a read of key %.80q", key)
 	s.Equal(expectedVersion, actual.Version, "version of key %.80q", key)
 	s.True(expectedValue == string(actual.Value), "value of key %.80q: expected %.64q, actual %.64q", key, expectedValue, actual.Value)

@@ -9,13 +9,13 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-func (s *session) formatLongKey(length int) string {
+func (s *shardClient) formatLongKey(length int) string {
 	return s.prefix + strings.Repeat("k", length-len(s.prefix))
 }
 
 // newLargestBatch returns two swaps of exactly MaxBatchBytes, of which the first has the largest
 // key and the largest value.
-func (s *session) newLargestBatch() []kv.Operation {
+func (s *shardClient) newLargestBatch() []kv.Operation {
 	operations := []kv.Operation{newSwap(s.formatLongKey(kv.MaxKeyBytes), 0, ""), newSwap(s.prefix+"remainder", 0, "")}
 	data := make([]byte, kv.MaxBatchBytes-len(operations[0].Key)-len(operations[1].Key))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // Read always succeeds.
@@ -23,7 +23,7 @@ func (s *session) newLargestBatch() []kv.Operation {
 	return operations
 }
 
-func checkLargestRequests(s *session) {
+func checkLargestRequests(s *shardClient) {
 	operations := s.newLargestBatch()
 	versions := s.mustApply(operations...)
 	entries := s.scanAll(operations[0].Key, s.getPrefixEnd(), 1)
@@ -47,7 +47,7 @@ func checkLargestRequests(s *session) {
 }
 
 // checkInvalidRequests starts each invalid batch with a valid swap, which must not be executed.
-func checkInvalidRequests(s *session) {
+func checkInvalidRequests(s *shardClient) {
 	key, otherKey := s.formatKey(0), s.formatKey(1)
 	valid := newSwap(key, 0, "")
 	oversized := append([]kv.Operation{valid}, s.newLargestBatch()...)

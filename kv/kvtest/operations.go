@@ -9,7 +9,7 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-func checkAbsentKey(s *session) {
+func checkAbsentKey(s *shardClient) {
 	key := s.formatKey(0)
 	s.requireState(key, 0, "")
 	s.requireMismatch(newSwap(key, 1, "value"))
@@ -18,7 +18,7 @@ func checkAbsentKey(s *session) {
 	s.requireState(key, 0, "")
 }
 
-func checkCompareAndSwap(s *session) {
+func checkCompareAndSwap(s *shardClient) {
 	key := s.formatKey(0)
 	first := s.mustSwap(key, 0, "first")
 	s.requireState(key, first, "first")
@@ -29,7 +29,7 @@ func checkCompareAndSwap(s *session) {
 	}
 }
 
-func checkCompareAndDelete(s *session) {
+func checkCompareAndDelete(s *shardClient) {
 	key := s.formatKey(0)
 	first := s.mustSwap(key, 0, "first")
 	second := s.mustSwap(key, first, "second")
@@ -43,7 +43,7 @@ func checkCompareAndDelete(s *session) {
 	s.requireState(key, s.mustSwap(key, 0, "fourth"), "fourth")
 }
 
-func checkEmptyValue(s *session) {
+func checkEmptyValue(s *shardClient) {
 	key := s.formatKey(0)
 	result := s.submitOperations(kv.Operation{Kind: kv.CompareAndSwap, Key: key})[0]
 	s.NotZero(result.Version, "version of a key with an empty value")
@@ -53,7 +53,7 @@ func checkEmptyValue(s *session) {
 }
 
 // checkVersionsNeverRepeat always writes the same value, so a version derived from the value fails.
-func checkVersionsNeverRepeat(s *session) {
+func checkVersionsNeverRepeat(s *shardClient) {
 	key := s.formatKey(0)
 	var oldVersions []kv.Version
 	for range 4 {
@@ -74,7 +74,7 @@ func checkVersionsNeverRepeat(s *session) {
 // binarySuffixes differ only in ways that text collation, escaping or padding would ignore.
 var binarySuffixes = []string{"", "\x00", "\x00\x00", "\x01", " ", "/", "A", "a", "a\x00", "a ", "\x7f", "\x80", "\xc3\xa9", "\xfe", "\xff", "\xff\xff"}
 
-func checkBinaryKeys(s *session) {
+func checkBinaryKeys(s *shardClient) {
 	keys := []string{"\x00", "\x00\xff", "\xff", "\xff\x00"}
 	for _, suffix := range binarySuffixes {
 		keys = append(keys, s.prefix+suffix)
@@ -88,7 +88,7 @@ func checkBinaryKeys(s *session) {
 	}
 }
 
-func checkShardsAreIndependent(s *session) {
+func checkShardsAreIndependent(s *shardClient) {
 	key := s.formatKey(0)
 	versions := make([]kv.Version, s.config.ShardCount)
 	for s.shard = range versions {
@@ -101,7 +101,7 @@ func checkShardsAreIndependent(s *session) {
 }
 
 // checkBatchResultOrder also shows that a mismatch does not affect the other operations of a batch.
-func checkBatchResultOrder(s *session) {
+func checkBatchResultOrder(s *shardClient) {
 	existing := s.createKeys(40)
 	var operations []kv.Operation
 	for index, entry := range slices.Backward(existing) {
@@ -129,7 +129,7 @@ func checkBatchResultOrder(s *session) {
 	}
 }
 
-func checkCompetingSwapsInOneBatch(s *session) {
+func checkCompetingSwapsInOneBatch(s *shardClient) {
 	key := s.formatKey(0)
 	version := s.mustSwap(key, 0, "initial")
 	values := []string{"first", "second", "third"}
@@ -147,7 +147,7 @@ func checkCompetingSwapsInOneBatch(s *session) {
 	s.Equal(1, appliedCount, "number of swaps that applied to one version")
 }
 
-func checkGetRelaxed(s *session) {
+func checkGetRelaxed(s *shardClient) {
 	key := s.formatKey(0)
 	read := kv.Operation{Kind: kv.GetRelaxed, Key: key}
 	var version kv.Version
@@ -160,7 +160,7 @@ func checkGetRelaxed(s *session) {
 	s.requireRead(s.submitOperations(read)[0], key, 0, "")
 }
 
-func checkFinalGet(s *session) {
+func checkFinalGet(s *shardClient) {
 	key := s.formatKey(0)
 	var version kv.Version
 	for index := range 20 {
@@ -175,7 +175,7 @@ func checkFinalGet(s *session) {
 
 // checkConcurrentFinalGets submits pairs of batches that each create one key and then read the
 // other's. Both reads can miss only if one took effect before the swap of its own batch.
-func checkConcurrentFinalGets(s *session) {
+func checkConcurrentFinalGets(s *shardClient) {
 	var group errgroup.Group
 	group.SetLimit(16)
 	observedVersions := make([]kv.Version, 400)
@@ -196,7 +196,7 @@ func checkConcurrentFinalGets(s *session) {
 }
 
 // checkResultsAreStable shows that the store does not reuse the memory of a delivered value.
-func checkResultsAreStable(s *session) {
+func checkResultsAreStable(s *shardClient) {
 	key := s.formatKey(0)
 	version := s.mustSwap(key, 0, "original")
 	result := s.submitOperations(newGet(key))[0]
@@ -207,7 +207,7 @@ func checkResultsAreStable(s *session) {
 	s.Equal([]kv.Entry{{Key: key, Value: []byte("original"), Version: version}}, entries)
 }
 
-func checkLinearizability(s *session) {
+func checkLinearizability(s *shardClient) {
 	load := StartLoad(LoadConfig{Stores: []kv.Store{s.config.Store}, ShardCount: s.config.ShardCount, KeyPrefix: s.prefix, Timeout: s.config.Timeout})
 	progressErr := load.WaitForWrites(200)
 	summary, err := load.StopAndCheck()
@@ -217,7 +217,7 @@ func checkLinearizability(s *session) {
 }
 
 // createKeys creates count keys in one batch, each with itself as its value.
-func (s *session) createKeys(count int) []kv.Entry {
+func (s *shardClient) createKeys(count int) []kv.Entry {
 	operations := make([]kv.Operation, count)
 	for index := range operations {
 		operations[index] = newSwap(s.formatKey(index), 0, s.formatKey(index))

@@ -8,13 +8,13 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// getPrefixEnd returns the smallest key above all keys of the session. The prefix ends with '/'.
-func (s *session) getPrefixEnd() string {
+// getPrefixEnd returns the smallest key above all keys of the shardClient. The prefix ends with '/'.
+func (s *shardClient) getPrefixEnd() string {
 	return s.prefix[:len(s.prefix)-1] + "0"
 }
 
 // scanAll reads all pages of a range. It returns nil for an empty range.
-func (s *session) scanAll(start, end string, limit int) []kv.Entry {
+func (s *shardClient) scanAll(start, end string, limit int) []kv.Entry {
 	var entries []kv.Entry
 	for {
 		page, err := s.caller.scanPage(s.config.Store, s.shard, kv.ScanRequest{Start: start, End: end, Limit: limit})
@@ -27,7 +27,7 @@ func (s *session) scanAll(start, end string, limit int) []kv.Entry {
 	}
 }
 
-func checkScanRange(s *session) {
+func checkScanRange(s *shardClient) {
 	expected := make([]kv.Entry, len(binarySuffixes))
 	for index, suffix := range slices.Backward(binarySuffixes) {
 		key := s.prefix + suffix
@@ -49,7 +49,7 @@ func checkScanRange(s *session) {
 	s.Equal([]kv.Entry{highest}, s.scanAll("\xff\xff", "", 100), "an empty End has no upper bound")
 }
 
-func checkScanPages(s *session) {
+func checkScanPages(s *shardClient) {
 	expected := s.createKeys(30)
 	for _, limit := range []int{1, 7, 29, 30, 31, math.MaxInt} {
 		s.Equal(expected, s.scanAll(s.prefix, s.getPrefixEnd(), limit), "entries with Limit %d", limit)
@@ -58,7 +58,7 @@ func checkScanPages(s *session) {
 
 // checkScanDuringWrites scans while other keys of the range are created, and while the
 // keys that it expects are overwritten.
-func checkScanDuringWrites(s *session) {
+func checkScanDuringWrites(s *shardClient) {
 	entries := s.createKeys(20)
 	for round := range 10 {
 		var operations []kv.Operation

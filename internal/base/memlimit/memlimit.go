@@ -50,10 +50,10 @@ func Configure() {
 	}
 }
 
-// ReserveHeadroom makes the collector count byteCount more bytes as live, but at most an eighth of the
+// AllocateBallast makes the collector count byteCount more bytes as live, but at most an eighth of the
 // budget, until release is called. A process that allocates quickly and retains little then collects
 // far less often. Unlike a higher GOGC, this does not multiply a heap that grows large.
-func ReserveHeadroom(byteCount int64) (release func()) {
+func AllocateBallast(byteCount int64) (release func()) {
 	ballast := make([]byte, min(byteCount, GetBudgetBytes()/8))
 	return func() { runtime.KeepAlive(ballast) }
 }

@@ -37,21 +37,21 @@ func TestConfigureKeepsExplicitSettings(t *testing.T) {
 	require.Equal(t, gcPercent, debug.SetGCPercent(percent))
 }
 
-func TestHeadroomRaisesTheHeapGoalWithinTheBudget(t *testing.T) {
-	const headroomBytes = 64 << 20
+func TestBallastRaisesTheHeapGoalWithinTheBudget(t *testing.T) {
+	const ballastBytes = 64 << 20
 	getHeapGoal := func() int {
 		var statistics runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&statistics)
 		return int(statistics.NextGC)
 	}
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(8 * headroomBytes))
-	release := ReserveHeadroom(headroomBytes)
-	require.Greater(t, getHeapGoal(), headroomBytes)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(8 * ballastBytes))
+	release := AllocateBallast(ballastBytes)
+	require.Greater(t, getHeapGoal(), ballastBytes)
 	release()
-	require.Less(t, getHeapGoal(), headroomBytes)
+	require.Less(t, getHeapGoal(), ballastBytes)
 
-	debug.SetMemoryLimit(2 * headroomBytes)
-	defer ReserveHeadroom(headroomBytes)()
-	require.Less(t, getHeapGoal(), headroomBytes)
+	debug.SetMemoryLimit(2 * ballastBytes)
+	defer AllocateBallast(ballastBytes)()
+	require.Less(t, getHeapGoal(), ballastBytes)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minQueueBound is the least number of calls that may wait for a slot before shedding starts.
+	// minQueueBound is the least number of calls that may wait for a permit before shedding starts.
 	minQueueBound = 6144
 	// minSheddingWait is the least wait that starts shedding in a queue below its bound.
 	minSheddingWait = time.Second

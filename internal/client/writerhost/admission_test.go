@@ -29,11 +29,11 @@ type modelCluster struct {
 func runModel(t *testing.T, callsPerSecond int, baseLatency time.Duration, body func(*testing.T, *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &modelCluster{origin: time.Now(), serviceTime: time.Second / time.Duration(callsPerSecond), baseLatency: baseLatency}
-		c.limit = concurrencyLimit{callCount: headroomCallCount, load: minLoad}
+		c.limit = concurrencyLimit{callCount: spareCallCount, load: minLoad}
 		c.admission = newAdmission(&c.limit, defaultMaxInFlight, clientSheddingDuration, c.getElapsed)
 		body(t, c)
 		require.NoError(t, c.group.Wait())
-		assert.Zero(t, c.limit.slotCount)
+		assert.Zero(t, c.limit.permitCount)
 	})
 }
 
@@ -58,10 +58,10 @@ func (c *modelCluster) serveCall() writer.LatencySample {
 func (c *modelCluster) startCall(run func() writer.LatencySample) {
 	c.group.Go(func() error {
 		now := c.getElapsed()
-		slot, err := c.admission.waitForCapacity(context.Background(), now, now, now+defaultTimeout)
+		permit, err := c.admission.waitForCapacity(context.Background(), now, now, now+defaultTimeout)
 		if err == nil {
 			sample := run()
-			c.admission.updateCapacity(c.getElapsed(), func() { c.limit.releaseSlot(slot, sample, c.getElapsed()) })
+			c.admission.updateCapacity(c.getElapsed(), func() { c.limit.releasePermit(permit, sample, c.getElapsed()) })
 		} else if c.refusedCount.Add(1); c.getElapsed() > now {
 			c.delayedRefusalCount.Add(1)
 		}

@@ -14,8 +14,8 @@ type Call struct {
 	deadline time.Duration
 	// readyAt is the arrival of the call, and then the end of its latest operation.
 	readyAt time.Duration
-	// slot identifies the admission, and sample is that of the latest operation that has one.
-	slot   int64
+	// permit identifies the admission, and sample is that of the latest operation that has one.
+	permit int64
 	sample writer.LatencySample
 }
 
@@ -50,7 +50,7 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 		call.deadline = now + min(h.options.DefaultTimeout, writer.Never-now)
 	}
 	var err error
-	if call.slot, err = h.admission.waitForCapacity(ctx, now, now, call.deadline); err != nil {
+	if call.permit, err = h.admission.waitForCapacity(ctx, now, now, call.deadline); err != nil {
 		h.inFlightCount.Add(-1)
 	}
 	return call, err
@@ -60,7 +60,7 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 func (c *Call) End() {
 	h := c.stripe.host
 	now := h.getElapsed()
-	h.admission.updateCapacity(now, func() { h.limit.releaseSlot(c.slot, c.sample, now) })
+	h.admission.updateCapacity(now, func() { h.limit.releasePermit(c.permit, c.sample, now) })
 	h.inFlightCount.Add(-1)
 }
 

@@ -92,7 +92,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	}
 	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
 	h.bulkBytes = semaphore.NewWeighted(maxBulkBytes)
-	h.limit = concurrencyLimit{callCount: headroomCallCount, load: minLoad}
+	h.limit = concurrencyLimit{callCount: spareCallCount, load: minLoad}
 	h.admission = newAdmission(&h.limit, options.MaxInFlight, clientSheddingDuration, h.getElapsed)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)

@@ -15,12 +15,12 @@ const (
 	minLoad = 0.5
 	// additiveCallCount is added in each interval, which makes the limits of several clients converge.
 	additiveCallCount = 16
-	// headroomCallCount is the initial limit, and how far the limit may exceed twice the slots in use.
-	headroomCallCount = 512
-	// slotIntervalCount is the number of control intervals for which a call occupies a slot. A call
+	// spareCallCount is the initial limit, and how far the limit may exceed twice the permits in use.
+	spareCallCount = 512
+	// permitIntervalCount is the number of control intervals for which a call holds a permit. A call
 	// that takes longer usually waits for a down shard, a contended key or its own closure, and must
 	// not delay other calls.
-	slotIntervalCount = 6
+	permitIntervalCount = 6
 )
 
 // concurrencyLimit is a delay-based congestion window, in calls. Each interval moves it halfway to the
@@ -33,28 +33,28 @@ type concurrencyLimit struct {
 
 	base baseLatency
 
-	// interval numbers the current control interval. slotCounts holds the calls in progress by the
-	// interval of their admission, and slotCount is its sum.
-	interval   int64
-	slotCounts [slotIntervalCount]int
-	slotCount  int
+	// interval numbers the current control interval. permitCounts holds the calls in progress by the
+	// interval of their admission, and permitCount is its sum.
+	interval     int64
+	permitCounts [permitIntervalCount]int
+	permitCount  int
 }
 
 // tryAcquire implements capacity. The ticket is the interval of the admission.
 func (l *concurrencyLimit) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
-	if l.advanceInterval(now); l.slotCount >= l.callCount {
+	if l.advanceInterval(now); l.permitCount >= l.callCount {
 		return 0, false
 	}
-	l.slotCounts[l.interval%slotIntervalCount]++
-	l.slotCount++
+	l.permitCounts[l.interval%permitIntervalCount]++
+	l.permitCount++
 	return l.interval, true
 }
 
-// releaseSlot ends a call that was admitted in interval.
-func (l *concurrencyLimit) releaseSlot(interval int64, sample writer.LatencySample, now time.Duration) {
-	if interval > l.interval-slotIntervalCount {
-		l.slotCounts[interval%slotIntervalCount]--
-		l.slotCount--
+// releasePermit ends a call that was admitted in interval.
+func (l *concurrencyLimit) releasePermit(interval int64, sample writer.LatencySample, now time.Duration) {
+	if interval > l.interval-permitIntervalCount {
+		l.permitCounts[interval%permitIntervalCount]--
+		l.permitCount--
 	}
 	if load, isSampled := l.base.computeLoad(sample, clientTargetDelay, now); isSampled {
 		l.loadSum += load
@@ -68,9 +68,9 @@ func (l *concurrencyLimit) advanceInterval(now time.Duration) {
 	if current <= l.interval {
 		return
 	}
-	for expired := max(l.interval, current-slotIntervalCount) + 1; expired <= current; expired++ {
-		l.slotCount -= l.slotCounts[expired%slotIntervalCount]
-		l.slotCounts[expired%slotIntervalCount] = 0
+	for expired := max(l.interval, current-permitIntervalCount) + 1; expired <= current; expired++ {
+		l.permitCount -= l.permitCounts[expired%permitIntervalCount]
+		l.permitCounts[expired%permitIntervalCount] = 0
 	}
 	l.interval = current
 	l.endInterval()
@@ -82,7 +82,7 @@ func (l *concurrencyLimit) endInterval() {
 		l.load = max(l.loadSum/float64(l.sampleCount), minLoad)
 	}
 	if l.sampleCount > 0 || l.load < 1 {
-		l.callCount = min(int(float64(l.callCount)*(1+1/l.load)/2)+additiveCallCount, 2*l.slotCount+headroomCallCount)
+		l.callCount = min(int(float64(l.callCount)*(1+1/l.load)/2)+additiveCallCount, 2*l.permitCount+spareCallCount)
 	}
 	l.loadSum, l.sampleCount = 0, 0
 }

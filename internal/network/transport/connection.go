@@ -33,7 +33,7 @@ type Connection struct {
 	ctx    context.Context // Ends when the connection closes; its cause is the reason.
 	cancel context.CancelCauseFunc
 	// session is nil until the handshake has ended.
-	session atomic.Pointer[session]
+	session atomic.Pointer[tlsSession]
 
 	mutex      sync.Mutex
 	queue      *[]byte // Frames not yet given to TLS; nil if there are none.
@@ -167,7 +167,7 @@ func (c *Connection) flushQueue() {
 }
 
 // runSession serves session until the connection closes.
-func (c *Connection) runSession(session *session) {
+func (c *Connection) runSession(session *tlsSession) {
 	c.session.Store(session)
 	context.AfterFunc(c.ctx, func() { session.socket.Close() })
 	c.transport.goroutines.Go(func() { c.cancel(c.runWriter(session)) })
@@ -176,7 +176,7 @@ func (c *Connection) runSession(session *session) {
 }
 
 // runWriter starts with the right to write.
-func (c *Connection) runWriter(session *session) error {
+func (c *Connection) runWriter(session *tlsSession) error {
 	for {
 		if err := session.socket.flushOutput(c.transport.config.DeadPeerTimeout); err != nil {
 			return err
@@ -198,7 +198,7 @@ func (c *Connection) runWriter(session *session) error {
 	}
 }
 
-func (c *Connection) writeQueue(session *session, queue *[]byte) error {
+func (c *Connection) writeQueue(session *tlsSession, queue *[]byte) error {
 	defer c.transport.releaseQueue(queue)
 	for chunk := range slices.Chunk(*queue, writeChunkBytes) {
 		if _, err := session.stream.Write(chunk); err != nil {

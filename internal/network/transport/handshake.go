@@ -41,8 +41,8 @@ type helloBody struct {
 	Process nodeProcess
 }
 
-// session is an authenticated stream.
-type session struct {
+// tlsSession is an authenticated stream.
+type tlsSession struct {
 	socket *socket
 	stream *tls.Conn
 	peer   credentials.Identity
@@ -55,7 +55,7 @@ type session struct {
 }
 
 // dialSession connects to node.
-func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*session, error) {
+func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*tlsSession, error) {
 	destination := t.getDestination(node)
 	if destination == nil {
 		return nil, fmt.Errorf("the placement table has no node with id %d", node)
@@ -64,7 +64,7 @@ func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*s
 	if t.config.Credentials.Identity.Role == credentials.RoleStorage {
 		purpose = purposeNode
 	}
-	dial := func() (*session, error) {
+	dial := func() (*tlsSession, error) {
 		return t.dialAddress(ctx, *destination.address.Load(), lane, purpose, t.config.Credentials.NewClientConfig(node))
 	}
 	reference := t.getReferenceProcess(purpose)
@@ -75,7 +75,7 @@ func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*s
 	return opened, err
 }
 
-func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, purpose purpose, tlsConfig *tls.Config) (*session, error) {
+func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, purpose purpose, tlsConfig *tls.Config) (*tlsSession, error) {
 	dialer := net.Dialer{Timeout: t.config.DeadPeerTimeout, KeepAlive: tcpKeepaliveInterval}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -83,7 +83,7 @@ func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, 
 	}
 	return t.openSession(ctx, connection,
 		func(socket net.Conn) *tls.Conn { return tls.Client(socket, withFullRecords(tlsConfig)) },
-		func(_ context.Context, s *session) error { return t.sendHello(s, address, lane, purpose) })
+		func(_ context.Context, s *tlsSession) error { return t.sendHello(s, address, lane, purpose) })
 }
 
 // withFullRecords disables the small initial TLS records, each of which would be a separate batch.
@@ -93,12 +93,12 @@ func withFullRecords(config *tls.Config) *tls.Config {
 }
 
 // openSession completes the TLS handshake of stream and then exchangeHello within HandshakeTimeout, or else closes connection.
-func (t *Transport) openSession(ctx context.Context, connection net.Conn, newStream func(net.Conn) *tls.Conn, exchangeHello func(context.Context, *session) error) (*session, error) {
+func (t *Transport) openSession(ctx context.Context, connection net.Conn, newStream func(net.Conn) *tls.Conn, exchangeHello func(context.Context, *tlsSession) error) (*tlsSession, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.config.HandshakeTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, func() { connection.Close() })
 	socket, err := newSocket(connection)
-	opened := &session{socket: socket, stream: newStream(socket), material: t.config.Credentials.GetCurrent()}
+	opened := &tlsSession{socket: socket, stream: newStream(socket), material: t.config.Credentials.GetCurrent()}
 	if err == nil {
 		err = opened.authenticatePeer()
 	}
@@ -116,7 +116,7 @@ func (t *Transport) openSession(ctx context.Context, connection net.Conn, newStr
 	return opened, nil
 }
 
-func (s *session) authenticatePeer() (err error) {
+func (s *tlsSession) authenticatePeer() (err error) {
 	if err := s.stream.Handshake(); err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (s *session) authenticatePeer() (err error) {
 }
 
 // sendHello exchanges the hellos on the side that has dialled address.
-func (t *Transport) sendHello(s *session, address string, lane lane, purpose purpose) error {
+func (t *Transport) sendHello(s *tlsSession, address string, lane lane, purpose purpose) error {
 	local := hello{t.newHelloHeader(lane), helloBody{Purpose: purpose, Process: t.getReferenceProcess(purpose)}}
 	// If the peer refused this side's certificate, the read returns the reason, so its error comes first.
 	writeErr := binary.Write(s.stream, binary.BigEndian, local)
@@ -156,7 +156,7 @@ func (t *Transport) sendHello(s *session, address string, lane lane, purpose pur
 }
 
 // acceptHello exchanges the hellos on the side that has accepted the connection.
-func (t *Transport) acceptHello(ctx context.Context, s *session) error {
+func (t *Transport) acceptHello(ctx context.Context, s *tlsSession) error {
 	local := hello{t.newHelloHeader(laneProtocol), helloBody{Process: t.getOwnProcess()}}
 	remote, err := s.readHello(local.Header)
 	claimed, purpose := remote.Body.Process, remote.Body.Purpose
@@ -191,7 +191,7 @@ func (t *Transport) newHelloHeader(lane lane) helloHeader {
 }
 
 // readHello reads the body only if the header is compatible with local.
-func (s *session) readHello(local helloHeader) (received hello, err error) {
+func (s *tlsSession) readHello(local helloHeader) (received hello, err error) {
 	remote := &received.Header
 	switch err = binary.Read(s.stream, binary.BigEndian, remote); {
 	case errors.Is(err, io.EOF):

@@ -192,7 +192,7 @@ func (t *Transport) Dial(ctx context.Context, node NodeID, handler Handler) (*Co
 	return t.startConnection(session, handler)
 }
 
-func (t *Transport) startConnection(session *session, handler Handler) (*Connection, error) {
+func (t *Transport) startConnection(session *tlsSession, handler Handler) (*Connection, error) {
 	connection := t.newConnection(session.peer, handler)
 	connection.session.Store(session)
 	if !t.startGoroutine(func() { connection.runSession(session) }) {
@@ -240,7 +240,7 @@ func (t *Transport) Serve(listener net.Listener) {
 	})
 }
 
-func (t *Transport) serveSession(session *session) {
+func (t *Transport) serveSession(session *tlsSession) {
 	connection := t.newConnection(session.peer, t.config.Handler)
 	// A storage node that this process does not know may connect: one of the two needs a newer table.
 	if destination := t.getDestination(session.peer.NodeID); destination != nil && session.peer != t.config.Credentials.Identity {

@@ -267,7 +267,7 @@ func TestNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
 	socket, err := net.Dial("tcp", cluster.StorageNodes[0].Address)
 	require.NoError(t, err)
 	_, err = client.openSession(t.Context(), socket, func(socket net.Conn) *tls.Conn { return tls.Client(socket, tlsConfig) },
-		func(_ context.Context, s *session) error {
+		func(_ context.Context, s *tlsSession) error {
 			return client.sendHello(s, "", laneProtocol, purposeClient)
 		})
 	require.Error(t, err)

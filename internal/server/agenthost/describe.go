@@ -9,7 +9,7 @@ import (
 // DescribeKey asks the agent of shard about key. isOwner is false if this Host has no ready agent for
 // shard, or if ctx ends first.
 func (h *Host) DescribeKey(ctx context.Context, shard int, key string) (description agent.KeyDescription, isOwner bool) {
-	target := h.slots[shard].Load()
+	target := h.supervisors[shard].Load()
 	if target == nil {
 		return description, false
 	}

@@ -21,8 +21,8 @@ const localAddressBit agent.Address = 1 << 63
 type Host struct {
 	config        Config
 	startTime     time.Time
-	slots         []atomic.Pointer[slot]      // By shard; nil unless the shard is started.
-	holds         []atomic.Pointer[holdQueue] // By shard; nil unless its requests are held.
+	supervisors   []atomic.Pointer[supervisor] // By shard; nil unless the shard is started.
+	holds         []atomic.Pointer[holdQueue]  // By shard; nil unless its requests are held.
 	resolvedState *record.ResolvedStateTable
 	requesters    requesterTable
 	bulk          bulkQueue
@@ -33,7 +33,7 @@ type Host struct {
 // New returns a Host that has no agents yet.
 func New(config Config) *Host {
 	config.applyDefaults()
-	h := &Host{config: config, startTime: time.Now(), slots: make([]atomic.Pointer[slot], config.ShardCount), resolvedState: record.NewResolvedStateTable(config.ShardCount)}
+	h := &Host{config: config, startTime: time.Now(), supervisors: make([]atomic.Pointer[supervisor], config.ShardCount), resolvedState: record.NewResolvedStateTable(config.ShardCount)}
 	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	return h
@@ -44,27 +44,27 @@ func New(config Config) *Host {
 func (h *Host) StartAgent(shard int) {
 	h.assignmentMutex.Lock()
 	defer h.assignmentMutex.Unlock()
-	if h.slots[shard].Load() != nil {
+	if h.supervisors[shard].Load() != nil {
 		return
 	}
-	started := &slot{host: h, shard: shard}
+	started := &supervisor{host: h, shard: shard}
 	started.task = h.config.Loop.NewTask(eventloop.Execute, started.handleEvents)
 	started.postCall(started.createAgent)
-	h.slots[shard].Store(started)
+	h.supervisors[shard].Store(started)
 }
 
 // StopAgent discards the agent of shard, if there is one, and refuses its requests in progress. It does not block.
 func (h *Host) StopAgent(shard int) {
 	h.assignmentMutex.Lock()
 	defer h.assignmentMutex.Unlock()
-	if stopped := h.slots[shard].Swap(nil); stopped != nil {
+	if stopped := h.supervisors[shard].Swap(nil); stopped != nil {
 		stopped.postCall(stopped.discardAgent)
 	}
 }
 
 // ExpectHandover calls that method of the agent of shard, if there is one. It does not block.
 func (h *Host) ExpectHandover(shard int) {
-	if started := h.slots[shard].Load(); started != nil {
+	if started := h.supervisors[shard].Load(); started != nil {
 		started.postCall(func() {
 			if started.agent != nil {
 				started.agent.ExpectHandover()
@@ -75,7 +75,7 @@ func (h *Host) ExpectHandover(shard int) {
 
 // TakeMessageCount returns the number of messages that the agent of shard has received since the last call.
 func (h *Host) TakeMessageCount(shard int) uint64 {
-	if started := h.slots[shard].Load(); started != nil {
+	if started := h.supervisors[shard].Load(); started != nil {
 		return started.messageCount.Swap(0)
 	}
 	return 0
@@ -102,22 +102,22 @@ func (h *Host) Deliver(from agent.Address, messages []*message.Message) (refusal
 // postRequest queues request, or returns the reply that refuses it, if it has one.
 func (h *Host) postRequest(from agent.Address, request *message.Message) *message.Message {
 	shard := int(request.Shard)
-	if shard >= len(h.slots) {
-		detail := fmt.Sprintf("shard %d is not below the shard count %d", shard, len(h.slots))
+	if shard >= len(h.supervisors) {
+		detail := fmt.Sprintf("shard %d is not below the shard count %d", shard, len(h.supervisors))
 		return newRefusal(request, &message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 	}
 	if h.config.IsShardCutOff(shard) || h.holdMessage(from, request) {
 		return nil
 	}
 	sizeBytes := request.SizeVT()
-	if sizeBytes > agent.MaxSmallItemBytes && request.GetPrepare() != nil && h.slots[shard].Load() != nil {
+	if sizeBytes > agent.MaxSmallItemBytes && request.GetPrepare() != nil && h.supervisors[shard].Load() != nil {
 		return h.bulk.addRequest(from, request, sizeBytes)
 	}
 	return h.postToAgent(from, request, sizeBytes)
 }
 
 func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeBytes int) *message.Message {
-	target := h.slots[request.Shard].Load()
+	target := h.supervisors[request.Shard].Load()
 	if target == nil {
 		return h.newNotOwnerRefusal(request)
 	}
@@ -129,7 +129,7 @@ func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeByt
 
 // postReply queues reply for the agent of shard, or drops it.
 func (h *Host) postReply(shard int, reply *message.Message) {
-	if target := h.slots[shard].Load(); target != nil && !h.config.IsShardCutOff(shard) {
+	if target := h.supervisors[shard].Load(); target != nil && !h.config.IsShardCutOff(shard) {
 		target.postMessage(0, reply, reply.SizeVT())
 	}
 }
@@ -173,8 +173,8 @@ type AgentStatus struct {
 // GetStatuses returns the status of each started shard, in ascending order.
 func (h *Host) GetStatuses(ctx context.Context) ([]AgentStatus, error) {
 	var results []chan AgentStatus
-	for shard := range h.slots {
-		if started := h.slots[shard].Load(); started != nil {
+	for shard := range h.supervisors {
+		if started := h.supervisors[shard].Load(); started != nil {
 			result := make(chan AgentStatus, 1)
 			started.postCall(func() { result <- started.getStatus() })
 			results = append(results, result)
@@ -191,7 +191,7 @@ func (h *Host) GetStatuses(ctx context.Context) ([]AgentStatus, error) {
 	return statuses, nil
 }
 
-func (s *slot) getStatus() AgentStatus {
+func (s *supervisor) getStatus() AgentStatus {
 	status := AgentStatus{Shard: s.shard, ReplacementCount: s.replacementCount, LastError: s.lastError}
 	if s.agent != nil {
 		status.IsReady, status.Statistics = s.agent.IsReady(), s.agent.GetStatistics()

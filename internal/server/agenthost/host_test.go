@@ -27,7 +27,7 @@ const (
 // fakeAgent answers each request at its next Flush. The clock of a reply is the number of that Flush.
 type fakeAgent struct {
 	agent.Environment
-	slot          *slot
+	supervisor    *supervisor
 	replies       chan *message.Message // Those that the agent received.
 	pending       []func()
 	flushCount    uint64
@@ -68,7 +68,7 @@ func (a *fakeAgent) GetStatistics() agent.Statistics         { return agent.Stat
 // runOnLoop runs action as an event of the agent, and waits for it.
 func (a *fakeAgent) runOnLoop(t *testing.T, action func()) {
 	isDone := make(chan struct{})
-	a.slot.postCall(func() {
+	a.supervisor.postCall(func() {
 		action()
 		close(isDone)
 	})
@@ -81,7 +81,7 @@ func (a *fakeAgent) blockLoop(t *testing.T) (unblock func()) {
 	unblock = func() { release <- struct{}{} }
 	t.Cleanup(func() { close(release) })
 	isBlocked := make(chan struct{})
-	a.slot.postCall(func() {
+	a.supervisor.postCall(func() {
 		close(isBlocked)
 		<-release
 	})
@@ -111,7 +111,7 @@ func newHostFixture(t *testing.T) *hostFixture {
 		GetLeaderHint: func(int) uint32 { return leaderHint },
 		IsShardCutOff: func(shard int) bool { return shard == 0 && f.isShard0CutOff.Load() },
 		NewAgent: func(_ agent.Config, environment agent.Environment) StateMachine {
-			created := &fakeAgent{Environment: environment, slot: environment.(*slot), replies: make(chan *message.Message, 16)}
+			created := &fakeAgent{Environment: environment, supervisor: environment.(*supervisor), replies: make(chan *message.Message, 16)}
 			f.createdAgents <- created
 			return created
 		},
@@ -244,7 +244,7 @@ func TestStoppedAgentIsReplacedWithoutItsCompletions(t *testing.T) {
 		expected := AgentStatus{IsReady: true, ReplacementCount: replacementCount, LastError: errDeposed, Statistics: a.GetStatistics()}
 		require.Equal(t, []AgentStatus{expected}, f.waitForLoops())
 	}
-	require.Equal(t, 4*minReplacementDelay, a.slot.replacementDelay)
+	require.Equal(t, 4*minReplacementDelay, a.supervisor.replacementDelay)
 	require.Zero(t, f.deliverOne(newRead(0, 1, "k")))
 	require.NotNil(t, transporttest.Receive(t, f.replies).GetOutcome())
 }

@@ -9,21 +9,21 @@ import (
 )
 
 const (
-	// maxIterations bounds how often one run of a slot continues with the events that it has caused, such as
+	// maxIterations bounds how often one run of a supervisor continues with the events that it has caused, such as
 	// the results of reads from the store's cache.
 	maxIterations = 3
 	// longEventBytes is the size of a message from which the agent runs beside the cycle.
 	longEventBytes = 256 << 10
 )
 
-// event is a call to run in the task of a slot, or else a message for its agent.
+// event is a call to run in the task of a supervisor, or else a message for its agent.
 type event struct {
 	call    func()
 	from    agent.Address
 	message *message.Message
 }
 
-// inbox holds the events of one slot until its task runs.
+// inbox holds the events of one supervisor until its task runs.
 type inbox struct {
 	mutex   sync.Mutex
 	events  []event
@@ -33,7 +33,7 @@ type inbox struct {
 }
 
 // postEvent requires the mutex of the inbox.
-func (s *slot) postEvent(posted event) {
+func (s *supervisor) postEvent(posted event) {
 	if s.inbox.events = append(s.inbox.events, posted); !s.inbox.isScheduled {
 		s.inbox.isScheduled = true
 		s.task.Schedule()
@@ -42,14 +42,14 @@ func (s *slot) postEvent(posted event) {
 
 // postCall queues call regardless of the bounds of the inbox. The number of calls is bounded by
 // the store requests in flight.
-func (s *slot) postCall(call func()) {
+func (s *supervisor) postCall(call func()) {
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
 	s.postEvent(event{call: call})
 }
 
 // postMessage queues m unless the inbox is full.
-func (s *slot) postMessage(from agent.Address, m *message.Message, size int) bool {
+func (s *supervisor) postMessage(from agent.Address, m *message.Message, size int) bool {
 	limitFactor := 2
 	switch m.Body.(type) {
 	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin:
@@ -70,15 +70,15 @@ func (s *slot) postMessage(from agent.Address, m *message.Message, size int) boo
 }
 
 // takeEvents replaces s.events by the queued ones. If there are none or isLast is set, the next event schedules the task.
-func (s *slot) takeEvents(isLast bool) {
+func (s *supervisor) takeEvents(isLast bool) {
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
 	s.events, s.inbox.events, s.inbox.backlog = s.inbox.events, s.events[:0], agent.Backlog{}
 	s.inbox.isScheduled = len(s.events) > 0 && !isLast
 }
 
-// handleEvents is the task of the slot. Each iteration handles all queued events, and flushes the agent once.
-func (s *slot) handleEvents() {
+// handleEvents is the task of the supervisor. Each iteration handles all queued events, and flushes the agent once.
+func (s *supervisor) handleEvents() {
 	for iteration := range maxIterations {
 		if s.takeEvents(iteration == maxIterations-1); len(s.events) == 0 && iteration > 0 {
 			break

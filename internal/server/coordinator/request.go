@@ -52,8 +52,8 @@ var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 // From either size, decoding takes a CPU for milliseconds.
 const minLargeRequestBytes, minLargeElementCount = 512 << 10, 16 << 10
 
-// largeDecodingSlots keeps half of the CPUs free for small calls.
-var largeDecodingSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+// largeDecodingPermits keeps half of the CPUs free for small calls.
+var largeDecodingPermits = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 
 // decodeInto charges admitted for the memory of each step before that step allocates it.
 func (r *encodedRequest) decodeInto(message proto.Message, admitted *reservation) (err error) {
@@ -63,16 +63,16 @@ func (r *encodedRequest) decodeInto(message proto.Message, admitted *reservation
 		data, err = decompressRequest(data, admitted)
 	}
 	if err == nil && r.format != nil {
-		hasSlot := false
+		hasPermit := false
 		err = r.format.Decode(data, message, func(count int) error {
 			err := admitted.setReservedBytes(int64(len(data) + elementBytes*count))
-			if hasSlot = err == nil && (len(data) >= minLargeRequestBytes || count >= minLargeElementCount); hasSlot {
-				largeDecodingSlots <- struct{}{}
+			if hasPermit = err == nil && (len(data) >= minLargeRequestBytes || count >= minLargeElementCount); hasPermit {
+				largeDecodingPermits <- struct{}{}
 			}
 			return err
 		})
-		if hasSlot {
-			<-largeDecodingSlots
+		if hasPermit {
+			<-largeDecodingPermits
 		}
 	}
 	if _, isAPIError := errors.AsType[*connect.Error](err); err != nil && !isAPIError {

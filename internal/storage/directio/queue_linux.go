@@ -21,8 +21,8 @@ type completion struct {
 	result, _    int64
 }
 
-// slotBytes holds a read of MaxReadBytes at any offset.
-const slotBytes = MaxReadBytes + alignmentBytes
+// readBufferBytes holds a read of MaxReadBytes at any offset.
+const readBufferBytes = MaxReadBytes + alignmentBytes
 
 // Queue is a context of the kernel's asynchronous I/O. It is not safe for concurrent use.
 type Queue struct {
@@ -36,7 +36,7 @@ type Queue struct {
 
 // NewQueue returns nil if the kernel refuses asynchronous I/O.
 func NewQueue() *Queue {
-	q := &Queue{buffer: make([]byte, MaxReadCount*slotBytes+alignmentBytes)}
+	q := &Queue{buffer: make([]byte, MaxReadCount*readBufferBytes+alignmentBytes)}
 	q.buffer = q.buffer[-uintptr(unsafe.Pointer(&q.buffer[0]))%alignmentBytes:]
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, MaxReadCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 		return nil
@@ -53,8 +53,8 @@ func (q *Queue) ReadAll(reads []Read) {
 		skippedBytes := read.Offset % alignmentBytes
 		q.blocks[index] = controlBlock{
 			readIndex: uint64(index), descriptor: uint32(read.Descriptor), offset: uint64(read.Offset - skippedBytes),
-			buffer: uint64(uintptr(unsafe.Pointer(&q.buffer[index*slotBytes]))),
-			length: min(uint64(skippedBytes+read.Length+alignmentBytes-1)/alignmentBytes*alignmentBytes, slotBytes),
+			buffer: uint64(uintptr(unsafe.Pointer(&q.buffer[index*readBufferBytes]))),
+			length: min(uint64(skippedBytes+read.Length+alignmentBytes-1)/alignmentBytes*alignmentBytes, readBufferBytes),
 		}
 		q.pointers[index], reads[index].Data = &q.blocks[index], nil
 	}
@@ -72,7 +72,7 @@ func (q *Queue) ReadAll(reads []Read) {
 		}
 		for _, done := range q.completions[:count] {
 			if read := &reads[done.readIndex]; done.result >= read.Offset%alignmentBytes+read.Length {
-				read.Data = q.buffer[done.readIndex*slotBytes:][read.Offset%alignmentBytes:][:read.Length]
+				read.Data = q.buffer[done.readIndex*readBufferBytes:][read.Offset%alignmentBytes:][:read.Length]
 			}
 		}
 		pendingCount -= count

@@ -52,9 +52,9 @@ type loader struct {
 	policy      ConflictPolicy
 	meter       *meter
 	progressKey string
-	// commitSlots bounds the batches in progress.
-	commitSlots *semaphore.Weighted
-	batchSizer  *batchSizer
+	// commitPermits bounds the batches in progress.
+	commitPermits *semaphore.Weighted
+	batchSizer    *batchSizer
 	// startPositions holds the fields of the progress item when the run began.
 	startPositions map[string][]byte
 }
@@ -69,7 +69,7 @@ type loadItem struct {
 func newLoader(client *jubilee.Client, operation string, digest []byte, policy ConflictPolicy, options Options) *loader {
 	return &loader{
 		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options), batchSizer: newBatchSizer(options.BatchSize),
-		progressKey: fmt.Sprintf("%s%s/%x", progressKeyPrefix, operation, digest), commitSlots: semaphore.NewWeighted(int64(options.Concurrency)),
+		progressKey: fmt.Sprintf("%s%s/%x", progressKeyPrefix, operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)),
 	}
 }
 
@@ -212,10 +212,10 @@ func (p *partition) commitBatch(ctx context.Context) error {
 	if err := p.meter.waitForRate(ctx, len(p.batch), p.byteCount); err != nil {
 		return err
 	}
-	if err := p.commitSlots.Acquire(ctx, 1); err != nil {
+	if err := p.commitPermits.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer p.commitSlots.Release(1)
+	defer p.commitPermits.Release(1)
 	for firstPosition, endPosition := p.batch[0].position, p.batch[len(p.batch)-1].position; p.position < endPosition; {
 		startTime := time.Now()
 		err := p.commitRequest(ctx, p.buildRequest(endPosition))

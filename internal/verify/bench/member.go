@@ -39,7 +39,7 @@ func (m *member) callHub(ctx context.Context, method string, arguments, reply an
 
 // executeSteps returns the kind of the last step. When it returns, nothing records events.
 func (m *member) executeSteps(ctx context.Context) (stepKind, error) {
-	defer memlimit.ReserveHeadroom(headroomBytes)()
+	defer memlimit.AllocateBallast(ballastBytes)()
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	defer m.stopBackgroundCalls()

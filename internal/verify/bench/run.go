@@ -23,8 +23,8 @@ import (
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
-// headroomBytes gives about one collection per second at 100,000 transactions/s.
-const headroomBytes = 512 << 20
+// ballastBytes gives about one collection per second at 100,000 transactions/s.
+const ballastBytes = 512 << 20
 
 const checkerGCPercent = 50
 
@@ -176,7 +176,7 @@ func (r *runner) stopBackgroundCalls() {
 }
 
 func (r *runner) runSteps(ctx context.Context) (result *Result, err error) {
-	defer memlimit.ReserveHeadroom(headroomBytes)()
+	defer memlimit.AllocateBallast(ballastBytes)()
 	defer r.stopBackgroundCalls()
 
 	if err := r.preloadKeys(ctx, r.generator.GeneratePreload()); err != nil {

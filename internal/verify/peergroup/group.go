@@ -72,7 +72,7 @@ func Open(config *topology.Config, options Options, services ...any) (*Group, er
 	}
 	g := &Group{options: options, server: rpc.NewServer(), clientConfig: newClientConfig(identity), links: make([]link, len(options.Addresses))}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.outbox = &Outbox{ctx: g.ctx, slots: map[MessageKey]chan []byte{}}
+	g.outbox = &Outbox{ctx: g.ctx, mailboxes: map[MessageKey]chan []byte{}}
 	for _, service := range append(services, g.outbox) {
 		err = errors.Join(err, g.server.Register(service))
 	}
@@ -161,7 +161,7 @@ func (g *Group) Exchange(ctx context.Context, outgoing [][]byte) ([][]byte, erro
 			incoming[peer] = message
 			continue
 		}
-		g.outbox.getSlot(MessageKey{g.round, peer}) <- message
+		g.outbox.getMailbox(MessageKey{g.round, peer}) <- message
 		fetches.Go(func() error {
 			return g.Call(ctx, peer, "Outbox.FetchMessage", MessageKey{g.round, g.options.Index}, &incoming[peer])
 		})
@@ -191,27 +191,27 @@ func (g *Group) Close() {
 
 // Outbox holds the messages of Exchange until their receivers fetch them. It is exported for net/rpc.
 type Outbox struct {
-	ctx   context.Context
-	mutex sync.Mutex
-	slots map[MessageKey]chan []byte
+	ctx       context.Context
+	mutex     sync.Mutex
+	mailboxes map[MessageKey]chan []byte
 }
 
 // MessageKey identifies a message of Exchange at its sender.
 type MessageKey struct{ Round, Receiver int }
 
-func (o *Outbox) getSlot(key MessageKey) chan []byte {
+func (o *Outbox) getMailbox(key MessageKey) chan []byte {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.slots[key] == nil {
-		o.slots[key] = make(chan []byte, 1)
+	if o.mailboxes[key] == nil {
+		o.mailboxes[key] = make(chan []byte, 1)
 	}
-	return o.slots[key]
+	return o.mailboxes[key]
 }
 
 // FetchMessage waits for the message with key.
 func (o *Outbox) FetchMessage(key MessageKey, message *[]byte) error {
 	select {
-	case *message = <-o.getSlot(key):
+	case *message = <-o.getMailbox(key):
 		return nil
 	case <-o.ctx.Done():
 		return errors.New("the process has ended")

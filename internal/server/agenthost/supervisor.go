@@ -22,9 +22,9 @@ const (
 
 const noDeadline = time.Duration(math.MaxInt64)
 
-// slot holds the successive agents of one shard between StartAgent and StopAgent, and is their
+// supervisor holds the successive agents of one shard between StartAgent and StopAgent, and is their
 // agent.Environment. Except for the first five, only its task uses its fields.
-type slot struct {
+type supervisor struct {
 	shard        int
 	host         *Host
 	task         *eventloop.Task
@@ -48,7 +48,7 @@ type slot struct {
 	publishedVersion       record.ResolvedStateVersion // Zero until the current agent has published.
 }
 
-func (s *slot) createAgent() {
+func (s *supervisor) createAgent() {
 	config := &s.host.config
 	s.createdAt, s.publishedVersion = s.elapsed, record.ResolvedStateVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
@@ -57,14 +57,14 @@ func (s *slot) createAgent() {
 	s.agent = config.NewAgent(agentConfig, s)
 }
 
-func (s *slot) discardAgent() {
+func (s *supervisor) discardAgent() {
 	if s.agent != nil {
 		s.agent.StopServing()
 	}
 	s.agent, s.deadline = nil, noDeadline
 }
 
-func (s *slot) receiveMessage(from agent.Address, m *message.Message) {
+func (s *supervisor) receiveMessage(from agent.Address, m *message.Message) {
 	switch {
 	case s.agent != nil:
 		s.messageCount.Add(1)
@@ -74,7 +74,7 @@ func (s *slot) receiveMessage(from agent.Address, m *message.Message) {
 	}
 }
 
-func (s *slot) flushAgent() {
+func (s *supervisor) flushAgent() {
 	if s.agent == nil && s.deadline <= s.elapsed {
 		s.createAgent()
 	}
@@ -93,7 +93,7 @@ func (s *slot) flushAgent() {
 	}
 }
 
-func (s *slot) scheduleReplacement(err error) {
+func (s *supervisor) scheduleReplacement(err error) {
 	if s.elapsed-s.createdAt > 2*maxReplacementDelay {
 		s.replacementDelay = 0
 	}
@@ -104,7 +104,7 @@ func (s *slot) scheduleReplacement(err error) {
 	s.host.config.Logger.Warn("shard agent stopped", "shard_id", s.shard, "replacement_delay", delay, "error", err)
 }
 
-func (s *slot) publishResolvedState(resolvedState *record.ResolvedState) {
+func (s *supervisor) publishResolvedState(resolvedState *record.ResolvedState) {
 	host := s.host
 	if host.config.IsShardCutOff(s.shard) {
 		return
@@ -121,22 +121,22 @@ func (s *slot) publishResolvedState(resolvedState *record.ResolvedState) {
 	host.resolvedState.Update(s.shard, &record.ResolvedStateCopy{Version: s.publishedVersion, ResolvedState: withoutKeys})
 }
 
-func (s *slot) GetElapsed() time.Duration { return s.elapsed }
+func (s *supervisor) GetElapsed() time.Duration { return s.elapsed }
 
-func (s *slot) GetClusterTimeMs() int64 { return s.host.config.GetClusterTimeMs() }
+func (s *supervisor) GetClusterTimeMs() int64 { return s.host.config.GetClusterTimeMs() }
 
-func (s *slot) GetResolvedState(shard int) *record.ResolvedState {
+func (s *supervisor) GetResolvedState(shard int) *record.ResolvedState {
 	if resolvedStateCopy := s.host.resolvedState.Get(shard); resolvedStateCopy != nil {
 		return resolvedStateCopy.ResolvedState
 	}
 	return nil
 }
 
-func (s *slot) SendRequest(request *message.Message, isRetry bool) {
+func (s *supervisor) SendRequest(request *message.Message, isRetry bool) {
 	host := s.host
 	switch {
 	case host.config.IsShardCutOff(s.shard):
-	case int(request.Shard) >= len(host.slots) || host.slots[request.Shard].Load() != nil:
+	case int(request.Shard) >= len(host.supervisors) || host.supervisors[request.Shard].Load() != nil:
 		address := localAddressBit | agent.Address(s.shard)
 		host.routeReply(address, host.postRequest(address, request))
 	default:
@@ -147,7 +147,7 @@ func (s *slot) SendRequest(request *message.Message, isRetry bool) {
 	}
 }
 
-func (s *slot) SendReply(to agent.Address, reply *message.Message) {
+func (s *supervisor) SendReply(to agent.Address, reply *message.Message) {
 	host := s.host
 	if host.config.IsShardCutOff(s.shard) {
 		return
@@ -161,17 +161,17 @@ func (s *slot) SendReply(to agent.Address, reply *message.Message) {
 	host.routeReply(to, reply)
 }
 
-func (s *slot) Submit(batch kv.Batch, done func([]kv.Result, error)) {
+func (s *supervisor) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 	s.host.config.Store.Submit(s.shard, batch, bindToAgent(s, done))
 }
 
-func (s *slot) Scan(request kv.ScanRequest, done func(kv.ScanResult, error)) {
+func (s *supervisor) Scan(request kv.ScanRequest, done func(kv.ScanResult, error)) {
 	s.host.config.Store.Scan(s.shard, request, bindToAgent(s, done))
 }
 
 // bindToAgent returns a store callback that runs done in the task of s, unless the current agent of s
 // has been discarded by then.
-func bindToAgent[Result any](s *slot, done func(Result, error)) func(Result, error) {
+func bindToAgent[Result any](s *supervisor, done func(Result, error)) func(Result, error) {
 	replacementCount := s.replacementCount
 	return func(result Result, err error) {
 		s.postCall(func() {
