@@ -127,7 +127,7 @@ func (l *Log) appendUpdates(updates []Update) error {
 	for index := range updates {
 		update := &updates[index]
 		l.encoder.appendUpdate(update)
-		l.isReclaimDue = l.isReclaimDue || update.Remove || update.Reset != nil || update.Truncate != nil
+		l.isReclaimDue = l.isReclaimDue || l.canDiscardEntries(update)
 	}
 	active := l.getActiveSegment()
 	payloadOffset := active.length + frameHeaderBytes
@@ -141,6 +141,12 @@ func (l *Log) appendUpdates(updates []Update) error {
 		l.encoder = frameEncoder{}
 	}
 	return nil
+}
+
+// canDiscardEntries includes an update that replaces stored entries.
+func (l *Log) canDiscardEntries(update *Update) bool {
+	return update.Remove || update.Reset != nil || update.Truncate != nil ||
+		len(update.Entries) > 0 && update.Entries[0].GetIndex() <= l.getGroupOrEmpty(update.Group).lastIndex
 }
 
 func (l *Log) syncAndReclaim() error {

@@ -191,6 +191,15 @@ func TestPinsPreventReuseUntilTruncationIsSynced(t *testing.T) {
 	require.Len(t, disk.ListFiles(testDirectory), 4, "the new segment is a former spare")
 }
 
+func TestRewriteOfTheLastPinnedEntryRetiresItsSegment(t *testing.T) {
+	log := openLog(t, faultfs.NewDisk(1))
+	appendEntries(t, log, 1, 1, 1, 10)
+	segmentNumber, err := log.StartPurge()
+	require.NoError(t, err)
+	appendEntries(t, log, 1, 1, 1, 10)
+	require.Equal(t, Usage{SegmentCount: 1, FirstSegment: segmentNumber}, log.GetUsage())
+}
+
 func TestReadsRunDuringWritesAndReuse(t *testing.T) {
 	const lastIndex = 2000
 	log := openWithOptions(t, Options{FS: vfs.NewMem(), Directory: testDirectory, SegmentBytes: 4096})
