@@ -143,6 +143,18 @@ func TestRequestsGoDirectlyWhileTheRelayLosesThem(t *testing.T) {
 	expectRoundTrip(t, client, destination, 4)
 }
 
+func TestRepeatedValidationGoesDirectly(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	startEndpoint(t, cluster, 1)
+	destination := startEndpoint(t, cluster, 2)
+	client := startClient(t, cluster, 1, 2)
+	for validationCount, isDirect := range []bool{false, false, true} {
+		read := &message.ReadRequest{ValidationCount: uint32(validationCount)}
+		client.Send(2, transport.ChannelProtocol, &message.Message{Body: &message.Message_Read{Read: read}}, 0)
+		require.Equal(t, isDirect, transporttest.Receive(t, destination.deliveries).isDirect)
+	}
+}
+
 func TestRelayReturnsARequestForANodeThatItDoesNotKnow(t *testing.T) {
 	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
 	relay, destination := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2)

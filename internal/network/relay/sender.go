@@ -139,7 +139,10 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
-	relay, shouldBypass := g.members[node].choosePath(s.getElapsed(), request.GetResolve() == nil, network)
+	// A repeated validation (V5) is likelier to succeed on the shortest path.
+	isUrgent := request.GetRead().GetValidationCount() > 1
+	relay, shouldBypass := g.members[node].choosePath(s.getElapsed(), request.GetResolve() == nil && !isUrgent, network)
+	shouldBypass = shouldBypass || isUrgent
 	if shouldBypass && network.Connect(node) {
 		return network.Send(node, channel, payload, maxDelay)
 	}

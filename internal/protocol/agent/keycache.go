@@ -56,6 +56,8 @@ type keyState struct {
 	validUntilTs hlc.Timestamp
 	// writeDelayEndsAt is the time before which no Prepare that adds a version replies (V5).
 	writeDelayEndsAt time.Duration
+	// writeDelayRefilledAt is when the token bucket of such delays is full again.
+	writeDelayRefilledAt time.Duration
 
 	guards []*guard // C3
 	lockQueue

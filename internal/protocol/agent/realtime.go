@@ -70,14 +70,28 @@ func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, mask item.Mask, minTs 
 	return k.base.FindOriginTs(snapshotTs, mask, minTs)
 }
 
+const (
+	firstWriteDelay = 128 * time.Millisecond
+	// The writes of a key are delayed for at most one part in writeDelayDivisor of the time. Delayed writes make
+	// reads slower, so without a limit those reads would keep a hot key blocked.
+	writeDelayDivisor = 10
+)
+
 // delayWrites implements V5. A write that waited longer than OrphanTimeout would be aborted by its other shards.
 func (r *readRequest) delayWrites() {
-	if r.body.WriteDelayMs == 0 {
+	first := r.agent.config.FirstDelayingValidation
+	if r.body.ValidationCount < first {
 		return
 	}
-	endsAt := r.agent.now + min(time.Duration(r.body.WriteDelayMs)*time.Millisecond, r.agent.config.OrphanTimeout)
+	now, maxDelay := r.agent.now, r.agent.config.OrphanTimeout
+	endsAt := now + min(firstWriteDelay<<min(r.body.ValidationCount-first, 16), maxDelay)
 	for _, pin := range r.pins {
-		pin.key.writeDelayEndsAt = max(pin.key.writeDelayEndsAt, endsAt)
+		k := pin.key
+		extension := endsAt - max(k.writeDelayEndsAt, now)
+		refilledAt := max(k.writeDelayRefilledAt, now) + extension*writeDelayDivisor
+		if extension > 0 && refilledAt <= now+maxDelay*writeDelayDivisor {
+			k.writeDelayEndsAt, k.writeDelayRefilledAt = endsAt, refilledAt
+		}
 	}
 }
 

@@ -928,10 +928,10 @@ type ReadRequest struct {
 	Keys       []*KeyRead             `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	SnapshotTs uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	Reserver   *Reserver              `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
-	// For this long, the replies to new writes of the keys are delayed (V5). It affects only progress.
-	WriteDelayMs  uint32 `protobuf:"varint,5,opt,name=write_delay_ms,json=writeDelayMs,proto3" json:"write_delay_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of validations that the reader has begun (V5). It affects only progress.
+	ValidationCount uint32 `protobuf:"varint,5,opt,name=validation_count,json=validationCount,proto3" json:"validation_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -985,9 +985,9 @@ func (x *ReadRequest) GetReserver() *Reserver {
 	return nil
 }
 
-func (x *ReadRequest) GetWriteDelayMs() uint32 {
+func (x *ReadRequest) GetValidationCount() uint32 {
 	if x != nil {
-		return x.WriteDelayMs
+		return x.ValidationCount
 	}
 	return 0
 }
@@ -2316,13 +2316,13 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x17\n" +
 	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x120\n" +
-	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\"\xbf\x01\n" +
+	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\"\xc4\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x128\n" +
-	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12$\n" +
-	"\x0ewrite_delay_ms\x18\x05 \x01(\rR\fwriteDelayMs\"\xbe\x01\n" +
+	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12)\n" +
+	"\x10validation_count\x18\x05 \x01(\rR\x0fvalidationCount\"\xbe\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +

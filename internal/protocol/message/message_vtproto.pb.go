@@ -621,8 +621,8 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WriteDelayMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteDelayMs))
+	if m.ValidationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidationCount))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2283,8 +2283,8 @@ func (m *ReadRequest) SizeVT() (n int) {
 		l = m.Reserver.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WriteDelayMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteDelayMs))
+	if m.ValidationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValidationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4025,9 +4025,9 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WriteDelayMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidationCount", wireType)
 			}
-			m.WriteDelayMs = 0
+			m.ValidationCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4037,7 +4037,7 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WriteDelayMs |= uint32(b&0x7F) << shift
+				m.ValidationCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,7 +3,6 @@ package writer
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -29,9 +28,8 @@ type Read struct {
 	roundSlots               []int
 	replyBytes, restartCount int
 	// isValidating means that the current round is a validation (V2).
-	isValidating                  bool
-	validationCount               int
-	roundStartedAt, roundDuration time.Duration
+	isValidating    bool
+	validationCount int
 }
 
 // ReadResult has one state per key, in request order. The caller owns the states.
@@ -137,7 +135,7 @@ func (r *Read) wakeUp() { r.startRound() }
 func (r *Read) startRound() {
 	s := r.snapshot
 	r.retireRequests()
-	r.isValidating, r.roundStartedAt = false, r.writer.now
+	r.isValidating = false
 	switch {
 	case r.selectSlots(func(candidate *slot) bool { return candidate.state == nil }):
 		r.sendFirstReads()
@@ -165,12 +163,13 @@ func (r *Read) sendFirstReads() {
 	r.sendReads()
 }
 
-// sendValidation implements V2. A shard that would need a ReadAt is read in the same round.
+// sendValidation implements V2. A shard that would need a ReadAt is read in the same round. A repeated
+// validation reads all shards, because two hot keys that are read in turn would invalidate each other every time.
 func (r *Read) sendValidation() {
 	s := r.snapshot
 	r.writer.countPath("V2 read validated")
 	for index := range s.slots {
-		if s.slots[index].validUntilTs < s.timestamp {
+		if r.validationCount > 0 || s.slots[index].validUntilTs < s.timestamp {
 			s.views[s.slots[index].viewIndex].isRetained = false
 		}
 	}
@@ -223,7 +222,7 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		call := &calls[0]
 		call.read.Keys, call.read.SnapshotTs, call.body.Read = keys[start:end:end], snapshotTs, &call.read
 		call.request.message.Body, call.request.index = &call.body, start
-		call.read.WriteDelayMs = r.getWriteDelayMs()
+		call.read.ValidationCount = uint32(r.validationCount)
 		if call.read.Reserver = reserver; reserver != nil {
 			r.setLockModes(call.read.Keys, r.roundSlots[start:end])
 		}
@@ -237,7 +236,6 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	validUntilTs := cmp.Or(snapshotTs, result.ValidUntilTs)
 	view := &s.views[s.slots[r.roundSlots[request.index]].viewIndex]
 	r.writer.recordOrigin(view, result.OriginTs, reply)
-	r.roundDuration = r.writer.now - r.roundStartedAt
 	if snapshotTs == 0 {
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
 	}
@@ -260,7 +258,6 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 			r.transaction.markExclusive(target.selection.Key)
 			if r.isValidating && r.transaction.isReadOnly { // Other transactions reserve the key.
 				r.transaction.failedValidationCount++
-				r.transaction.roundDuration = r.roundDuration
 			}
 			r.finishOperation(ErrRestart)
 			return

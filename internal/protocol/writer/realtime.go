@@ -15,8 +15,6 @@ const (
 	sampleAgePerShard = 4 * time.Microsecond
 	// driftDivisor sets the difference in rate that each test of V7 tolerates by itself, 0.4%.
 	driftDivisor = 256
-	// writeDelayValidationCount is the number of the first validation of a read that delays writes (V5).
-	writeDelayValidationCount = 6
 )
 
 // ShardClocks holds what the latest replies have shown of each shard's clocks.
@@ -121,12 +119,4 @@ func (views shardViews) startRound(w *Writer) (retainedCount int) {
 		}
 	}
 	return retainedCount
-}
-
-// getWriteDelayMs implements V5. The delay must last until the next round has arrived.
-func (r *Read) getWriteDelayMs() uint32 {
-	if r.validationCount < writeDelayValidationCount {
-		return 0
-	}
-	return uint32(doubleDuration(2*r.roundDuration+time.Millisecond, r.validationCount-writeDelayValidationCount, time.Minute).Milliseconds())
 }

@@ -39,10 +39,8 @@ type Transaction struct {
 	err          error
 	restartCount int
 	longestWait  shardWait
-	// failedValidationCount counts the restarts of a read-only transaction that a validation caused, and
-	// roundDuration is that of the last one (V5).
+	// failedValidationCount counts the restarts of a read-only transaction that a validation caused (V5).
 	failedValidationCount int
-	roundDuration         time.Duration
 
 	// startTimeUs is the priority (Q1), or 0 before the first operation.
 	startTimeUs uint64
@@ -103,7 +101,7 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 		return nil, t.err
 	}
 	r := &Read{task: t.newTask(), snapshot: &t.snapshot, transaction: t, keySlots: make([]int, len(keys))}
-	r.validationCount, r.roundDuration = t.failedValidationCount, t.roundDuration
+	r.validationCount = t.failedValidationCount
 	if !t.isReadOnly {
 		r.reservations = &t.reservations
 	}
