@@ -17,6 +17,7 @@ import (
 
 	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/postgres"
 )
 
 func getAddress(t *testing.T, server *storeserver.Server) string {
@@ -32,10 +33,8 @@ func waitUntilWritable(t *testing.T, store kv.Store) {
 	}, waitTimeout, pollInterval)
 }
 
-// startStalledWrite returns when the server holds the row lock of "key" and awaits the rest of the batch,
-// which a proxy forwards only after resume is closed. The proxy's kernel keeps answering TCP keepalives.
-func startStalledWrite(t *testing.T, server *storeserver.Server, valueBytes int, resume <-chan struct{}) <-chan error {
-	const forwardedBytes = 32 << 10
+// startProxy returns a configuration whose connections reach server through forwardInput.
+func startProxy(t *testing.T, server *storeserver.Server, forwardInput func(upstream io.Writer, client io.Reader)) postgres.Config {
 	address := getAddress(t, server)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -48,15 +47,23 @@ func startStalledWrite(t *testing.T, server *storeserver.Server, valueBytes int,
 			}
 			context.AfterFunc(t.Context(), func() { client.Close(); upstream.Close() })
 			go func() { _, _ = io.Copy(client, upstream) }()
-			go func() {
-				_, _ = io.CopyN(upstream, client, forwardedBytes)
-				<-resume
-				_, _ = io.Copy(upstream, client)
-			}()
+			go forwardInput(upstream, client)
 		}
 	}()
 	config := newConfig(server)
 	config.Servers[0].URL = strings.Replace(server.URL, address, listener.Addr().String(), 1)
+	return config
+}
+
+// startStalledWrite returns when the server holds the row lock of "key" and awaits the rest of the batch,
+// which a proxy forwards only after resume is closed. The proxy's kernel keeps answering TCP keepalives.
+func startStalledWrite(t *testing.T, server *storeserver.Server, valueBytes int, resume <-chan struct{}) <-chan error {
+	const forwardedBytes = 32 << 10
+	config := startProxy(t, server, func(upstream io.Writer, client io.Reader) {
+		_, _ = io.CopyN(upstream, client, forwardedBytes)
+		<-resume
+		_, _ = io.Copy(upstream, client)
+	})
 	completion := make(chan error, 1)
 	openStore(t, config).Submit(0, kv.Batch{Operations: []kv.Operation{
 		{Kind: kv.CompareAndSwap, Key: "key", Value: []byte("stalled")},
@@ -75,6 +82,7 @@ func waitUntilTransactionAge(t *testing.T, server *storeserver.Server, age time.
 func TestLocksOfAnUnresponsiveAgentAreReleased(t *testing.T) {
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
+	server.RequireSetting("transaction_timeout") // docs/own-store.md states this limit of releases before 17.
 	successor := openStore(t, newConfig(server))
 	completion := startStalledWrite(t, server, 64<<10, t.Context().Done())
 	waitUntilWritable(t, successor)

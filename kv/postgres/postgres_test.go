@@ -1,9 +1,12 @@
 package postgres_test
 
 import (
+	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -124,12 +127,20 @@ func TestStandbys(t *testing.T) {
 	requireRefusal(t, config, "synchronous_commit is local")
 
 	// A write that timed out must stay invisible until the standby has it.
-	err = executeOperation(store, kv.Get)
-	require.NoError(t, err)
+	var cancelRequestCount atomic.Int64
+	writer := openStore(t, startProxy(t, primary, func(upstream io.Writer, client io.Reader) {
+		first, _ := pgproto3.NewBackend(io.TeeReader(client, upstream), nil).ReceiveStartupMessage()
+		if _, isCancelRequest := first.(*pgproto3.CancelRequest); isCancelRequest {
+			cancelRequestCount.Add(1)
+		}
+		_, _ = io.Copy(upstream, client)
+	}))
+	require.NoError(t, executeOperation(store, kv.Get))
+	require.NoError(t, executeOperation(writer, kv.Get))
 	standby.Crash()
-	err = executeOperation(store, kv.CompareAndSwap)
-	require.ErrorIs(t, err, kv.ErrUnavailable)
-	time.Sleep(time.Second) // A cancellation would arrive in this time.
+	require.ErrorIs(t, executeOperation(writer, kv.CompareAndSwap), kv.ErrUnavailable)
+	writer.Close() // It waits for the cleanup of the connection, in which pgx would cancel the commit.
+	require.Zero(t, cancelRequestCount.Load())
 	require.Equal(t, "0", primary.ExecuteSQL("SELECT count(*) FROM jubilee WHERE key = 'key'"))
 
 	// A restart makes it visible, so the adapter must not read until the standby has caught up.

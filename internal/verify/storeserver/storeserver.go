@@ -45,12 +45,17 @@ type Server struct {
 	command     *exec.Cmd
 }
 
+// skipUnlessRequired ends a test for which the installed servers do not suffice.
+func skipUnlessRequired(t *testing.T, reason string) {
+	require.Empty(t, os.Getenv("REQUIRE_STORE_SERVERS"), "REQUIRE_STORE_SERVERS is set, and %s", reason)
+	t.Skip(reason)
+}
+
 func findProgram(t *testing.T, name string) string {
 	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("REQUIRE_STORE_SERVERS") == "" {
-		t.Skipf("%s is not in PATH", name)
+	if err != nil {
+		skipUnlessRequired(t, err.Error())
 	}
-	require.NoError(t, err, "REQUIRE_STORE_SERVERS is set")
 	return path
 }
 
@@ -136,6 +141,13 @@ func (s *Server) ExecuteSQL(statements ...string) (value string) {
 		}
 	}
 	return value
+}
+
+// RequireSetting treats a PostgreSQL release that lacks the setting name as a missing server.
+func (s *Server) RequireSetting(name string) {
+	if s.ExecuteSQL("SELECT name FROM pg_settings WHERE name = '"+name+"'") == "" {
+		skipUnlessRequired(s.t, "the PostgreSQL in PATH has no setting "+name)
+	}
 }
 
 func (s *Server) newCommand(arguments []string) *exec.Cmd {
