@@ -24,8 +24,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"jubilee.example/jubilee/internal/verify/sourceedit"
 )
 
 var (
@@ -138,8 +136,8 @@ func getSearchArguments(profile, seed string, count uint64) []string {
 }
 
 // buildTests compiles the simulation's tests with edits applied, and returns the executable's path.
-func buildTests(ctx context.Context, directory string, edits []sourceedit.Edit) (string, error) {
-	overlayPath, err := sourceedit.WriteOverlay(".", directory, edits)
+func buildTests(ctx context.Context, directory string, edits []edit) (string, error) {
+	overlayPath, err := writeOverlay(".", directory, edits)
 	if err != nil {
 		return "", err
 	}

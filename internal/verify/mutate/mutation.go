@@ -1,10 +1,6 @@
 package main
 
-import (
-	"slices"
-
-	"jubilee.example/jubilee/internal/verify/sourceedit"
-)
+import "slices"
 
 // mutation breaks one clause of docs/protocol.md.
 type mutation struct {
@@ -14,7 +10,7 @@ type mutation struct {
 	detector string
 	// redundancy, if set, says why no result changes. The mutation then has no detector.
 	redundancy string
-	edits      []sourceedit.Edit
+	edits      []edit
 }
 
 func listMutations() []mutation {
@@ -33,6 +29,6 @@ func newRedundantMutation(name, redundancy, file, original, replacement string) 
 
 // addEdit returns m with one more edit.
 func (m mutation) addEdit(file, original, replacement string) mutation {
-	m.edits = append(slices.Clip(m.edits), sourceedit.Edit{File: file, Original: original, Replacement: replacement})
+	m.edits = append(slices.Clip(m.edits), edit{file, original, replacement})
 	return m
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"jubilee.example/jubilee/internal/verify/simulation"
-	"jubilee.example/jubilee/internal/verify/sourceedit"
 )
 
 const moduleDirectory = "../../.."
@@ -23,7 +22,7 @@ func TestEveryMutationApplies(t *testing.T) {
 		isNameUsed[m.name] = true
 		hasDetector := strings.HasPrefix(m.detector, "Test") || slices.Contains(simulation.GetProfileNames(), m.detector)
 		assert.NotEqual(t, hasDetector, m.redundancy != "", "%s needs either a valid detector or a redundancy", m.name)
-		sources, err := sourceedit.Apply(moduleDirectory, m.edits)
+		sources, err := applyEdits(moduleDirectory, m.edits)
 		assert.NoError(t, err, m.name)
 		for path, source := range sources {
 			_, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution)

@@ -1,4 +1,4 @@
-package sourceedit
+package main
 
 import (
 	"testing"
@@ -7,8 +7,8 @@ import (
 )
 
 func TestEditThatDoesNotMatchOnceIsRefused(t *testing.T) {
-	_, err := Apply("../../..", []Edit{{"protocol/agent/agent.go", "no such text", ""}})
+	_, err := applyEdits(moduleDirectory, []edit{{"protocol/agent/agent.go", "no such text", ""}})
 	require.ErrorContains(t, err, "0 times instead of once")
-	_, err = Apply("../../..", []Edit{{"protocol/agent/agent.go", "func ", ""}})
+	_, err = applyEdits(moduleDirectory, []edit{{"protocol/agent/agent.go", "func ", ""}})
 	require.ErrorContains(t, err, "times instead of once")
 }
