@@ -70,7 +70,7 @@ answers with its later generation, or with an applied entry beyond both logs, wh
 | Option | Costs availability when | Verdict |
 |---|---|---|
 | Never demote | Any second node restarts during an outage, however long | The problem |
-| Demote after 2 s, as moves do | A pause or partition of 2 s is followed by the loss of another node. Every ordinary restart also changes the configuration. | Too eager |
+| Demote after 2 s, as moves did | A pause or partition of 2 s is followed by the loss of another node. Every ordinary restart also changes the configuration. | Too eager |
 | Demote only after a refused connection | The host has lost power, and so refuses nothing | Free, since a restarted C needs both reports anyway, but it misses the main case |
 | Record the outage with witnesses outside the group | There are three nodes, or the witnesses are down. A quorum without A must first reach them. | A second consensus protocol |
 | Trust a disk after a clean shutdown | A node is killed | Unsafe: that is the usual kind of old copy |
@@ -86,6 +86,19 @@ The options were compared by reasoning. These orders of faults still stop a shar
 
 The last row appeared at once: `TestMessageFaults` isolates each node in turn, and under the race detector one isolation outlasted the timeout, which was 120 ticks of 10 ms.
 The timeout is now a duration. That test keeps its outages below it, and `TestMessageFaultsWithDemotions` covers longer ones.
+
+### A demotion that needs a dead voter
+
+The audit found three shards down with two healthy replicas. C was cut off and leaving, so a move demoted it after 2 s. B had died less than 0.5 s earlier, and still
+counted as live. C returned and committed its own demotion, after which every quorum needed B. `TestShortOutageAndCrashLeaveAQuorum` reproduces that, and the same race at 6 s without a move.
+
+| Option | Verdict |
+|---|---|
+| Delete the rule for leaving voters | A voter whose node runs, but which cannot finish its recovery, would block its own move. |
+| 6 s for moves too | Needed, but it leaves the race at 6 s. |
+| Require a message from B that arrives after C's timeout has expired | Chosen, with the previous row. It delays a demotion by at most one heartbeat. |
+
+B can still die just after that message, which is the last row above. No other change of configuration makes a single node indispensable.
 
 On three processes on loopback with 15 nearly empty shards, node 3 was killed 10 s before the restarts. Each row has three runs with SIGKILL and three with SIGTERM per choice of nodes.
 

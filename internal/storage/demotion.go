@@ -9,14 +9,27 @@ import (
 // A restarted replica needs the reports of all other voters. So a leader demotes a voter whose node is down,
 // and the other two can restart without it. journal/storage-lost-replicas.md has the argument and the costs.
 
-// learnerReportTimeoutTicks is how long two restarted voters wait for the reports of their learners.
-const learnerReportTimeoutTicks = 4 * electionTicks
+const (
+	// contactTicks is the time within which a running node answers a replica that has just started or been elected.
+	contactTicks = 4 * electionTicks
+	// leavingTimeoutTicks is the time without a Raft message after which a move demotes the voter that it replaces, even if
+	// its node sends other messages. It equals the default DemotionTimeout.
+	leavingTimeoutTicks = 12 * electionTicks
+)
 
-// isNodeDown reports whether neither this leader nor a follower has had a message from the node for DemotionTimeout.
-func (r *replica) isNodeDown(id NodeID) bool {
+// canDemote reports whether the timeout of a silent voter has expired, and the other follower has answered since then.
+// Every quorum of the next configuration needs that follower, and the silent voter may return and commit the change.
+func (r *replica) canDemote(id NodeID, isLeaving bool) bool {
 	peer, config := r.findPeer(id), r.incarnation.config
-	timeoutTicks := uint64(config.DemotionTimeout / config.TickInterval)
-	return r.isUnresponsive(id) && r.incarnation.tickCount > max(peer.session.receiveTick, peer.indirectReceiveTick)+timeoutTicks
+	if peer == nil {
+		return false
+	}
+	raftTick, nodeTick := max(peer.receiveTick, peer.startTick, r.leadership.startTick), max(peer.session.receiveTick, peer.indirectReceiveTick)
+	expiryTick := max(raftTick+contactTicks, nodeTick+uint64(config.DemotionTimeout/config.TickInterval))
+	if isLeaving {
+		expiryTick = min(expiryTick, raftTick+leavingTimeoutTicks)
+	}
+	return slices.ContainsFunc(r.peers, func(other *replicaPeer) bool { return other.isVoter && other.receiveTick > expiryTick })
 }
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is
@@ -41,5 +54,5 @@ func (r *replica) needsLearnerReports() bool {
 	}
 	other := r.peers[slices.IndexFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter })]
 	report := r.getReport(other)
-	return !report.GetIsCaughtUp() && (r.isIncomplete() || report.GetIsIncomplete() || r.incarnation.tickCount <= other.startTick+learnerReportTimeoutTicks)
+	return !report.GetIsCaughtUp() && (r.isIncomplete() || report.GetIsIncomplete() || r.incarnation.tickCount <= other.startTick+contactTicks)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -108,5 +109,43 @@ func TestLeaderWithoutATableDemotesAndPromotesAVoter(t *testing.T) {
 		s.crashNodes(s.nodes[0])
 		s.runForDuration(10 * time.Second)
 		require.Equal(s.t, []NodeID{2, 3}, s.history.latest.Voters)
+	})
+}
+
+// Node 3 is cut off and returns. Node 2 crashes before node 3 has been silent for DemotionTimeout, so nodes 1 and 3 must serve.
+func TestShortOutageAndCrashLeaveAQuorum(t *testing.T) {
+	for _, isLeaving := range []bool{false, true} {
+		for _, crashDelay := range []time.Duration{1800 * time.Millisecond, 4 * time.Second, 5700 * time.Millisecond} {
+			t.Run(fmt.Sprintf("leaving=%t/delay=%v", isLeaving, crashDelay), func(t *testing.T) {
+				runSimulation(t, 2, func(s *simulation) {
+					s.waitUntilConverged()
+					s.runForDuration(10 * time.Second)
+					require.True(s.t, s.nodes[0].getStatus().IsReadyLeader)
+					s.partitionNodes(s.nodes[2:3], s.nodes)
+					if isLeaving {
+						s.placement = Placement{Version: 1, Shards: []Assignment{{Replicas: []NodeID{1, 2, 4}}}}
+						s.deliverPlacement(s.nodes)
+					}
+					s.runForDuration(crashDelay)
+					s.crashNodes(s.nodes[1])
+					s.runForDuration(2 * time.Second)
+					s.network.blockedLinks = nil
+					s.runForDuration(3 * time.Second)
+					s.waitForWrite(3 * time.Second)
+				})
+			})
+		}
+	}
+}
+
+// Node 3 runs, but has restarted and never joins Raft, because it cannot reach node 2.
+func TestMoveDemotesALeavingVoterThatSendsNoRaftMessages(t *testing.T) {
+	runSimulation(t, 2, func(s *simulation) {
+		s.waitUntilConverged()
+		s.partitionNodes(s.nodes[2:3], []*simulatedNode{s.nodes[1], s.nodes[3]})
+		s.restartNodes(s.nodes[2])
+		s.placement = Placement{Version: 1, Shards: []Assignment{{Replicas: []NodeID{1, 2, 4}}}}
+		s.deliverPlacement(s.nodes)
+		s.runUntil("node 4 votes", progressTimeout, func() bool { return slices.Equal(s.history.latest.Voters, []NodeID{1, 2, 4}) })
 	})
 }

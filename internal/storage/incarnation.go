@@ -185,7 +185,7 @@ func (inc *incarnation) handleTick() {
 // releaseDamagedState ends the quarantine once every replica has been rebuilt. The node has lost the
 // list of its shards, so it first gives their other replicas time to reach it.
 func (inc *incarnation) releaseDamagedState() {
-	if !inc.hasDamagedState || inc.tickCount < silentTicks || len(inc.replicas) == 0 || len(inc.busyShards) > 0 {
+	if !inc.hasDamagedState || inc.tickCount < contactTicks || len(inc.replicas) == 0 || len(inc.busyShards) > 0 {
 		return
 	}
 	replicas := slices.Collect(maps.Values(inc.replicas))

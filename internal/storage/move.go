@@ -5,10 +5,6 @@ import (
 	"slices"
 )
 
-// silentTicks is the time without a message after which a leader demotes a voter that the table no
-// longer lists, without waiting for its replacement.
-const silentTicks = 4 * electionTicks
-
 // advanceMove proposes the next configuration on the way to the assigned voters, one at a time. A ready
 // leader has committed an entry of its own term, as Raft requires before a change.
 func (r *replica) advanceMove() {
@@ -42,7 +38,7 @@ func (r *replica) planConfiguration() *configuration {
 		return r.planVoterChange(c.Voters) // An old table moves nothing, but nodes still fail and return.
 	}
 	assigned := r.getAssignedNodes()
-	if r.description.IsStable && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) || r.isNodeDown(id) }) {
+	if r.description.IsStable && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) || r.canDemote(id, false) }) {
 		return nil
 	}
 	next := cmp.Or(r.planVoterChange(assigned), r.planLearnerChange(assigned))
@@ -72,12 +68,11 @@ func (r *replica) planVoterChange(assigned []NodeID) *configuration {
 					candidates = append(candidates, append(slices.Clone(remaining), id))
 				}
 			}
-			if r.isUnresponsive(leaving) {
-				candidates = append(candidates, remaining)
-			}
 		}
-		if index := slices.IndexFunc(c.Voters, r.isNodeDown); index >= 0 {
-			candidates = append(candidates, subtractNodes(c.Voters, c.Voters[index:index+1]))
+		for _, id := range c.Voters {
+			if r.canDemote(id, slices.Contains(unassigned, id)) {
+				candidates = append(candidates, subtractNodes(c.Voters, []NodeID{id}))
+			}
 		}
 	}
 	if index := slices.IndexFunc(candidates, r.areCurrent); index >= 0 {
@@ -112,11 +107,6 @@ func (r *replica) areCurrent(nodes []NodeID) bool {
 		}
 		return r.synced.Index < index
 	})
-}
-
-func (r *replica) isUnresponsive(id NodeID) bool {
-	peer := r.findPeer(id)
-	return peer != nil && r.incarnation.tickCount > max(peer.receiveTick, peer.startTick, r.leadership.startTick)+silentTicks
 }
 
 // getAssignedNodes returns the nodes that the table assigns to the shard, with the preferred leader first.
