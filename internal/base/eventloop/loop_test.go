@@ -131,7 +131,7 @@ func TestCyclesOverlapOnlyWithSpareCores(t *testing.T) {
 func TestIntervalFollowsUtilization(t *testing.T) {
 	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
 		const cycleCost = 200 * time.Microsecond
-		task := loop.NewTask(Send, func() { time.Sleep(cycleCost) })
+		task := loop.NewTask(Execute, func() { time.Sleep(cycleCost) })
 		measureUtilization := func(gap time.Duration) float64 {
 			busyTime := loop.GetStatistics().BusyTime
 			for range time.Second / gap {
