@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"encoding/binary"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,9 @@ import (
 
 // Each write follows the previous read at a different delay, so some arrive while the loop prepares to wait.
 func TestNoInputIsMissed(t *testing.T) {
+	if runtime.GOMAXPROCS(0) == 1 {
+		t.Skip("the writer spins while the loop runs, which needs two threads")
+	}
 	loop := New(tuning.Values{SlackPercent: 99})
 	defer loop.Close()
 	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK)
