@@ -59,13 +59,11 @@ see exactly what they see in case 1, and lose the write. So C must lose its vote
 |---|---|
 | R13. A leader demotes a voter whose node has sent nothing for 6 s, through a joint configuration, and promotes it once it is current. | The argument for moves covers both steps. Nothing in it depends on why the leader changes the voters. |
 | R14. A follower tells its leader of a voter that asks it for a pre-vote. | One cut link must not cost that voter its vote. |
-| R15. A restarted one of two voters also asks the learners, unless the other voter has finished its own recovery. It waits 2 s for them, and without limit if either voter is incomplete. | Both disks may be copies from the demotion. |
+| R15. A restarted one of two voters also asks the learners, unless the other voter has finished its own recovery. It waits 2 s for them if [both disks are proved current](#two-old-copies), and otherwise without limit. | Both disks may be copies from the demotion. |
 
 With two voters, R11 also counts a log that ends before the configuration's entry, because that entry needed both.
 
-*One bad disk.* Every commit and every later configuration needed both voters, so the other one reports them. *Two bad disks.* Before R13, the pair waited for C.
-It still does if a copy is empty or from before the demotion (R11, R15), or from after the promotion (R3). If both are from the demotion, a running C
-answers with its later generation, or with an applied entry beyond both logs, which makes both voters incomplete. If C is silent too, the pair cannot be told from requirement 1, and serves old data. That is the one case that R13 adds.
+*One bad disk.* Every commit and every later configuration needed both voters, so the other one reports them. *Two bad disks* have [their own section](#two-old-copies).
 
 | Option | Costs availability when | Verdict |
 |---|---|---|
@@ -82,6 +80,7 @@ The options were compared by reasoning. These orders of faults still stop a shar
 |---|---|
 | C stops, and B restarts within about 6 s | The same |
 | C is down for 6 s, A stops, and C restarts | The same |
+| C is down, A and B both stop, and one of their machines reboots | The same |
 | C is paused or cut off from both for 6 s, and A stops before C has caught up | B and C served |
 
 The last row appeared at once: `TestMessageFaults` isolates each node in turn, and under the race detector one isolation outlasted the timeout, which was 120 ticks of 10 ms.
@@ -98,7 +97,7 @@ counted as live. C returned and committed its own demotion, after which every qu
 | 6 s for moves too | Needed, but it leaves the race at 6 s. |
 | Require a message from B that arrives after C's timeout has expired | Chosen, with the previous row. It delays a demotion by at most one heartbeat. |
 
-B can still die just after that message, which is the last row above. No other change of configuration makes a single node indispensable.
+B can still die just after that message, which is the last row of the orders above. No other change of configuration makes a single node indispensable.
 
 On three processes on loopback with 15 nearly empty shards, node 3 was killed 10 s before the restarts. Each row has three runs with SIGKILL and three with SIGTERM per choice of nodes.
 
@@ -106,6 +105,60 @@ On three processes on loopback with 15 nearly empty shards, node 3 was killed 10
 |---|---|
 | Node 1 or node 2 | 0.86 to 1.11 s. Release e4c8eb3 did not serve within 15 s, in one run. |
 | Both | 2.79 to 3.01 s, of which 2 s are R15 |
+
+## Two old copies
+
+The first design waited 2 s for C and then served. If A and B were copies from the demotion, and C had since returned, received writes and gone silent, they served
+old data. Release e4c8eb3 waited for C, so the handling of old disks had become weaker.
+
+### Disks and messages cannot decide it
+
+Run 1: C stops and is demoted. At time t, A and B are killed, and restart. They must serve. Run 2 is equal until t, when both disks are copied. C returns, receives a write and
+stops. A and B restart from the copies. In both runs they read the same bytes and receive messages only from each other, so they serve in run 2 too, without the write.
+On three nodes, any design therefore needs an input that a rollback of the disks leaves unchanged.
+
+| Input | Verdict |
+|---|---|
+| Witnesses outside the group | None on three nodes. C could receive no entry until they had recorded its return, so their faults would delay repairs. |
+| The age of the last write | C would have to stay empty for as long as the pair may be stopped. It also rests safety on wall clocks. |
+| Inode numbers and change times | They reveal `cp`, but not a snapshot of the volume. |
+| A file on another disk | An image of the machine has both. |
+| A file in memory | Chosen. It outlasts SIGKILL, and no disk image has it. A reboot loses it, which costs only availability. |
+
+### Rules
+
+| Rule | Why |
+|---|---|
+| R16. After each sync and before its acknowledgments, one of two voters overwrites its *sync record* in the runtime directory: generation, term and end of the log. Any other replica deletes its record then. So does one whose disk is neither proved current nor at its floor. | A record is never behind anything that its replica has acknowledged. |
+| R17. A disk is *proved current* if there is a record, and the disk is behind it in none of the three values. A log that ends before its record is incomplete (R11). | A missing or damaged record proves nothing. |
+| R18. Both voters are incomplete if a learner has applied an entry beyond both logs. If neither voter is proved current or has finished its recovery, any entry of the learner counts. | After its own restart, a learner does not know which of its entries are committed. |
+
+### Argument
+
+Assume that a node's runtime directory is either as its last process left it, or empty.
+
+- *A proved disk.* By R16, the record covers every vote and acknowledgment of the replica's last incarnation. It covers earlier incarnations by induction: that one was either proved current, or had
+  reached a floor. By R17 and log matching, the disk then has every committed entry that the replica acknowledged, and its term. A crash between the sync and the record leaves the disk ahead, and nothing acknowledged.
+- *Later generations.* A replica deletes its record before it acknowledges anything with three voters. If the entry that promotes C is synced but not known as committed, the log has it, and R4 requires C's report.
+- *Both proved.* Neither disk is old, so this is a restart of plain Raft. Both are required, since `accept-loss` may have removed one of them without its knowledge.
+- *The other voter has finished its recovery.* It holds all commits, because each needed it. This is the case of one bad disk.
+- *Otherwise* the pair waits for every learner, as e4c8eb3 waited for the third voter. C reports a later generation, which R3 follows, or its log. R18 then keeps the shard down if the pair
+  lacks an entry that C has. That also applies to a voter that has joined Raft but has not caught up, when the other one restarts.
+
+So the pair continues without C only if at least one of them has every acknowledged write. In one case this is stricter than e4c8eb3: if both lose writes that C never received,
+and neither reboots, R17 reports the loss.
+
+### What remains
+
+| Case | Why |
+|---|---|
+| The assumption fails for both nodes: both machines return to snapshots with their memory, or both nodes ran elsewhere and return to their first machines. C is silent for 2 s. | The two runs above are then equal in every input. In a larger cluster, a placement table with the later configuration still ends it, if one arrives in time. |
+| `accept-loss` gives up A, which keeps running behind a partition. B is rolled back to before that, and reaches only A. | B cannot tell that from its own reboot. The runbook requires that A has ended, as that of e4c8eb3 did. |
+| Both machines lose power while C is catching up, and C has an entry that the leader had sent but not synced. | No write is lost, but R18 asks for `accept-loss`. It needs a power loss in the moment before C's promotion. |
+
+Records exist only during a demotion. They cost one `pwrite` per log sync of the node, of 40 bytes for each such shard.
+
+MUTATIONS
 
 ## Simulation
 

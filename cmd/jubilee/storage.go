@@ -21,6 +21,7 @@ type storageCommand struct {
 	serverFlags
 	NodeID              topology.NodeID   `name:"node-id" required:"" placeholder:"ID" help:"ID of this node, in storage_nodes or from 'node add'."`
 	DataDirectory       string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
+	RuntimeDirectory    string            `name:"runtime-dir" placeholder:"DIRECTORY" help:"Private directory in memory that outlasts the process. It lets two replicas restart while the third is down (default: /dev/shm/jubilee-UID)."`
 	LostNodes           []topology.NodeID `hidden:""` // Removed. It is parsed so that the error can name its replacement.
 	CacheMiB            int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or half of the memory budget if that is less)."`
 	LeaseReads          bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
@@ -41,7 +42,7 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, err)
 	}
 	return c.runNode(ctx, env, "storage", c.NodeID, func(config *node.Config) (func(), error) {
-		config.DataDirectory, config.ListenAddress = c.DataDirectory, c.ListenAddress
+		config.DataDirectory, config.RuntimeDirectory, config.ListenAddress = c.DataDirectory, c.RuntimeDirectory, c.ListenAddress
 		config.CacheBytes, config.RebuildBytesPerSecond = c.CacheMiB<<20, c.RebuildMiBPerSecond<<20
 		config.PurgeInterval = c.PurgeInterval
 		config.LeaseReads = c.LeaseReads

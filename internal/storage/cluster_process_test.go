@@ -20,6 +20,8 @@ var errNodeDown = fmt.Errorf("%w: the node is down", kv.ErrUnavailable)
 type machine struct {
 	id   NodeID
 	disk *faultfs.Disk
+	// memory is the file system of the runtime directory.
+	memory vfs.FS
 	// diskHook, if set, runs before each disk operation, and may block or fail it.
 	diskHook atomic.Pointer[func(errorfs.Op) error]
 	// process is nil while the node is down.

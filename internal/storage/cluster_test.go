@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
@@ -93,7 +94,7 @@ func newCluster(t testing.TB, options clusterOptions) *cluster {
 	for index := range options.nodeCount {
 		id := NodeID(index + 1)
 		c.ids = append(c.ids, id)
-		c.machines[id] = &machine{id: id, disk: faultfs.NewDisk(options.seed<<8 | id)}
+		c.machines[id] = &machine{id: id, disk: faultfs.NewDisk(options.seed<<8 | id), memory: vfs.NewMem()}
 	}
 	for shard := range c.replicas {
 		for offset := range min(3, options.nodeCount) {
@@ -127,8 +128,8 @@ func (c *cluster) openNode(id NodeID) (err error) {
 	config := Config{
 		ClusterID: "test", NodeID: id, DataDirectory: testDirectory, FS: m.getFS(), Replicas: c.initialReplicas, Network: started,
 		IsPlacementCurrent: func(int) bool { return started.isPlacementCurrent.Load() },
-		Logger:             m.newLogger(c.t),
-		TickInterval:       testTick, RequestTimeout: 5 * electionTimeout, DemotionTimeout: cmp.Or(c.options.demotionTimeout, time.Hour),
+		Logger:             m.newLogger(c.t), RuntimeDirectory: "/", RuntimeFS: m.memory,
+		TickInterval: testTick, RequestTimeout: 5 * electionTimeout, DemotionTimeout: cmp.Or(c.options.demotionTimeout, time.Hour),
 		LogSegmentBytes: 16 << 10, LogRetentionBytes: logRetentionBytes,
 		BlockCacheBytes: 64 << 10, KeyCacheBytes: 8 << 10, SnapshotChunkBytes: 8 << 10,
 	}

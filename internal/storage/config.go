@@ -44,6 +44,10 @@ type Config struct {
 	DataDirectory string
 	// FS is the file system. The default is vfs.Default.
 	FS vfs.FS
+	// RuntimeDirectory is an existing directory in memory, which outlasts the process and is part of no copy of a disk. Without
+	// it, two voters that both restart wait for a demoted third replica. RuntimeFS is its file system, by default vfs.Default.
+	RuntimeDirectory string
+	RuntimeFS        vfs.FS
 	// Replicas lists the initial nodes of each shard, indexed by shard, with the preferred leader first.
 	// It is the same on all nodes for the life of the cluster. A node that joins later is not in it.
 	Replicas [][]NodeID
@@ -122,6 +126,9 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	if c.FS == nil {
 		c.FS = vfs.Default
+	}
+	if c.RuntimeFS == nil {
+		c.RuntimeFS = vfs.Default
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

@@ -49,15 +49,21 @@ func (r *replica) hasIncompleteQuorum() bool {
 }
 
 // detectLostCommit reports whether a learner has applied an entry beyond floor and beyond this voter's log. All
-// voters have then lost it, and this one records that it is incomplete.
+// voters have then lost it, and this one records that it is incomplete. If both may be old copies, any entry of the
+// learner counts, since it may not know that the entry is committed.
 func (r *replica) detectLostCommit(floor position) bool {
-	if !r.isBlockingAllCommits() {
+	if !r.isRecoveringVoterOfTwo() {
 		return false // The learner may merely have reported later than the voters.
 	}
+	other := r.getReport(r.findOtherVoter())
+	hasCurrentVoter := r.recovery.isDiskCurrent || other.GetIsDiskCurrent() || other.GetIsCaughtUp()
 	for _, peer := range r.peers {
-		applied := decodePosition(r.getReport(peer).GetApplied())
-		if comparePositions(applied, floor) > 0 && comparePositions(applied, r.log.last) > 0 {
-			r.setRebuildFloor(applied)
+		committed := decodePosition(r.getReport(peer).GetLast())
+		if hasCurrentVoter {
+			committed = decodePosition(r.getReport(peer).GetApplied())
+		}
+		if comparePositions(committed, floor) > 0 && comparePositions(committed, r.log.last) > 0 {
+			r.setRebuildFloor(committed)
 			return true
 		}
 	}

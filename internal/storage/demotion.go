@@ -41,18 +41,24 @@ func (r *replica) reportLiveCandidate(candidate *replicaPeer) {
 	}
 }
 
-// isBlockingAllCommits reports whether the replica is one of two voters, and has not joined Raft.
-func (r *replica) isBlockingAllCommits() bool {
-	return r.raft == nil && r.isVoter && hasTwoVoters(r.configuration)
+// isRecoveringVoterOfTwo reports whether the replica is one of two voters, and has not caught up.
+func (r *replica) isRecoveringVoterOfTwo() bool {
+	return !r.recovery.isCaughtUp && r.isVoter && hasTwoVoters(r.configuration)
 }
 
-// needsLearnerReports guards two voters that have both restarted. Both disks may be copies from before the promotion of
-// a learner, which then knows a later generation. They give up on that report after a timeout, unless one has lost data.
+// findOtherVoter requires that the replica is one of two voters.
+func (r *replica) findOtherVoter() *replicaPeer {
+	return r.peers[slices.IndexFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter })]
+}
+
+// needsLearnerReports guards two voters that have both restarted. Both disks may be old copies, and only a learner
+// would then know a later generation or entry. They give up on its report after a timeout if both disks are proved current.
 func (r *replica) needsLearnerReports() bool {
-	if !r.isBlockingAllCommits() {
+	if !r.isRecoveringVoterOfTwo() {
 		return false
 	}
-	other := r.peers[slices.IndexFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter })]
+	other := r.findOtherVoter()
 	report := r.getReport(other)
-	return !report.GetIsCaughtUp() && (r.isIncomplete() || report.GetIsIncomplete() || r.incarnation.tickCount <= other.startTick+contactTicks)
+	areDisksCurrent := r.recovery.isDiskCurrent && !r.isIncomplete() && (report == nil || (report.IsDiskCurrent && !report.IsIncomplete))
+	return !report.GetIsCaughtUp() && (!areDisksCurrent || r.incarnation.tickCount <= other.startTick+contactTicks)
 }

@@ -46,24 +46,28 @@ func TestOldCopiesFromADemotionWaitForTheThirdReplica(t *testing.T) {
 		s.crashNodes(s.nodes...)
 		s.replaceDisk(s.nodes[0], 0)
 		s.replaceDisk(s.nodes[1], 0)
-		s.runForDuration(1500 * time.Millisecond)
+		s.requireNoLeader()
+		s.restartNodes(s.nodes[:2]...)
+		s.requireNoLeader()
+		require.Equal(s.t, []NodeID{3}, s.nodes[0].getStatus().WaitingFor)
 	})
 }
 
-// Node 3 has caught up as a learner, but is not promoted yet, so the generation has not changed.
-func TestOldCopiesStayDownIfALearnerHasAppliedALaterEntry(t *testing.T) {
+// Node 3 has caught up as a learner, but is not promoted yet, so the generation has not changed. After
+// its restart it no longer knows that its last entries are committed.
+func TestOldCopiesStayDownIfALearnerHasALaterEntry(t *testing.T) {
 	runSimulation(t, 4, func(s *simulation) {
 		s.demoteThirdNode()
 		s.copyDisks()
 		s.waitForWrite(progressTimeout)
 		s.register.isClientPaused = true
 		s.removeFaults()
-		s.runUntil("node 3 has applied all entries", progressTimeout, func() bool { return s.nodes[2].getStatus().AppliedIndex == s.nodes[0].getStatus().LastIndex })
+		s.runUntil("node 3 has synced all entries", progressTimeout, func() bool { return s.nodes[2].getReplica().synced == s.nodes[0].getReplica().log.last })
 		require.Equal(s.t, []NodeID{1, 2}, s.history.latest.Voters)
-		s.crashNodes(s.nodes[:2]...)
+		s.crashNodes(s.nodes...)
 		s.replaceDisk(s.nodes[0], 0)
 		s.replaceDisk(s.nodes[1], 0)
-		s.removeFaults()
+		s.rebootNodes(s.nodes...)
 		s.register.isClientPaused = false
 		s.requireNoLeader()
 		require.True(s.t, s.nodes[0].getStatus().IsIncomplete && s.nodes[1].getStatus().IsIncomplete)

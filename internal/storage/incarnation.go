@@ -37,6 +37,8 @@ type incarnation struct {
 	flushes    *mailbox[func() error]
 	diskReads  readQueues
 	inboxBytes atomic.Int64
+	// syncRecords belongs to the log writer.
+	syncRecords *syncRecordFile
 	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -114,6 +116,7 @@ func (inc *incarnation) openDisk() error {
 	if err := inc.openReplicas(); err != nil {
 		return err
 	}
+	inc.loadSyncRecords()
 	return inc.loadLostMarkers()
 }
 
@@ -124,6 +127,9 @@ func (inc *incarnation) closeDisk() {
 	}
 	if inc.log != nil {
 		_ = inc.log.Close()
+	}
+	if inc.syncRecords != nil {
+		inc.syncRecords.closeFile()
 	}
 }
 

@@ -18,6 +18,7 @@ const maxUnsyncedBytes = 128 << 20
 type logWrite struct {
 	replica *replica
 	update  raftlog.Update
+	record  syncRecord
 }
 
 // unsyncedWrite is the Raft loop's record of a logWrite.
@@ -44,12 +45,14 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 			}
 			updates = append(updates, write.update)
 			replicas = append(replicas, write.replica)
+			inc.syncRecords.setRecord(write.replica.shard, write.record)
 			hasTruncation = hasTruncation || write.update.Truncate != nil
 		}
 	}
 	if err := inc.log.Write(updates, true); err != nil {
 		return err
 	}
+	inc.syncRecords.saveRecords()
 	inc.events.pushLazily(func() {
 		for _, r := range replicas {
 			r.handleSyncedWrite()
@@ -78,7 +81,7 @@ func (r *replica) writeUpdate(update raftlog.Update) {
 		inc.allowLargeWrite(write.sizeBytes)
 	}
 	inc.checkpointCreditBytes += int64(write.sizeBytes - len(update.Entries)*entryOverheadBytes)
-	inc.queuedWrites = append(inc.queuedWrites, logWrite{replica: r, update: update})
+	inc.queuedWrites = append(inc.queuedWrites, logWrite{replica: r, update: update, record: r.newSyncRecord()})
 }
 
 // handleStorageAppend handles a MsgStorageAppend. The commit index is not stored: after a restart it

@@ -29,6 +29,8 @@ type recovery struct {
 	joinTick uint64
 	// isCaughtUp means that the log on disk has reached the floor.
 	isCaughtUp bool
+	// isDiskCurrent means that a sync record has proved that the disk has everything that the replica has acknowledged.
+	isDiskCurrent bool
 	// blockTick is the first tick at which the reports called for an operator, or zero.
 	blockTick     uint64
 	isBlockLogged bool
@@ -90,7 +92,7 @@ func (r *replica) sendReport(peer *replicaPeer, requesterIncarnations []uint64) 
 	frame.Reports = append(frame.Reports, &storagepb.StateReport{
 		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
 		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
-		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, Applied: encodePosition(r.log.applied),
+		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
 	})
 }
 
@@ -168,7 +170,7 @@ func (r *replica) listMissingReports() []NodeID {
 // advanceRecovery requests reports. It runs on every tick until the replica has caught up.
 func (r *replica) advanceRecovery() {
 	for _, peer := range r.peers {
-		if r.raft == nil || (r.isReportRequired(peer) && !r.hasUsableReport(peer)) {
+		if r.raft == nil || ((r.isReportRequired(peer) || r.needsLearnerReports()) && !r.hasUsableReport(peer)) {
 			r.requestReport(peer.session)
 		}
 	}

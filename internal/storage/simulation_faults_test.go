@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,9 +27,11 @@ var simulatedFaults = []struct {
 	{"slow disk", 2, func(_ *simulation, nodes []*simulatedNode) { nodes[0].syncLatency = 500 * time.Millisecond }},
 	{"crash", 2, func(s *simulation, nodes []*simulatedNode) { s.crashNodes(nodes[0]) }},
 	{"restart", 5, func(s *simulation, nodes []*simulatedNode) { s.restartNodes(nodes[:1+s.random.IntN(len(nodes))]...) }},
+	{"reboot", 2, func(s *simulation, nodes []*simulatedNode) { s.rebootNodes(nodes[:1+s.random.IntN(len(nodes))]...) }},
 	{"lose one disk", 6, (*simulation).loseOneDisk},
 	{"move", 4, (*simulation).reassignShard},
 	{"restart during an outage", 1, (*simulation).restartDuringOutage},
+	{"roll back two disks to an outage", 2, (*simulation).rollBackToOutage},
 	{"lose two disks of three current ones", 1, (*simulation).loseTwoRedundantDisks},
 	{"erase two disks", 1, (*simulation).eraseTwoDisks},
 	{"give up the only current disk", 1, (*simulation).acceptLossOfCurrentDisk},
@@ -114,6 +117,14 @@ func (s *simulation) restartNodes(nodes ...*simulatedNode) {
 	}
 }
 
+// rebootNodes also empties their runtime directories.
+func (s *simulation) rebootNodes(nodes ...*simulatedNode) {
+	for _, node := range nodes {
+		node.memory = nil
+	}
+	s.restartNodes(nodes...)
+}
+
 // replaceDisk restarts node with an empty disk, or with the copy at imageIndex if that is not negative.
 func (s *simulation) replaceDisk(node *simulatedNode, imageIndex int) {
 	s.logEvent("node %d restarts with disk image %d", node.id, imageIndex)
@@ -175,18 +186,51 @@ func (s *simulation) restartDuringOutage(nodes []*simulatedNode) {
 	voters := s.selectConvergedVoters(nodes)
 	s.crashNodes(voters[0])
 	s.runForDuration(10 * time.Second)
-	s.copyDisks()
 	s.restartNodes(voters[1+s.random.IntN(2):]...)
 	s.waitForWrite(5 * time.Second)
-	if s.random.IntN(2) == 0 { // Copies from the outage must not serve once the third node has returned.
-		s.waitUntilConverged()
-		for _, node := range voters[1:] {
-			s.replaceDisk(node, len(node.images)-1)
-		}
-		s.partitionNodes(voters[:1], voters[1:])
-		s.runForDuration(s.drawDuration(1500 * time.Millisecond))
-		s.waitUntilConverged()
+}
+
+// rollBackToOutage checks that two copies from a demotion do not serve while the third node is silent. That node
+// has meanwhile received none, some or all of the later writes, and may have been promoted.
+func (s *simulation) rollBackToOutage(nodes []*simulatedNode) {
+	s.removeFaults()
+	s.runForDuration(maxSimulatedDelay) // A late message of the node would restart its timeout.
+	voters := s.selectConvergedVoters(nodes)
+	s.crashNodes(voters[0])
+	s.runForDuration(10 * time.Second)
+	s.copyDisks()
+	generation := s.history.latest.Generation
+	s.waitForWrite(progressTimeout)
+	voters[0].startProcess()
+	s.runForDuration(s.drawDuration(time.Millisecond << s.random.IntN(12)))
+	s.blockLinks(voters[:1], s.nodes)
+	s.blockLinks(s.nodes, voters[:1])
+	s.runForDuration(s.drawDuration(time.Millisecond << s.random.IntN(14)))
+	for _, node := range voters[1:] {
+		s.replaceDisk(node, len(node.images)-1)
 	}
+	s.rebootNodes(voters[1 : 1+s.random.IntN(3)]...)
+	for range 1 + s.random.IntN(2) {
+		s.runForDuration(s.drawDuration(10 * time.Second))
+		s.restartNodes(voters[1+s.random.IntN(3):]...)
+	}
+	s.crashNodes(voters[1:]...)
+	s.restartNodes(voters[:s.random.IntN(2)]...)
+	s.forgetHistoryAfter(voters[0].getReplica(), generation)
+	s.acceptLossIfBlocked(false)
+}
+
+// forgetHistoryAfter lets the oracles accept the loss of what survivor lacks. Other disks still have generation.
+func (s *simulation) forgetHistoryAfter(survivor *replica, generation uint64) {
+	h := &s.history
+	if comparePositions(survivor.log.last, h.applied) < 0 {
+		s.forgetWrites()
+	}
+	generation = max(generation, survivor.configuration.Generation)
+	maps.DeleteFunc(h.configurations, func(stored uint64, _ *configuration) bool { return stored > generation })
+	maps.DeleteFunc(h.leaders, func(term uint64, _ NodeID) bool { return term > survivor.log.term })
+	h.latest = h.configurations[generation]
+	clear(h.minTerms)
 }
 
 // loseTwoRedundantDisks checks that one reachable disk with all writes is enough. The two copies are from the same instant.
@@ -235,6 +279,7 @@ func (s *simulation) acceptLossIfBlocked(mayLoseWrites bool) {
 func (s *simulation) forgetWrites() {
 	s.register.observedCount, s.register.writeIDs = 1, nil
 	clear(s.history.appliedTerms)
+	s.history.applied = position{}
 }
 
 // acceptLossOfCurrentDisk checks that a lost node rejoins although the survivors have reused its terms and indexes.

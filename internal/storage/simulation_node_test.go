@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
@@ -20,6 +21,8 @@ type simulatedNode struct {
 	id         NodeID
 	disk       *faultfs.Disk
 	images     []faultfs.Image
+	// memory is the file system of the runtime directory. It outlasts the process, and is nil after a reboot.
+	memory vfs.FS
 	// incarnation is nil while the node is down.
 	incarnation *incarnation
 	// applier is that of the latest replica. It outlives the replica, which it deletes.
@@ -44,6 +47,9 @@ func (n *simulatedNode) startProcess() {
 	if n.incarnation != nil {
 		return
 	}
+	if n.memory == nil {
+		n.memory = vfs.NewMem()
+	}
 	loop := eventloop.New(tuning.Values{})
 	loop.Close() // Its tasks never run.
 	node, err := newNode(Config{
@@ -52,7 +58,7 @@ func (n *simulatedNode) startProcess() {
 		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
 		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.
 		KeyCacheBytes: 16 << 20, PurgeInterval: 1e6 * time.Hour,
-		wrapWorker: n.delayWorker, Loop: loop,
+		wrapWorker: n.delayWorker, Loop: loop, RuntimeDirectory: "/", RuntimeFS: n.memory,
 	})
 	require.NoError(s.t, err)
 	n.incarnation, err = openIncarnation(node)

@@ -85,7 +85,9 @@ type replicaHistory struct {
 	appliedTerms   map[uint64]uint64         // By index.
 	configurations map[uint64]*configuration // By generation.
 	latest         *configuration
-	descriptions   map[NodeID]string
+	// applied is the last entry that any replica has applied.
+	applied      position
+	descriptions map[NodeID]string
 	// syncedPositions holds the furthest position that each node has ever synced.
 	syncedPositions map[NodeID]position
 	// minTerms holds, for each process, the highest term that had a leader when it started.
@@ -137,6 +139,9 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	}
 	if applied := r.log.applied; loadOrStore(h.appliedTerms, applied.Index, applied.Term) != applied.Term {
 		s.failRun("node %d applied entry %+v, expected term %d", node.id, applied, h.appliedTerms[applied.Index])
+	}
+	if comparePositions(r.log.applied, h.applied) > 0 {
+		h.applied = r.log.applied
 	}
 	if l := r.leadership; l != nil && loadOrStore(h.leaders, l.term, node.id) != node.id {
 		s.failRun("nodes %d and %d both lead in term %d", node.id, h.leaders[l.term], l.term)

@@ -37,6 +37,8 @@ type Config struct {
 	Cluster       *topology.Config
 	NodeID        topology.NodeID
 	DataDirectory string
+	// RuntimeDirectory is storage.Config.RuntimeDirectory. It is created if necessary. The default is in /dev/shm.
+	RuntimeDirectory string
 	// EnableFaultHooks lets administrators inject network faults.
 	EnableFaultHooks bool
 	// CacheBytes is the total size of the caches of the store and the agents. GetCacheSizes has the default.
@@ -195,6 +197,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		ClusterID:             fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
 		NodeID:                storage.NodeID(n.config.NodeID),
 		DataDirectory:         n.config.DataDirectory,
+		RuntimeDirectory:      prepareRuntimeDirectory(n.config),
 		Replicas:              replicas,
 		Placement:             new(convertPlacement(placement)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.isCurrent.Load() },

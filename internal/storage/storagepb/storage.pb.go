@@ -1025,7 +1025,9 @@ type StateReport struct {
 	// The sender has finished its own recovery, so its configuration is not from an old copy of its disk.
 	IsCaughtUp bool `protobuf:"varint,9,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// The last entry that the sender has applied, which is therefore committed.
-	Applied       *LogPosition `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied *LogPosition `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	// A record outside the sender's disk has proved that this disk is not an old copy.
+	IsDiskCurrent bool `protobuf:"varint,11,opt,name=is_disk_current,json=isDiskCurrent,proto3" json:"is_disk_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1130,13 @@ func (x *StateReport) GetApplied() *LogPosition {
 		return x.Applied
 	}
 	return nil
+}
+
+func (x *StateReport) GetIsDiskCurrent() bool {
+	if x != nil {
+		return x.IsDiskCurrent
+	}
+	return false
 }
 
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
@@ -1487,7 +1496,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11is_report_request\x18\x03 \x01(\bR\x0fisReportRequest\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
-	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\"\xfa\x02\n" +
+	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\"\xa2\x03\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1503,7 +1512,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fis_caught_up\x18\t \x01(\bR\n" +
 	"isCaughtUp\x129\n" +
 	"\aapplied\x18\n" +
-	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\"\xdf\x02\n" +
+	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12&\n" +
+	"\x0fis_disk_current\x18\v \x01(\bR\risDiskCurrent\"\xdf\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +

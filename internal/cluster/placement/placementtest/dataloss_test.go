@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/faults"
 )
 
 func TestErasedMajorityStaysDownUntilTheLossIsAccepted(t *testing.T) {
@@ -68,7 +69,8 @@ func TestNodeThatMissesAFullRestartIsFencedAndRejoins(t *testing.T) {
 	c.checkMarkers(c.client)
 }
 
-func TestTwoNodesRestartWhileTheThirdIsDown(t *testing.T) {
+// startClusterWithoutThirdNode returns once the replicas of node 3 are demoted.
+func startClusterWithoutThirdNode(t *testing.T) *testCluster {
 	c := startCluster(t, 3, "", "", "")
 	require.NoError(t, c.getNode(3).Kill())
 	c.waitForStatus("node 3 is demoted", func(status *admin.ClusterStatus) bool {
@@ -76,6 +78,34 @@ func TestTwoNodesRestartWhileTheThirdIsDown(t *testing.T) {
 		return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica *adminpb.ReplicaStatus) bool { return len(replica.Learners) == 0 })
 	})
 	c.addMarkers()
+	return c
+}
+
+func TestCopiesFromAnOutageWaitForTheThirdNode(t *testing.T) {
+	c := startClusterWithoutThirdNode(t)
+	restartPair := func(changeDirectory func(string) error) {
+		for _, node := range c.StorageNodes[:2] {
+			require.NoError(t, errors.Join(node.Kill(), changeDirectory(node.DataDirectory)))
+		}
+		require.NoError(t, errors.Join(c.getNode(1).Start(), c.getNode(2).Start()))
+	}
+	restartPair(faults.SaveDiskCopy)
+	require.NoError(t, c.getNode(3).Start())
+	c.addMarkers()
+	c.runNodeCommand("wait-stoppable", 1)
+	require.NoError(t, c.getNode(3).Stop())
+	restartPair(faults.RestoreDiskCopy)
+	key, _ := getMarker(c.markerCount - 1)
+	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+	defer cancel()
+	_, err := c.client.NewSession().Read(ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}})
+	require.Error(t, err, "read of a key that only node 3 holds")
+	require.NoError(t, c.getNode(3).Start())
+	c.checkMarkers(c.client)
+}
+
+func TestTwoNodesRestartWhileTheThirdIsDown(t *testing.T) {
+	c := startClusterWithoutThirdNode(t)
 	for _, stopNode := range []func(*localcluster.Node) error{(*localcluster.Node).Kill, (*localcluster.Node).Stop} {
 		require.NoError(t, errors.Join(stopNode(c.getNode(1)), stopNode(c.getNode(2)), c.getNode(1).Start(), c.getNode(2).Start()))
 		c.checkMarkers(c.client)

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"syscall"
+)
+
+// prepareRuntimeDirectory returns the path of the store's runtime directory, or an empty one if that is not usable.
+func prepareRuntimeDirectory(config Config) string {
+	path := cmp.Or(config.RuntimeDirectory, fmt.Sprintf("/dev/shm/jubilee-%d", os.Getuid()))
+	if err := createPrivateDirectory(path); err != nil {
+		config.Logger.Warn("the runtime directory is not usable; a restart of two replicas will wait for the third", "path", path, "error", err)
+		return ""
+	}
+	return path
+}
+
+// createPrivateDirectory refuses an existing path to which another user can write, since anyone can create one in /dev/shm.
+func createPrivateDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); !info.IsDir() || owner != os.Getuid() || info.Mode().Perm()&0o022 != 0 {
+		return fmt.Errorf("path has mode %v and owner %d, expected a directory that only user %d can write", info.Mode(), owner, os.Getuid())
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Two voters that restart without their third replica cannot tell from their disks whether those are old copies. So each
+// also records what it has synced in Config.RuntimeDirectory, which no copy of a disk includes, before it acknowledges
+// that. A missing record proves nothing. journal/storage-lost-replicas.md has the argument.
+
+// syncRecord is the state of a replica's log after a sync. The zero value means that there is no record.
+type syncRecord struct {
+	generation, term uint64
+	last             position
+}
+
+// The file has a checksum and the number of records, and then the shard and the fields of each record, all as uint64.
+const (
+	syncHeaderBytes = 2 * 8
+	syncRecordBytes = 5 * 8
+)
+
+// newSyncRecord describes the log with all updates so far, if that has everything that the replica has ever acknowledged.
+func (r *replica) newSyncRecord() syncRecord {
+	if !r.isVoter || r.isDeleted || !hasTwoVoters(r.configuration) {
+		return syncRecord{}
+	}
+	hasReachedFloor := r.recovery.isCaughtUp || (r.raft != nil && comparePositions(r.log.last, r.recovery.floor) >= 0)
+	if !hasReachedFloor && !r.recovery.isDiskCurrent {
+		return syncRecord{}
+	}
+	return syncRecord{generation: r.configuration.Generation, term: r.log.term, last: r.log.last}
+}
+
+// verifyDisk compares a replica that has just been read from the disk with the record of the previous incarnation.
+func (r *replica) verifyDisk(record syncRecord) {
+	switch generation := r.configuration.Generation; {
+	case record == syncRecord{}:
+	case comparePositions(r.log.last, record.last) >= 0:
+		r.recovery.isDiskCurrent = generation >= record.generation && r.log.term >= record.term
+	case generation <= record.generation && comparePositions(r.recovery.rebuildFloor, record.last) < 0:
+		r.recovery.rebuildFloor = record.last
+	}
+}
+
+// syncRecordFile holds the records of a node. It exists only while there is one. It belongs to the log writer.
+type syncRecordFile struct {
+	config *Config
+	// path is empty if no records are kept.
+	path string
+	// checksumSeed is a hash of the data directory's path, so that a clone on the same machine has no use for the records.
+	checksumSeed uint64
+	records      map[uint32]syncRecord
+	isModified   bool
+	file         vfs.File
+	buffer       []byte
+}
+
+// loadSyncRecords verifies the disk of each replica. It runs before the Raft loop.
+func (inc *incarnation) loadSyncRecords() {
+	config := inc.config
+	f := &syncRecordFile{config: config, records: map[uint32]syncRecord{}}
+	if inc.syncRecords = f; config.RuntimeDirectory == "" {
+		return
+	}
+	f.path = config.RuntimeFS.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d-cluster-%016x", config.NodeID, xxhash.Sum64String(config.ClusterID)))
+	dataPath, _ := filepath.Abs(config.DataDirectory)
+	f.checksumSeed = xxhash.Sum64String(dataPath)
+	for shard, record := range f.readRecords() {
+		if r := inc.replicas[shard]; r != nil {
+			// The record of an old disk stays until the replica's first write, so that another restart detects it too.
+			r.verifyDisk(record)
+			r.publishStatus()
+			f.records[shard] = record
+		}
+	}
+	f.isModified = true
+	f.saveRecords()
+}
+
+// readRecords returns nil unless the file is intact.
+func (f *syncRecordFile) readRecords() map[uint32]syncRecord {
+	file, err := f.config.RuntimeFS.Open(f.path)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = file.Close() }()
+	data, err := io.ReadAll(file)
+	if err != nil || len(data) < syncHeaderBytes {
+		return nil
+	}
+	getField := func(offset, index int) uint64 { return binary.LittleEndian.Uint64(data[offset+8*index:]) }
+	sizeBytes := syncHeaderBytes + int(min(getField(0, 1), uint64(len(data))))*syncRecordBytes
+	if sizeBytes > len(data) || getField(0, 0) != f.checksumSeed^xxhash.Sum64(data[8:sizeBytes]) {
+		return nil
+	}
+	records := map[uint32]syncRecord{}
+	for offset := syncHeaderBytes; offset < sizeBytes; offset += syncRecordBytes {
+		records[uint32(getField(offset, 0))] = syncRecord{
+			generation: getField(offset, 1), term: getField(offset, 2), last: position{Term: getField(offset, 3), Index: getField(offset, 4)},
+		}
+	}
+	return records
+}
+
+// setRecord takes effect with the next saveRecords.
+func (f *syncRecordFile) setRecord(shard uint32, record syncRecord) {
+	if record == f.records[shard] {
+		return
+	}
+	if f.records[shard], f.isModified = record, true; record == (syncRecord{}) {
+		delete(f.records, shard)
+	}
+}
+
+// saveRecords deletes a file that it cannot update, and then keeps no records until the next incarnation.
+func (f *syncRecordFile) saveRecords() {
+	if !f.isModified || f.path == "" {
+		return
+	}
+	f.isModified = false
+	var err error
+	if len(f.records) > 0 {
+		if err = f.writeRecords(); err == nil {
+			return
+		}
+	}
+	f.closeFile()
+	if removeErr := f.config.RuntimeFS.Remove(f.path); !errors.Is(removeErr, fs.ErrNotExist) {
+		err = errors.Join(err, removeErr)
+	}
+	if err != nil {
+		f.config.Logger.Warn("cannot write to the runtime directory; a restart of two replicas will wait for the third", "path", f.path, "error", err)
+		f.path = ""
+	}
+}
+
+func (f *syncRecordFile) writeRecords() (err error) {
+	data := binary.LittleEndian.AppendUint64(append(f.buffer[:0], make([]byte, 8)...), uint64(len(f.records)))
+	for shard, record := range f.records {
+		for _, field := range [...]uint64{uint64(shard), record.generation, record.term, record.last.Term, record.last.Index} {
+			data = binary.LittleEndian.AppendUint64(data, field)
+		}
+	}
+	binary.LittleEndian.PutUint64(data, f.checksumSeed^xxhash.Sum64(data[8:]))
+	if f.buffer = data; f.file == nil {
+		if f.file, err = f.config.RuntimeFS.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified); err != nil {
+			f.file = nil
+			return err
+		}
+	}
+	_, err = f.file.WriteAt(data, 0)
+	return err
+}
+
+func (f *syncRecordFile) closeFile() {
+	if f.file != nil {
+		_ = f.file.Close()
+		f.file = nil
+	}
+}

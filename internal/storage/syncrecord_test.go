@@ -1,0 +1,143 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func (n *simulatedNode) listRuntimeFiles() []string {
+	names, err := n.memory.List("/")
+	require.NoError(n.simulation.t, err)
+	return names
+}
+
+func TestSyncRecordsExistOnlyDuringADemotion(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilConverged()
+		require.Empty(s.t, s.nodes[0].listRuntimeFiles())
+		s.demoteThirdNode()
+		require.Len(s.t, s.nodes[0].listRuntimeFiles(), 1)
+		s.waitUntilConverged()
+		require.Empty(s.t, s.nodes[0].listRuntimeFiles())
+	})
+}
+
+func TestVoterWithoutASyncRecordNeedsARunningVoterOrTheThirdReplica(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		for _, node := range s.nodes[:2] {
+			s.rebootNodes(node)
+			s.waitForWrite(5 * time.Second)
+		}
+		s.restartNodes(s.nodes[:2]...)
+		s.waitForWrite(5 * time.Second)
+
+		s.rebootNodes(s.nodes[0])
+		s.restartNodes(s.nodes[1])
+		s.requireNoLeader()
+		for _, node := range s.nodes[:2] {
+			require.Equal(s.t, []NodeID{3}, node.getStatus().WaitingFor)
+		}
+		s.forceConfiguration(s.nodes[0], s.nodes[1])
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
+func TestDamagedSyncRecordProvesNothing(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		s.crashNodes(s.nodes...)
+		file, err := s.nodes[0].memory.OpenReadWrite(s.nodes[0].listRuntimeFiles()[0], vfs.WriteCategoryUnspecified)
+		require.NoError(s.t, err)
+		_, err = file.WriteAt(make([]byte, 8), syncHeaderBytes+syncRecordBytes-8) // The index.
+		require.NoError(s.t, err)
+		require.NoError(s.t, file.Close())
+		s.restartNodes(s.nodes[:2]...)
+		s.requireNoLeader()
+	})
+}
+
+// No replica has the last writes, and only the sync records show that they existed.
+func TestRollbackOfBothVotersDuringADemotionIsReported(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		s.copyDisks()
+		s.waitForWrite(progressTimeout)
+		s.replaceDisk(s.nodes[0], 0)
+		s.replaceDisk(s.nodes[1], 0)
+		s.requireNoLeader()
+		s.restartNodes(s.nodes...)
+		s.requireNoLeader()
+		require.True(s.t, s.nodes[0].getStatus().IsQuorumIncomplete)
+		s.acceptLossIfBlocked(true)
+	})
+}
+
+// The copies lack only a term, whose first entry the third replica may hold.
+func TestDiskWithAnEarlierTermOrGenerationIsNotCurrent(t *testing.T) {
+	last := position{Term: 3, Index: 10}
+	for record, expected := range map[syncRecord]bool{{2, 3, last}: true, {2, 4, last}: false, {3, 3, last}: false, {}: false} {
+		r := &replica{configuration: &configuration{Generation: 2}, log: &replicaLog{term: 3, last: last}}
+		r.verifyDisk(record)
+		require.Equal(t, expected, r.recovery.isDiskCurrent, "record %+v", record)
+	}
+}
+
+// Node 2 is an old copy, and has joined Raft with the report of node 1. Node 1 is rolled back before node 2 has caught up.
+func TestVoterThatIsCatchingUpDoesNotTakeItsFloorFromAnOldCopy(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		s.copyDisks()
+		s.waitForWrite(progressTimeout)
+		s.replaceDisk(s.nodes[1], 0)
+		s.rebootNodes(s.nodes[1])
+		s.runUntil("node 2 joins", progressTimeout, func() bool { return s.nodes[1].getReplica().raft != nil })
+		s.replaceDisk(s.nodes[0], 0)
+		s.rebootNodes(s.nodes[0])
+		s.runForDuration(5 * time.Second)
+		s.restartNodes(s.nodes[0])
+		s.requireNoLeader()
+		require.False(s.t, slices.ContainsFunc(s.nodes[:2], func(node *simulatedNode) bool { return node.getReplica().recovery.isCaughtUp }))
+		s.forgetWrites() // Node 3 has not received them.
+	})
+}
+
+// The nodes continue on other machines. Their first machines, with the old disks and sync records, then start them again.
+func TestOldMachinesWaitBrieflyForTheThirdReplica(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		s.crashNodes(s.nodes...)
+		s.copyDisks()
+		memories := []vfs.FS{s.nodes[0].memory, s.nodes[1].memory}
+		s.rebootNodes(s.nodes...)
+		s.waitUntilConverged()
+		s.crashNodes(s.nodes...)
+		for index, memory := range memories {
+			s.nodes[index].memory = memory
+			s.replaceDisk(s.nodes[index], 0)
+		}
+		s.runForDuration(1500 * time.Millisecond)
+	})
+}
+
+// Node 2 lags, so it writes its term before it has reached the floor.
+func TestCurrentDiskKeepsItsSyncRecordDuringRecovery(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		s.blockLinks(s.nodes[:1], s.nodes[1:2])
+		s.nodes[0].runStep(func() { s.startWrite(s.nodes[0], 0, 0) })
+		s.runForDuration(100 * time.Millisecond)
+		s.network.blockedLinks = nil
+		s.restartNodes(s.nodes[:2]...)
+		s.runUntil("node 2 joins", progressTimeout, func() bool { return s.nodes[1].getReplica().raft != nil })
+		s.crashNodes(s.nodes[0])
+		s.runForDuration(time.Second)
+		require.False(s.t, s.nodes[1].getReplica().recovery.isCaughtUp)
+		s.restartNodes(s.nodes[:2]...)
+		s.waitForWrite(5 * time.Second)
+	})
+}
