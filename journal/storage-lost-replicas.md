@@ -158,7 +158,19 @@ and neither reboots, R17 reports the loss.
 
 Records exist only during a demotion. They cost one `pwrite` per log sync of the node, of 40 bytes for each such shard.
 
-MUTATIONS
+The simulation has the faults `reboot` and `roll back two disks to an outage`, and 1,200 seeds passed. Each clause was removed alone, with 60 seeds. A scripted simulation in
+`syncrecord_test.go` or `demotion_test.go` failed for every one.
+
+| Removed | First failing seed |
+|---|---|
+| Updating the record; comparing the end of the log | 1 |
+| The wait without proof | 2 |
+| No record below the floor | 3 |
+| All records (the pair never serves) | 5 |
+| R18: any entry of the learner | 28 |
+| Deleting the record; keeping it during recovery; its checksum; the term; both voters; the 2 s; incomplete by the record; the voter that has joined | None |
+
+The first version of R18 used only applied entries. I found that gap while reading the trace of an unrelated failure of the oracle, which had not forgotten the configurations that a rollback erases.
 
 ## Simulation
 
