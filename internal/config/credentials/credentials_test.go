@@ -121,7 +121,10 @@ func TestFilesArePrivateAndEachRoleNeedsOnlyItsOwn(t *testing.T) {
 	config := initializeTestCluster(t)
 	paths, err := filepath.Glob(filepath.Join(config.CredentialsDirectory, "*"))
 	require.NoError(t, err)
-	require.Len(t, paths, 18)
+	require.Len(t, paths, 19)
+	ignorePatterns, err := os.ReadFile(filepath.Join(config.CredentialsDirectory, ".gitignore"))
+	require.NoError(t, err)
+	require.Equal(t, "*\n", string(ignorePatterns))
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		require.NoError(t, err)

@@ -23,6 +23,7 @@ func InitializeCluster(directory string, config *topology.Config) (configPath st
 	if err != nil {
 		return "", err
 	}
+	files[".gitignore"] = []byte("*\n") // The directory is often created inside an application's working tree.
 	configPath = filepath.Join(directory, topology.FileName)
 	if _, err := os.Lstat(configPath); err == nil {
 		return "", fmt.Errorf("create %s: %w", configPath, fs.ErrExist)
