@@ -60,3 +60,36 @@ through the product, which settles them on start. The test therefore first start
 The IDs are from 2020 and the retention is 50 years, so that outcomes and request digests stay testable on any machine's clock. A second run shortens the
 retention, which is the case of a directory that is opened much later. The same writer compiles in the checkout of `a4de8f6`, which wrote version 2. Each
 archive has 250 KB.
+
+## Second pass, before the release after e4c8eb3
+
+Another model repeated this on commits `787c031` to `b637f3d`, on a shared 32-core VM with a load average of 20 to 35.
+
+| Command, on two cores | Caches | Time | Result |
+|---|---|---|---|
+| `go run ./cmd/jubilee demo` | Empty | 3 min 0 s | Passed |
+| `go test ./...` | After the demo | 12 min 43 s | Two failures |
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `TestIntervalFollowsUtilization`, always on two cores | Its task was in the stage Send, which occurs twice per cycle. On more cores, overlapping cycles hid the doubled cost. | A stage that occurs once; the same bound |
+| `TestLocksOfAnUnresponsiveAgentAreReleased` | Debian's PostgreSQL 15 was in `PATH`, and has no `transaction_timeout`. | The test is skipped there. `.ci/stores` requires it, on PostgreSQL 18. |
+| `TestNoInputIsMissed` took 7 minutes with `GOMAXPROCS=1` | It spins, and so waits for a preemption at each of 20,000 writes. | Skipped on one thread, where its race cannot occur |
+
+The shell examples of the manual ran on loopback, with smaller rates and sizes. Those that need several hosts, systemd, Prometheus or `grpcurl` did not run.
+92 variants of `cluster.yaml`, a commit request and an import file gave no misreading.
+
+| Caveat | Decision |
+|---|---|
+| "Keep it out of version control": `git add .` in an application would commit every key. | A new credentials directory has a `.gitignore`. |
+| A connection to an outside store is verified only if its URL asks for that. | Stated in the security page. Another default would refuse URLs that libpq and release e4c8eb3 accept. |
+| On PostgreSQL before 17, a paused agent keeps its row locks. | Kept: it costs availability, not data, and a refusal would stop existing clusters. |
+| Two old disks could serve after 2 s without the demoted replica. | [Closed by sync records](storage-lost-replicas.md#two-old-copies) |
+
+### Test tools
+
+- The fault test of a large cluster ran an executable with injected `println` calls. It now runs the shipped one, and a second test uses Go's coverage counters to show that
+  the same thresholds start each mechanism. One test for both was not possible, because a killed process writes no counters. So no test shows any longer that a mechanism ran *during* the faults.
+  Counters in the product would show that, but would be on the request path for one test.
+- `storeserver` and `testbinary` stay apart. They share no code, and one package would link the PostgreSQL client into every test that only starts `jubilee`.
+- The test that no commit is canceled on PostgreSQL slept for 1 s. It now counts cancel requests at a proxy, and fails with 2 of them if the adapter's guard is removed.

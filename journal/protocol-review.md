@@ -122,6 +122,8 @@ Relays start at 64 nodes, and agent rounds, delayed Raft frames and the catch-up
 | Flags or variables that lower the thresholds | Five packages would carry settings that only a test uses. |
 | Edit the thresholds for one build, as the mutation checks do | Chosen: `internal/verify/largecluster`. An edit that no longer applies fails the test, and so does a mechanism that no process reached. |
 
+The thresholds have since become [tuning values](../docs/tuning.md), and [the edits are gone](new-user.md#test-tools).
+
 It passed 20 runs on two cores, and 5 with every process under the race detector. The same build measured a faulty relay, on 12 nodes of a shared machine, with one run each.
 The figures are for the transactions that use no shard of that node:
 
