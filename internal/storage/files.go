@@ -3,11 +3,16 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"jubilee.example/jubilee/internal/base/filelimit"
+	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
+
+// The table files bypass the page cache once they exceed minDirectDataRatio times the memory budget.
+const minDirectDataRatio = 6
 
 // openFiles opens the log and the engine. The engine deletes nothing until both have been verified,
 // because a damaged directory may hold the last copy of a write.
@@ -16,6 +21,7 @@ func (inc *incarnation) openFiles() (err error) {
 	inc.engine, err = engine.Open(engine.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "engine"), IndexCacheBytes: config.getMaxIndexBytes(),
 		MaxOpenFiles: filelimit.GetMaxOpenTables(), PurgeInterval: config.PurgeInterval, Logger: config.Logger, OnFailure: inc.stop,
+		MinDirectBytes: minDirectDataRatio * min(memlimit.GetBudgetBytes(), math.MaxInt64/minDirectDataRatio),
 	})
 	if errors.Is(err, engine.ErrUnsupportedFormat) {
 		return fmt.Errorf("%w: %w", errIncompatible, err)

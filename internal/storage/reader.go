@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
@@ -23,8 +22,6 @@ const (
 	loadBatchKeyCount = 32
 	maxLoadDelay      = 2 * time.Millisecond
 	loadRateWindow    = 100 * time.Millisecond
-	// Cache misses bypass the page cache if the files exceed minDirectDataRatio times the memory budget.
-	minDirectDataRatio = 6
 	// maxQueuedReads bounds the requests that wait for them. Further ones fail at once.
 	maxQueuedReads = 1 << 14
 )
@@ -157,11 +154,10 @@ func (inc *incarnation) runLoader() error {
 	var direct *engine.DirectBatch
 	defer func() { direct.Close() }()
 	var sizeCheckTime time.Time
-	minDirectBytes := minDirectDataRatio * float64(memlimit.GetBudgetBytes())
 	return inc.consumeReads(inc.diskReads.loads, maxOverlappedLoads, func(reads []diskRead) error {
 		startTime, keyCount := time.Now(), 0
 		if startTime.Sub(sizeCheckTime) > time.Second {
-			if isLarge := float64(inc.engine.GetDiskBytes()) > minDirectBytes; !isLarge {
+			if !inc.engine.BypassesPageCache() {
 				direct.Close()
 				direct = nil
 			} else if direct == nil {

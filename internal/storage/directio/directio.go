@@ -11,7 +11,7 @@ const (
 	alignmentBytes = 4 << 10
 )
 
-// Read is one range of a file on which Enable has been called.
+// Read is one range of a file for which SetEnabled has succeeded.
 type Read struct {
 	Descriptor     uintptr
 	Offset, Length int64

@@ -36,16 +36,23 @@ type Queue struct {
 
 // NewQueue returns nil if the kernel refuses asynchronous I/O.
 func NewQueue() *Queue {
-	q := &Queue{buffer: make([]byte, MaxReadCount*readBufferBytes+alignmentBytes)}
-	q.buffer = q.buffer[-uintptr(unsafe.Pointer(&q.buffer[0]))%alignmentBytes:]
+	q := &Queue{buffer: allocateAligned(MaxReadCount * readBufferBytes)}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, MaxReadCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 		return nil
 	}
 	return q
 }
 
-// Enable makes the reads of an open file bypass the page cache, if its file system can. Only a Queue may read it afterwards.
-func Enable(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT) }
+// SetEnabled makes the transfers of an open file bypass the page cache or use it again, and reports whether that succeeded.
+// Those that bypass it must be aligned.
+func SetEnabled(descriptor uintptr, isEnabled bool) bool {
+	flags := 0
+	if isEnabled {
+		flags = unix.O_DIRECT
+	}
+	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, flags)
+	return err == nil
+}
 
 // ReadAll returns when all reads have ended.
 func (q *Queue) ReadAll(reads []Read) {
@@ -54,7 +61,7 @@ func (q *Queue) ReadAll(reads []Read) {
 		q.blocks[index] = controlBlock{
 			readIndex: uint64(index), descriptor: uint32(read.Descriptor), offset: uint64(read.Offset - skippedBytes),
 			buffer: uint64(uintptr(unsafe.Pointer(&q.buffer[index*readBufferBytes]))),
-			length: min(uint64(skippedBytes+read.Length+alignmentBytes-1)/alignmentBytes*alignmentBytes, readBufferBytes),
+			length: min(uint64(alignUp(skippedBytes+read.Length)), readBufferBytes),
 		}
 		q.pointers[index], reads[index].Data = &q.blocks[index], nil
 	}

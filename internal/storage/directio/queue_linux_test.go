@@ -20,7 +20,7 @@ func TestQueueReadsAnyRangeWithinTheFile(t *testing.T) {
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
-	Enable(file.Fd())
+	SetEnabled(file.Fd(), true)
 	random, reads := rand.New(rand.NewPCG(1, 2)), make([]Read, MaxReadCount)
 	for range 5 {
 		for index := range reads {

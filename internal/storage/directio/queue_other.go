@@ -8,8 +8,8 @@ type Queue struct{}
 // NewQueue returns nil.
 func NewQueue() *Queue { return nil }
 
-// Enable has no effect.
-func Enable(uintptr) {}
+// SetEnabled has no effect.
+func SetEnabled(uintptr, bool) bool { return false }
 
 // ReadAll has no effect.
 func (*Queue) ReadAll([]Read) {}

@@ -63,11 +63,13 @@ type backgroundJob struct {
 	startTime, sliceStartTime time.Time
 	// readBytes is what the iterators of the job have consumed.
 	readBytes int64
+	// isDirect keeps the files that the job reads and writes out of the page cache.
+	isDirect bool
 }
 
 func (e *Engine) startJob(ctx context.Context, isLate func(*backgroundJob) bool) *backgroundJob {
 	now := time.Now()
-	return &backgroundJob{engine: e, ctx: ctx, isLate: isLate, startTime: now, sliceStartTime: now}
+	return &backgroundJob{engine: e, ctx: ctx, isLate: isLate, startTime: now, sliceStartTime: now, isDirect: e.BypassesPageCache()}
 }
 
 func isLateAfter(timeout time.Duration) func(*backgroundJob) bool {

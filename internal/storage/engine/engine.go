@@ -42,7 +42,9 @@ type Options struct {
 	MaxOpenFiles int
 	// PurgeInterval is the time within which a deleted or replaced value leaves the files. It must be positive.
 	PurgeInterval time.Duration
-	Logger        *slog.Logger
+	// MinDirectBytes is the size of all files from which their reads and writes bypass the page cache. 0 means never.
+	MinDirectBytes int64
+	Logger         *slog.Logger
 	// OnFailure is called once, with the first I/O error or corruption. It must not block. The engine must then be closed.
 	OnFailure func(error)
 
@@ -92,6 +94,11 @@ func (e *Engine) GetDiskBytes() (sizeBytes int64) {
 		sizeBytes += sumRunBytes(shard.getManifest().runs)
 	}
 	return sizeBytes
+}
+
+// BypassesPageCache reports whether the files exceed MinDirectBytes.
+func (e *Engine) BypassesPageCache() bool {
+	return e.options.MinDirectBytes > 0 && e.GetDiskBytes() > e.options.MinDirectBytes
 }
 
 // Close closes the engine without a flush. All other calls must have returned, and all snapshot readers must be closed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"jubilee.example/jubilee/internal/storage/directio"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -64,10 +65,13 @@ func (f *tableFile) openHandle() (vfs.File, error) {
 }
 
 // openReader returns a reader whose handle the caller must close. It leaves the caches unchanged.
-func (f *tableFile) openReader() (fileReader, error) {
+func (f *tableFile) openReader(isDirect bool) (fileReader, error) {
 	handle, err := f.openHandle()
 	if err != nil {
 		return fileReader{}, err
+	}
+	if isDirect {
+		handle = directio.WrapFile(handle)
 	}
 	reader := fileReader{tableFile: f, handle: handle}
 	if reader.index, err = reader.readIndex(); err != nil {

@@ -58,7 +58,7 @@ func (h *sharedHandle) lockOpenFile() error {
 			return err
 		}
 		if h.isDirect && opened.Fd() != vfs.InvalidFd {
-			directio.Enable(opened.Fd())
+			directio.SetEnabled(opened.Fd(), true)
 		}
 		h.adoptFile(opened)
 	}

@@ -9,6 +9,8 @@ import (
 const (
 	maxReadBytes     = 128 << 10
 	maxScanReadBytes = 32 << 10
+	// A direct read has no readahead.
+	maxDirectReadBytes = 384 << 10
 )
 
 // runIterator visits the records of some files of a run, deletions included.
@@ -62,6 +64,8 @@ func (r *runIterator) readNextBlock() (err error) {
 	readBytes := min(r.consumedBytes, maxReadBytes)
 	if r.job == nil {
 		readBytes = min(readBytes, maxScanReadBytes)
+	} else if r.job.isDirect {
+		readBytes = min(r.consumedBytes, maxDirectReadBytes)
 	}
 	if r.payload, err = r.reader.readBlock(r.nextBlock, &r.buffer, readBytes); err != nil {
 		return err
@@ -86,7 +90,7 @@ func (r *runIterator) openNextFile(start string) (err error) {
 	if r.files, r.nextBlock = r.files[1:], 0; r.job == nil {
 		r.reader, err = file.getSharedReader()
 	} else {
-		r.reader, err = file.openReader()
+		r.reader, err = file.openReader(r.job.isDirect)
 	}
 	if err == nil && start > file.firstKey {
 		r.nextBlock = r.reader.index.findBlock(start)

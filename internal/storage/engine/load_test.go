@@ -167,7 +167,7 @@ func TestFilterHasItsStatedRateOfFalsePositives(t *testing.T) {
 }
 
 func TestDirectBatchFindsEveryKeyAndDetectsDamage(t *testing.T) {
-	engine, err := openEngine(vfs.Default, func(options *Options) { options.Directory, options.MaxOpenFiles = t.TempDir(), 30 })
+	engine, err := openEngine(vfs.Default, func(options *Options) { options.Directory, options.MaxOpenFiles, options.MinDirectBytes = t.TempDir(), 30, 1 })
 	require.NoError(t, err)
 	defer engine.Close()
 	m, direct := newModelShard(t, engine.OpenShard(1, 0), 1), NewDirectBatch()
@@ -191,6 +191,23 @@ func TestDirectBatchFindsEveryKeyAndDetectsDamage(t *testing.T) {
 	require.NoError(t, os.WriteFile(engine.getPath(file.getName()), make([]byte, file.getSizeBytes()), 0o600))
 	load = startLoad()
 	require.ErrorIs(t, load.Finish(), ErrCorrupt)
+}
+
+func TestDirectMergeKeepsTheContentsAndDetectsATruncatedFile(t *testing.T) {
+	engine, err := openEngine(vfs.Default, func(options *Options) { options.Directory, options.MinDirectBytes = t.TempDir(), 1 })
+	require.NoError(t, err)
+	defer engine.Close()
+	m := newModelShard(t, engine.OpenShard(1, 0), 1)
+	for range 3 {
+		m.writeKeys(300, 0, 500)
+		require.NoError(t, m.Purge(t.Context()))
+		dropTable(m.Shard)
+		m.requireContents(m.Shard)
+	}
+	file := m.getManifest().runs[0].files[0]
+	require.NoError(t, os.Truncate(engine.getPath(file.getName()), file.getSizeBytes()-1))
+	m.writeKeys(300, 0, 500)
+	require.ErrorIs(t, m.Purge(t.Context()), ErrCorrupt)
 }
 
 func TestNextPageOfAScanDoesNotSeekAgain(t *testing.T) {

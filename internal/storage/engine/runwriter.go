@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/golang/snappy"
 
+	"jubilee.example/jubilee/internal/storage/directio"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -87,7 +88,11 @@ func (w *runWriter) startFile(firstKey string) error {
 	if err != nil {
 		return e.recordFailure(err)
 	}
-	w.handle = vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	if w.job.isDirect {
+		w.handle = directio.WrapFile(handle)
+	} else {
+		w.handle = vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	}
 	w.current, w.createdNames = &storagepb.TableFile{Number: number, FirstKey: []byte(firstKey)}, append(w.createdNames, name)
 	return nil
 }
