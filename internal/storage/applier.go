@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/kv"
 )
 
 // The Raft loop applies a batch of committed entries itself if it is within these bounds.
@@ -212,7 +213,7 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 	if a.writes, err = decodeCommand(a.writes, entry.Data); err != nil {
 		return err
 	}
-	bases := engine.LookupSet{Lookups: a.bases, IsBorrowed: true}
+	bases := engine.LookupSet{Lookups: a.bases, IsBorrowed: true, AcceptsPatches: true}
 	var targetBytes uint64
 	for index := range a.writes {
 		if a.writes[index].kind == writeDelta {
@@ -220,17 +221,39 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 			targetBytes += a.writes[index].valueBytes
 		}
 	}
-	if a.bases = bases.Lookups; canBlock {
-		err = a.store.Load(&bases)
-	} else if targetBytes > uint64(a.replica.incarnation.config.LargeValueBytes) || !a.store.FindCached(&bases) {
-		err = errWouldBlock
+	if a.bases = bases.Lookups; !canBlock && targetBytes > uint64(a.replica.incarnation.config.LargeValueBytes) {
+		return errWouldBlock
 	}
-	for index := 0; index < len(a.writes) && err == nil; index++ {
+	a.store.FindCached(&bases) // A write to a key that it lacks becomes a patch.
+	if a.buildFromBases(entry.GetIndex()) == nil {
+		return nil
+	} else if !canBlock {
+		return errWouldBlock
+	}
+	bases.AcceptsPatches = false
+	if err := a.store.Load(&bases); err != nil {
+		return err
+	}
+	return a.buildFromBases(entry.GetIndex())
+}
+
+// buildFromBases fails if a write needs more than the lookups in bases have found.
+func (a *applier) buildFromBases(entryIndex uint64) (err error) {
+	a.records = a.records[:0]
+	for index, bases := 0, a.bases; index < len(a.writes) && err == nil; index++ {
 		var base, record engine.Record
-		if a.writes[index].kind == writeDelta {
-			base, bases.Lookups = bases.Lookups[0].Record, bases.Lookups[1:]
+		write, version := &a.writes[index], getWriteVersion(entryIndex, index)
+		if write.kind == writeDelta {
+			base, bases = bases[0].Record, bases[1:]
 		}
-		record, err = a.writes[index].buildRecord(getWriteVersion(entry.GetIndex(), index), base, a.store.AllocateRecord)
+		switch {
+		case write.kind != writeDelta || base != nil:
+			record, err = write.buildRecord(version, base, a.store.AllocateRecord)
+		case write.valueBytes <= engine.MaxPatchedBytes:
+			record = a.store.AllocatePatch(write.key, version, kv.Version(write.baseVersion), int(write.valueBytes), write.payload)
+		default:
+			err = errWouldBlock
+		}
 		a.records = append(a.records, record)
 	}
 	return err

@@ -48,23 +48,25 @@ type commandEncoder struct {
 
 func (e *commandEncoder) startCommand() { e.command = append(e.command[:0], commandVersion) }
 
-// appendWrite encodes record, as a delta if base is not nil and that is shorter.
-func (e *commandEncoder) appendWrite(record, base engine.Record) {
+// appendWrite encodes record, as a delta against the value of base from minOffset on if base is not nil and that is
+// shorter. It returns the delta, if any.
+func (e *commandEncoder) appendWrite(record, base engine.Record, minOffset int) (encoded []byte) {
 	key, written := record.GetKey(), record.GetResult()
 	if written.Version == 0 {
 		e.command = appendString(append(e.command, writeDeletion), key)
-		return
+		return nil
 	}
 	if base != nil && base.GetVersion() != 0 {
-		e.deltaBuffer = e.deltas.AppendDelta(e.deltaBuffer[:0], base.GetResult().Value, written.Value)
+		e.deltaBuffer = e.deltas.AppendDelta(e.deltaBuffer[:0], base.GetResult().Value, written.Value, minOffset)
 		if len(e.deltaBuffer)+deltaOverheadBytes < len(written.Value) {
 			e.command = appendString(append(e.command, writeDelta), key)
 			e.command = binary.AppendUvarint(binary.AppendUvarint(e.command, uint64(base.GetVersion())), uint64(len(written.Value)))
 			e.command = appendString(e.command, e.deltaBuffer)
-			return
+			return e.deltaBuffer
 		}
 	}
 	e.command = appendString(appendString(append(e.command, writeValue), key), written.Value)
+	return nil
 }
 
 // finishCommand returns the command, which is valid until startCommand.
@@ -151,5 +153,6 @@ func (w *commandWrite) buildRecord(version kv.Version, base engine.Record, newRe
 	if uint64(base.GetVersion()) != w.baseVersion {
 		return nil, fmt.Errorf("%w: delta needs version %d of its key, but the replica has version %d", engine.ErrCorrupt, w.baseVersion, base.GetVersion())
 	}
-	return delta.AppendTarget(newRecord(w.key, version, int(w.valueBytes)), base.GetResult().Value, w.payload, int(w.valueBytes))
+	suffix, offset := base.GetKnownSuffix()
+	return delta.AppendTarget(newRecord(w.key, version, int(w.valueBytes)), suffix, offset, w.payload, int(w.valueBytes))
 }

@@ -18,7 +18,7 @@ func newTestRecord(version kv.Version, value []byte) engine.Record {
 func encodeTestCommand(record, base engine.Record) []byte {
 	var encoder commandEncoder
 	encoder.startCommand()
-	encoder.appendWrite(record, base)
+	encoder.appendWrite(record, base, 0)
 	return encoder.finishCommand()
 }
 

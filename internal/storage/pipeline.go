@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"jubilee.example/jubilee/kv"
 )
 
 // Requests that arrive while this many rounds are in progress wait, and share the next one. An idle
@@ -21,6 +23,8 @@ type pipeline struct {
 	// proposals is in log order.
 	proposals     []*proposal
 	spareProposal *proposal
+	// patchOffsets has the versions that the followers may hold as patches, with the offset from which they know the value.
+	patchOffsets map[kv.Version]int
 	// isEvaluating means that a worker has the next proposal.
 	isEvaluating bool
 	// readRounds is in the order of the ReadIndex calls, which is also the order of confirmation.

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/storage/delta"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
@@ -100,13 +101,12 @@ func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *com
 	batch.results = make([]kv.Result, len(batch.operations))
 	encoder.command = slices.Grow(encoder.command, batch.sizeBytes)
 	for index, operation := range batch.operations {
-		// A follower looks up the base of a delta before it applies the entry, so a record of the same
-		// entry cannot be one.
-		found, isDeltaBase := batch.keys.Lookups[index].Record, batch.keys.Lookups[index].IsRecentWrite
-		if record, ok := current.latest[operation.Key]; ok {
-			found, isDeltaBase = record, false
+		found, isRecentWrite := batch.keys.Lookups[index].Record, batch.keys.Lookups[index].IsRecentWrite
+		earlier, isInSameEntry := current.latest[operation.Key]
+		if isInSameEntry {
+			found = earlier
 		} else if record := p.findProposed(operation.Key); record != nil {
-			found, isDeltaBase = record, true
+			found, isRecentWrite = record, true
 		}
 		switch {
 		case !isMutation(operation):
@@ -115,7 +115,7 @@ func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *com
 		case found.GetVersion() != operation.ExpectedVersion:
 			batch.results[index].Mismatch = true
 			continue
-		case !isDeltaBase:
+		case isInSameEntry: // A follower looks up the bases of all deltas before it applies the entry.
 			found = nil
 		}
 		var record engine.Record
@@ -125,10 +125,33 @@ func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *com
 		} else {
 			record = engine.NewRecord(operation.Key, 0, 0)
 		}
-		encoder.appendWrite(record, found)
+		p.encodeWrite(encoder, record, found, isRecentWrite)
 		current.records, current.latest[operation.Key] = append(current.records, record), record
 	}
 	current.requests = append(current.requests, batch)
+}
+
+// maxPatchCount bounds pipeline.patchOffsets. A forgotten patch can cost each follower one disk read.
+const maxPatchCount = 1 << 14
+
+// encodeWrite chooses a form of the write that a follower can apply without a disk read. base may be nil.
+func (p *pipeline) encodeWrite(encoder *commandEncoder, record, base engine.Record, isRecentWrite bool) {
+	switch valueBytes := len(record.GetResult().Value); {
+	case base == nil || base.GetVersion() == 0:
+		encoder.appendWrite(record, nil, 0)
+	case isRecentWrite:
+		encoder.appendWrite(record, base, p.patchOffsets[base.GetVersion()])
+		delete(p.patchOffsets, base.GetVersion())
+	case valueBytes > engine.MaxPatchedBytes:
+		encoder.appendWrite(record, nil, 0)
+	default:
+		if encoded := encoder.appendWrite(record, base, 0); encoded != nil {
+			if p.patchOffsets == nil || len(p.patchOffsets) == maxPatchCount {
+				p.patchOffsets = map[kv.Version]int{}
+			}
+			p.patchOffsets[record.GetVersion()] = valueBytes - len(delta.FindSuffix(encoded))
+		}
+	}
 }
 
 // findProposed returns the newest record of key in the proposals in progress, or nil.

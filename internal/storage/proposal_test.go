@@ -81,6 +81,50 @@ func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
 	require.Zero(t, c.getStatus(3).DiskFailureCount)
 }
 
+func TestFollowersReceiveEachByteOfAnUncachedKeyOnce(t *testing.T) {
+	runWithSimulatedClock(t, checkWritesOfUncachedKeys)
+}
+
+func checkWritesOfUncachedKeys(t *testing.T) {
+	c := startCluster(t, 1, slowDownElections, func(config *Config) { config.KeyCacheBytes, config.LogRetentionBytes = 1<<20, 1<<20 })
+	var text []byte
+	for index := range 1000 {
+		text = fmt.Append(text, 1000+index)
+	}
+	old, added, versions := text[:1000], text[1000:2000], map[string]kv.Version{}
+	writeValue := func(key string, value []byte) {
+		result := c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: versions[key], Value: value})
+		require.False(t, result.Mismatch)
+		versions[key] = result.Version
+	}
+	finalValues := map[string][]byte{"replaced": added, "reverted": old, "extended": nil}
+	for key := range finalValues {
+		writeValue(key, old)
+	}
+	c.requireEqualReplicas() // Flushes each replica.
+	for _, id := range testNodeIDs {
+		c.startNode(id, c.crashNode(id))
+	}
+	c.createKeys(0, "other", 1)
+	c.requireEqualReplicas()
+
+	var oldCount, addedCount atomic.Int64
+	c.network.setFilter(func(sent sentMessage) bool {
+		oldCount.Add(int64(bytes.Count(sent.data, old[100:200])))
+		addedCount.Add(int64(bytes.Count(sent.data, added[100:200])))
+		return true
+	})
+	for key := range finalValues {
+		writeValue(key, slices.Concat(old, added))
+	}
+	writeValue("replaced", finalValues["replaced"])
+	require.Zero(t, oldCount.Load())
+	writeValue("reverted", finalValues["reverted"])
+	require.Positive(t, oldCount.Load(), "a follower would read the old value from its disk")
+	c.requireEqualReplicas()
+	require.LessOrEqual(t, addedCount.Load(), int64(2*len(finalValues)))
+}
+
 func TestNewLeaderEvaluatesAgainstItsDeferredEntries(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.Tuning.DeferredApplyRate = -1 })
 	c.createKeys(0, "key", 3*maxDeferredApplies+1)

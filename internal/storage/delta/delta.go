@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/bits"
 )
 
@@ -36,13 +37,13 @@ func hashWord(word uint64) uint64 { return word * 0x9E3779B97F4A7C15 >> (64 - ta
 
 func loadWord(data []byte, offset int) uint64 { return binary.LittleEndian.Uint64(data[offset:]) }
 
-// AppendDelta appends the delta from base to target. Both must be shorter than 4 GiB.
-func (e *Encoder) AppendDelta(buffer, base, target []byte) []byte {
-	if len(base) < wordBytes {
+// AppendDelta appends the delta from base to target, which uses only base[minOffset:]. Both must be shorter than 4 GiB.
+func (e *Encoder) AppendDelta(buffer, base, target []byte, minOffset int) []byte {
+	if base = base[minOffset:]; len(base) < wordBytes {
 		return append(appendLiteral(buffer, target), 0)
 	}
 	if bytes.HasPrefix(target, base) { // An appended suffix seldom repeats the base, so no index is needed.
-		buffer = append(binary.AppendUvarint(appendLiteral(buffer, nil), uint64(len(base))), 0)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(appendLiteral(buffer, nil), uint64(len(base))), uint64(minOffset))
 		return append(appendLiteral(buffer, target[len(base):]), 0)
 	}
 	indexStride := wordBytes << bits.Len(uint(len(base)/(wordBytes*len(e.offsets)/2)))
@@ -66,7 +67,7 @@ func (e *Encoder) AppendDelta(buffer, base, target []byte) []byte {
 		}
 		length := countCommonPrefix(base[source:], target[position:])
 		buffer = binary.AppendUvarint(appendLiteral(buffer, target[literalStart:position]), uint64(length))
-		buffer = binary.AppendUvarint(buffer, uint64(source))
+		buffer = binary.AppendUvarint(buffer, uint64(minOffset+source))
 		position += length
 		literalStart = position
 	}
@@ -97,32 +98,61 @@ func countCommonPrefix(a, b []byte) int {
 	return length
 }
 
-// AppendTarget appends the target that delta encodes, which must have exactly targetBytes.
-func AppendTarget(buffer, base, delta []byte, targetBytes int) ([]byte, error) {
-	end := len(buffer) + targetBytes
-	// readInteger returns -1 for an integer that is truncated or above limit.
-	readInteger := func(limit int) int {
+// instruction is a literal followed by a range of the base.
+type instruction struct {
+	literal            []byte
+	offset, rangeBytes int64
+}
+
+// cutInstruction returns the first instruction of delta, and the rest of delta.
+func cutInstruction(delta []byte) (first instruction, rest []byte, err error) {
+	readInteger := func() int64 {
 		value, length := binary.Uvarint(delta)
-		if length <= 0 || limit < 0 || value > uint64(limit) {
-			return -1
+		if length <= 0 || value > math.MaxUint32 {
+			err = ErrMalformed
+			return 0
 		}
 		delta = delta[length:]
-		return int(value)
+		return int64(value)
 	}
+	literalBytes := readInteger()
+	if literalBytes > int64(len(delta)) {
+		return first, nil, ErrMalformed
+	}
+	first.literal, delta = delta[:literalBytes], delta[literalBytes:]
+	if first.rangeBytes = readInteger(); first.rangeBytes > 0 {
+		first.offset = readInteger()
+	}
+	return first, delta, err
+}
+
+// FindSuffix returns the literal with which the target of delta ends, or nil.
+func FindSuffix(delta []byte) (suffix []byte) {
 	for len(delta) > 0 {
-		literalBytes := readInteger(end - len(buffer))
-		if literalBytes < 0 || literalBytes > len(delta) {
+		next, rest, err := cutInstruction(delta)
+		if suffix, delta = next.literal, rest; err != nil {
+			return nil
+		} else if next.rangeBytes > 0 {
+			suffix = nil
+		}
+	}
+	return suffix
+}
+
+// AppendTarget appends the target that delta encodes, which must have exactly targetBytes. The caller has only the
+// part of the base that starts at minOffset.
+func AppendTarget(buffer, basePart []byte, minOffset int, delta []byte, targetBytes int) ([]byte, error) {
+	end := len(buffer) + targetBytes
+	for len(delta) > 0 {
+		next, rest, err := cutInstruction(delta)
+		var copied []byte
+		if start := next.offset - int64(minOffset); start >= 0 && start+next.rangeBytes <= int64(len(basePart)) {
+			copied = basePart[start:][:next.rangeBytes]
+		}
+		if err != nil || int64(len(copied)) != next.rangeBytes || len(buffer)+len(next.literal)+len(copied) > end {
 			return nil, ErrMalformed
 		}
-		buffer, delta = append(buffer, delta[:literalBytes]...), delta[literalBytes:]
-		rangeBytes, offset := readInteger(end-len(buffer)), 0
-		if rangeBytes > 0 {
-			offset = readInteger(len(base) - rangeBytes)
-		}
-		if rangeBytes < 0 || offset < 0 {
-			return nil, ErrMalformed
-		}
-		buffer = append(buffer, base[offset:offset+rangeBytes]...)
+		buffer, delta = append(append(buffer, next.literal...), copied...), rest
 	}
 	if len(buffer) != end {
 		return nil, ErrMalformed

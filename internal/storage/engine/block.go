@@ -77,7 +77,7 @@ func cutRecord(payload []byte) (record Record, rest []byte, err error) {
 		return nil, nil, errMalformedBlock
 	}
 	record, rest = payload[offset:][:length], payload[offset:][length:]
-	if keyLength := record.getKeyLength(); keyLength == 0 || keyLength > len(record)-fixedBytes {
+	if keyLength := record.getKeyLength(); keyLength == 0 || record.IsPatch() || keyLength > len(record)-fixedBytes {
 		return nil, nil, errMalformedBlock
 	}
 	return record, rest, nil

@@ -83,6 +83,7 @@ type tableFlush struct {
 	// unlikelyKeys are those of the deletions, and of the small records that were appended to the key
 	// range. A steady stream of those would fill the table with objects that nobody reads.
 	unlikelyKeys []string
+	buffer       blockBuffer
 }
 
 // writeRecords writes and syncs records, which are sorted.
@@ -90,6 +91,12 @@ func (f *tableFlush) writeRecords(records []Record) error {
 	for index, record := range records {
 		if index%prefetchCount == 0 {
 			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
+		}
+		if record.IsPatch() {
+			var err error
+			if record, err = f.completePatch(record); err != nil {
+				return err
+			}
 		}
 		if err := f.writer.addRecord(record); err != nil {
 			return err
@@ -103,6 +110,20 @@ func (f *tableFlush) writeRecords(records []Record) error {
 		}
 	}
 	return f.writer.finishFile()
+}
+
+// completePatch reads the base of patch. The flush has locked the files, so previous is current.
+func (f *tableFlush) completePatch(patch Record) (Record, error) {
+	key := patch.GetKey()
+	p := probe{lookup: &Lookup{Key: key}, hash: hashForFilter(key), olderRuns: f.previous.runs}
+	if err := p.locateNextBlock(); err != nil {
+		return nil, err
+	}
+	stored, err := p.readRecord(&f.buffer)
+	if err != nil {
+		return nil, err
+	}
+	return f.writer.shard.completePatch(patch, stored)
 }
 
 // sortRecords sorts by key. It copies the keys into one buffer first, because the records are

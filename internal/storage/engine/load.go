@@ -34,10 +34,10 @@ func (s *Shard) Load(set *LookupSet) error {
 // Unless direct is nil, the reads are left to it.
 func (s *Shard) StartLoad(set *LookupSet, direct *DirectBatch) Load {
 	load := Load{shard: s, set: set}
-	if s.FindCached(set) {
+	if load.files = s.findCachedOrAcquireFiles(set); load.files == nil {
 		return load
 	}
-	load.files, load.probes = s.acquireFiles(), make([]probe, 0, len(set.Lookups))
+	load.probes = make([]probe, 0, len(set.Lookups))
 	for index := range set.Lookups {
 		lookup := &set.Lookups[index]
 		if lookup.Record != nil {
@@ -53,6 +53,18 @@ func (s *Shard) StartLoad(set *LookupSet, direct *DirectBatch) Load {
 		}
 	}
 	return load
+}
+
+// findCachedOrAcquireFiles returns nil if the table has all keys. Otherwise the files match the patches in set.
+func (s *Shard) findCachedOrAcquireFiles(set *LookupSet) *fileSet {
+	s.engine.budget.countRequest()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.searchTable(set, nil) {
+		return nil
+	}
+	s.files.referenceCount.Add(1)
+	return s.files
 }
 
 // prefetchFilters loads the filter lines of hash in one short loop, so that the processor waits for them together.
@@ -126,7 +138,11 @@ func (l *Load) Finish() (err error) {
 	defer l.files.releaseFiles()
 	buffer := blockBuffers.Get().(*blockBuffer)
 	for index := range l.probes {
-		if l.probes[index].lookup.Record, err = l.probes[index].readRecord(buffer); err != nil {
+		lookup := l.probes[index].lookup
+		if lookup.Record, err = l.probes[index].readRecord(buffer); err == nil && lookup.patch != nil {
+			lookup.Record, err = l.shard.completePatch(lookup.patch, lookup.Record)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -167,7 +167,9 @@ func TestFilterHasItsStatedRateOfFalsePositives(t *testing.T) {
 }
 
 func TestDirectBatchFindsEveryKeyAndDetectsDamage(t *testing.T) {
-	engine, err := openEngine(vfs.Default, func(options *Options) { options.Directory, options.MaxOpenFiles, options.MinDirectBytes = t.TempDir(), 30, 1 })
+	engine, err := openEngine(vfs.Default, func(options *Options) {
+		options.Directory, options.MaxOpenFiles, options.MinDirectBytes = t.TempDir(), 30, 1
+	})
 	require.NoError(t, err)
 	defer engine.Close()
 	m, direct := newModelShard(t, engine.OpenShard(1, 0), 1), NewDirectBatch()

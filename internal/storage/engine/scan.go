@@ -151,7 +151,11 @@ func (s *Shard) mergePage(iterator *mergingIterator, request kv.ScanRequest) (pa
 			record = NewRecord(newKeys[0], 0, 0)
 		}
 		key := strings.Clone(record.GetKey())
-		found := s.copyCurrentRecord(record).GetResult()
+		current, err := s.copyCurrentRecord(record)
+		if iterator.err = err; err != nil {
+			break
+		}
+		found := current.GetResult()
 		if found.Version != 0 {
 			if page.HasMore = len(page.Entries) >= request.Limit || pageBytes >= maxPageBytes; page.HasMore {
 				break
@@ -173,13 +177,20 @@ func (s *Shard) mergePage(iterator *mergingIterator, request kv.ScanRequest) (pa
 }
 
 // copyCurrentRecord returns the table's record for the key of stored, or else stored.
-func (s *Shard) copyCurrentRecord(stored Record) Record {
+func (s *Shard) copyCurrentRecord(stored Record) (Record, error) {
 	key := stored.GetKey()
+	var cached Record
 	s.mutex.Lock()
-	if cached := s.table.findSlot(key, hashKey(key)); cached.isUsed() {
-		defer s.mutex.Unlock()
-		return copyRecord(s.table.arena.getRecord(cached.cell), nil)
+	if found := s.table.findSlot(key, hashKey(key)); found.isUsed() {
+		cached = copyRecord(s.table.arena.getRecord(found.cell), nil)
 	}
 	s.mutex.Unlock()
-	return bytes.Clone(stored)
+	switch {
+	case cached == nil:
+		return bytes.Clone(stored), nil
+	case cached.IsPatch():
+		return s.completePatch(cached, bytes.Clone(stored))
+	default:
+		return cached, nil
+	}
 }

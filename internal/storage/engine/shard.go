@@ -64,6 +64,8 @@ type Lookup struct {
 	// isInArena marks, within findCached, a Record that is not yet a copy.
 	isInArena bool
 	hash      uint32
+	// patch is the patch that the table had for a key that needs Load.
+	patch Record
 }
 
 // LookupSet is a batch of lookups. It remembers what Load has read, so that a later FindCached
@@ -74,7 +76,9 @@ type LookupSet struct {
 	IsBorrowed bool
 	// IsForWrite keeps the lookups from counting as reads. The read that preceded the write has counted.
 	IsForWrite bool
-	generation uint64
+	// AcceptsPatches lets FindCached return patches. Otherwise their keys need Load.
+	AcceptsPatches bool
+	generation     uint64
 }
 
 // AddKey adds a lookup. The key must not be empty.
@@ -100,13 +104,24 @@ func (s *Shard) findCached(set *LookupSet, buffer *RecordBuffer) bool {
 	s.engine.budget.countRequest()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.searchTable(set, buffer)
+}
+
+// searchTable runs under the mutex.
+func (s *Shard) searchTable(set *LookupSet, buffer *RecordBuffer) bool {
 	for chunk := range slices.Chunk(set.Lookups, prefetchCount) {
 		s.table.prefetchRecords(chunk)
 	}
 	isComplete := true
 	for index := range set.Lookups {
 		lookup := &set.Lookups[index]
+		lookup.patch = nil
 		switch found := s.table.findSlot(lookup.Key, lookup.hash); {
+		case found.isPatch && !set.AcceptsPatches:
+			if patch := s.table.arena.getRecord(found.cell); lookup.Record == nil || lookup.Record.IsPatch() || lookup.Record.GetVersion() != patch.GetVersion() {
+				lookup.Record, lookup.patch, isComplete = nil, copyRecord(patch, nil), false
+			}
+			lookup.IsRecentWrite = false
 		case found.isUsed():
 			lookup.Record, lookup.IsRecentWrite, lookup.isInArena = s.table.arena.getRecord(found.cell), s.table.isRecentWrite(found), true
 			if !set.IsForWrite && found.readCount < maxReadCount {
@@ -114,7 +129,7 @@ func (s *Shard) findCached(set *LookupSet, buffer *RecordBuffer) bool {
 			}
 		case s.files.isAfterLastKey(lookup.Key):
 			lookup.Record, lookup.IsRecentWrite = absentRecord, false
-		case lookup.Record == nil || set.generation != s.generation:
+		case lookup.Record == nil || lookup.Record.IsPatch() || set.generation != s.generation:
 			lookup.Record, lookup.IsRecentWrite, isComplete = nil, false, false
 		}
 	}
@@ -160,7 +175,7 @@ func (s *Shard) applyChunk(records []Record) {
 	}
 	s.table.prefetchRecords(lookups[:len(records)])
 	for index, record := range records {
-		if wasPresent := s.table.putDirty(record, lookups[index].hash); !wasPresent && record.GetVersion() != 0 {
+		if wasPresent := s.table.putDirty(record, lookups[index].hash); !wasPresent && record.GetVersion() != 0 && !record.IsPatch() {
 			s.newKeys.addKey(record.GetKey())
 		}
 	}

@@ -59,7 +59,12 @@ func TestShardMatchesModelAtEveryCapacity(t *testing.T) {
 				if choice < 15 {
 					written = kv.Result{}
 				}
-				shard.Apply([]Record{append(NewRecord(key, written.Version, len(written.Value)), written.Value...)}, []byte("state"))
+				record := append(NewRecord(key, written.Version, len(written.Value)), written.Value...)
+				if previous := model[key]; choice >= 25 && previous.Version != 0 && !shard.FindCached(&LookupSet{Lookups: newLookupSet(key).Lookups, AcceptsPatches: true}) {
+					written.Value = slices.Concat(previous.Value, []byte("12345678"), written.Value)
+					record = newTestPatch(shard, key, previous, written)
+				}
+				shard.Apply([]Record{record}, []byte("state"))
 				model[key] = written
 				require.LessOrEqual(t, shard.table.totalBytes, capacityBytes+shard.table.dirtyBytes)
 				shard.SetLimits(shard.table.TableLimits, 0)

@@ -40,6 +40,7 @@ type slot struct {
 	writeEpoch uint16
 	// readCount is the number of passes of the clock hand that the record survives.
 	readCount uint8
+	isPatch   bool
 }
 
 // recordTable is a write-back cache: a hash table with linear probing and CLOCK eviction. A record is
@@ -145,10 +146,16 @@ func copyRecord(stored Record, buffer *RecordBuffer) Record {
 	}
 }
 
-// putClean caches a record from the files unless its key is present, and returns the key's record.
+// putClean caches a record from the files unless the table has its whole state or an unflushed patch, and returns the key's record.
 func (t *recordTable) putClean(record Record, hash uint32) Record {
 	s := t.findSlot(record.GetKey(), hash)
-	if s.isUsed() {
+	switch {
+	case s.isPatch && s.sequence > t.cleanSequence:
+		return record
+	case s.isPatch:
+		t.evictIfClean(record.GetKey())
+		s = t.findSlot(record.GetKey(), hash)
+	case s.isUsed():
 		return copyRecord(t.arena.getRecord(s.cell), nil)
 	}
 	*s = slot{cell: t.arena.storeRecord(record, t.ShareBytes), hash: hash}
@@ -182,7 +189,7 @@ func (t *recordTable) putDirty(record Record, hash uint32) (wasPresent bool) {
 		s.sequence = t.flushingSequence + uint64(len(t.dirty))
 		t.advanceEpoch(getRecordBytes(record))
 	}
-	s.hash, s.writeEpoch = hash, t.writeEpoch
+	s.hash, s.writeEpoch, s.isPatch = hash, t.writeEpoch, record.IsPatch()
 	t.totalBytes += getRecordBytes(record)
 	t.dirtyBytes += getRecordBytes(record)
 	t.enforceLimits(getRecordBytes(record) + maxExtraEvictedBytes)
