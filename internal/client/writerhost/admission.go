@@ -3,25 +3,23 @@ package writerhost
 import (
 	"container/list"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 const (
-	// minQueueBound is the least number of calls that may wait for a permit before shedding starts.
+	// minQueueBound is the least number of a client's calls that may wait before shedding starts.
 	minQueueBound = 6144
-	// minSheddingWait is the least wait that starts shedding in a queue below its bound.
+	// minSheddingWait is the least wait that starts shedding below that bound.
 	minSheddingWait = time.Second
-	// sheddingWait is the wait of the oldest call above which new calls are refused while shedding.
-	sheddingWait = 50 * time.Millisecond
-	// maxSheddingWait bounds the wait of a call that joins the queue while shedding.
-	maxSheddingWait = 200 * time.Millisecond
-	// A queue sheds for this long after a refusal. One node's refusals are fewer and further apart.
-	clientSheddingDuration, nodeSheddingDuration = time.Second, 5 * time.Second
+	// For sheddingDuration after a refusal, the queue holds the window divided by sheddingQueueDivisor.
+	sheddingDuration, sheddingQueueDivisor = 2 * time.Second, 8
+	// A queue within the replies of rateInterval is that of a stall. One gap between replies counts up to maxReplyGap.
+	rateInterval, maxReplyGap = 250 * time.Millisecond, 10 * time.Millisecond
 )
 
 var (
@@ -30,74 +28,99 @@ var (
 	errQueueTimeout = fmt.Errorf("%w: the call waited for admission for three quarters of its timeout", writer.ErrOverloaded)
 )
 
-// capacity decides how many calls may start. The mutex of its admission guards it.
-type capacity interface {
-	// tryAcquire takes the capacity for one call, if there is any. ticket identifies it.
-	tryAcquire(now time.Duration) (ticket int64, isAcquired bool)
+// queueTotal counts the waiting calls of all nodes.
+type queueTotal struct {
+	count atomic.Int64
+	bound int64
 }
 
-// admission starts calls as its capacity allows. Further calls wait in arrival order, which absorbs a
-// burst. A queue that reaches its bound, or a quarter of a call's timeout, indicates sustained overload:
-// then new calls are refused, so that the queue stays short.
+// admission starts the operations that use one node as its window allows. Further ones wait in arrival order, which
+// absorbs a burst or a stall. A long queue or a long wait indicates sustained overload: then new calls are refused on
+// arrival, so that the queue stays short. It implements writer.PeerObserver, and is safe for concurrent use.
 type admission struct {
-	getElapsed       func() time.Duration
-	queueBound       int
-	sheddingDuration time.Duration
+	total *queueTotal
+	// Calls pass or are refused without the mutex. With n goroutines waiting for one mutex, the garbage collector of
+	// Go 1.26 takes time in n² to shrink their stacks. queueLength includes the calls that wait for the mutex.
+	queueLength, recentReplyCount atomic.Int64
+	// These are time.Durations. sheddingStartsAt is that of the oldest waiting call.
+	sheddingStartsAt, sheddingUntil atomic.Int64
 
-	mutex    sync.Mutex
-	capacity capacity
+	mutex sync.Mutex
+	window
 	queue    list.List // Of *queuedCall.
 	isClosed bool
-	// timer polls the capacity while calls wait.
-	timer         *time.Timer
-	sheddingUntil time.Duration
+	// replyCount estimates the replies of rateInterval, and recentReplyCount is its copy.
+	replyCount float64
+	repliedAt  time.Duration
 }
 
 type queuedCall struct {
-	arrivedAt, timeout time.Duration
-	// admitted receives the ticket.
-	admitted chan int64
+	// sheddingStartsAt is the time from which the wait of the call starts shedding.
+	sheddingStartsAt time.Duration
+	admitted         chan struct{}
 }
 
-func newAdmission(capacity capacity, maxInFlight int, sheddingDuration time.Duration, getElapsed func() time.Duration) *admission {
-	a := &admission{getElapsed: getElapsed, queueBound: max(minQueueBound, maxInFlight/32*3), capacity: capacity, sheddingDuration: sheddingDuration}
-	a.timer = time.AfterFunc(controlInterval, a.runTimer) // A pending timer keeps the Host reachable.
+func newAdmission(total *queueTotal) *admission {
+	a := &admission{total: total}
+	a.limit.Store(initialLimit)
+	a.sheddingStartsAt.Store(int64(writer.Never))
 	return a
 }
 
-// waitForCapacity returns the ticket of the capacity that it has acquired. arrivedAt precedes any wait in
-// another queue, so that a burst that passes through one is still a burst in the next.
-func (a *admission) waitForCapacity(ctx context.Context, arrivedAt, now, deadline time.Duration) (ticket int64, err error) {
+func (a *admission) AddRequest(byteCount int) { a.usedCost.Add(getCost(byteCount)) }
+
+func (a *admission) RemoveRequest(byteCount int) {
+	if a.usedCost.Add(-getCost(byteCount)); a.queueLength.Load() > 0 {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.admitCalls()
+	}
+}
+
+func (a *admission) ObserveReply(sample writer.LatencySample, now time.Duration) {
 	a.mutex.Lock()
-	if a.admitCalls(now); a.queue.Len() == 0 {
-		if ticket, isAcquired := a.tryAcquire(now); isAcquired {
-			a.mutex.Unlock()
-			return ticket, nil
-		}
+	defer a.mutex.Unlock()
+	gap := min(max(now-a.repliedAt, 0), maxReplyGap)
+	a.replyCount, a.repliedAt = a.replyCount*(1-float64(gap)/float64(rateInterval))+1, max(now, a.repliedAt)
+	a.recentReplyCount.Store(int64(a.replyCount))
+	a.addReply(sample, now)
+	a.admitCalls()
+}
+
+// isOpen reports whether a call may start without waitForRoom.
+func (a *admission) isOpen() bool { return a.queueLength.Load() == 0 && a.hasRoom() }
+
+// tryShed reports whether a call that would have to wait is refused.
+func (a *admission) tryShed(arrivedAt, now time.Duration) bool {
+	switch queueLength := a.queueLength.Load(); {
+	case int64(now) < a.sheddingUntil.Load() && queueLength > a.limit.Load()/requestCost/sheddingQueueDivisor:
+	case a.total.count.Load() >= a.total.bound && queueLength > a.recentReplyCount.Load():
+	case int64(arrivedAt) > a.sheddingStartsAt.Load():
+	default:
+		return false
 	}
-	if a.tryShed(arrivedAt, now) {
-		a.mutex.Unlock()
-		return 0, errShed
-	}
-	call := &queuedCall{arrivedAt: arrivedAt, timeout: deadline - arrivedAt, admitted: make(chan int64, 1)}
+	a.sheddingUntil.Store(int64(now + sheddingDuration))
+	return true
+}
+
+// waitForRoom adds one empty request to the window, which the caller must remove. arrivedAt
+// precedes any wait in another queue, so that a burst that passes through one is still a burst in the next.
+func (a *admission) waitForRoom(ctx context.Context, arrivedAt, now, deadline time.Duration) (err error) {
+	timeout := deadline - arrivedAt
+	call := &queuedCall{sheddingStartsAt: arrivedAt + max(minSheddingWait, timeout/4), admitted: make(chan struct{}, 1)}
+	a.changeQueueLength(1)
+	a.mutex.Lock()
 	element := a.queue.PushBack(call)
-	if a.queue.Len() == 1 {
-		a.timer.Reset(controlInterval)
-	}
-	maxWait, timeoutError := call.timeout/4*3-(now-arrivedAt), errQueueTimeout
-	// A call that has already waited longer elsewhere could no longer be refused quickly.
-	if remaining := arrivedAt + maxSheddingWait - now; now < a.sheddingUntil && remaining > 0 && remaining < maxWait {
-		maxWait, timeoutError = remaining, errShed
-	}
+	a.admitCalls()
 	a.mutex.Unlock()
 
-	timer := time.NewTimer(maxWait)
+	timer := time.NewTimer(timeout/4*3 - (now - arrivedAt))
 	defer timer.Stop()
 	select {
-	case ticket = <-call.admitted:
-		return ticket, nil
+	case <-call.admitted:
+		return nil
 	case <-timer.C:
-		err = timeoutError
+		err = errQueueTimeout
 	case <-ctx.Done():
 	}
 	if ctx.Err() != nil {
@@ -106,64 +129,37 @@ func (a *admission) waitForCapacity(ctx context.Context, arrivedAt, now, deadlin
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(call.admitted) > 0 {
-		return <-call.admitted, nil
+		return nil
 	}
-	if a.queue.Remove(element); errors.Is(err, errShed) {
-		a.sheddingUntil = now + maxWait + a.sheddingDuration
-	}
-	return 0, err
+	a.queue.Remove(element)
+	a.changeQueueLength(-1)
+	a.admitCalls()
+	return err
 }
 
-// tryShed reports whether a new call is refused. The caller holds the mutex.
-func (a *admission) tryShed(arrivedAt, now time.Duration) bool {
-	if a.queue.Len() == 0 {
-		return false
-	}
-	oldest := a.queue.Front().Value.(*queuedCall)
-	maxWait := max(minSheddingWait, oldest.timeout/4)
-	if now < a.sheddingUntil {
-		maxWait = sheddingWait
-	}
-	if arrivedAt-oldest.arrivedAt <= maxWait && a.queue.Len() < a.queueBound {
-		return false
-	}
-	a.sheddingUntil = now + a.sheddingDuration
-	return true
+func (a *admission) changeQueueLength(change int64) {
+	a.queueLength.Add(change)
+	a.total.count.Add(change)
 }
 
-// updateCapacity runs update under the mutex, and then admits waiting calls.
-func (a *admission) updateCapacity(now time.Duration, update func()) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	update()
-	a.admitCalls(now)
-}
-
-func (a *admission) tryAcquire(now time.Duration) (ticket int64, isAcquired bool) {
-	ticket, isAcquired = a.capacity.tryAcquire(now)
-	return ticket, isAcquired || a.isClosed
-}
-
-// admitCalls gives the free capacity to the oldest waiting calls.
-func (a *admission) admitCalls(now time.Duration) {
-	for a.queue.Len() > 0 {
-		ticket, isAcquired := a.tryAcquire(now)
-		if !isAcquired {
-			return
-		}
-		a.queue.Remove(a.queue.Front()).(*queuedCall).admitted <- ticket
+// admitCalls gives the room in the window to the oldest waiting calls. It follows every change of the queue.
+func (a *admission) admitCalls() {
+	for a.queue.Len() > 0 && (a.hasRoom() || a.isClosed) {
+		a.AddRequest(0)
+		a.queue.Remove(a.queue.Front()).(*queuedCall).admitted <- struct{}{}
+		a.changeQueueLength(-1)
 	}
-}
-
-func (a *admission) runTimer() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.admitCalls(a.getElapsed()); a.queue.Len() > 0 {
-		a.timer.Reset(controlInterval)
+	sheddingStartsAt := writer.Never
+	if oldest := a.queue.Front(); oldest != nil {
+		sheddingStartsAt = oldest.Value.(*queuedCall).sheddingStartsAt
 	}
+	a.sheddingStartsAt.Store(int64(sheddingStartsAt))
 }
 
 // admitAll ends the waiting in a closed Host, which cancels each call as it starts.
 func (a *admission) admitAll() {
-	a.updateCapacity(a.getElapsed(), func() { a.isClosed = true })
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isClosed = true
+	a.admitCalls()
 }

@@ -17,23 +17,21 @@ import (
 // modelCluster is a FIFO server in virtual time, behind the admission of one client.
 type modelCluster struct {
 	admission                *admission
-	limit                    concurrencyLimit
 	origin                   time.Time
 	serviceTime, baseLatency time.Duration
 	busyUntil                atomic.Int64
 
-	completedCount, refusedCount, delayedRefusalCount atomic.Int64
-	group                                             errgroup.Group
+	completedCount, refusedCount atomic.Int64
+	group                        errgroup.Group
 }
 
 func runModel(t *testing.T, callsPerSecond int, baseLatency time.Duration, body func(*testing.T, *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &modelCluster{origin: time.Now(), serviceTime: time.Second / time.Duration(callsPerSecond), baseLatency: baseLatency}
-		c.limit = concurrencyLimit{callCount: spareCallCount, load: minLoad}
-		c.admission = newAdmission(&c.limit, defaultMaxInFlight, clientSheddingDuration, c.getElapsed)
+		c.admission = newAdmission(&queueTotal{bound: minQueueBound})
 		body(t, c)
 		require.NoError(t, c.group.Wait())
-		assert.Zero(t, c.limit.permitCount)
+		assert.Zero(t, c.admission.usedCost.Load())
 	})
 }
 
@@ -52,27 +50,30 @@ func (c *modelCluster) serveCall() writer.LatencySample {
 	latency := time.Duration(c.busyUntil.Add(int64(c.serviceTime))) - now + c.baseLatency
 	time.Sleep(latency)
 	c.completedCount.Add(1)
-	return writer.LatencySample{Latency: latency}
+	return writer.LatencySample{Latency: latency, Timeout: defaultTimeout}
 }
 
-func (c *modelCluster) startCall(run func() writer.LatencySample) {
+func (c *modelCluster) startCall() {
 	c.group.Go(func() error {
 		now := c.getElapsed()
-		permit, err := c.admission.waitForCapacity(context.Background(), now, now, now+defaultTimeout)
-		if err == nil {
-			sample := run()
-			c.admission.updateCapacity(c.getElapsed(), func() { c.limit.releasePermit(permit, sample, c.getElapsed()) })
-		} else if c.refusedCount.Add(1); c.getElapsed() > now {
-			c.delayedRefusalCount.Add(1)
+		if c.admission.tryShed(now, now) {
+			c.refusedCount.Add(1)
+			return nil
 		}
-		return nil
+		err := c.admission.waitForRoom(context.Background(), now, now, now+defaultTimeout)
+		if err == nil {
+			sample := c.serveCall()
+			c.admission.ObserveReply(sample, c.getElapsed())
+			c.admission.RemoveRequest(0)
+		}
+		return err
 	})
 }
 
 func (c *modelCluster) offerLoad(callsPerSecond int, duration time.Duration) {
 	for range duration / time.Millisecond {
 		for range callsPerSecond / 1000 {
-			c.startCall(c.serveCall)
+			c.startCall()
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -83,13 +84,13 @@ func TestSustainedOverloadIsRefusedAtOnceAndKeepsTheClusterBusy(t *testing.T) {
 		c.offerLoad(4000, 10*time.Second)
 		assert.Greater(t, c.completedCount.Load(), int64(19_000))
 		assert.Greater(t, c.refusedCount.Load(), int64(15_000))
-		assert.Zero(t, c.delayedRefusalCount.Load())
-		assert.Less(t, c.getQueueDelay(), 2*clientTargetDelay)
+		assert.Less(t, c.getQueueDelay(), sparseTargetDelay*11/10)
 
-		c.offerLoad(1000, 2*time.Second)
+		c.offerLoad(1000, 100*time.Millisecond)
 		refusedCount := c.refusedCount.Load()
+		c.offerLoad(1000, sheddingDuration)
 		for range 3000 {
-			c.startCall(c.serveCall)
+			c.startCall()
 		}
 		c.offerLoad(1000, time.Second/2)
 		assert.Equal(t, refusedCount, c.refusedCount.Load(), "shedding has ended")
@@ -99,10 +100,10 @@ func TestSustainedOverloadIsRefusedAtOnceAndKeepsTheClusterBusy(t *testing.T) {
 func TestBurstWaitsInTheClientAndIsNotRefused(t *testing.T) {
 	runModel(t, 1000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
 		for range 6000 {
-			c.startCall(c.serveCall)
+			c.startCall()
 		}
 		time.Sleep(3 * time.Second)
-		assert.Less(t, c.getQueueDelay(), 4*clientTargetDelay)
+		assert.Less(t, c.getQueueDelay(), sparseTargetDelay*3/2)
 		require.NoError(t, c.group.Wait())
 		assert.Zero(t, c.refusedCount.Load())
 	})
@@ -116,30 +117,38 @@ func TestDistantClusterIsNotThrottled(t *testing.T) {
 	})
 }
 
-func TestStalledCallsDoNotThrottleOthers(t *testing.T) {
-	runModel(t, 10_000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
-		for range 5000 {
-			c.startCall(func() writer.LatencySample { time.Sleep(defaultTimeout); return writer.LatencySample{} })
-		}
-		c.offerLoad(2000, time.Second)
+func TestDenseOverloadKeepsAShortQueue(t *testing.T) {
+	runModel(t, 25_000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
+		c.offerLoad(50_000, 2*time.Second)
+		assert.Greater(t, c.completedCount.Load(), int64(49_000))
+		assert.Less(t, c.getQueueDelay(), 2*denseTargetDelay)
+	})
+}
+
+func TestStallCausesNoRefusalAndLeavesNoBacklog(t *testing.T) {
+	runModel(t, 8000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
+		c.offerLoad(4000, time.Second)
+		c.busyUntil.Add(int64(time.Second))
+		c.offerLoad(4000, 2100*time.Millisecond)
 		assert.Zero(t, c.refusedCount.Load())
-		assert.Greater(t, c.completedCount.Load(), int64(1990))
+		assert.True(t, c.admission.isOpen())
 	})
 }
 
 func TestWaitingCallEndsByCancellationTimeoutOrClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(&concurrencyLimit{}, defaultMaxInFlight, clientSheddingDuration, func() time.Duration { return 0 })
+		a := newAdmission(&queueTotal{})
+		a.usedCost.Store(initialLimit)
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, err := a.waitForCapacity(canceled, 0, 0, time.Second)
+		err := a.waitForRoom(canceled, 0, 0, time.Second)
 		require.ErrorIs(t, err, context.Canceled)
-		_, err = a.waitForCapacity(t.Context(), 0, 0, time.Second)
+		err = a.waitForRoom(t.Context(), 0, 0, time.Second)
 		require.ErrorIs(t, err, writer.ErrOverloaded)
 		require.Zero(t, a.queue.Len())
 
 		time.AfterFunc(time.Millisecond, a.admitAll)
-		_, err = a.waitForCapacity(t.Context(), 0, 0, time.Second)
+		err = a.waitForRoom(t.Context(), 0, 0, time.Second)
 		require.NoError(t, err)
 	})
 }

@@ -14,17 +14,15 @@ type Call struct {
 	deadline time.Duration
 	// readyAt is the arrival of the call, and then the end of its latest operation.
 	readyAt time.Duration
-	// permit identifies the admission, and sample is that of the latest operation that has one.
-	permit int64
-	sample writer.LatencySample
 }
 
 // waiter wakes the goroutine that waits for an operation.
 type waiter struct {
 	done   chan struct{}
 	signal func()
-	// shards is a buffer.
-	shards []int
+	// shards and reservedNodes are buffers.
+	shards        []int
+	reservedNodes []*node
 }
 
 func newWaiter() any {
@@ -32,8 +30,7 @@ func newWaiter() any {
 	return &waiter{done: done, signal: func() { done <- struct{}{} }}
 }
 
-// BeginCall admits a call, which must then End, or refuses it with ErrClosed, writer.ErrOverloaded or
-// the error of ctx. It waits while the cluster is congested.
+// BeginCall admits a call, which must then End, or refuses it with ErrClosed or writer.ErrOverloaded.
 func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 	if h.isClosed.Load() {
 		return Call{}, ErrClosed
@@ -49,35 +46,26 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 	} else {
 		call.deadline = now + min(h.options.DefaultTimeout, writer.Never-now)
 	}
-	var err error
-	if call.permit, err = h.admission.waitForCapacity(ctx, now, now, call.deadline); err != nil {
-		h.inFlightCount.Add(-1)
-	}
-	return call, err
+	return call, nil
 }
 
-// End releases the capacity that the call took.
-func (c *Call) End() {
-	h := c.stripe.host
-	now := h.getElapsed()
-	h.admission.updateCapacity(now, func() { h.limit.releasePermit(c.permit, c.sample, now) })
-	h.inFlightCount.Add(-1)
-}
+// End releases the call's share of MaxInFlight.
+func (c *Call) End() { c.stripe.host.inFlightCount.Add(-1) }
 
 // Run returns when operation has finished: with its result, at the call's deadline, or when ctx ends.
-// It first waits while a node that operation uses is congested, and may refuse it with writer.ErrOverloaded.
+// It first waits while the window of a node that operation uses is full, and may refuse it with writer.ErrOverloaded.
 func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	s, w := c.stripe, c.stripe.host.waiters.Get().(*waiter)
 	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
-	var congestedNodes []nodeShard
-	if bulkBytes := int64(min(writer.GetWriteBytes(operation), maxBulkBytes)); bulkBytes >= minBulkBytes {
+	w.reservedNodes = w.reservedNodes[:0]
+	if bulkBytes := int64(min(writer.GetWriteBytes(operation), maxBulkBytes)); bulkBytes >= writer.MinLargeBytes {
 		if call.Refusal = c.acquireBulkBytes(ctx, bulkBytes); call.Refusal == nil {
 			defer s.host.bulkBytes.Release(bulkBytes)
 		}
 	}
 	if call.Refusal == nil {
-		congestedNodes, call.Refusal = s.host.waitForNodes(ctx, w.shards, c.readyAt, c.deadline)
+		w.reservedNodes, call.Refusal = s.host.reserveRoom(ctx, w.reservedNodes, w.shards, c.readyAt, c.deadline)
 	}
 	if _, isCommit := operation.(*writer.Commit); isCommit {
 		if intercept, isSet := ctx.Value(interceptorKey{}).(Interceptor); isSet {
@@ -85,7 +73,7 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 		}
 	}
 	s.startOperation(operation, call)
-	returnCredits(congestedNodes)
+	releaseRoom(w.reservedNodes)
 	select {
 	case <-w.done:
 	case <-ctx.Done():
@@ -96,7 +84,4 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	}
 	c.readyAt = s.GetElapsed()
 	s.host.waiters.Put(w)
-	if sample := writer.GetLatencySample(operation); sample.Latency > 0 {
-		c.sample = sample
-	}
 }

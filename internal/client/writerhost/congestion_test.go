@@ -81,7 +81,7 @@ func (g *callGroup) requireNoCollapse(t *testing.T) {
 	t.Helper()
 	assert.Greater(t, g.getDoneShare(), 0.3)
 	assert.Less(t, g.failureCount, len(g.refusalLatencies)/20, "the excess is refused")
-	assert.Less(t, getPercentile(g.refusalLatencies, 50), 2*maxSheddingWait)
+	assert.Less(t, getPercentile(g.refusalLatencies, 50), 50*time.Millisecond)
 }
 
 func (g *callGroup) requireUnaffected(t *testing.T) {
@@ -141,6 +141,19 @@ func TestStallingClientCausesNoFailure(t *testing.T) {
 	})
 	assert.Equal(t, 1.0, result.affected.getDoneShare())
 	result.others.requireUnaffected(t)
+}
+
+// The commits take 100 to 300 ms, and twice that on a tenth of the nodes.
+func TestSlowAndVariableNodesCauseNoFailure(t *testing.T) {
+	result := runFault(t, 0, func(m *model, _ map[*process]time.Duration) *process {
+		for index, node := range m.nodes {
+			if node.meanJitter.Store(int64(50 * time.Millisecond)); index%10 == 0 {
+				node.meanJitter.Store(int64(100 * time.Millisecond))
+			}
+		}
+		return nil
+	})
+	assert.Equal(t, 1.0, result.others.getDoneShare())
 }
 
 func TestJitterCausesNoFailure(t *testing.T) {

@@ -64,8 +64,6 @@ type Host struct {
 	stripes       []*stripe
 	isClosed      atomic.Bool
 	inFlightCount atomic.Int64
-	admission     *admission
-	limit         concurrencyLimit // The capacity of admission.
 	nodes         nodeTable
 	bulkBytes     *semaphore.Weighted
 	tracer        trace.Tracer // nil without a TracerProvider.
@@ -92,12 +90,11 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	}
 	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
 	h.bulkBytes = semaphore.NewWeighted(maxBulkBytes)
-	h.limit = concurrencyLimit{callCount: spareCallCount, load: minLoad}
-	h.admission = newAdmission(&h.limit, options.MaxInFlight, clientSheddingDuration, h.getElapsed)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
 	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byID: map[topology.NodeID]*node{}}
+	h.nodes.waiting.bound = int64(max(minQueueBound, options.MaxInFlight/32*3))
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
 		found, expectedReplyInterval := h.findNode(shard)
 		return &found.peer, expectedReplyInterval
@@ -131,9 +128,8 @@ func (h *Host) Close() error {
 	}
 	h.stopWatcher()
 	h.watcher.Wait()
-	h.admission.admitAll()
 	for _, known := range h.nodes.listNodes() {
-		known.admission.admitAll()
+		known.admitAll()
 	}
 	for _, s := range h.stripes {
 		s.mutex.Lock()

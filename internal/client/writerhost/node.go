@@ -15,40 +15,18 @@ import (
 )
 
 // node is the client's state of one storage node. Its admission delays or refuses the operations that use
-// the node while that is congested, before they send anything to any node.
+// the node while its window is full, before they send anything to any node.
 type node struct {
-	id        topology.NodeID
-	peer      writer.Peer
-	admission *admission
-	window    *creditWindow // The capacity of admission.
-}
-
-// ObserveRequest implements writer.PeerObserver.
-func (n *node) ObserveRequest(byteCount int, now time.Duration) {
-	if n.window.isCongested(now) {
-		n.admission.updateCapacity(now, func() { n.window.addRequest(byteCount) })
-	}
-}
-
-// ObserveReply implements writer.PeerObserver.
-func (n *node) ObserveReply(sample writer.LatencySample, now time.Duration) {
-	n.admission.updateCapacity(now, func() { n.window.addReply(sample, now) })
-}
-
-// IsCongested implements writer.PeerObserver.
-func (n *node) IsCongested(now time.Duration) bool { return n.window.isCongested(now) }
-
-func (n *node) isShedding(arrivedAt, now time.Duration) bool {
-	n.admission.mutex.Lock()
-	defer n.admission.mutex.Unlock()
-	return n.admission.tryShed(arrivedAt, now)
+	id   topology.NodeID
+	peer writer.Peer
+	*admission
 }
 
 // nodeTable holds the node that last served each shard. It is safe for concurrent use.
 type nodeTable struct {
 	byShard []atomic.Pointer[node]
-	count   atomic.Int64
-	// mutex serializes all changes. byID holds every node that has served a shard, and count is its length.
+	waiting queueTotal
+	// mutex serializes all changes. byID holds every node that has served a shard.
 	mutex sync.Mutex
 	byID  map[topology.NodeID]*node
 }
@@ -62,21 +40,11 @@ func (h *Host) findNode(shard int) (found *node, expectedReplyInterval time.Dura
 	h.nodes.mutex.Lock()
 	defer h.nodes.mutex.Unlock()
 	if found = h.nodes.byID[id]; found == nil {
-		found = h.newNode(id)
-		h.nodes.byID[id] = found
-		h.nodes.count.Add(1)
+		found = &node{id: id, admission: newAdmission(&h.nodes.waiting)}
+		found.peer.Observer, h.nodes.byID[id] = found.admission, found
 	}
-	if previous := h.nodes.byShard[shard].Swap(found); previous != nil && previous != found {
-		// Its waiting calls may need only this shard. The next slow reply makes it congested again.
-		previous.window.congestedUntil.Store(0)
-	}
+	h.nodes.byShard[shard].Store(found)
 	return found, expectedReplyInterval
-}
-
-func (h *Host) newNode(id topology.NodeID) *node {
-	created := &node{id: id, window: newCreditWindow(&h.nodes.count)}
-	created.peer.Observer, created.admission = created, newAdmission(created.window, h.options.MaxInFlight, nodeSheddingDuration, h.getElapsed)
-	return created
 }
 
 func (t *nodeTable) listNodes() []*node {
@@ -91,37 +59,42 @@ type nodeShard struct {
 	shard int
 }
 
-// waitForNodes acquires a credit of each congested node that serves one of shards. It refuses at once if
-// any of them is shedding. The caller passes the result to returnCredits, also after an error.
-func (h *Host) waitForNodes(ctx context.Context, shards []int, arrivedAt, deadline time.Duration) (congested []nodeShard, err error) {
-	now := h.getElapsed()
+// reserveRoom adds an empty request for each of shards to the window of its node, so that operations that wait for a
+// CPU or a stripe count too. It first waits for the nodes whose windows are full, and refuses at once if any of them is
+// shedding. It appends the nodes to the empty buffer reserved, and the caller passes the result to releaseRoom.
+func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, arrivedAt, deadline time.Duration) ([]*node, error) {
+	var full []nodeShard
 	for _, shard := range shards {
 		found, _ := h.findNode(shard)
-		if !found.window.isCongested(now) || slices.ContainsFunc(congested, func(other nodeShard) bool { return other.node == found }) {
+		if reserved = append(reserved, found); found.isOpen() || slices.ContainsFunc(full, func(other nodeShard) bool { return other.node == found }) {
 			continue
 		}
-		if found.isShedding(arrivedAt, now) {
-			return nil, nodeShard{found, shard}.wrapError(errShed)
+		if found.tryShed(arrivedAt, h.getElapsed()) {
+			return reserved[:0], nodeShard{found, shard}.wrapError(errShed)
 		}
-		congested = append(congested, nodeShard{found, shard})
+		full = append(full, nodeShard{found, shard})
 	}
-	// A call keeps its credits while it waits for the next. In different orders, calls would wait for each other's.
-	slices.SortFunc(congested, func(a, b nodeShard) int { return cmp.Compare(a.id, b.id) })
-	for index, target := range congested {
-		if _, err := target.admission.waitForCapacity(ctx, arrivedAt, h.getElapsed(), deadline); err != nil {
-			return congested[:index], target.wrapError(err)
+	// A call keeps its room while it waits for the next node. In different orders, calls would wait for each other.
+	slices.SortFunc(full, func(a, b nodeShard) int { return cmp.Compare(a.id, b.id) })
+	for _, target := range full {
+		if err := target.waitForRoom(ctx, arrivedAt, h.getElapsed(), deadline); err != nil {
+			return reserved[:0], target.wrapError(err)
 		}
+		defer target.RemoveRequest(0)
 	}
-	return congested, nil
+	for _, target := range reserved {
+		target.AddRequest(0)
+	}
+	return reserved, nil
 }
 
 func (n nodeShard) wrapError(err error) error {
 	return fmt.Errorf("shard %d on node %d: %w", n.shard, n.id, err)
 }
 
-// returnCredits follows the start of an operation, whose requests have then paid for themselves.
-func returnCredits(nodes []nodeShard) {
-	for _, n := range nodes {
-		n.admission.updateCapacity(n.admission.getElapsed(), func() { n.window.credits++ })
+// releaseRoom follows the start of an operation, whose requests are then in the windows.
+func releaseRoom(reserved []*node) {
+	for _, target := range reserved {
+		target.RemoveRequest(0)
 	}
 }

@@ -6,22 +6,23 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// LatencySample is the congestion signal of a request or an operation.
+// MinLargeBytes is the size from which a request or a reply waits for other large ones, and small ones pass it.
+const MinLargeBytes = 64 << 10
+
+// minLargeReplyLatency saves computing the size of a reply that is fast anyway.
+const minLargeReplyLatency = 50 * time.Millisecond
+
+// LatencySample is the congestion signal of a request.
 type LatencySample struct {
-	// Latency excludes the transfer time of values. It is 0 if the request waited for a down shard or a
-	// conflicting transaction.
+	// Latency is 0 if the request or its reply is large, or it waited for a down shard or a conflicting transaction.
 	Latency time.Duration
+	// Timeout is the time that the operation had left when the request was sent.
+	Timeout      time.Duration
+	RequestBytes int
 	// KeyLoadPercent is that of a PrepareReply.
 	KeyLoadPercent uint32
 	// IsWrite means that the operation is a Commit. IsRefused means that the shard answered OVERLOADED.
 	IsWrite, IsRefused bool
-}
-
-// GetLatencySample returns the sample of the fastest request of a finished operation. One slow node does
-// not raise it, unless the operation used no other.
-func GetLatencySample(operation Operation) LatencySample {
-	t := operation.getTask()
-	return LatencySample{Latency: t.leastLatency, IsWrite: t.isCommit()}
 }
 
 func (t *task) isCommit() bool {
@@ -35,6 +36,7 @@ type transmission struct {
 	peer *Peer
 	// measuredFrom is the time of the first copy to peer since the request was last parked.
 	measuredFrom time.Duration
+	deadline     time.Duration
 	byteCount    int
 	isWrite      bool
 	// hasWaited means that the time to the reply is not a sample of the latency.
@@ -45,21 +47,28 @@ func (t *transmission) getTransferTime() time.Duration {
 	return time.Duration(t.byteCount) * transferTimePerByte
 }
 
-func (w *Writer) observeRequest(r *request) {
-	if peer, _ := w.config.FindPeer(r.getShard()); peer.Observer != nil {
-		peer.Observer.ObserveRequest(r.byteCount, w.now)
+// setWindow moves r to the window of observer, or out of its window if observer is nil.
+func (r *request) setWindow(observer PeerObserver) {
+	if observer == r.window {
+		return
+	}
+	if r.window != nil {
+		r.window.RemoveRequest(r.byteCount)
+	}
+	if r.window = observer; observer != nil {
+		observer.AddRequest(r.byteCount)
 	}
 }
 
 // observeReply updates the Peer that sent reply. r is nil if the reply is no longer awaited.
-func (w *Writer) observeReply(r *transmission, reply *message.Message) (sample LatencySample) {
+func (w *Writer) observeReply(r *transmission, reply *message.Message) {
 	failure := reply.GetFailure()
 	if failure.GetReason() == message.Failure_NOT_OWNER {
-		return sample
+		return
 	}
 	peer, timeout := w.findPeer(int(reply.Shard))
 	peer.repliedAt.setValue(w.now)
-	sample.IsRefused = failure.GetReason() == message.Failure_OVERLOADED
+	sample := LatencySample{IsRefused: failure.GetReason() == message.Failure_OVERLOADED}
 	if r == nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		r = w.takeAbandonedRequest(reply.RequestId)
 	}
@@ -70,7 +79,6 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) (sample L
 	if peer.Observer != nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		peer.Observer.ObserveReply(sample, w.now)
 	}
-	return sample
 }
 
 // isOwnTimeout reports whether the request of reply timed out in an agent that waited only for its store.
@@ -93,7 +101,10 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 		return LatencySample{}
 	}
 	r.peer.latency.addSample(min(latency, 2*timeout))
-	return LatencySample{Latency: max(0, latency-r.getTransferTime()), IsWrite: r.isWrite}
+	if r.byteCount >= MinLargeBytes || latency > minLargeReplyLatency && reply.SizeVT() >= MinLargeBytes {
+		return LatencySample{}
+	}
+	return LatencySample{Latency: latency, Timeout: r.deadline - r.measuredFrom, RequestBytes: r.byteCount, IsWrite: r.isWrite}
 }
 
 // takeAbandonedRequest returns nil if the Writer does not remember requestID.

@@ -22,8 +22,10 @@ type Peer struct {
 // PeerObserver follows the requests to one node. It must not call back into a Writer.
 type PeerObserver interface {
 	IsCongested(now time.Duration) bool
-	// ObserveRequest reports a new request, even one that is parked.
-	ObserveRequest(byteCount int, now time.Duration)
+	// AddRequest and RemoveRequest enclose the time in which the node works on a request. That ends with a reply, a
+	// timeout, or a wait for a down shard or a conflicting transaction.
+	AddRequest(byteCount int)
+	RemoveRequest(byteCount int)
 	// ObserveReply reports a reply that ends the node's work on a request, even one that is no longer awaited.
 	ObserveReply(sample LatencySample, now time.Duration)
 }

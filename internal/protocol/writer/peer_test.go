@@ -19,8 +19,9 @@ type recordingObserver struct {
 	latencies    []time.Duration
 }
 
-func (o *recordingObserver) IsCongested(time.Duration) bool    { return o.isCongested }
-func (o *recordingObserver) ObserveRequest(int, time.Duration) { o.requestCount++ }
+func (o *recordingObserver) IsCongested(time.Duration) bool { return o.isCongested }
+func (o *recordingObserver) AddRequest(int)                 { o.requestCount++ }
+func (o *recordingObserver) RemoveRequest(int)              { o.requestCount-- }
 
 func (o *recordingObserver) ObserveReply(sample LatencySample, _ time.Duration) {
 	o.latencies = append(o.latencies, sample.Latency)
@@ -89,7 +90,31 @@ func TestLateReplyIsOneSample(t *testing.T) {
 	h.replyFailure(request, &message.Failure{Reason: message.Failure_IN_PROGRESS})
 	h.replyRead(request, 5, 10)
 	h.replyRead(request, 5, 10)
-	require.Equal(t, &recordingObserver{requestCount: 1, latencies: []time.Duration{time.Second, 0}}, observer)
+	require.Equal(t, &recordingObserver{latencies: []time.Duration{time.Second, 0}}, observer)
+}
+
+func TestRequestIsInTheWindowOnlyWhileTheNodeWorksOnIt(t *testing.T) {
+	for name, endWork := range map[string]func(*harness, *Read, *message.Message){
+		"result":       func(h *harness, _ *Read, request *message.Message) { h.replyRead(request, 5, 10) },
+		"cancellation": func(h *harness, read *Read, _ *message.Message) { h.writer.Cancel(read, context.Canceled) },
+		"timeout":      func(h *harness, _ *Read, _ *message.Message) { h.advanceTime(3 * h.writer.config.MinTimeout) },
+		"down shard":   func(h *harness, _ *Read, _ *message.Message) { h.writer.markShardDown(0) },
+		"redirect": func(h *harness, _ *Read, request *message.Message) {
+			h.replyFailure(request, &message.Failure{Reason: message.Failure_NOT_OWNER})
+		},
+		"conflict": func(h *harness, _ *Read, request *message.Message) {
+			h.replyFailure(request, &message.Failure{Reason: message.Failure_IN_PROGRESS, Key: findKey(0)})
+		},
+	} {
+		h := newHarness(t)
+		observer := h.observeShard(0)
+		read := h.startRead(0)
+		request := h.expectMessages("Read 0")[0]
+		h.replyFailure(request, &message.Failure{Reason: message.Failure_IN_PROGRESS})
+		require.Equal(t, 1, observer.requestCount, name)
+		endWork(h, read, request)
+		require.Zero(t, observer.requestCount, name)
+	}
 }
 
 func TestStatusKeyAvoidsACongestedNode(t *testing.T) {

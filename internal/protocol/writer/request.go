@@ -24,6 +24,8 @@ type request struct {
 	message message.Message
 	task    *task
 	transmission
+	// window is that of the node that is working on the request, or nil.
+	window PeerObserver
 	// index has a meaning for the operation only.
 	index int
 
@@ -48,11 +50,10 @@ func (t *task) sendRequest(r *request, shard int) {
 	w := t.writer
 	r.message.Shard, r.message.RequestId, r.message.Clock = uint32(shard), w.nextRequestID, w.clock
 	w.nextRequestID += w.config.RequestIDStride
-	r.task, r.isLive, r.firstSentAt, r.isWrite = t, true, w.now, t.isCommit()
+	r.task, r.isLive, r.firstSentAt, r.deadline, r.isWrite = t, true, w.now, t.call.Deadline, t.isCommit()
 	w.requests.addRequest(r)
 	t.requests = append(t.requests, r)
 	t.liveCount++
-	w.observeRequest(r)
 	if !w.shards[shard].isDown || r.isProbe() {
 		r.sendCopy(false)
 		return
@@ -100,6 +101,9 @@ func (r *request) sendCopy(isRetry bool) {
 	}
 	if r.timeoutCount > 0 {
 		timeout += w.drawDuration(timeout / 4)
+		r.setWindow(nil) // Otherwise one unreachable shard would close its node.
+	} else if !r.isProbe() {
+		r.setWindow(peer.Observer)
 	}
 	r.scheduleRetransmission(timeout + r.getTransferTime())
 	r.task.sendMessage(&r.message, isRetry)
@@ -149,6 +153,9 @@ func (r *request) handleTimeout() {
 
 func (r *request) handleFailure(failure *message.Failure) {
 	isInProgress := failure.Reason == message.Failure_IN_PROGRESS
+	if !isInProgress || failure.Key != "" {
+		r.setWindow(nil)
+	}
 	if failure.Reason == message.Failure_BLOCKED || isInProgress && failure.Key != "" {
 		r.task.startBlockage(r, failure)
 	}
@@ -174,9 +181,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 		r.scheduleRetransmission(delay/2 + w.drawDuration(delay/2))
 	}
 	if failure.Reason != message.Failure_NOT_OWNER {
-		if r.task.operation.handleFailure(r, failure); r.isLive {
-			w.observeRequest(r) // The retransmission starts the work again.
-		}
+		r.task.operation.handleFailure(r, failure)
 	} else if r.failureCount >= maxRedirectCount && w.shards[r.getShard()].lastResultAt <= r.firstSentAt {
 		w.markShardDown(r.getShard())
 		w.startProbe(r.getShard())
@@ -185,6 +190,7 @@ func (r *request) handleFailure(failure *message.Failure) {
 
 func (r *request) parkRequest() {
 	r.setParked(true)
+	r.setWindow(nil)
 	r.retransmitAt, r.wasParked = Never, true
 }
 
@@ -229,6 +235,7 @@ func (r *request) retireRequest() {
 			r.task.writer.abandonedRequests.Add(r.message.RequestId, r.transmission)
 		}
 		r.setParked(false)
+		r.setWindow(nil)
 		r.isLive, r.retransmitAt = false, Never
 		r.task.liveCount--
 	}

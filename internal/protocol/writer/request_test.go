@@ -145,9 +145,10 @@ func TestBacklogOfAnOutageResumesGradually(t *testing.T) {
 	require.Equal(t, readCount, countResumed(testTimeout/2))
 }
 
-func TestLatencySampleIsOfTheFastestRequestThatDidNotWait(t *testing.T) {
+func TestRequestThatWaitedIsNoLatencySample(t *testing.T) {
 	h := newHarness(t)
-	commit := h.startCommit(CommitRequest{Writes: newPuts(0, 1)})
+	statusObserver, waitingObserver := h.observeShard(0), h.observeShard(1)
+	h.startCommit(CommitRequest{Writes: newPuts(0, 1)})
 	round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
 	h.advanceTime(5 * time.Millisecond)
 	h.sendReply(round[2], &message.Message{HasWaited: true, Body: &message.Message_PrepareReply{PrepareReply: &message.PrepareReply{MinCommitTs: 9}}})
@@ -155,7 +156,8 @@ func TestLatencySampleIsOfTheFastestRequestThatDidNotWait(t *testing.T) {
 	h.acceptFirstRound(round[:1])
 	h.advanceTime(5 * time.Millisecond)
 	h.acceptFirstRound(round[1:2])
-	require.Equal(t, LatencySample{Latency: 25 * time.Millisecond, IsWrite: true}, GetLatencySample(commit))
+	require.Equal(t, []time.Duration{25 * time.Millisecond, 30 * time.Millisecond}, statusObserver.latencies)
+	require.Equal(t, []time.Duration{0}, waitingObserver.latencies)
 }
 
 // FuzzReceive sends one reply to every request of a read and a commit, twice over. Each operation

@@ -46,8 +46,6 @@ type task struct {
 	waitTracker
 	isOverParkedLimit bool
 	isDone            bool
-	// leastLatency is that of the fastest request with a LatencySample, or 0.
-	leastLatency time.Duration
 }
 
 func (t *task) getTask() *task      { return t }

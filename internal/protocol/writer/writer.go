@@ -134,9 +134,7 @@ func (w *Writer) Receive(reply *message.Message) {
 		}
 		return
 	}
-	if latency := w.observeReply(&r.transmission, reply).Latency; latency > 0 {
-		r.task.leastLatency = min(cmp.Or(r.task.leastLatency, latency), latency)
-	}
+	w.observeReply(&r.transmission, reply)
 	w.clock = max(w.clock, reply.Clock)
 	w.recordClocks(reply)
 	if failure := reply.GetFailure(); failure != nil {
