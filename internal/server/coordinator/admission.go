@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"go.opentelemetry.io/otel/propagation"
@@ -26,49 +26,59 @@ const (
 	elementBytes = 192
 )
 
-// admissionHandler authenticates a call and bounds its resources before its body is read. It enforces
+// admissionHandler bounds the resources of calls, and authenticates them before their bodies are read. It enforces
 // the body size itself because connect.WithReadMaxBytes reports resource_exhausted, which would tell
 // the caller to retry a request that can never succeed.
 type admissionHandler struct {
-	next    http.Handler
 	options Options
 	metrics *metrics
 	budget  *budget
 	gate    *cpuGate
-	shedder *shedder
 
 	callRefusal, byteRefusal, cpuRefusal *refusal
 }
 
 var errorWriter = connect.NewErrorWriter()
 
-func newAdmissionHandler(next http.Handler, options Options, metrics *metrics) *admissionHandler {
+func newAdmissionHandler(options Options, metrics *metrics) *admissionHandler {
 	limitMessage := fmt.Sprintf("coordinator is at its limit of %d calls or %d bytes in progress", options.MaxCalls, options.MaxBufferedBytes)
 	return &admissionHandler{
-		next: next, metrics: metrics, options: options,
-		budget: newBudget(options.MaxCalls, options.MaxBufferedBytes), gate: &cpuGate{}, shedder: &shedder{},
+		metrics: metrics, options: options,
+		budget: newBudget(options.MaxCalls, options.MaxBufferedBytes), gate: newCPUGate(runtime.GOMAXPROCS(0)),
 		callRefusal: newRefusal(metrics.callLimit, limitMessage),
 		byteRefusal: newRefusal(metrics.byteLimit, limitMessage),
 		cpuRefusal:  newRefusal(metrics.cpuLimit, "calls arrive faster than the coordinator's CPUs execute them"),
 	}
 }
 
-// admitCall returns the reservation of a new call, or the cause of its refusal. streamDelay is how long the call has waited in its stream.
-func (h *admissionHandler) admitCall(connection *callerConnection, streamDelay time.Duration) (reservation, *refusal) {
-	admitted, now := reservation{handler: h}, getElapsed()
-	queueShedder, delay := h.shedder, time.Duration(0)
-	if connection.isMultiplexed.Load() {
-		queueShedder, delay = &connection.shedder, h.gate.measureProbeAge(now)+connection.input.getDelay(now)+streamDelay
-	} else {
-		delay = h.gate.getDelay(now)
+// admittedCall has a share of the budget, and a position in the queue of the cpuGate.
+type admittedCall struct {
+	reservation
+	// released is closed when the call may start.
+	released <-chan struct{}
+}
+
+// admitCall decides on a call before any work is spent on it, and counts a refusal. It does not block.
+func (h *admissionHandler) admitCall() (call admittedCall, cause *refusal) {
+	if call.handler = h; !call.tryReserve(0) {
+		cause = h.callRefusal
+	} else if call.released = h.gate.joinQueue(); call.released == nil {
+		call.releaseCapacity()
+		cause = h.cpuRefusal
 	}
-	switch {
-	case queueShedder.shouldRefuseCall(now, delay):
-		return admitted, h.cpuRefusal
-	case !admitted.tryReserve(0):
-		return admitted, h.callRefusal
+	if cause != nil {
+		cause.counter.Inc()
 	}
-	return admitted, nil
+	return call, cause
+}
+
+// admitRequest returns the handler of one request: a refusal, or next behind the checks of serveCall.
+func (h *admissionHandler) admitRequest(next http.Handler, contentType string) http.Handler {
+	call, cause := h.admitCall()
+	if cause != nil {
+		return cause.getReply(contentType)
+	}
+	return h.newCallHandler(next, call)
 }
 
 // authenticateCaller checks the header Authorization against the tokens that are accepted now.
@@ -84,53 +94,37 @@ func (h *admissionHandler) authenticateCaller(header http.Header) error {
 	return nil
 }
 
-func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (h *admissionHandler) newCallHandler(next http.Handler, call admittedCall) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) { h.serveCall(next, call, writer, request) }
+}
+
+func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, writer http.ResponseWriter, request *http.Request) {
+	body := &admittedBody{ReadCloser: request.Body, reservation: call.reservation}
+	defer body.releaseCapacity()
 	if err := h.authenticateCaller(request.Header); err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-		if request.ProtoMajor == 1 { // Otherwise net/http waits for the body before it sends the reply.
-			writer.Header().Set("Connection", "close")
-		}
+		writer.Header().Set("Connection", "close") // Otherwise an HTTP/1.1 reply waits for the body.
 		_ = errorWriter.Write(writer, request, err)
 		return
-	}
-	body := &admittedBody{ReadCloser: request.Body, reservation: reservation{handler: h}}
-	body.reader = chargedReader{source: request.Body, reservation: &body.reservation, quantity: "request body size"}
-	if request.URL.Path == jubileev1connect.TransactionServiceExecuteProcedure {
-		body.controller = http.NewResponseController(writer)
 	}
 	if request.ContentLength > MaxBodyBytes {
-		err := newBodySizeError("request body size", request.ContentLength)
-		if request.ContentLength <= maxDiscardedBytes { // Discarding part of a body would only delay the refusal.
-			body.discardRest()
-		}
-		_ = errorWriter.Write(writer, request, err)
+		_ = errorWriter.Write(writer, request, newBodySizeError("request body size", request.ContentLength))
 		return
 	}
-	connection := getConnection(request.Context())
-	if request.ProtoMajor == 2 {
-		connection.isMultiplexed.Store(true)
-	}
-	var cause *refusal
-	if body.reservation, cause = h.admitCall(connection, 0); cause != nil {
-		body.discardRest()
-		cause.writeReply(writer, request)
-		return
-	}
-	defer body.releaseCapacity()
-	if body.controller != nil { // A stream counts as one call, apart from its messages.
+	body.reader = chargedReader{source: request.Body, reservation: &body.reservation, quantity: "request body size"}
+	if request.URL.Path == jubileev1connect.TransactionServiceExecuteProcedure { // A stream counts as one call, apart from its messages.
+		body.controller = http.NewResponseController(writer)
 		stream := body.takeReservation()
 		defer stream.releaseCapacity()
 	}
-	if request.ProtoMajor == 1 { // Each waiting HTTP/2 call would slow down all writes of its connection.
-		h.gate.waitForCPU()
-	}
+	<-call.released
 	ctx := request.Context()
 	if request.Header["Traceparent"] != nil {
 		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(request.Header))
 	}
 	request = request.WithContext(context.WithValue(ctx, admittedBodyKey{}, body))
 	request.Body = body
-	h.next.ServeHTTP(writer, request)
+	next.ServeHTTP(writer, request)
 }
 
 func newBodySizeError(quantity string, byteCount int64) error {

@@ -30,7 +30,7 @@ type admittedBody struct {
 func (b *admittedBody) Read(buffer []byte) (int, error) {
 	count, err := b.reader.Read(buffer)
 	if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
-		b.discardRest()
+		b.releaseCapacity() // The reply may wait for the rest of the body.
 	}
 	return count, err
 }
@@ -59,15 +59,6 @@ func (r *chargedReader) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	return count, err
-}
-
-// discardRest reads the rest of the body of a refused call. An HTTP/1.1 client that sends the whole body
-// before it reads would otherwise see a connection reset, which means "outcome unknown".
-func (b *admittedBody) discardRest() {
-	b.releaseCapacity()
-	if b.controller == nil { // The body of a stream has no end to wait for.
-		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDiscardedBytes)
-	}
 }
 
 // countElements returns the number of list elements and map entries in a request, up to apiwire.MaxListElements.

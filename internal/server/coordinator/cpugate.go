@@ -3,111 +3,117 @@ package coordinator
 import (
 	"os"
 	"sync"
-	"time"
 )
 
 const (
-	// maxProbeAge is the scheduling delay above which new calls wait.
-	maxProbeAge = 10 * time.Millisecond
-	// minProbeInterval bounds the cost of probes.
-	minProbeInterval = 5 * time.Millisecond
+	// batchCallsPerCPU is the work of a few milliseconds.
+	batchCallsPerCPU = 64
+	// maxQueuedBatchCount bounds the wait to about 300 ms. A burst or a closed loop of that many calls is not refused.
+	maxQueuedBatchCount = 32
 )
 
-// cpuGate makes new calls wait, in arrival order, while the CPUs are saturated. They would otherwise queue
-// in the network poller and the scheduler, for an unknown time and ahead of the replies to earlier calls.
-// The gate measures those queues with a probe, which is a byte that it sends itself through a pipe.
-// It is safe for concurrent use.
-//
-// While calls wait, either a probe is in flight or a released call is about to release the next.
+// cpuGate starts calls in batches, in arrival order, and each batch only when the CPUs have run out of other work. An
+// excess would otherwise queue in the scheduler, where nothing bounds it, and delay refusals and the replies of storage
+// nodes. The runtime polls the network when it has no runnable goroutine, so the gate sends itself a byte through a pipe
+// after each batch, and waits for that probe. It is safe for concurrent use.
 type cpuGate struct {
-	probeWriter *os.File
+	batchCallCount int
+	// probeRequests has an element or a probe in flight whenever the current batch is full.
+	probeRequests chan struct{}
 
-	mutex           sync.Mutex
-	isProbeInFlight bool
-	probeSentAt     time.Duration
-	waiters         []gateWaiter
+	mutex sync.Mutex
+	// current is the batch whose calls may start. Only the last of current and queued has room.
+	current callBatch
+	queued  []callBatch
 }
 
-type gateWaiter struct {
-	arrivedAt time.Duration
+type callBatch struct {
+	callCount int
 	released  chan struct{}
 }
 
-// startProbing must precede the first call. After g.probeWriter is closed, the gate stays open.
-func (g *cpuGate) startProbing() error {
+func newCPUGate(cpuCount int) *cpuGate {
+	g := &cpuGate{batchCallCount: batchCallsPerCPU * cpuCount, probeRequests: make(chan struct{}, 1), current: callBatch{released: make(chan struct{})}}
+	close(g.current.released)
+	return g
+}
+
+// joinQueue returns a channel that is closed when a new call may start, or nil if the queue is full.
+func (g *cpuGate) joinQueue() <-chan struct{} {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.current.callCount < g.batchCallCount {
+		g.current.callCount++
+		g.probeIfFull()
+		return g.current.released
+	}
+	if len(g.queued) == 0 || g.queued[len(g.queued)-1].callCount == g.batchCallCount {
+		if len(g.queued) == maxQueuedBatchCount {
+			return nil
+		}
+		g.queued = append(g.queued, callBatch{released: make(chan struct{})})
+	}
+	last := &g.queued[len(g.queued)-1]
+	last.callCount++
+	return last.released
+}
+
+func (g *cpuGate) probeIfFull() {
+	if g.current.callCount == g.batchCallCount {
+		g.probeRequests <- struct{}{}
+	}
+}
+
+// releaseBatch follows each probe.
+func (g *cpuGate) releaseBatch() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.current.callCount = 0; len(g.queued) > 0 {
+		g.current, g.queued = g.queued[0], g.queued[1:]
+		close(g.current.released)
+		g.probeIfFull()
+	}
+}
+
+// startProbing must precede the first call, and stopProbing follow the last.
+func (g *cpuGate) startProbing() (stopProbing func(), err error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	g.probeWriter = writer
+	stopped := make(chan struct{})
 	go func() {
 		defer reader.Close()
-		for buffer := []byte{0}; ; g.receiveProbe() {
-			if _, err := reader.Read(buffer); err != nil {
+		defer writer.Close()
+		for {
+			select {
+			case <-g.probeRequests:
+				waitForPoller(reader, writer)
+				g.releaseBatch()
+			case <-stopped:
 				return
 			}
 		}
 	}()
-	return nil
+	return func() { close(stopped) }, nil
 }
 
-// getDelay returns how long the oldest call has waited.
-func (g *cpuGate) getDelay(now time.Duration) time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.waiters) == 0 {
-		return 0
-	}
-	return now - g.waiters[0].arrivedAt
-}
-
-// measureProbeAge returns the current scheduling delay, for a call that does not wait at the gate.
-func (g *cpuGate) measureProbeAge(now time.Duration) time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.probeScheduler(); !g.isProbeInFlight {
-		return 0
-	}
-	return now - g.probeSentAt
-}
-
-func (g *cpuGate) waitForCPU() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.waiters) == 0 && g.probeScheduler() {
+// waitForPoller passes a byte through a pipe. A plain read would find it without the poller. After an error it does not wait.
+func waitForPoller(reader, writer *os.File) {
+	rawReader, err := reader.SyscallConn()
+	if err != nil {
 		return
 	}
-	waiter := gateWaiter{getElapsed(), make(chan struct{})}
-	g.waiters = append(g.waiters, waiter)
-	g.mutex.Unlock()
-	<-waiter.released
-	g.mutex.Lock()
-	g.releaseOldest() // One at a time, so that calls start only as fast as they get a CPU.
-}
-
-func (g *cpuGate) receiveProbe() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.isProbeInFlight = false
-	g.releaseOldest()
-}
-
-func (g *cpuGate) releaseOldest() {
-	if len(g.waiters) > 0 && g.probeScheduler() {
-		close(g.waiters[0].released)
-		g.waiters = g.waiters[1:]
+	probe, isSent := []byte{0}, false
+	_ = rawReader.Read(func(uintptr) (isDone bool) {
+		if isSent {
+			return true
+		}
+		_, err := writer.Write(probe)
+		isSent = err == nil
+		return !isSent
+	})
+	if isSent {
+		_, _ = reader.Read(probe)
 	}
-}
-
-// probeScheduler sends a probe if one is due, and reports whether a call may start.
-func (g *cpuGate) probeScheduler() bool {
-	now := getElapsed()
-	if g.isProbeInFlight {
-		return now-g.probeSentAt <= maxProbeAge
-	}
-	if now-g.probeSentAt >= minProbeInterval {
-		_, err := g.probeWriter.Write([]byte{0})
-		g.isProbeInFlight, g.probeSentAt = err == nil, now
-	}
-	return true
 }

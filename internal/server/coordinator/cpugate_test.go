@@ -3,30 +3,50 @@ package coordinator
 import (
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestGateHoldsCallsUntilLateProbeArrives(t *testing.T) {
-	const callCount = 1000
-	gate := &cpuGate{isProbeInFlight: true, probeSentAt: getElapsed() - time.Hour}
-	require.NoError(t, gate.startProbing())
-	defer gate.probeWriter.Close()
-	var calls sync.WaitGroup
-	for range callCount {
-		calls.Go(gate.waitForCPU)
+func countReleased(calls []<-chan struct{}) (count int) {
+	for _, released := range calls {
+		select {
+		case <-released:
+			count++
+		default:
+			return count
+		}
 	}
-	require.Eventually(t, func() bool {
-		gate.mutex.Lock()
-		defer gate.mutex.Unlock()
-		return len(gate.waiters) == callCount
-	}, time.Minute, time.Millisecond)
-	require.Greater(t, gate.measureProbeAge(getElapsed()), time.Hour)
-	require.Positive(t, gate.getDelay(getElapsed()))
+	return count
+}
 
-	_, err := gate.probeWriter.Write([]byte{0})
+func TestGateReleasesOneBatchPerProbeAndRefusesOnlyWhileFull(t *testing.T) {
+	gate := newCPUGate(1)
+	var calls []<-chan struct{}
+	for released := gate.joinQueue(); released != nil; released = gate.joinQueue() {
+		calls = append(calls, released)
+	}
+	require.Len(t, calls, (1+maxQueuedBatchCount)*batchCallsPerCPU)
+	for batchCount := 1; batchCount <= maxQueuedBatchCount; batchCount++ {
+		require.Equal(t, batchCount*batchCallsPerCPU, countReleased(calls))
+		<-gate.probeRequests
+		gate.releaseBatch()
+		require.NotNil(t, gate.joinQueue())
+	}
+}
+
+func TestProbesReleaseEveryCall(t *testing.T) {
+	gate := newCPUGate(1)
+	stopProbing, err := gate.startProbing()
 	require.NoError(t, err)
-	calls.Wait()
-	require.Zero(t, gate.getDelay(getElapsed()))
+	defer stopProbing()
+	var callers sync.WaitGroup
+	for range 1000 {
+		callers.Go(func() {
+			for range 20 {
+				<-gate.joinQueue()
+			}
+		})
+	}
+	callers.Wait()
+	require.Empty(t, gate.queued)
 }

@@ -15,18 +15,14 @@ import (
 // maxDiscoveryRequestBytes bounds a health or reflection request, which holds only a name.
 const maxDiscoveryRequestBytes = 4 << 10
 
-// registerDiscovery adds the standard gRPC health and reflection services to mux. Health needs no API
+// registerDiscovery adds the standard gRPC health and reflection services. Health needs no API
 // token, and reports NOT_SERVING once ctx ends. Reflection is admitted like any other call.
-func (s *Server) registerDiscovery(ctx context.Context, mux *http.ServeMux) {
+func registerDiscovery(ctx context.Context, admitted map[string]http.Handler, public *http.ServeMux) {
 	sizeLimit := connect.WithReadMaxBytes(maxDiscoveryRequestBytes)
-	mux.Handle(grpchealth.NewHandler(healthChecker{shutdown: ctx.Done()}, sizeLimit))
+	public.Handle(grpchealth.NewHandler(healthChecker{shutdown: ctx.Done()}, sizeLimit))
 
 	reflector := grpcreflect.NewStaticReflector(jubileev1connect.TransactionServiceName, grpchealth.HealthV1ServiceName)
-	registerAdmitted := func(path string, handler http.Handler) {
-		admission := *s.admission
-		admission.next = handler
-		mux.Handle(path, &admission)
-	}
+	registerAdmitted := func(servicePath string, handler http.Handler) { admitted[servicePath+"ServerReflectionInfo"] = handler }
 	registerAdmitted(grpcreflect.NewHandlerV1(reflector, sizeLimit))
 	registerAdmitted(grpcreflect.NewHandlerV1Alpha(reflector, sizeLimit))
 }

@@ -26,21 +26,21 @@ var handlerOptions = connect.WithHandlerOptions(
 	connect.WithCompressMinBytes(math.MaxInt),
 )
 
-// newHandler returns the handler of all methods. It needs the context of an admissionHandler.
-func (s *service) newHandler() http.Handler {
-	mux := http.NewServeMux()
-	registerUnary(mux, s, jubileev1connect.TransactionServiceReadProcedure, s.executeRead)
-	registerUnary(mux, s, jubileev1connect.TransactionServiceCommitProcedure, s.executeCommit)
-	registerUnary(mux, s, jubileev1connect.TransactionServiceSettleProcedure, s.executeSettle)
-	registerUnary(mux, s, jubileev1connect.TransactionServiceGetOutcomeProcedure, s.getOutcome)
-	registerUnary(mux, s, jubileev1connect.TransactionServiceNewTransactionIdProcedure, s.newTransactionID)
+// newHandlers returns the handlers of all methods by path. They need the context of an admissionHandler.
+func (s *service) newHandlers() map[string]http.Handler {
+	handlers := map[string]http.Handler{}
+	registerUnary(handlers, s, jubileev1connect.TransactionServiceReadProcedure, s.executeRead)
+	registerUnary(handlers, s, jubileev1connect.TransactionServiceCommitProcedure, s.executeCommit)
+	registerUnary(handlers, s, jubileev1connect.TransactionServiceSettleProcedure, s.executeSettle)
+	registerUnary(handlers, s, jubileev1connect.TransactionServiceGetOutcomeProcedure, s.getOutcome)
+	registerUnary(handlers, s, jubileev1connect.TransactionServiceNewTransactionIdProcedure, s.newTransactionID)
 	const executeProcedure = jubileev1connect.TransactionServiceExecuteProcedure
-	mux.Handle(executeProcedure, connect.NewBidiStreamHandler(executeProcedure, s.executeStream, handlerOptions))
-	return mux
+	handlers[executeProcedure] = connect.NewBidiStreamHandler(executeProcedure, s.executeStream, handlerOptions)
+	return handlers
 }
 
 // registerUnary serves procedure with method. It sets the reply's token header also when method fails.
-func registerUnary[Request, Response any](mux *http.ServeMux, s *service, procedure string, method func(context.Context, *Request, *tokenHeader) (*Response, error)) {
+func registerUnary[Request, Response any](handlers map[string]http.Handler, s *service, procedure string, method func(context.Context, *Request, *tokenHeader) (*Response, error)) {
 	serveCall := func(ctx context.Context, call *connect.Request[encodedRequest]) (*connect.Response[Response], error) {
 		body, request := getAdmittedBody(ctx), new(Request)
 		if err := call.Msg.decodeInto(any(request).(proto.Message), &body.reservation); err != nil {
@@ -61,5 +61,5 @@ func registerUnary[Request, Response any](mux *http.ServeMux, s *service, proced
 		}
 		return connect.NewResponse(response), nil
 	}
-	mux.Handle(procedure, connect.NewUnaryHandler(procedure, serveCall, handlerOptions))
+	handlers[procedure] = connect.NewUnaryHandler(procedure, serveCall, handlerOptions)
 }

@@ -2,13 +2,13 @@ package coordinator
 
 import (
 	"errors"
-	"maps"
 	"net/http"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 )
 
 // refusal is one cause of resource_exhausted. Its replies are encoded in advance, because the time
@@ -17,19 +17,17 @@ type refusal struct {
 	message string
 	counter prometheus.Counter
 	// replies has the unary reply for each common Content-Type, and result the reply in a stream.
-	replies map[string]*recordedReply
+	replies map[string]*httpserver.FixedReply
 	result  *jubileev1.CallResult_Error
 }
 
 func newRefusal(counter prometheus.Counter, message string) *refusal {
-	r := &refusal{message: message, counter: counter, replies: map[string]*recordedReply{}}
+	r := &refusal{message: message, counter: counter, replies: map[string]*httpserver.FixedReply{}}
 	r.result = &jubileev1.CallResult_Error{Error: newErrorResult(r.newError(), "").GetError()}
 	for _, contentType := range []string{"application/json", "application/proto", "application/grpc", "application/grpc+proto"} {
-		reply := &recordedReply{header: http.Header{}, status: http.StatusOK}
-		_ = errorWriter.Write(reply, &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {contentType}}}, r.newError()) // reply cannot fail.
-		// gRPC allows the trailers of a reply without a message among its headers, which saves a frame.
-		reply.header.Del("Trailer")
-		r.replies[contentType] = reply
+		r.replies[contentType] = httpserver.RecordReply(func(writer http.ResponseWriter) {
+			r.writeReply(writer, &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {contentType}}})
+		})
 	}
 	return r
 }
@@ -43,29 +41,13 @@ func (r *refusal) countError() error {
 	return r.newError()
 }
 
-func (r *refusal) writeReply(writer http.ResponseWriter, request *http.Request) {
-	reply := r.replies[request.Header.Get("Content-Type")]
-	if reply == nil {
-		_ = errorWriter.Write(writer, request, r.countError())
-		return
+func (r *refusal) getReply(contentType string) http.Handler {
+	if reply := r.replies[contentType]; reply != nil {
+		return reply
 	}
-	r.counter.Inc()
-	maps.Copy(writer.Header(), reply.header)
-	writer.WriteHeader(reply.status)
-	_, _ = writer.Write(reply.body)
+	return http.HandlerFunc(r.writeReply)
 }
 
-// recordedReply is an http.ResponseWriter.
-type recordedReply struct {
-	header http.Header
-	status int
-	body   []byte
-}
-
-func (r *recordedReply) Header() http.Header    { return r.header }
-func (r *recordedReply) WriteHeader(status int) { r.status = status }
-
-func (r *recordedReply) Write(data []byte) (int, error) {
-	r.body = append(r.body, data...)
-	return len(data), nil
+func (r *refusal) writeReply(writer http.ResponseWriter, request *http.Request) {
+	_ = errorWriter.Write(writer, request, r.newError()) // The server handles a failed reply.
 }

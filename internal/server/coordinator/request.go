@@ -47,6 +47,8 @@ func (d *deferringDecompressor) Reset(source io.Reader) error {
 // gzipMagic begins neither a JSON text nor a protobuf message, in which it would be wire type 7.
 var gzipMagic = []byte{0x1f, 0x8b}
 
+func (r *encodedRequest) isCompressed() bool { return bytes.HasPrefix(r.data, gzipMagic) }
+
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
 // From either size, decoding takes a CPU for milliseconds.
@@ -57,9 +59,9 @@ var largeDecodingPermits = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 
 // decodeInto charges admitted for the memory of each step before that step allocates it.
 func (r *encodedRequest) decodeInto(message proto.Message, admitted *reservation) (err error) {
-	data := r.data
+	data, isCompressed := r.data, r.isCompressed()
 	r.data = nil // Connect retains r until the call ends.
-	if bytes.HasPrefix(data, gzipMagic) {
+	if isCompressed {
 		data, err = decompressRequest(data, admitted)
 	}
 	if err == nil && r.format != nil {

@@ -14,9 +14,10 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/base/workerpool"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 	"jubilee.example/jubilee/internal/server/monitoring"
 )
 
@@ -67,8 +68,8 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
 	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
-	methods.workers = &workerPool{tasks: make(chan func()), shutdown: methods.shutdown}
-	return &Server{options: options, service: methods, admission: newAdmissionHandler(methods.newHandler(), options, methods.metrics)}, nil
+	methods.workers = workerpool.New(methods.shutdown)
+	return &Server{options: options, service: methods, admission: newAdmissionHandler(options, methods.metrics)}, nil
 }
 
 // Serve serves calls on a TCP listener until ctx ends. It then closes listener and completes the calls in progress.
@@ -78,11 +79,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if address := listener.Addr().String(); s.options.Certificate == nil && !topology.IsLoopback(address) {
 		return fmt.Errorf("listen address %s is not on loopback and requires TLS", address)
 	}
-	if err := s.admission.gate.startProbing(); err != nil {
+	stopProbing, err := s.admission.gate.startProbing()
+	if err != nil {
 		return err
 	}
-	defer s.admission.gate.probeWriter.Close()
-	server := s.newHTTPServer(ctx)
+	defer stopProbing()
+	server := &httpserver.Server{
+		SelectHandler: s.newHandlerSelector(ctx), Workers: s.service.workers, Logger: s.options.Logger,
+		TransferTimeout: transferTimeout, IdleTimeout: idleTimeout, ShutdownTimeout: s.options.ShutdownTimeout, MaxDiscardedBytes: maxDiscardedBytes,
+	}
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	watchContext, stopWatchers := context.WithCancel(ctx)
@@ -92,54 +97,22 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		server.TLSConfig = certificate.NewCoordinatorConfig()
 		watchers.Go(func() { certificate.Watch(watchContext, s.options.Logger, nil) })
 	}
-	serveResult := make(chan error, 1)
-	go func() {
-		if server.TLSConfig != nil {
-			serveResult <- server.ServeTLS(callerListener{listener}, "", "")
-		} else {
-			serveResult <- server.Serve(callerListener{listener})
+	context.AfterFunc(watchContext, func() { close(s.service.shutdown) })
+	return server.Serve(ctx, listener)
+}
+
+// newHandlerSelector returns httpserver.Server.SelectHandler. Health checks bypass the admission.
+func (s *Server) newHandlerSelector(ctx context.Context) func(path, contentType string) http.Handler {
+	admitted, public := s.service.newHandlers(), http.NewServeMux()
+	monitoring.RegisterHealthChecks(public, func() []monitoring.Check { return []monitoring.Check{{Name: "shutdown", IsOK: ctx.Err() == nil}} })
+	registerDiscovery(ctx, admitted, public)
+	return func(path, contentType string) http.Handler {
+		if handler := admitted[path]; handler != nil {
+			return s.admission.admitRequest(handler, contentType)
 		}
-	}()
-	select {
-	case err := <-serveResult:
-		return err
-	case <-ctx.Done():
-	}
-	close(s.service.shutdown)
-	shutdownContext, cancel := context.WithTimeout(context.Background(), s.options.ShutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(shutdownContext); err != nil {
-		s.options.Logger.Warn("closing connections with calls in progress", "error", err)
-	}
-	return server.Close()
-}
-
-func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
-	mux := http.NewServeMux()
-	mux.Handle("/"+jubileev1connect.TransactionServiceName+"/", s.admission)
-	monitoring.RegisterHealthChecks(mux, func() []monitoring.Check { return []monitoring.Check{{Name: "shutdown", IsOK: ctx.Err() == nil}} })
-	s.registerDiscovery(ctx, mux)
-	protocols := &http.Protocols{}
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
-		Handler:           mux,
-		ConnContext:       attachConnection,
-		ConnState:         newConnectionLimiter(s.options.Logger),
-		Protocols:         protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReceiveBufferPerConnection: maxInputBytes, MaxReceiveBufferPerStream: maxInputBytes},
-		MaxHeaderBytes:    64 << 10,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       transferTimeout,
-		WriteTimeout:      max(maxCallTimeout, s.options.DefaultTimeout) + 2*transferTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
+		return public
 	}
 }
-
-// maxStreamsPerConnection lets one HTTP/2 connection carry the calls of a busy application server.
-const maxStreamsPerConnection = 4096
 
 // limitTimeout shortens a caller's own timeout, so that an error that names the unavailable shard
 // arrives before the caller stops waiting.

@@ -8,6 +8,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/base/workerpool"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
@@ -17,8 +18,8 @@ type service struct {
 	// shutdown is closed when the server stops accepting calls.
 	shutdown chan struct{}
 	metrics  *metrics
-	// workers runs the calls of streams.
-	workers *workerPool
+	// workers runs the calls of HTTP/2 connections.
+	workers *workerpool.Pool
 }
 
 // tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.

@@ -198,7 +198,7 @@ func TestIDThatExpiresAfterCommitWasSentIsUnknown(t *testing.T) {
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, jubileev1connect.TransactionServiceCommitProcedure, body)
 	request.Header = http.Header{"Authorization": {"Bearer " + testAPIToken}, "Content-Type": {"application/json"}}
 	response := httptest.NewRecorder()
-	server.admission.ServeHTTP(response, request.WithContext(attachConnection(request.Context(), &callerConnection{})))
+	server.newHandlerSelector(ctx)(request.URL.Path, "").ServeHTTP(response, request)
 	require.Contains(t, response.Body.String(), `"code":"unavailable"`)
 	require.Contains(t, response.Body.String(), "expired during the call")
 }

@@ -9,15 +9,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
-
-// maxReadAheadBytes bounds the cost of the messages of a stream whose calls have not started.
-const maxReadAheadBytes = 8 << 20
 
 // serverStream is one call of Execute. Each call in it is admitted and charged like a unary one.
 type serverStream struct {
@@ -37,8 +33,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 		service: s, stream: stream, admission: getAdmittedBody(ctx).handler, body: getAdmittedBody(ctx),
 		results: make(chan apiwire.StreamElement[jubileev1.CallResult], apiwire.StreamQueueLength),
 	}
-	controller := current.body.controller
-	if err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})); err != nil {
+	if err := current.body.controller.SetReadDeadline(time.Time{}); err != nil {
 		return newAPIError(connect.CodeUnavailable, err)
 	}
 	var receiveErr, endReason error
@@ -78,9 +73,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 
 func (s *serverStream) sendResults(first apiwire.StreamElement[jubileev1.CallResult]) error {
 	batch, results := apiwire.CollectBatch(first, s.results)
-	_ = s.body.controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // executeStream has checked the support.
 	err := s.stream.Send(&jubileev1.ExecuteResponse{Results: results})
-	_ = s.body.controller.SetWriteDeadline(time.Time{})
 	for _, element := range batch {
 		if element.Release != nil {
 			element.Release()
@@ -89,86 +82,79 @@ func (s *serverStream) sendResults(first apiwire.StreamElement[jubileev1.CallRes
 	return err
 }
 
-// receivedMessage waits for the calls of earlier messages to start.
-type receivedMessage struct {
-	*encodedRequest
-	reservation
-	arrivedAt   time.Duration
-	queuedBytes int64
-}
-
-// receiveCalls reads ahead of the calls that it starts, so that the age of a backlog is known.
-func (s *serverStream) receiveCalls(ctx context.Context) (err error) {
-	messages, window := make(chan *receivedMessage, apiwire.StreamQueueLength), semaphore.NewWeighted(maxReadAheadBytes)
-	var receiveErr error
-	go func() {
-		defer close(messages)
-		for {
-			message := &receivedMessage{}
-			if message.encodedRequest, receiveErr = s.stream.Receive(); receiveErr != nil {
-				return
-			}
-			message.reservation, message.arrivedAt = s.body.takeReservation(), getElapsed()
-			message.queuedBytes = min(message.cost, maxReadAheadBytes)
-			_ = window.Acquire(context.Background(), message.queuedBytes) // It fails only if the context ends.
-			messages <- message
+func (s *serverStream) receiveCalls(ctx context.Context) error {
+	for {
+		message, err := s.stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
 		}
-	}()
-	for message := range messages {
-		if err == nil {
-			if err = s.startCalls(ctx, message); err != nil {
-				s.stopReceiving()
-			}
+		if err := s.startCalls(ctx, message); err != nil {
+			return err
 		}
-		message.releaseCapacity()
-		window.Release(message.queuedBytes)
 	}
-	if err == nil && !errors.Is(receiveErr, io.EOF) {
-		return receiveErr
-	}
-	return err
 }
 
 func (s *serverStream) stopReceiving() {
 	_ = s.body.controller.SetReadDeadline(time.Unix(1, 0)) // executeStream has checked the support.
 }
 
-func (s *serverStream) startCalls(ctx context.Context, message *receivedMessage) error {
+func (s *serverStream) startCalls(ctx context.Context, message *encodedRequest) error {
+	messageBytes := s.body.takeReservation()
+	defer messageBytes.releaseCapacity()
 	// A stream must not outlast its token.
 	if err := s.admission.authenticateCaller(s.stream.RequestHeader()); err != nil {
 		return err
 	}
-	request, connection := &jubileev1.ExecuteRequest{}, getConnection(ctx)
-	if err := message.decodeInto(request, &message.reservation); err != nil {
+	var admitted []admittedCall // Of the first calls that remain in message.
+	admitCall := func(callID int64) bool {
+		call, cause := s.admission.admitCall()
+		if cause != nil {
+			s.queueRefusal(callID, cause)
+		} else {
+			admitted = append(admitted, call)
+		}
+		return cause == nil
+	}
+	// Decoding would be most of the cost of a refusal. The calls of a large message could leave no budget to decode it.
+	if message.format == apiwire.Binary && !message.isCompressed() && len(message.data) < minLargeRequestBytes {
+		messageBytes.releaseCapacity()
+		message.data = apiwire.FilterCalls(message.data, admitCall)
+	}
+	request := &jubileev1.ExecuteRequest{}
+	if err := message.decodeInto(request, &messageBytes); err != nil {
+		for index := range admitted {
+			admitted[index].releaseCapacity()
+		}
 		return err
 	}
-	message.releaseCapacity() // The calls take over the bytes of their message.
+	messageBytes.releaseCapacity() // The calls take over the bytes of their message.
 	for _, call := range request.GetCalls() {
-		admitted, cause := s.admitCall(connection, call, getElapsed()-message.arrivedAt)
-		if cause != nil {
-			cause.counter.Inc()
-			s.queueResult(call, &jubileev1.CallResult{Response: cause.result}, nil)
-			continue
+		if len(admitted) > 0 || admitCall(call.GetCallId()) {
+			s.startCall(ctx, call, admitted[0])
+			admitted = admitted[1:]
 		}
-		s.calls.Add(1)
-		s.service.workers.startTask(func() {
-			defer s.calls.Done()
-			s.queueResult(call, s.service.executeCall(ctx, call), admitted)
-		})
 	}
 	return nil
 }
 
-func (s *serverStream) admitCall(connection *callerConnection, call *jubileev1.Call, delay time.Duration) (*reservation, *refusal) {
-	admitted, cause := s.admission.admitCall(connection, delay)
-	if cause != nil {
-		return nil, cause
-	}
+func (s *serverStream) startCall(ctx context.Context, call *jubileev1.Call, admitted admittedCall) {
 	if elementCount := countElements(call.GetRead()) + countElements(call.GetCommit()); !admitted.tryReserve(int64(proto.Size(call) + elementBytes*elementCount)) {
 		admitted.releaseCapacity()
-		return nil, s.admission.byteRefusal
+		s.admission.byteRefusal.counter.Inc()
+		s.queueRefusal(call.GetCallId(), s.admission.byteRefusal)
+		return
 	}
-	return &admitted, nil
+	s.calls.Add(1)
+	s.service.workers.StartTask(func() {
+		defer s.calls.Done()
+		s.queueResult(call, s.service.executeCall(ctx, call, admitted.released), &admitted.reservation)
+	})
+}
+
+func (s *serverStream) queueRefusal(callID int64, cause *refusal) {
+	s.results <- apiwire.StreamElement[jubileev1.CallResult]{Message: &jubileev1.CallResult{CallId: callID, Response: cause.result}, ByteCount: len(cause.message)}
 }
 
 func (s *serverStream) queueResult(call *jubileev1.Call, result *jubileev1.CallResult, admitted *reservation) {
@@ -180,20 +166,18 @@ func (s *serverStream) queueResult(call *jubileev1.Call, result *jubileev1.CallR
 			return
 		}
 	}
-	element := apiwire.StreamElement[jubileev1.CallResult]{Message: result, ByteCount: byteCount}
-	if admitted != nil {
-		element.Release = admitted.releaseCapacity
-	}
-	s.results <- element
+	s.results <- apiwire.StreamElement[jubileev1.CallResult]{Message: result, ByteCount: byteCount, Release: admitted.releaseCapacity}
 }
 
-func (s *service) executeCall(ctx context.Context, call *jubileev1.Call) *jubileev1.CallResult {
+// executeCall starts the timeout of call, and then waits until released is closed.
+func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, released <-chan struct{}) *jubileev1.CallResult {
 	timeout := s.defaultTimeout
 	if call.GetTimeoutMs() != 0 {
 		timeout = limitTimeout(time.Duration(call.GetTimeoutMs()) * time.Millisecond)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	<-released
 	result, header, err := &jubileev1.CallResult{}, tokenHeader{}, error(nil)
 	switch request := call.GetRequest().(type) {
 	case *jubileev1.Call_Read:

@@ -1,4 +1,4 @@
-package coordinator
+package workerpool
 
 import (
 	"sync/atomic"
@@ -13,10 +13,10 @@ func TestWorkerPoolNeverQueuesAndBoundsIdleWorkers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shutdown, release := make(chan struct{}), make(chan struct{})
 		defer close(shutdown)
-		pool := &workerPool{tasks: make(chan func()), shutdown: shutdown}
+		pool := New(shutdown)
 		var startedCount atomic.Int64
 		for range 2 * maxIdleWorkerCount {
-			pool.startTask(func() { startedCount.Add(1); <-release })
+			pool.StartTask(func() { startedCount.Add(1); <-release })
 		}
 		synctest.Wait()
 		require.EqualValues(t, 2*maxIdleWorkerCount, startedCount.Load())
@@ -24,7 +24,7 @@ func TestWorkerPoolNeverQueuesAndBoundsIdleWorkers(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, maxIdleWorkerCount, pool.idleCount.Load())
 
-		pool.startTask(func() { <-shutdown })
+		pool.StartTask(func() { <-shutdown })
 		synctest.Wait()
 		require.EqualValues(t, maxIdleWorkerCount-1, pool.idleCount.Load(), "an idle worker took the task")
 	})

@@ -1,20 +1,24 @@
-package coordinator
+// Package workerpool saves the growth of a new stack for each call.
+package workerpool
 
 import "sync/atomic"
 
 // maxIdleWorkerCount bounds the stacks that every garbage collection scans.
 const maxIdleWorkerCount = 1024
 
-// workerPool runs tasks on reused goroutines, whose stacks have already grown. A task never waits for a worker.
-type workerPool struct {
+// Pool runs tasks on reused goroutines, whose stacks have already grown. A task never waits for a worker.
+type Pool struct {
 	// tasks is unbuffered, so a send succeeds only if a worker is idle.
 	tasks     chan func()
 	idleCount atomic.Int64
-	// shutdown ends the idle workers when it is closed.
-	shutdown <-chan struct{}
+	shutdown  <-chan struct{}
 }
 
-func (p *workerPool) startTask(task func()) {
+// New returns a Pool whose idle workers end when shutdown is closed.
+func New(shutdown <-chan struct{}) *Pool { return &Pool{tasks: make(chan func()), shutdown: shutdown} }
+
+// StartTask runs task on an idle worker, or on a new one.
+func (p *Pool) StartTask(task func()) {
 	select {
 	case p.tasks <- task:
 	default:
@@ -27,7 +31,7 @@ func (p *workerPool) startTask(task func()) {
 }
 
 // waitForTask returns nil if the worker must end.
-func (p *workerPool) waitForTask() (task func()) {
+func (p *Pool) waitForTask() (task func()) {
 	defer p.idleCount.Add(-1)
 	if p.idleCount.Add(1) <= maxIdleWorkerCount {
 		select {

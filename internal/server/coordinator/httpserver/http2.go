@@ -1,0 +1,220 @@
+package httpserver
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// maxStreamCount bounds the handlers of one connection. An excess must reach SelectHandler to be refused, so it is
+	// above the default limit of a coordinator.
+	maxStreamCount = 16384
+	// The windows bound the input that handlers have not read. One stalled stream leaves room for the others.
+	connectionWindowBytes, streamWindowBytes = 6 << 20, 4 << 20
+	// minWindowUpdateBytes is the least increment of a WINDOW_UPDATE.
+	minWindowUpdateBytes = 256 << 10
+	inputBufferBytes     = 64 << 10
+
+	// These are the defaults of RFC 9113.
+	defaultWindowBytes, maxFrameBytes, headerTableBytes = 65535, 16384, 4096
+)
+
+// receiveWindow is the flow control of one stream's or one connection's input.
+type receiveWindow struct{ availableBytes, consumedBytes int }
+
+// http2Connection reads frames on one goroutine, and writes them on another.
+type http2Connection struct {
+	*connection
+	handlers sync.WaitGroup
+
+	// mutex guards the remaining fields, and those of the streams.
+	mutex sync.Mutex
+	http2Output
+	// streams holds each stream until its handler returns, so resets cannot raise the number of handlers.
+	streams                   map[uint32]*http2Stream
+	lastStreamID, lastResetID uint32
+	receiveWindow             receiveWindow
+	initialSendWindow         int
+	// isClosing is set by GOAWAY. The output is closed after the last stream.
+	isClosing bool
+}
+
+func serveHTTP2(base *connection) {
+	c := &http2Connection{
+		connection: base, streams: map[uint32]*http2Stream{},
+		receiveWindow: receiveWindow{availableBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes,
+	}
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(c.input, preface); err != nil || string(preface) != http2.ClientPreface {
+		return
+	}
+	c.initializeOutput()
+	var writer sync.WaitGroup
+	writer.Go(c.writeOutput)
+	defer context.AfterFunc(c.shutdown, func() { c.sendGoAway(http2.ErrCodeNo) })()
+
+	code, _ := errors.AsType[http2.ConnectionError](c.readFrames())
+	c.sendGoAway(http2.ErrCode(code))
+	c.mutex.Lock()
+	for _, stream := range c.streams {
+		stream.abortStream(net.ErrClosed)
+	}
+	c.mutex.Unlock()
+	c.handlers.Wait()
+	writer.Wait()
+	_, _ = io.Copy(io.Discard, c.tcpSocket)
+}
+
+// Read implements IdleTimeout.
+func (c *http2Connection) Read(buffer []byte) (int, error) {
+	_ = c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
+	return c.input.Read(buffer)
+}
+
+func (c *http2Connection) readFrames() error {
+	decoder := http2.NewFramer(nil, bufio.NewReaderSize(c, inputBufferBytes))
+	decoder.ReadMetaHeaders, decoder.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), maxHeaderBytes
+	decoder.SetMaxReadFrameSize(maxFrameBytes)
+	decoder.SetReuseFrames()
+	for {
+		frame, err := decoder.ReadFrame()
+		c.mutex.Lock()
+		for c.output.Len() > maxOutputBytes && c.outputErr == nil { // A peer that does not read gets no further replies queued.
+			c.outputTaken.Wait()
+		}
+		if err == nil {
+			err = c.handleFrame(frame)
+		}
+		if streamError, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
+			c.resetStream(streamError.StreamID, streamError.Code)
+			err = nil
+		}
+		c.unlockAndSend()
+		if errors.Is(err, http2.ErrFrameTooLarge) {
+			return http2.ConnectionError(http2.ErrCodeFrameSize)
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *http2Connection) handleFrame(frame http2.Frame) error {
+	id := frame.Header().StreamID
+	stream := c.streams[id]
+	switch frame := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		switch {
+		case id%2 == 0:
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		case id > c.lastStreamID:
+			return c.openStream(frame)
+		case stream != nil: // The fields of a request's trailer are ignored.
+			return stream.receiveData(nil, 0, true)
+		}
+	case *http2.DataFrame:
+		return c.receiveData(stream, frame)
+	case *http2.RSTStreamFrame:
+		if stream != nil {
+			stream.abortStream(context.Canceled)
+		}
+	case *http2.WindowUpdateFrame:
+		if id == 0 {
+			return c.raiseSendWindow(&c.sendWindow, int(frame.Increment))
+		} else if stream != nil {
+			return c.raiseSendWindow(&stream.sendWindow, int(frame.Increment))
+		}
+	case *http2.SettingsFrame:
+		if !frame.IsAck() {
+			return c.applySettings(frame)
+		}
+	case *http2.PingFrame:
+		if !frame.IsAck() {
+			return c.encoder.WritePing(true, frame.Data)
+		}
+	case *http2.PushPromiseFrame:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return nil
+}
+
+func (c *http2Connection) receiveData(stream *http2Stream, frame *http2.DataFrame) error {
+	length := int(frame.Length)
+	if c.receiveWindow.availableBytes -= length; c.receiveWindow.availableBytes < 0 {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
+	if stream != nil {
+		return stream.receiveData(frame.Data(), length-len(frame.Data()), frame.StreamEnded())
+	}
+	// The reply is complete. Most requests end with this frame, and then need no reset.
+	if c.releaseInput(0, &c.receiveWindow, length); !frame.StreamEnded() && frame.StreamID != c.lastResetID && frame.StreamID <= c.lastStreamID {
+		c.resetStream(frame.StreamID, http2.ErrCodeNo)
+	}
+	return nil
+}
+
+// releaseInput lets the peer send byteCount more in window, which is that of streamID.
+func (c *http2Connection) releaseInput(streamID uint32, window *receiveWindow, byteCount int) {
+	if window.consumedBytes += byteCount; window.consumedBytes >= minWindowUpdateBytes {
+		_ = c.encoder.WriteWindowUpdate(streamID, uint32(window.consumedBytes))
+		*window = receiveWindow{availableBytes: window.availableBytes + window.consumedBytes}
+	}
+}
+
+func (c *http2Connection) raiseSendWindow(window *int, byteCount int) error {
+	if *window += byteCount; *window > math.MaxInt32 {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
+	c.encodePendingData()
+	return nil
+}
+
+func (c *http2Connection) applySettings(frame *http2.SettingsFrame) error {
+	previousWindow := c.initialSendWindow
+	err := frame.ForeachSetting(func(setting http2.Setting) error {
+		switch setting.ID {
+		case http2.SettingInitialWindowSize:
+			c.initialSendWindow = int(setting.Val)
+		case http2.SettingHeaderTableSize:
+			c.fieldEncoder.SetMaxDynamicTableSize(setting.Val)
+		}
+		return setting.Valid()
+	})
+	if err != nil {
+		return err
+	}
+	_ = c.encoder.WriteSettingsAck()
+	for _, stream := range c.streams {
+		stream.sendWindow += c.initialSendWindow - previousWindow
+	}
+	c.encodePendingData()
+	return nil
+}
+
+func (c *http2Connection) resetStream(id uint32, code http2.ErrCode) {
+	c.lastResetID = id
+	_ = c.encoder.WriteRSTStream(id, code)
+	if stream := c.streams[id]; stream != nil {
+		stream.abortStream(http2.StreamError{StreamID: id, Code: code})
+	} else if id%2 == 1 { // Its header may have been invalid.
+		c.lastStreamID = max(c.lastStreamID, id)
+	}
+}
+
+// sendGoAway tells the peer which requests may have been executed. It repeats the others on another connection.
+func (c *http2Connection) sendGoAway(code http2.ErrCode) {
+	c.mutex.Lock()
+	defer c.unlockAndSend()
+	if !c.isClosing {
+		c.isClosing = true
+		_ = c.encoder.WriteGoAway(c.lastStreamID, code, nil)
+	}
+}
