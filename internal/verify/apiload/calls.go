@@ -7,12 +7,6 @@ import (
 	"log"
 	"math/rand/v2"
 	"time"
-
-	"connectrpc.com/connect"
-
-	"jubilee.example/jubilee/api/jubileev1"
-	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 const (
@@ -23,16 +17,18 @@ const (
 
 var smallValue, heavyValue = bytes.Repeat([]byte("s"), 300), bytes.Repeat([]byte("h"), 1<<20)
 
+var smallKeys = listKeys("apiload/small/", 0, smallKeyCount+keysPerCall)
+
 // sendSmallCall reads or writes keysPerCall random keys, with equal probability.
-func sendSmallCall(client *apiclient.Client) error {
-	keys := listKeys("apiload/small/", rand.IntN(smallKeyCount), keysPerCall)
+func sendSmallCall(client client) error {
+	keys := smallKeys[rand.IntN(smallKeyCount):][:keysPerCall]
 	if rand.IntN(2) == 0 {
 		return readKeys(client, keys, smallValue)
 	}
 	return writeKeys(client, keys, smallValue)
 }
 
-func prepareHeavyCall(client *apiclient.Client) (func() error, error) {
+func prepareHeavyCall(client client) (func() error, error) {
 	const prefix, keySetCount = "apiload/heavy/", 8
 	if !*isHeavyRead {
 		return func() error {
@@ -55,32 +51,22 @@ func listKeys(prefix string, first, count int) (keys []string) {
 	return keys
 }
 
-func writeKeys(client *apiclient.Client, keys []string, value []byte) error {
+func writeKeys(client client, keys []string, value []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	request := &jubileev1.CommitRequest{TransactionId: record.NewID(time.Now().UnixMilli(), rand.Uint64(), rand.Uint64()).String()}
-	for _, key := range keys {
-		request.Writes = append(request.Writes, &jubileev1.Write{Key: key, Kind: &jubileev1.Write_Put{Put: &jubileev1.Put{Value: value}}})
-	}
-	_, err := client.Commit(ctx, connect.NewRequest(request))
-	return err
+	return client.putValues(ctx, keys, value)
 }
 
-func readKeys(client *apiclient.Client, keys []string, expected []byte) error {
+func readKeys(client client, keys []string, expected []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	request := &jubileev1.ReadRequest{}
-	for _, key := range keys {
-		request.Keys = append(request.Keys, &jubileev1.KeySelector{Key: key})
-	}
-	response, err := client.Read(ctx, connect.NewRequest(request))
-	if err != nil {
-		return err
-	}
-	for index, key := range keys {
-		if item := response.Msg.Items[index]; item.Key != key || item.Exists && !bytes.Equal(item.Value, expected) {
-			log.Panicf("the read of key %q returned key %q with %d bytes", key, item.Key, len(item.Value))
+	itemCount, err := client.readItems(ctx, keys, func(index int, key string, value []byte) {
+		if key != keys[index] || len(value) > 0 && !bytes.Equal(value, expected) {
+			log.Panicf("the read of key %q returned key %q with %d bytes", keys[index], key, len(value))
 		}
+	})
+	if err == nil && itemCount != len(keys) {
+		log.Panicf("the read of %d keys returned %d items", len(keys), itemCount)
 	}
-	return nil
+	return err
 }

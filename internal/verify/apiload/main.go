@@ -1,31 +1,35 @@
-// Command apiload measures a coordinator under overload and beside heavy callers. Its clients neither
-// back off nor limit their calls, and cost little CPU, so that one machine can offer many times the peak.
+// Command apiload measures the library or a coordinator under overload and beside heavy callers. Its clients neither
+// back off nor limit their calls.
 package main
 
 import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/verify/apiclient"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/workerpool"
 )
 
 var (
 	configPath     = flag.String("config", "", "cluster.yaml of a scratch cluster, whose first coordinator receives the calls")
-	via            = flag.String("via", "json", "json, grpc-unary or grpc (Execute)")
-	rates          = flag.String("rates", "0", "small calls per second of each phase; 0 is a closed loop of 256 callers")
+	via            = flag.String("via", "json", "library, json, grpc-unary or grpc (Execute)")
+	clientCount    = flag.Int("clients", 1, "clients that share the small calls, each with its own connections")
+	rates          = flag.String("rates", "0", "small calls per second of each phase. 0 is a closed loop, and 2x is twice the goodput of the latest one")
+	callerCount    = flag.Int("callers", 512, "callers of a closed loop")
 	phaseDuration  = flag.Duration("duration", 3*time.Second, "length of a phase")
-	heavyCount     = flag.Int("heavy-callers", 0, "callers that repeat a large call during all phases")
+	heavyCounts    = flag.String("heavy-callers", "0", "callers that repeat a large call in each phase; the last number applies to the remaining phases")
 	heavyMebibytes = flag.Int("heavy-mib", 15, "size of a large call")
 	isHeavyRead    = flag.Bool("heavy-reads", false, "make the large calls reads instead of commits")
 )
 
-const closedLoopCallerCount = 256
+// ballastBytes makes garbage collections as rare as in an application with some data.
+const ballastBytes = 256 << 20
 
 func main() {
 	flag.Parse()
@@ -34,58 +38,55 @@ func main() {
 	}
 }
 
-func newClient() (*apiclient.Client, error) {
-	config, err := topology.Load(*configPath)
-	if err != nil {
-		return nil, err
-	}
-	node, err := config.GetCoordinator(1)
-	if err != nil {
-		return nil, err
-	}
-	return apiclient.Connect(config, node, *via)
-}
-
 func runPhases() error {
-	client, err := newClient()
+	defer memlimit.AllocateBallast(ballastBytes)()
+	clients := make([]client, *clientCount+1) // The first makes the large calls.
+	for index := range clients {
+		var err error
+		if clients[index], err = newClient(); err != nil {
+			return err
+		}
+	}
+	heavyCall, err := prepareHeavyCall(clients[0])
 	if err != nil {
 		return err
 	}
-	heavyClient, err := newClient()
-	if err != nil {
-		return err
-	}
-	heavyCall, err := prepareHeavyCall(heavyClient)
-	if err != nil {
-		return err
-	}
+	smallCall := func() error { return sendSmallCall(clients[1+rand.IntN(*clientCount)]) }
+	rateTexts, heavyTexts := strings.Split(*rates, ","), strings.Split(*heavyCounts, ",")
+	small, heavy := newResults(len(rateTexts)), newResults(len(rateTexts))
 	var calls sync.WaitGroup
-	rateTexts, startTime := strings.Split(*rates, ","), time.Now()
-	phases, heavy, totalDuration := make([]results, len(rateTexts)), &results{}, time.Duration(len(rateTexts))**phaseDuration
-	startClosedLoop(&calls, *heavyCount, startTime.Add(totalDuration), heavy, heavyCall)
-	smallCall := func() error { return sendSmallCall(client) }
+	var peakRate float64
 	for index, text := range rateTexts {
-		rate, err := strconv.ParseUint(text, 10, 24)
+		startTime := small.getStartTime(index)
+		endTime := startTime.Add(*phaseDuration)
+		number, isFactor := strings.CutSuffix(text, "x")
+		rate, err := strconv.ParseFloat(number, 64)
 		if err != nil {
 			return fmt.Errorf("-rates: %w", err)
 		}
-		endTime := startTime.Add(*phaseDuration)
+		heavyCount, err := strconv.Atoi(heavyTexts[min(index, len(heavyTexts)-1)])
+		if err != nil {
+			return fmt.Errorf("-heavy-callers: %w", err)
+		}
+		startClosedLoop(&calls, heavyCount, endTime, heavy, heavyCall)
+		if isFactor {
+			rate *= peakRate
+		}
 		if rate == 0 {
-			startClosedLoop(&calls, closedLoopCallerCount, endTime, &phases[index], smallCall)
+			startClosedLoop(&calls, *callerCount, endTime, small, smallCall)
+		} else {
+			startOpenLoop(&calls, rate, startTime, small, smallCall)
 		}
-		for dueTime := startTime; rate > 0 && dueTime.Before(endTime); dueTime = dueTime.Add(time.Second / time.Duration(rate)) {
-			time.Sleep(time.Until(dueTime))
-			calls.Go(func() { phases[index].addCall(dueTime, smallCall()) })
+		if time.Sleep(time.Until(endTime)); rate == 0 {
+			peakRate = small.getGoodput(index)
 		}
-		time.Sleep(time.Until(endTime))
-		startTime = endTime
 	}
 	calls.Wait()
 	for index, text := range rateTexts {
-		fmt.Printf("%6s/s: %s\n", text, phases[index].formatSummary(*phaseDuration))
-	}
-	if *heavyCount > 0 {
-		fmt.Printf("   heavy: %s\n", heavy.formatSummary(totalDuration))
+		fmt.Printf("%5s: %s\n", text, small.formatPhase(index))
+		if heavy.getCallCount(index) > 0 {
+			fmt.Printf("heavy: %s\n", heavy.formatPhase(index))
+		}
 	}
 	return nil
 }
@@ -94,7 +95,26 @@ func startClosedLoop(calls *sync.WaitGroup, callerCount int, endTime time.Time, 
 	for range callerCount {
 		calls.Go(func() {
 			for now := time.Now(); now.Before(endTime); now = time.Now() {
-				output.addCall(now, call())
+				output.recordCall(now, call)
+			}
+		})
+	}
+}
+
+// startOpenLoop starts rate calls per second for one phase. Several goroutines share them, so that none falls behind.
+func startOpenLoop(calls *sync.WaitGroup, rate float64, startTime time.Time, output *results, call func() error) {
+	const starterCount = 8
+	for firstIndex := range starterCount {
+		workers := workerpool.New(nil)
+		calls.Go(func() {
+			for index := firstIndex; index < int(rate*phaseDuration.Seconds()); index += starterCount {
+				dueTime := startTime.Add(time.Duration(float64(index) / rate * float64(time.Second)))
+				time.Sleep(time.Until(dueTime))
+				calls.Add(1)
+				workers.StartTask(func() {
+					defer calls.Done()
+					output.recordCall(dueTime, call)
+				})
 			}
 		})
 	}
