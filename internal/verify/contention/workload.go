@@ -46,6 +46,12 @@ var definitions = map[string]definition{
 	"quota-closures":       {newQuotaClosures, 1, load{workerCount: 256}},
 	"read-mostly":          {newReadMostlyClosures, 1, load{rate: 2000}},
 	"updates-among-writes": {newUpdatesAmongWrites, 3, load{rate: 50}},
+	"hot-counter":          {newSimultaneousUpdates(1), 1, load{workerCount: 16}},
+	"roster":               {newRosterUpdates, 5, load{workerCount: 16}},
+	"orders":               {newOrders, 10, load{workerCount: 32}},
+	"computing-updates":    {newComputingUpdates, 1, load{workerCount: 16}},
+	"optimistic-updates":   {newOptimisticUpdates, 1, load{workerCount: 8}},
+	"audits":               {newAudits, 30, load{workerCount: 2}},
 	"lists":                {newCardMoves, 4, load{workerCount: 16}},
 }
 
