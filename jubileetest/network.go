@@ -64,9 +64,13 @@ func (r faultyReceiver) ReceiveReplies(replies []*message.Message) {
 	for _, reply := range replies {
 		if reply.GetOutcome().GetState() == message.Outcome_COMMITTED && r.faults.lostReply.shouldDrop(reply) {
 			expireCall(r.Host, reply)
-		} else {
-			r.Host.ReceiveReplies([]*message.Message{copyMessage(reply)})
+			continue
 		}
+		received := copyMessage(reply)
+		if result := received.GetReadReply(); result != nil {
+			result.SuggestsDelegation = false // A delegated attempt would commit although its Commit is lost.
+		}
+		r.Host.ReceiveReplies([]*message.Message{received})
 	}
 }
 

@@ -41,6 +41,8 @@ type Agent struct {
 	collector
 	preImageCollector
 	reservations map[record.ID][]*reservation
+	// suspectedWriters have let a lease expire, and have sent no message since (Q7).
+	suspectedWriters []Address
 	// watermarkHistory is in ascending order (V7).
 	watermarkHistory []timedWatermark
 	// chunkRunCount is the serial number of the newest chunk run of this epoch.
@@ -74,13 +76,18 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 	}
 	a.updateTime()
 	a.clock.Observe(m.Clock) // T1
+	a.suspectedWriters = removeElement(a.suspectedWriters, from)
 	switch body := m.Body.(type) {
 	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin, *message.Message_Commit, *message.Message_Status, *message.Message_Snapshot:
-		a.acceptRequest(from, m)
+		a.acceptRequest(requestKey{from: from, id: m.RequestId}, m)
 	case *message.Message_Resolve:
 		if a.IsReady() && body.Resolve.GetCommitTs() <= hlc.MaxValid {
 			a.handleResolve(body.Resolve)
 		}
+	case *message.Message_Inheritance:
+		a.handleInheritance(body.Inheritance)
+	case *message.Message_Vote:
+		a.handleVote(body.Vote)
 	case *message.Message_StatusReply:
 		a.handleStatusReply(m.RequestId, body.StatusReply)
 	case *message.Message_Failure:

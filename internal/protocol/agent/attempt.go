@@ -23,9 +23,9 @@ type attemptState struct {
 	statusShard   int
 	versions      []*version
 	guards        []*guard
-	prepares      []*task
+	prepares      []*prepareRequest
 	inlineVersion [1]*version
-	inlinePrepare [1]*task
+	inlinePrepare [1]*prepareRequest
 	isEnded       bool
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
@@ -35,6 +35,8 @@ type attemptState struct {
 	writer      requestKey
 	// isWounded reports that writer was told that an older transaction waits for the attempt (Q2).
 	isWounded bool
+	// inheritedStartTimeUs is the start of the oldest call whose first read waits for the attempt on any shard, or 0 (Q8).
+	inheritedStartTimeUs uint64
 
 	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
 	// and will commit above it (R2). requiredTs is the value that waiting requests need.
@@ -49,7 +51,7 @@ type attemptState struct {
 type attemptTable struct {
 	attempts    map[record.Attempt]*attemptState
 	reviewQueue delayQueue[*attemptState]
-	// lastSequence numbers the Prepares in the order in which they request locks (Q1).
+	// lastSequence numbers the Prepares in the order in which they request locks (Q1), and the delegated Commits.
 	lastSequence uint64
 	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.
 	commitLatency time.Duration
@@ -118,7 +120,9 @@ func (a *Agent) learnExpiry(attempt *attemptState) {
 
 func (a *Agent) endAttempt(attempt *attemptState) {
 	a.removeGuards(attempt, func(*guard) bool { return true })
-	a.wakeTasks(&attempt.prepares)
+	for _, r := range attempt.prepares {
+		a.wakeTask(&r.task)
+	}
 	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
 	delete(a.attempts, attempt.Attempt)
 }

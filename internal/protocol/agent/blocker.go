@@ -10,7 +10,11 @@ import (
 const blockerTimeoutsPerStall = 4
 
 // lockWait sums up the blockers of the locks of one request.
-type lockWait struct{ isBlocked, waitsForOlder bool }
+type lockWait struct {
+	isBlocked, waitsForOlder bool
+	// blocksOlder reports a wait for an older holder that may itself wait for the read whose priority the Prepare has inherited (Q8).
+	blocksOlder bool
+}
 
 // waitForPredecessor adds the lock that precedes l to wait, and reports whether there is none.
 func (r *keyRequest) waitForPredecessor(l *lock, wait *lockWait) bool {
@@ -18,7 +22,7 @@ func (r *keyRequest) waitForPredecessor(l *lock, wait *lockWait) bool {
 		return true
 	}
 	r.agent.countPath(pathLockQueued)
-	r.addBlocker(l, nil, wait)
+	r.addBlocker(l, nil, false, wait)
 	wait.waitsForOlder = true
 	return false
 }
@@ -31,7 +35,7 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 		for v := range l.key.iterateOverlapping(readPart) {
 			if v.attempt == nil || v.attempt.ID != l.id {
 				a.countPath(pathConditionWaitedForVersion)
-				r.addBlocker(l, v.attempt, wait)
+				r.addBlocker(l, v.attempt, l.reservation != nil && l.reservation.reserver.IsFirstRead, wait)
 			}
 		}
 	}
@@ -41,13 +45,14 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 	for _, g := range l.key.guards {
 		if g.blocksLock(l, a.clock.Read()) {
 			a.countPath(pathGuardBlockedWrite)
-			r.addBlocker(l, g.attempt, wait)
+			r.addBlocker(l, g.attempt, false, wait)
 		}
 	}
 }
 
-// addBlocker notes that l waits, for holder unless that is nil. It may fail the request.
-func (r *keyRequest) addBlocker(l *lock, holder *attemptState, wait *lockWait) {
+// addBlocker notes that l waits, for holder unless that is nil. A younger holder inherits the priority of l if
+// passesPriority is set, and is otherwise wounded. It may fail the request.
+func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bool, wait *lockWait) {
 	if !wait.isBlocked || holder.hasLateQuery() {
 		r.setBlocker(l.key, holder)
 		r.isLockWait = !holder.hasLateQuery()
@@ -55,9 +60,13 @@ func (r *keyRequest) addBlocker(l *lock, holder *attemptState, wait *lockWait) {
 	if wait.isBlocked = true; holder == nil || r.isEnded {
 		return
 	}
-	if l.compareAge(priority{holder.startTimeUs, holder.ID}) > 0 {
+	switch held := (priority{holder.startTimeUs, holder.ID}); {
+	case l.compareAge(held) > 0:
 		wait.waitsForOlder = true
-	} else {
+		wait.blocksOlder = wait.blocksOlder || l.prepare != nil && l.prepare.request.attempt.hasPriorityOver(held)
+	case passesPriority:
+		r.agent.passPriority(l, holder)
+	default:
 		r.agent.woundHolder(holder)
 	}
 	r.superviseBlocker(holder)
@@ -74,8 +83,9 @@ func (a *Agent) woundHolder(holder *attemptState) {
 
 // reportWait tells the writer when the request first waits, and when it starts to wait for an older transaction (Q2).
 func (r *keyRequest) reportWait(wait lockWait) {
-	isNew := wait.isBlocked && !r.hasWaited || wait.waitsForOlder && !r.waitsForOlder
-	r.hasWaited, r.isLockWait, r.waitsForOlder = r.hasWaited || wait.isBlocked, r.isLockWait && wait.isBlocked, wait.waitsForOlder
+	isNew := wait.isBlocked && !r.hasWaited || wait.waitsForOlder && !r.waitsForOlder || wait.blocksOlder && !r.blocksOlder
+	r.hasWaited, r.isLockWait = r.hasWaited || wait.isBlocked, r.isLockWait && wait.isBlocked
+	r.waitsForOlder, r.blocksOlder = wait.waitsForOlder, wait.blocksOlder
 	if isNew {
 		report := r.describeWait(message.Failure_IN_PROGRESS)
 		report.ClusterTimeMs = r.agent.getIDTimeMs()

@@ -84,7 +84,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		RetryInterval:            100 * time.Millisecond,
 		MinBlockerTimeout:        10 * time.Millisecond,
 		MaxHoldTime:              5 * time.Second,
-		QueueSampleInterval:      100 * time.Millisecond,
+		QueueSampleInterval:      25 * time.Millisecond,
 		OverloadedLockWait:       25 * time.Millisecond,
 		OrphanTimeout:            time.Second,
 		FirstDelayingValidation:  10,

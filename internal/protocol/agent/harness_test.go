@@ -72,6 +72,10 @@ func deferCompletion[Result any](h *harness, done func(Result, error)) func(Resu
 }
 
 func (h *harness) SendRequest(request *message.Message, isRetry bool) {
+	if vote := request.GetVote(); vote != nil {
+		h.events = append(h.events, fmt.Sprintf("T%d voted", vote.Attempt.Nonce))
+		return
+	}
 	for _, query := range request.GetStatus().GetQueries() {
 		kind := "queried"
 		if query.ShouldAbort {
@@ -103,6 +107,10 @@ func (h *harness) SendReply(to Address, reply *message.Message) {
 
 func describeReply(reply *message.Message) string {
 	switch failure := reply.GetFailure(); {
+	case failure.GetInheritedStartTimeUs() != 0:
+		return fmt.Sprint("inherits from T", failure.InheritedStartTimeUs)
+	case failure.GetBlocksOlder() && failure.WaitsForOlder:
+		return "must yield"
 	case failure.GetBlocksOlder():
 		return "wounded"
 	case failure.GetReason() == message.Failure_IN_PROGRESS && failure.WaitsForOlder:

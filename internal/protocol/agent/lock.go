@@ -36,8 +36,6 @@ type lock struct {
 	predecessor *lock
 	// successors has every lock whose predecessor is this one.
 	successors []*lock
-	// The Prepares with a sequence up to lastOvertakerSequence may overtake the lock. That is 0 until the first does.
-	sequence, lastOvertakerSequence uint64
 	// depth is the number of grants that the lock waits for, as of the latest review.
 	depth                 int32
 	isQueued, isCandidate bool
@@ -152,10 +150,19 @@ func (l *lock) mayConflict() bool {
 	return l.key.readLockCount > 0 || len(l.key.locks) > 0 && !l.readPart.IsEmpty()
 }
 
-// mayOvertake lets the conditions and the writes of a field alternate in batches, however they interleave. A waiter is
+// mayOvertake lets the conditions and the writes of a field alternate in batches, however they interleave. A waiting request is
 // overtaken only by the Prepares that had arrived when the first did. journal/contended-conditions.md has the measurements.
 func (l *lock) mayOvertake(older *lock) bool {
-	return l.prepare != nil && !older.isGranted() && (older.lastOvertakerSequence == 0 || l.sequence <= older.lastOvertakerSequence)
+	switch {
+	case l.prepare == nil:
+		return false
+	case l.prepare.request.attempt.hasPriorityOver(older.priority): // Q8
+		return true
+	case older.isGranted():
+		return false
+	}
+	lastSequence := older.getRequest().lastOvertakerSequence
+	return lastSequence == 0 || l.prepare.request.sequence <= lastSequence
 }
 
 // markOvertakenLocks must be called when the Prepare of l executes. It skips the locks that are not next in any
@@ -165,9 +172,9 @@ func (a *Agent) markOvertakenLocks(l *lock) {
 		return
 	}
 	for _, older := range l.key.locks[:l.countOlderLocks()] {
-		if older.lastOvertakerSequence == 0 && l.conflictsWith(older) && older.findPredecessor() == nil {
+		if !older.isGranted() && older.getRequest().lastOvertakerSequence == 0 && l.conflictsWith(older) && older.findPredecessor() == nil {
 			a.countPath(pathWaiterOvertaken)
-			older.lastOvertakerSequence = a.lastSequence
+			older.getRequest().lastOvertakerSequence = a.lastSequence
 		}
 	}
 }

@@ -57,11 +57,15 @@ func TestPrepareLocks(t *testing.T) {
 			t3.sendPrepare(requireAbsent("a")).expect("T3 prepared", "T3 wounded"),
 			t2.sendPrepare(requireAbsent("a")).expect("T2 prepared"),
 		}},
-		{name: "a closure fails at once behind an older write, and waits for a younger one", steps: []step{
-			t2.sendPrepare(setField("a")).expect("T2 prepared"),
+		{name: "a closure fails at once behind an older update, and waits for a younger one", steps: []step{
+			t2.sendPrepare(requireAbsent("a"), setField("a")).expect("T2 prepared"),
 			t3.sendPrepare(requireAbsent("a"), markClosure).expect("T3 CONFLICT"),
 			t1.sendPrepare(requireAbsent("a"), markClosure).expect("T2 wounded", "T1 waits"),
 			t2.sendCommit().expect("T1 CONFLICT"),
+		}},
+		{name: "a closure fails at once behind a younger blind write", steps: []step{
+			t2.sendPrepare(setField("a")).expect("T2 prepared"),
+			t1.sendPrepare(requireAbsent("a"), markClosure).expect("T1 CONFLICT"),
 		}},
 		{name: "a closure that depends only on existence waits", steps: []step{
 			t1.sendPrepare(setField("a")).expect("T1 prepared"),

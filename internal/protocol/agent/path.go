@@ -25,6 +25,7 @@ const (
 	pathLimitRefused
 	pathRecordFull
 	pathCommit
+	pathCommitDelegated
 	pathCommitAboveMax
 	pathCommitRewrotePending
 	pathCommitExpired
@@ -80,6 +81,7 @@ const (
 	pathLockQueued
 	pathWaiterOvertaken
 	pathHolderWounded
+	pathPriorityInherited
 	pathEarlyConflict
 	pathReservationWait
 	pathLeaseExpired
@@ -113,6 +115,7 @@ var pathNames = [pathCount]string{
 	pathLimitRefused:              "C4 write refused by a limit",
 	pathRecordFull:                "C4 Prepare waited for version capacity",
 	pathCommit:                    "C5 commit CAS",
+	pathCommitDelegated:           "C11 all shards voted",
 	pathCommitAboveMax:            "C5 commitTs above max",
 	pathCommitRewrotePending:      "C6 PENDING rewritten before commit",
 	pathCommitExpired:             "C6 refused below idHorizon",
@@ -168,6 +171,7 @@ var pathNames = [pathCount]string{
 	pathLockQueued:                "Q1 lock waited for an older one",
 	pathWaiterOvertaken:           "Q1 waiter overtaken",
 	pathHolderWounded:             "Q2 younger holder wounded",
+	pathPriorityInherited:         "Q8 priority inherited",
 	pathEarlyConflict:             "Q3 closure refused without waiting",
 	pathReservationWait:           "Q4 read waited for its locks",
 	pathLeaseExpired:              "Q4 lease expired",

@@ -29,6 +29,8 @@ type prepareRequest struct {
 	keys        []prepareKey
 	inlineKey   [1]prepareKey
 	maxCommitTs hlc.Timestamp
+	// sequence is the position of the request in the order of arrival (Q1).
+	sequence uint64
 	// isCheckedByWrite reports that the ownership check of a CAS covers the request.
 	isCheckedByWrite bool
 	// originTs is that of the reply (V4), and delayEndsAt its earliest time (V5).
@@ -105,7 +107,7 @@ func (r *prepareRequest) pinKeys() bool {
 		r.finishWithFailure(failure)
 		return false
 	}
-	r.attempt.prepares = append(r.attempt.prepares, &r.task)
+	r.attempt.prepares = append(r.attempt.prepares, r)
 	r.pins, r.keys = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineKey, len(r.body.Keys))
 	for index, body := range r.body.Keys {
 		r.pins[index].key = a.pinKey(body.Key)
@@ -264,9 +266,7 @@ func (r *prepareRequest) confirmReply() {
 		key.guard = nil // It outlives the request.
 		if key.version != nil {
 			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
-			if bound := key.version.stored.MaxCommitTs; bound != 0 && (reply.MaxCommitTs == 0 || bound < reply.MaxCommitTs) {
-				reply.MaxCommitTs = bound
-			}
+			reply.MaxCommitTs = hlc.MinBound(reply.MaxCommitTs, key.version.stored.MaxCommitTs)
 		}
 		reply.KeyLoadPercent = max(reply.KeyLoadPercent, a.getKeyLoadPercent(key.key))
 		if a.hasHighFieldWriteRate(key.key, r.body.Keys[index].Operations) {
@@ -275,6 +275,7 @@ func (r *prepareRequest) confirmReply() {
 			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))
 		}
 	}
+	r.sendVote(reply)
 	r.finishWithReply(wrapPrepareReply(reply))
 }
 
@@ -307,7 +308,7 @@ func (r *prepareRequest) releaseResources() {
 	}
 	r.dequeueLocks()
 	r.removeGuards()
-	r.attempt.prepares = removeElement(r.attempt.prepares, &r.task)
+	r.attempt.prepares = removeElement(r.attempt.prepares, r)
 	r.attempt.markReplied(r.agent.now)
 	for _, pin := range r.pins {
 		if len(pin.key.locks) > 0 {

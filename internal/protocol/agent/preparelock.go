@@ -13,9 +13,10 @@ func (r *prepareRequest) initializeLocks() {
 		own.startTimeUs = min(own.startTimeUs, earlier.reserver.StartTimeUs)
 	}
 	a.lastSequence++
+	r.sequence = a.lastSequence
 	for index := range r.keys {
 		p := &r.keys[index]
-		p.priority, p.key, p.prepare, p.sequence = own, r.pins[index].key, p, a.lastSequence
+		p.priority, p.key, p.prepare = own, r.pins[index].key, p
 		p.readPart, p.writtenPart = &p.conditionFootprint, &p.write.Footprint
 	}
 }
@@ -34,7 +35,7 @@ func (r *prepareRequest) waitForLocks() bool {
 	isRepeated := r.attempt.writer != requestKey{} || len(r.attempt.versions) > 0
 	for index := range r.keys {
 		p := &r.keys[index]
-		if r.body.IsClosure && !isRepeated && p.isOverwrittenByOlder() {
+		if r.body.IsClosure && !isRepeated && p.isOverwritten() {
 			r.agent.countPath(pathEarlyConflict)
 			r.finishWithReply(newConflictReply(p.key))
 			return false
@@ -70,9 +71,9 @@ func (r *prepareRequest) enqueueLocks() {
 	}
 }
 
-// isOverwrittenByOlder reports whether an older transaction is changing what the closure has read (Q3). It ignores the
-// conditions that most writes leave true. A reservation does not cover those, so the next run would not wait either.
-func (p *prepareKey) isOverwrittenByOlder() bool {
+// isOverwritten reports whether an older transaction or a blind write is changing what the closure has read (Q3). It ignores
+// the conditions that most writes leave true. A reservation does not cover those, so the next run would not wait either.
+func (p *prepareKey) isOverwritten() bool {
 	k := p.key
 	if len(k.undecided)+len(k.locks) == 0 {
 		return false
@@ -83,7 +84,7 @@ func (p *prepareKey) isOverwrittenByOlder() bool {
 		return true
 	}
 	for v := range k.iterateOverlapping(&readPart) {
-		if holder := v.attempt; holder != nil && holder.ID != p.id && p.compareAge(priority{holder.startTimeUs, holder.ID}) > 0 {
+		if holder := v.attempt; holder != nil && holder.ID != p.id && (p.compareAge(priority{holder.startTimeUs, holder.ID}) > 0 || len(holder.guards) == 0) {
 			return true
 		}
 	}

@@ -17,14 +17,16 @@ const (
 	// minMeasuredGrants is the number of samples from which holdTime is used.
 	minMeasuredGrants = 16
 
-	// A key is overloaded when its queue, with the waiters that it has shed, has grown by overloadGrowth locks. Growth by one
-	// lock in toleratedGrowthDivisor grants does not count, and the rest must take minGrowthIntervals intervals. So neither a
-	// burst nor a fixed number of callers is overload.
-	overloadGrowth         = 100
+	// A key is overloaded when its queue, with the waiters that it has shed, has grown by minOverloadGrowth locks plus half its length.
+	// Growth by one lock in toleratedGrowthDivisor grants does not count, and the rest must take minGrowthIntervals intervals. So
+	// neither a burst nor a fixed number of callers is overload.
+	minOverloadGrowth      = 24
 	toleratedGrowthDivisor = 10
-	minGrowthIntervals     = 5
+	minGrowthIntervals     = 6
+	// An interval without a grant is extended to stallIntervals, and then counts as a stall.
+	stallIntervals = 4
 	// recoveryIntervals intervals without a refusal end an overload.
-	recoveryIntervals = 10
+	recoveryIntervals = 40
 	// minOverloadedDepth waiters keep an overloaded key busy, however long each holds it.
 	minOverloadedDepth = 3
 	// locksExaminedPerChange bounds the mean cost of refuseExcessLocks.
@@ -41,15 +43,15 @@ type queueLoad struct {
 	unusedGrantCount, interruptionCount, updatesUntilProbe int
 	// firstRunsOnlyRead lasts from maxUnusedGrants unused grants until an optional lock and the one before it are used.
 	firstRunsOnlyRead bool
-	// suspectedWriters have let a lease on the key expire, and have not requested or released a lock on it since.
-	suspectedWriters []Address
 
-	// sampledLength and sampledGrantCount are from sampledAt, the start of the current interval.
+	// sampledLength, sampledGrantCount and quartileStartTimeUs are from sampledAt, the start of the current interval.
 	sampledAt                        time.Duration
 	sampledLength, sampledGrantCount int
+	quartileStartTimeUs              uint64
 	// shedCount counts the waiters that have left without a grant in the current interval.
 	shedCount int
-	growth    int
+	// growth is the cumulative sum of the relative growth. Overload begins at minGrowthIntervals.
+	growth float64
 	// changeCount counts the changes of the key since refuseExcessLocks examined its queue.
 	changeCount    int
 	overloadEndsAt time.Duration
@@ -98,7 +100,9 @@ func (l *lock) needsExclusiveGrant() bool {
 
 // observeLength detects overload from the number of exclusive reservations among locks, by a cumulative sum.
 func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
-	if now-q.sampledAt < interval {
+	grantCount := q.grantCount - q.sampledGrantCount
+	elapsed := now - q.sampledAt
+	if elapsed < interval || grantCount == 0 && elapsed < stallIntervals*interval {
 		return
 	}
 	length := 0
@@ -108,14 +112,30 @@ func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
 			length++
 		}
 	}
-	growth := length + q.shedCount - q.sampledLength - (q.grantCount-q.sampledGrantCount)/toleratedGrowthDivisor
-	if q.grantCount == q.sampledGrantCount { // The key is stalled, which says nothing about its capacity.
+	growth := float64(length+q.shedCount-q.sampledLength) - float64(grantCount)/toleratedGrowthDivisor
+	if hasNewCalls := q.observeStartTimes(locks, interval); grantCount == 0 || !hasNewCalls { // A stall says nothing about the capacity.
 		growth = min(growth, 0)
 	}
-	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0
-	if q.growth = max(0, q.growth+min(growth, overloadGrowth/minGrowthIntervals)); q.growth >= overloadGrowth {
-		q.growth, q.overloadEndsAt = overloadGrowth-1, now+recoveryIntervals*interval
+	intervalCount := 1.0
+	if q.sampledLength > 0 && elapsed < stallIntervals*interval { // The key has been busy, and its next grant was late.
+		intervalCount = float64(elapsed) / float64(interval)
 	}
+	growth = min(minGrowthIntervals*growth/float64(minOverloadGrowth+length/2), intervalCount)
+	isLong := time.Duration(length)*q.holdTime >= minGrowthIntervals*interval || q.shedCount > 0
+	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0
+	if q.growth = min(max(0, q.growth+growth), minGrowthIntervals); isLong && q.growth == minGrowthIntervals {
+		q.overloadEndsAt = now + recoveryIntervals*interval
+	}
+}
+
+// observeStartTimes reports whether the upper quartile of the start times of locks has advanced by a quarter of interval. If not, the
+// arrivals are the rest of a burst or a backlog, which a busy client or a first run has delayed.
+func (q *queueLoad) observeStartTimes(locks []*lock, interval time.Duration) bool {
+	previous := q.quartileStartTimeUs
+	if len(locks) > 0 {
+		q.quartileStartTimeUs = locks[len(locks)*3/4].startTimeUs
+	}
+	return q.quartileStartTimeUs >= previous+uint64(interval.Microseconds()/4)
 }
 
 // getRetryAfterUs is 0 unless the key is overloaded, because a later deadline may otherwise be admitted.

@@ -269,6 +269,7 @@ func (r *readRequest) buildReply() *message.Message {
 		reply.ReadTs = r.readTs
 	}
 	reply.IsReserved = r.reservation != nil && len(r.reservation.locks) > 0
+	reply.SuggestsDelegation = reply.IsReserved && r.agent.shouldSuggestDelegation(r.reservation)
 	sizeBytes := 0
 	for index, pin := range r.pins {
 		footprint := &r.footprints[index]

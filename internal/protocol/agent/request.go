@@ -11,6 +11,8 @@ import (
 type requestKey struct {
 	from Address
 	id   uint64
+	// isDelegated marks a Commit that the agent has made from votes (C11). It gets no reply.
+	isDelegated bool
 }
 
 // requestHandler is the part of a request that depends on its type.
@@ -32,8 +34,8 @@ type request struct {
 	// blockingKey and blockingShard say what the request last waited for.
 	blockingKey   string
 	blockingShard int
-	// isLockWait and waitsForOlder are those of message.Failure.
-	isLockWait, waitsForOlder bool
+	// isLockWait, waitsForOlder and blocksOlder are those of message.Failure.
+	isLockWait, waitsForOlder, blocksOlder bool
 	// lockDeadline is the deadline of a reserver's call. Until then a lock wait does not time out.
 	lockDeadline time.Duration
 	// hasWaited reports that the request waited for a conflicting transaction, or for another shard.
@@ -54,8 +56,7 @@ type requestTable struct {
 }
 
 // acceptRequest validates m and makes it runnable, or refuses it.
-func (a *Agent) acceptRequest(from Address, m *message.Message) {
-	key := requestKey{from, m.RequestId}
+func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	if !a.IsReady() {
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_NOT_OWNER})
 		return
@@ -147,7 +148,10 @@ func (a *Agent) expireRequests() time.Duration {
 }
 
 func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
-	return &message.Failure{Reason: reason, Key: r.blockingKey, BlockingShard: uint32(r.blockingShard), IsLockWait: r.isLockWait, WaitsForOlder: r.waitsForOlder}
+	return &message.Failure{
+		Reason: reason, Key: r.blockingKey, BlockingShard: uint32(r.blockingShard),
+		IsLockWait: r.isLockWait, WaitsForOlder: r.waitsForOlder, BlocksOlder: r.blocksOlder,
+	}
 }
 
 // finishWithReply sends reply, which has only its body set, and ends the request.
@@ -176,6 +180,9 @@ func (a *Agent) sendFailure(key requestKey, failure *message.Failure) {
 }
 
 func (a *Agent) sendReply(key requestKey, reply *message.Message) {
+	if key.isDelegated {
+		return
+	}
 	reply.Shard, reply.RequestId, reply.Clock = uint32(a.config.Shard), key.id, a.clock.Read()
 	reply.WatermarkTs, reply.MonotonicNs = a.getWatermark(), a.config.Owner+uint64(a.now)
 	a.environment.SendReply(key.from, reply)

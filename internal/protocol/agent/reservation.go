@@ -10,6 +10,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
+// minWideReadKeys is the number of keys on one shard from which a first run locks all of them or none (Q5).
+const minWideReadKeys = 16
+
 // reservation holds the locks that one Read takes for a later commit (Q4). Younger transactions wait for them, and older
 // ones do not. Conditions still validate the read.
 type reservation struct {
@@ -85,10 +88,11 @@ func (r *readRequest) waitForReservation() bool {
 // enqueueLocks reports whether the read needs a lock.
 func (r *readRequest) enqueueLocks() bool {
 	a, own := r.agent, r.reservation
+	locksAll := own.reserver.LocksContendedKeys && r.isWideAndContended()
 	for index, selection := range r.body.Keys {
 		k := r.pins[index].key
 		isOptional := selection.LockMode == message.KeyRead_NO_LOCK
-		if isOptional && (!own.reserver.LocksContendedKeys || len(k.locks)+len(k.guards) == 0) {
+		if isOptional && !locksAll && (!own.reserver.LocksContendedKeys || len(k.locks)+len(k.guards) == 0) {
 			continue
 		}
 		l := &readLock{selection: selection, footprint: r.footprints[index]}
@@ -100,7 +104,7 @@ func (r *readRequest) enqueueLocks() bool {
 		switch {
 		case selection.LockMode == message.KeyRead_SHARED:
 			l.writtenPart = &emptyFootprint
-		case isOptional && !l.isContended():
+		case isOptional && !locksAll && !l.isContended():
 			continue
 		case isOptional:
 			a.countPath(pathContendedKeyLocked)
@@ -108,11 +112,24 @@ func (r *readRequest) enqueueLocks() bool {
 		if k.load == nil {
 			k.load = &queueLoad{}
 		}
-		own.locks, k.load.suspectedWriters = append(own.locks, l), removeElement(k.load.suspectedWriters, r.from)
+		own.locks = append(own.locks, l)
 		l.enqueueLock()
 		a.markChanged(k)
 	}
 	return own.locks != nil
+}
+
+// isWideAndContended reports whether the read has many keys, and another transaction is writing one or has a lock on it.
+// A run that locked only those would probably lose one of the others before its Prepare (Q5).
+func (r *readRequest) isWideAndContended() bool {
+	for index := 0; index < len(r.pins) && len(r.pins) >= minWideReadKeys; index++ {
+		k := r.pins[index].key
+		isWritten := slices.ContainsFunc(k.undecided, func(v *version) bool { return v.Footprint.Overlaps(&r.footprints[index]) })
+		if (isWritten || len(k.locks) > 0) && !k.load.isReadMostly() {
+			return true
+		}
+	}
+	return false
 }
 
 // updateRange makes the lock of a page cover the entries that the page has now, and the next one.
@@ -162,17 +179,17 @@ func (a *Agent) grantReservation(own *reservation) {
 	})
 }
 
-// expireLease releases expired. After two leases of one writer in a row, it also fails that writer's waiting reads (Q7). A live
-// writer repeats them and keeps their priority. Each read of a dead one would block the key for a lease.
+// expireLease releases expired. If its writer has sent nothing since another of its leases expired, that also fails the writer's
+// waiting reads (Q7). A live writer repeats them and keeps their priority. Each read of a dead one would block the key for a lease.
 func (a *Agent) expireLease(expired *reservation) {
 	const maxSuspectedWriters = 16
 	a.countPath(pathLeaseExpired)
 	k := expired.locks[0].key
-	isSuspected := slices.Contains(k.load.suspectedWriters, expired.writer)
+	isSuspected := slices.Contains(a.suspectedWriters, expired.writer)
 	expired.isInterrupted = true
 	a.releaseReservation(expired)
 	if !isSuspected {
-		k.load.suspectedWriters = append(k.load.suspectedWriters[len(k.load.suspectedWriters)/maxSuspectedWriters:], expired.writer)
+		a.suspectedWriters = append(a.suspectedWriters[len(a.suspectedWriters)/maxSuspectedWriters:], expired.writer)
 		return
 	}
 	for _, l := range slices.Clone(k.locks) {
@@ -185,7 +202,6 @@ func (a *Agent) expireLease(expired *reservation) {
 // releaseReservation lets the reader, if it still waits, continue without locks.
 func (a *Agent) releaseReservation(released *reservation) {
 	for _, l := range released.locks {
-		l.key.load.suspectedWriters = removeElement(l.key.load.suspectedWriters, released.writer)
 		if !l.isGranted() {
 			l.key.load.shedCount++
 		} else if l.isUpdate() && !l.isPreempted {

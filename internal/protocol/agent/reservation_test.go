@@ -78,6 +78,15 @@ func TestReservations(t *testing.T) {
 			t5.sendRead(exclusive).expect("T5 waits for older"),
 			advanceTime(80*time.Millisecond).expect("T1 granted", "T1 BLOCKED", "T1 BLOCKED", "T5 granted"),
 		}},
+		{name: "a writer that sends any message between two expired leases keeps its reads", steps: []step{
+			t1.sendRead(exclusive).expect("T1 granted"),
+			t1.sendMessage(t2.newRead(exclusive)).expect("T1 waits for older"),
+			t1.sendMessage(t3.newRead(exclusive)).expect("T1 waits for older"),
+			t1.sendMessage(t4.newRead(exclusive)).expect("T1 waits for older"),
+			advanceTime(40 * time.Millisecond).expect("T1 granted"),
+			t1.sendMessage(t5.newResolve(0, false)),
+			advanceTime(40 * time.Millisecond).expect("T1 granted"),
+		}},
 		{name: "the hold time is limited", steps: []step{
 			t1.sendExclusiveRead(func(r *message.ReadRequest) { r.Reserver.HoldMs = 1 << 31 }).expect("T1 granted"),
 			t2.sendRead(exclusive).expect("T2 waits for older"),

@@ -24,6 +24,8 @@ type statusState struct {
 	// idHorizon at the ownership check that followed (C6).
 	isCommittable bool
 	watchers      []*task
+	// ballot is that of the attempt with the latest vote, or nil (C11).
+	ballot *ballot
 }
 
 type statusCache struct {

@@ -66,7 +66,7 @@ func (a *Agent) validatePrepare(prepare *message.PrepareRequest) error {
 			return fmt.Errorf("prepare key %q: %w", key.Key, err)
 		}
 	}
-	return validateAttempt(prepare.Attempt)
+	return errors.Join(validateAttempt(prepare.Attempt), validateTimestamp(prepare.Delegation.GetMinCommitTs()))
 }
 
 func validateKeyPrepare(key *message.KeyPrepare) error {

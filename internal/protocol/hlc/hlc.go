@@ -70,3 +70,11 @@ func (c *Clock) TickForShard(shard int) Timestamp {
 	c.current = next
 	return next
 }
+
+// MinBound returns the lower of two upper bounds, of which 0 means none.
+func MinBound(first, second Timestamp) Timestamp {
+	if first == 0 || second == 0 {
+		return max(first, second)
+	}
+	return min(first, second)
+}

@@ -234,7 +234,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type SnapshotRequest_Action int32
@@ -317,7 +317,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Failure_Reason int32
@@ -327,7 +327,7 @@ const (
 	// The receiver does not own the shard. Retransmit, to owner_node if that is not 0.
 	Failure_NOT_OWNER Failure_Reason = 1
 	// The agent is still working on an earlier copy, and will reply to it. It also sends this unasked,
-	// to report is_lock_wait, waits_for_older or blocks_older; the last even after the result.
+	// to report is_lock_wait or waits_for_older, and even after the result, blocks_older or inherited_start_time_us.
 	Failure_IN_PROGRESS Failure_Reason = 2
 	// A queue is full. Nothing was executed.
 	Failure_OVERLOADED Failure_Reason = 3
@@ -406,7 +406,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -448,6 +448,8 @@ type Message struct {
 	//	*Message_Failure
 	//	*Message_Snapshot
 	//	*Message_SnapshotReply
+	//	*Message_Inheritance
+	//	*Message_Vote
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -670,6 +672,24 @@ func (x *Message) GetSnapshotReply() *SnapshotReply {
 	return nil
 }
 
+func (x *Message) GetInheritance() *Inheritance {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Inheritance); ok {
+			return x.Inheritance
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetVote() *Vote {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Vote); ok {
+			return x.Vote
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -728,6 +748,14 @@ type Message_SnapshotReply struct {
 	SnapshotReply *SnapshotReply `protobuf:"bytes,31,opt,name=snapshot_reply,json=snapshotReply,proto3,oneof"`
 }
 
+type Message_Inheritance struct {
+	Inheritance *Inheritance `protobuf:"bytes,32,opt,name=inheritance,proto3,oneof"`
+}
+
+type Message_Vote struct {
+	Vote *Vote `protobuf:"bytes,33,opt,name=vote,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -753,6 +781,10 @@ func (*Message_Failure) isMessage_Body() {}
 func (*Message_Snapshot) isMessage_Body() {}
 
 func (*Message_SnapshotReply) isMessage_Body() {}
+
+func (*Message_Inheritance) isMessage_Body() {}
+
+func (*Message_Vote) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -853,8 +885,10 @@ type Reserver struct {
 	HoldMs uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// A key with NO_LOCK is locked exclusively if other transactions are updating it (Q5).
 	LocksContendedKeys bool `protobuf:"varint,5,opt,name=locks_contended_keys,json=locksContendedKeys,proto3" json:"locks_contended_keys,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The run has not seen any state yet, so the writes that it waits for may pass its locks on other shards (Q8).
+	IsFirstRead   bool `protobuf:"varint,6,opt,name=is_first_read,json=isFirstRead,proto3" json:"is_first_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reserver) Reset() {
@@ -918,6 +952,13 @@ func (x *Reserver) GetHoldMs() uint32 {
 func (x *Reserver) GetLocksContendedKeys() bool {
 	if x != nil {
 		return x.LocksContendedKeys
+	}
+	return false
+}
+
+func (x *Reserver) GetIsFirstRead() bool {
+	if x != nil {
+		return x.IsFirstRead
 	}
 	return false
 }
@@ -1095,9 +1136,11 @@ type ReadReply struct {
 	// For Read: the clock reading of R1, before it was raised. The reply covers every write that was acknowledged by then.
 	ReadTs uint64 `protobuf:"fixed64,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	// The read took a lock, which the reserver should release.
-	IsReserved    bool `protobuf:"varint,10,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReserved bool `protobuf:"varint,10,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	// Other transactions wait for such a lock, and the reserver's ID is far from expiring (C11). It affects only progress.
+	SuggestsDelegation bool `protobuf:"varint,11,opt,name=suggests_delegation,json=suggestsDelegation,proto3" json:"suggests_delegation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadReply) Reset() {
@@ -1168,6 +1211,13 @@ func (x *ReadReply) GetReadTs() uint64 {
 func (x *ReadReply) GetIsReserved() bool {
 	if x != nil {
 		return x.IsReserved
+	}
+	return false
+}
+
+func (x *ReadReply) GetSuggestsDelegation() bool {
+	if x != nil {
+		return x.SuggestsDelegation
 	}
 	return false
 }
@@ -1245,7 +1295,8 @@ type PrepareRequest struct {
 	// The priority (Q1): the start of the call, in Unix microseconds.
 	StartTimeUs uint64 `protobuf:"fixed64,10,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
 	// The conditions are the reads of a closure, so the request may fail with CONFLICT (Q3).
-	IsClosure     bool `protobuf:"varint,11,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
+	IsClosure     bool        `protobuf:"varint,11,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
+	Delegation    *Delegation `protobuf:"bytes,12,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1373,147 @@ func (x *PrepareRequest) GetIsClosure() bool {
 	return false
 }
 
+func (x *PrepareRequest) GetDelegation() *Delegation {
+	if x != nil {
+		return x.Delegation
+	}
+	return nil
+}
+
+// Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
+type Delegation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of shards that get a Prepare.
+	ShardCount uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Above the session token.
+	MinCommitTs   uint64 `protobuf:"fixed64,2,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delegation) Reset() {
+	*x = Delegation{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delegation) ProtoMessage() {}
+
+func (x *Delegation) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
+func (*Delegation) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Delegation) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Delegation) GetMinCommitTs() uint64 {
+	if x != nil {
+		return x.MinCommitTs
+	}
+	return 0
+}
+
+// Vote is the copy for the status agent of a successful PrepareReply that needs no validation (C11). It has no reply.
+type Vote struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// That of the Delegation.
+	ShardCount uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The larger of those of the reply and the Delegation.
+	MinCommitTs   uint64 `protobuf:"fixed64,4,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
+	MaxCommitTs   uint64 `protobuf:"fixed64,5,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Vote) GetAttempt() *record.AttemptRef {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Vote) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Vote) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Vote) GetMinCommitTs() uint64 {
+	if x != nil {
+		return x.MinCommitTs
+	}
+	return 0
+}
+
+func (x *Vote) GetMaxCommitTs() uint64 {
+	if x != nil {
+		return x.MaxCommitTs
+	}
+	return 0
+}
+
 // FailedCondition identifies a false condition by its indexes in a PrepareRequest.
 type FailedCondition struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1335,7 +1527,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1539,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1552,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FailedCondition) GetKeyIndex() uint32 {
@@ -1406,7 +1598,7 @@ type PrepareReply struct {
 
 func (x *PrepareReply) Reset() {
 	*x = PrepareReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1610,7 @@ func (x *PrepareReply) String() string {
 func (*PrepareReply) ProtoMessage() {}
 
 func (x *PrepareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1623,7 @@ func (x *PrepareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareReply.ProtoReflect.Descriptor instead.
 func (*PrepareReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PrepareReply) GetFailedCondition() *FailedCondition {
@@ -1496,7 +1688,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1700,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1713,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BeginRequest) GetAttempt() *record.AttemptRef {
@@ -1558,7 +1750,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1762,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1775,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitRequest) GetAttempt() *record.AttemptRef {
@@ -1619,7 +1811,7 @@ type StatusQuery struct {
 
 func (x *StatusQuery) Reset() {
 	*x = StatusQuery{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1823,7 @@ func (x *StatusQuery) String() string {
 func (*StatusQuery) ProtoMessage() {}
 
 func (x *StatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1836,7 @@ func (x *StatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusQuery.ProtoReflect.Descriptor instead.
 func (*StatusQuery) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StatusQuery) GetAttempt() *record.AttemptRef {
@@ -1672,7 +1864,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1876,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1889,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusRequest) GetQueries() []*StatusQuery {
@@ -1736,7 +1928,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1940,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1953,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -1823,7 +2015,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +2027,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +2040,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReply) GetOutcomes() []*Outcome {
@@ -1874,7 +2066,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2078,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2091,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resolve) GetAttempt() *record.AttemptRef {
@@ -1930,6 +2122,60 @@ func (x *Resolve) GetIsInterrupted() bool {
 	return false
 }
 
+// Inheritance lets the waiting Prepare of an attempt pass the locks of the calls that started at or after start_time_us,
+// because such a call waits for the attempt on another shard (Q8). It has no reply, and affects only progress.
+type Inheritance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	StartTimeUs   uint64                 `protobuf:"fixed64,2,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inheritance) Reset() {
+	*x = Inheritance{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inheritance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inheritance) ProtoMessage() {}
+
+func (x *Inheritance) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
+func (*Inheritance) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Inheritance) GetAttempt() *record.AttemptRef {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Inheritance) GetStartTimeUs() uint64 {
+	if x != nil {
+		return x.StartTimeUs
+	}
+	return 0
+}
+
 // SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it.
 type SnapshotRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1948,7 +2194,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2206,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2219,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -2054,7 +2300,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2312,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2325,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -2154,14 +2400,16 @@ type Failure struct {
 	// With IN_PROGRESS: an older transaction waits for the attempt of this Prepare (Q2).
 	BlocksOlder bool `protobuf:"varint,12,opt,name=blocks_older,json=blocksOlder,proto3" json:"blocks_older,omitempty"`
 	// With LOCK_QUEUE_FULL of an overloaded key: how long the writer should refuse new calls for it.
-	RetryAfterUs  uint32 `protobuf:"varint,13,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetryAfterUs uint32 `protobuf:"varint,13,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
+	// With IN_PROGRESS: the first read of a call that started then waits for a version of this Prepare (Q8).
+	InheritedStartTimeUs uint64 `protobuf:"fixed64,14,opt,name=inherited_start_time_us,json=inheritedStartTimeUs,proto3" json:"inherited_start_time_us,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2421,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2434,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2259,11 +2507,19 @@ func (x *Failure) GetRetryAfterUs() uint32 {
 	return 0
 }
 
+func (x *Failure) GetInheritedStartTimeUs() uint64 {
+	if x != nil {
+		return x.InheritedStartTimeUs
+	}
+	return 0
+}
+
 var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x90\t\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x85\n" +
+	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2290,7 +2546,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fstatus_reply\x18\r \x01(\v2\x1f.jubilee.message.v1.StatusReplyH\x00R\vstatusReply\x127\n" +
 	"\afailure\x18\x0e \x01(\v2\x1b.jubilee.message.v1.FailureH\x00R\afailure\x12A\n" +
 	"\bsnapshot\x18\x1e \x01(\v2#.jubilee.message.v1.SnapshotRequestH\x00R\bsnapshot\x12J\n" +
-	"\x0esnapshot_reply\x18\x1f \x01(\v2!.jubilee.message.v1.SnapshotReplyH\x00R\rsnapshotReplyB\x06\n" +
+	"\x0esnapshot_reply\x18\x1f \x01(\v2!.jubilee.message.v1.SnapshotReplyH\x00R\rsnapshotReply\x12C\n" +
+	"\vinheritance\x18  \x01(\v2\x1f.jubilee.message.v1.InheritanceH\x00R\vinheritance\x12.\n" +
+	"\x04vote\x18! \x01(\v2\x18.jubilee.message.v1.VoteH\x00R\x04voteB\x06\n" +
 	"\x04body\"\xde\x02\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -2309,14 +2567,15 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aNO_LOCK\x10\x00\x12\n" +
 	"\n" +
 	"\x06SHARED\x10\x01\x12\r\n" +
-	"\tEXCLUSIVE\x10\x02\"\xd1\x01\n" +
+	"\tEXCLUSIVE\x10\x02\"\xf5\x01\n" +
 	"\bReserver\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
 	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x17\n" +
 	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x120\n" +
-	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\"\xc4\x01\n" +
+	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\x12\"\n" +
+	"\ris_first_read\x18\x06 \x01(\bR\visFirstRead\"\xc4\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -2329,7 +2588,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
-	"\tnext_name\x18\x06 \x01(\tR\bnextName\"\xe6\x01\n" +
+	"\tnext_name\x18\x06 \x01(\tR\bnextName\"\x97\x02\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +
@@ -2338,7 +2597,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aread_ts\x18\x05 \x01(\x06R\x06readTs\x12\x1f\n" +
 	"\vis_reserved\x18\n" +
 	" \x01(\bR\n" +
-	"isReserved\"\x9a\x01\n" +
+	"isReserved\x12/\n" +
+	"\x13suggests_delegation\x18\v \x01(\bR\x12suggestsDelegation\"\x9a\x01\n" +
 	"\n" +
 	"KeyPrepare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
@@ -2347,7 +2607,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\x80\x02\n" +
+	"operations\"\xc0\x02\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -2356,7 +2616,22 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rstart_time_us\x18\n" +
 	" \x01(\x06R\vstartTimeUs\x12\x1d\n" +
 	"\n" +
-	"is_closure\x18\v \x01(\bR\tisClosure\"r\n" +
+	"is_closure\x18\v \x01(\bR\tisClosure\x12>\n" +
+	"\n" +
+	"delegation\x18\f \x01(\v2\x1e.jubilee.message.v1.DelegationR\n" +
+	"delegation\"Q\n" +
+	"\n" +
+	"Delegation\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12\"\n" +
+	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\"\xbe\x01\n" +
+	"\x04Vote\x127\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vshard_count\x18\x03 \x01(\rR\n" +
+	"shardCount\x12\"\n" +
+	"\rmin_commit_ts\x18\x04 \x01(\x06R\vminCommitTs\x12\"\n" +
+	"\rmax_commit_ts\x18\x05 \x01(\x06R\vmaxCommitTs\"r\n" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
@@ -2402,7 +2677,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
 	"\x12keeps_reservations\x18\x03 \x01(\bR\x11keepsReservations\x12%\n" +
-	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\"\xfb\x03\n" +
+	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\"j\n" +
+	"\vInheritance\x127\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
+	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\xfb\x03\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -2437,7 +2715,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vdecided_ids\x18\x06 \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
-	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\xce\x04\n" +
+	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\x85\x05\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -2451,7 +2729,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"isLockWait\x12&\n" +
 	"\x0fwaits_for_older\x18\v \x01(\bR\rwaitsForOlder\x12!\n" +
 	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\x12$\n" +
-	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\"\xdb\x01\n" +
+	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\x125\n" +
+	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\"\xdb\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -2487,7 +2766,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(KeyRead_Selection)(0),      // 1: jubilee.message.v1.KeyRead.Selection
@@ -2503,71 +2782,79 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*ReadReply)(nil),           // 11: jubilee.message.v1.ReadReply
 	(*KeyPrepare)(nil),          // 12: jubilee.message.v1.KeyPrepare
 	(*PrepareRequest)(nil),      // 13: jubilee.message.v1.PrepareRequest
-	(*FailedCondition)(nil),     // 14: jubilee.message.v1.FailedCondition
-	(*PrepareReply)(nil),        // 15: jubilee.message.v1.PrepareReply
-	(*BeginRequest)(nil),        // 16: jubilee.message.v1.BeginRequest
-	(*CommitRequest)(nil),       // 17: jubilee.message.v1.CommitRequest
-	(*StatusQuery)(nil),         // 18: jubilee.message.v1.StatusQuery
-	(*StatusRequest)(nil),       // 19: jubilee.message.v1.StatusRequest
-	(*Outcome)(nil),             // 20: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),         // 21: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),             // 22: jubilee.message.v1.Resolve
-	(*SnapshotRequest)(nil),     // 23: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 24: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 25: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 26: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 27: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 28: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 29: jubilee.record.v1.Operation
-	(*record.DecidedId)(nil),    // 30: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 31: jubilee.record.v1.Item
-	(*record.SnapshotPin)(nil),  // 32: jubilee.record.v1.SnapshotPin
+	(*Delegation)(nil),          // 14: jubilee.message.v1.Delegation
+	(*Vote)(nil),                // 15: jubilee.message.v1.Vote
+	(*FailedCondition)(nil),     // 16: jubilee.message.v1.FailedCondition
+	(*PrepareReply)(nil),        // 17: jubilee.message.v1.PrepareReply
+	(*BeginRequest)(nil),        // 18: jubilee.message.v1.BeginRequest
+	(*CommitRequest)(nil),       // 19: jubilee.message.v1.CommitRequest
+	(*StatusQuery)(nil),         // 20: jubilee.message.v1.StatusQuery
+	(*StatusRequest)(nil),       // 21: jubilee.message.v1.StatusRequest
+	(*Outcome)(nil),             // 22: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),         // 23: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),             // 24: jubilee.message.v1.Resolve
+	(*Inheritance)(nil),         // 25: jubilee.message.v1.Inheritance
+	(*SnapshotRequest)(nil),     // 26: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 27: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 28: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 29: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 30: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 31: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 32: jubilee.record.v1.Operation
+	(*record.DecidedId)(nil),    // 33: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 34: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 35: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
 	9,  // 1: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
 	13, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
-	16, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
-	17, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
-	19, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
-	22, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
+	18, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
+	19, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
+	21, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
+	24, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
 	11, // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
-	15, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
-	20, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
-	21, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	25, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	23, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	24, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
-	1,  // 14: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	2,  // 15: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	26, // 16: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
-	7,  // 17: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	8,  // 18: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
-	27, // 19: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	10, // 20: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	28, // 21: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	29, // 22: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	26, // 23: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	12, // 24: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	14, // 25: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	26, // 26: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	26, // 27: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	26, // 28: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	18, // 29: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	3,  // 30: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	20, // 31: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	26, // 32: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	4,  // 33: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	30, // 34: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	31, // 35: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	30, // 36: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	32, // 37: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	5,  // 38: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	17, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
+	22, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
+	23, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
+	28, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	26, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	27, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	25, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
+	15, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
+	1,  // 16: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	2,  // 17: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	29, // 18: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	7,  // 19: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	8,  // 20: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	30, // 21: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	10, // 22: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	31, // 23: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	32, // 24: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	29, // 25: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	12, // 26: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	14, // 27: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
+	29, // 28: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 29: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	29, // 30: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	29, // 31: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	29, // 32: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	20, // 33: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	3,  // 34: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	22, // 35: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	29, // 36: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	29, // 37: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	4,  // 38: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	33, // 39: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	34, // 40: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	33, // 41: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	35, // 42: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	5,  // 43: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -2589,6 +2876,8 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_Failure)(nil),
 		(*Message_Snapshot)(nil),
 		(*Message_SnapshotReply)(nil),
+		(*Message_Inheritance)(nil),
+		(*Message_Vote)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2596,7 +2885,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

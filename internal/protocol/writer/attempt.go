@@ -58,6 +58,7 @@ func (c *Commit) startAttempt() {
 	c.attemptNumber++
 	c.attempt = record.Attempt{ID: c.id, Number: c.attemptNumber, Nonce: w.environment.GetRandom()}.Encode()
 	c.attemptStartedAt, c.minCommitTs, c.maxCommitTs, c.isPrepared, c.blocksOlder = w.now, 0, 0, true, false
+	c.inheritedStartTimeUs, c.delegation, c.hasConflict = 0, c.newDelegation(), false
 	c.requests = slices.Grow(c.requests, len(c.plan.parts)+1)
 
 	begin := &request{index: statusIndex}
@@ -90,6 +91,9 @@ func (c *Commit) sendPrepares(isValidation bool) {
 		}
 		call.prepare.Attempt, call.prepare.Keys, call.body.Prepare = c.attempt, part.keys, &call.prepare
 		call.prepare.StartTimeUs, call.prepare.IsClosure = c.startTimeUs, c.transaction != nil
+		if !isValidation {
+			call.prepare.Delegation = c.delegation
+		}
 		call.request.message.Body, call.request.index, call.request.byteCount = &call.body, index, part.byteCount
 		c.sendRequest(&call.request, c.plan.shards[index])
 	}
@@ -120,17 +124,15 @@ func (c *Commit) handlePrepareReply(partIndex int, m *message.Message) {
 		w.hotKeys.addReport(c.plan.parts[partIndex].keys[keyIndex].Key, -hotReportWeight, w.now)
 	}
 	if failed := reply.FailedCondition; failed != nil {
-		c.raiseToken(failed.StateTs)
-		c.handleFailedCondition(c.plan.newConditionError(partIndex, failed))
+		if c.raiseToken(failed.StateTs); !c.revokeDelegation(false) {
+			c.handleFailedCondition(c.plan.newConditionError(partIndex, failed))
+		}
 		return
 	}
 	if c.views != nil {
 		w.recordOrigin(&c.views[partIndex], reply.OriginTs, m)
 	}
-	c.minCommitTs = max(c.minCommitTs, reply.MinCommitTs)
-	if reply.MaxCommitTs != 0 && (c.maxCommitTs == 0 || reply.MaxCommitTs < c.maxCommitTs) {
-		c.maxCommitTs = reply.MaxCommitTs
-	}
+	c.minCommitTs, c.maxCommitTs = max(c.minCommitTs, reply.MinCommitTs), hlc.MinBound(c.maxCommitTs, reply.MaxCommitTs)
 	c.continueFirstRound()
 }
 
@@ -189,10 +191,10 @@ func (c *Commit) continueFirstRound() {
 func (c *Commit) sendCommit() {
 	minCommitTs := max(c.minCommitTs, c.session.GetToken()+1)
 	switch {
-	case c.maxCommitTs != 0 && minCommitTs > c.maxCommitTs:
+	case c.delegation == nil && c.maxCommitTs != 0 && minCommitTs > c.maxCommitTs:
 		c.writer.countPath("C5 min above max")
 		c.retryAttempt()
-	case c.writer.shards[c.getStatusShard()].isDown:
+	case c.delegation == nil && c.writer.shards[c.getStatusShard()].isDown:
 		c.retryStalledAttempt()
 	default:
 		c.enterPhase(phaseCommitting)
@@ -310,7 +312,7 @@ func (c *Commit) wakeUp() {
 		c.startAttempt()
 	case c.phase == phasePolling:
 		c.pollAttempt()
-	case c.isPrepared && c.hasDownShard():
+	case c.isPrepared && c.hasDownShard() && !c.revokeDelegation(false):
 		c.retryStalledAttempt()
 	}
 }

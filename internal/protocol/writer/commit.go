@@ -36,7 +36,7 @@ const (
 	phaseProbing
 	// phasePreparing is round 1: Begin and Prepare.
 	phasePreparing
-	// phaseCommitting is round 2.
+	// phaseCommitting is round 2, or the abort of a delegated attempt (C11).
 	phaseCommitting
 	// phaseBackingOff sleeps before the next attempt.
 	phaseBackingOff
@@ -54,13 +54,13 @@ type identity struct {
 	isGenerated bool
 }
 
-// Commit is a commit (C1 to C9). Err matches ErrNotCommitted or ErrOutcomeUnknown, or neither if a
+// Commit is a commit (C1 to C11). Err matches ErrNotCommitted or ErrOutcomeUnknown, or neither if a
 // call with a caller-supplied ID was refused. Result.ID is set on failure too, if there is an ID.
 //
 // Invariants:
-//   - Only phaseCommitting has a Commit message without a decided outcome, and only such an outcome
-//     or the end of the call leaves that phase. So no later error can hide an unknown outcome.
-//   - An attempt that is given up in phasePreparing is retracted at once (C8); in phaseCommitting, never.
+//   - Once mayCommit is true, only a decided outcome or the end of the call ends the attempt. So no later error
+//     can hide an unknown outcome, and the attempt is not retracted (C8).
+//   - Any other attempt that is given up is retracted at once.
 //   - ErrNotCommitted needs a generated ID, or a status record that is final (C9).
 type Commit struct {
 	task
@@ -90,6 +90,11 @@ type Commit struct {
 	// startTimeUs is the priority (Q1). blocksOlder means that an older transaction waits for attempt (Q2).
 	startTimeUs uint64
 	blocksOlder bool
+	// inheritedStartTimeUs is the oldest priority that attempt has inherited, or 0 (Q8).
+	inheritedStartTimeUs uint64
+	// delegation is that of the Prepares of attempt, or nil (C11). hasConflict means that it was revoked for a conflict.
+	delegation  *message.Delegation
+	hasConflict bool
 	pollUntil   time.Duration
 
 	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount int
@@ -183,7 +188,7 @@ func (c *Commit) handleFinalOutcome(outcome *message.Outcome) bool {
 		c.handleIDOutOfRange(outcome.ClusterTimeMs, false)
 		return true
 	}
-	isOwnCommit := c.phase == phaseCommitting && outcome.State == message.Outcome_COMMITTED
+	isOwnCommit := c.mayCommit() && outcome.State == message.Outcome_COMMITTED
 	if isOwnCommit {
 		c.resolveAttempt(result.CommitTs)
 	} else {
@@ -215,6 +220,9 @@ func (c *Commit) handleOpenOutcome(outcome *message.Outcome) {
 		}
 	case c.phase == phaseConfirming:
 		c.finishRefused(c.failure)
+	case outcome.State == message.Outcome_ABORTED && c.hasConflict:
+		c.resolveAttempt(0)
+		c.finishOperation(ErrRestart)
 	case outcome.State == message.Outcome_ABORTED:
 		c.handleAbortedAttempt(outcome)
 	case c.phase == phasePolling:
@@ -227,6 +235,7 @@ func (c *Commit) handleOpenOutcome(outcome *message.Outcome) {
 func (c *Commit) handleFailure(r *request, failure *message.Failure) {
 	isFromFuture := failure.Reason == message.Failure_ID_FROM_FUTURE
 	switch {
+	case c.revokeDelegation(failure.Reason == message.Failure_CONFLICT):
 	case isFromFuture && c.phase == phaseSettling:
 		c.handlePredecessor(r.index, &message.Outcome{State: message.Outcome_EXPIRED})
 	case isFromFuture && r.index != probeIndex:
@@ -241,7 +250,7 @@ func (c *Commit) handleFailure(r *request, failure *message.Failure) {
 func (c *Commit) handleIDOutOfRange(clusterTimeMs int64, isFromFuture bool) {
 	const maxRegenerationCount = 3
 	cause := newIDRangeError(c.id, clusterTimeMs, isFromFuture)
-	if c.phase == phaseCommitting {
+	if c.mayCommit() {
 		c.finishUnknown(cause)
 		return
 	}
@@ -277,7 +286,7 @@ func (c *Commit) cancelOperation(cause error) {
 	if errors.Is(c.failure, cause) {
 		cause = c.failure // A closure's read has failed for the same reason, and names the shard.
 	}
-	if c.phase == phaseCommitting {
+	if c.mayCommit() {
 		c.finishUnknown(cause)
 		return
 	}

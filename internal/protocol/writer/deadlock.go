@@ -12,14 +12,18 @@ func (c *Commit) handleLockReport(r *request, report *message.Failure) {
 	if c.phase != phasePreparing || !c.isPrepared {
 		return
 	}
-	if report.BlocksOlder && r.waitsForOlder {
+	if report.BlocksOlder && r.waitsForOlder && !report.WaitsForOlder {
 		c.repeatWaitingPrepares(r)
 	}
 	r.waitsForOlder, c.blocksOlder = report.WaitsForOlder, c.blocksOlder || report.BlocksOlder
 	if !c.blocksOlder || !slices.ContainsFunc(c.requests, func(other *request) bool { return other.isLive && other.waitsForOlder }) {
+		c.inheritPriority(r, report.InheritedStartTimeUs)
 		return
 	}
 	c.writer.countPath("Q2 attempt yielded")
+	if c.revokeDelegation(true) {
+		return
+	}
 	if c.transaction != nil && c.transaction.hasRead { // The older transaction probably changes what it has read.
 		c.failFirstRound(ErrRestart)
 		return
@@ -35,6 +39,21 @@ func (c *Commit) repeatWaitingPrepares(executed *request) {
 		if r != executed && r.isLive && r.waitsForOlder && !r.isParked {
 			r.waitsForOlder = false
 			r.sendCopy(false)
+		}
+	}
+}
+
+// inheritPriority implements Q8 for a report about reported. A new priority goes to every Prepare that waits for an older
+// transaction, and a known one to reported, whose wait is new or whose notification was lost.
+func (c *Commit) inheritPriority(reported *request, startTimeUs uint64) {
+	isNew := startTimeUs != 0 && (c.inheritedStartTimeUs == 0 || startTimeUs < c.inheritedStartTimeUs)
+	if isNew {
+		c.inheritedStartTimeUs = startTimeUs
+	}
+	for _, r := range c.requests {
+		if c.inheritedStartTimeUs != 0 && (isNew || r == reported) && r.isLive && r.waitsForOlder {
+			inheritance := &message.Inheritance{Attempt: c.attempt, StartTimeUs: c.inheritedStartTimeUs}
+			c.sendMessage(&message.Message{Shard: r.message.Shard, Clock: c.writer.clock, Body: &message.Message_Inheritance{Inheritance: inheritance}}, false)
 		}
 	}
 }

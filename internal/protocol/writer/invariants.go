@@ -31,9 +31,10 @@ func (w *Writer) assertInvariants() {
 
 func (c *Commit) assertInvariants() {
 	for _, r := range c.requests {
-		assertTrue((r.message.GetCommit() != nil) == (c.phase == phaseCommitting), "only phaseCommitting has a Commit request, and no other", c)
+		isRevocation := c.phase == phaseCommitting && c.delegation != nil && r.message.GetStatus() != nil
+		assertTrue(isRevocation || (r.message.GetCommit() != nil) == (c.phase == phaseCommitting), "only phaseCommitting has a Commit request, and no other", c)
 	}
-	assertTrue(c.phase != phaseCommitting || c.isPrepared && c.failure == nil, "an attempt that has sent Commit is not retracted (C8)", c)
+	assertTrue(!c.mayCommit() || c.isPrepared && c.failure == nil, "an attempt that may commit is not retracted (C8)", c)
 	assertTrue(!c.isPrepared || c.phase == phasePreparing || c.phase == phaseCommitting, "an abandoned attempt is retracted (C8)", c)
 }
 

@@ -13,6 +13,11 @@ import (
 var (
 	woundReport = &message.Failure{Reason: message.Failure_IN_PROGRESS, BlocksOlder: true}
 	waitReport  = &message.Failure{Reason: message.Failure_IN_PROGRESS, Key: "hot", IsLockWait: true, WaitsForOlder: true}
+	reports     = map[string]*message.Failure{
+		"wound": woundReport, "wait": waitReport,
+		"inherit": {Reason: message.Failure_IN_PROGRESS, InheritedStartTimeUs: 1},
+		"yield":   {Reason: message.Failure_IN_PROGRESS, WaitsForOlder: true, BlocksOlder: true},
+	}
 )
 
 func TestAttemptYieldsOnlyIfItIsWoundedAndWaitsForAnOlderOne(t *testing.T) {
@@ -28,6 +33,10 @@ func TestAttemptYieldsOnlyIfItIsWoundedAndWaitsForAnOlderOne(t *testing.T) {
 		"wait0 wait1 wound0 wait1":   append([]string{"Prepare 1"}, yield...),
 		"wait1 reply1 wound0":        nil,
 		"wait1 reply0 reply1 wound0": {"Commit 0"},
+		"inherit0":                   nil,
+		"wait1 reply0 inherit0":      {"Inheritance 1"},
+		"inherit0 wait1 wait1":       {"Inheritance 1", "Inheritance 1"},
+		"inherit0 wait1 yield1":      append([]string{"Inheritance 1"}, yield...),
 	} {
 		t.Run(script, func(t *testing.T) {
 			h := newHarness(t)
@@ -40,7 +49,7 @@ func TestAttemptYieldsOnlyIfItIsWoundedAndWaitsForAnOlderOne(t *testing.T) {
 				if kind == "reply" {
 					h.acceptFirstRound([]*message.Message{prepare})
 				} else {
-					h.replyFailure(prepare, map[string]*message.Failure{"wound": woundReport, "wait": waitReport}[kind])
+					h.replyFailure(prepare, reports[kind])
 				}
 			}
 			if sent := h.expectMessages(expected...); len(sent) == len(yield) {
@@ -96,4 +105,9 @@ func TestWriterRefusesNewCallsForAnOverloadedSelection(t *testing.T) {
 	h.advanceTime(2 * time.Millisecond)
 	startClosure(1)
 	h.expectMessages("Read 2", "Read 1", "Read 1", "Read 1")
+	require.ErrorIs(t, startClosure(1).Err, ErrOverloaded, "one call is admitted per interval")
+	h.now += overloadIntervalCount * 2 * time.Millisecond
+	startClosure(1)
+	startClosure(1)
+	h.expectMessages("Read 1", "Read 1")
 }

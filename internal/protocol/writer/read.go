@@ -241,6 +241,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	}
 	if reserver := request.message.GetRead().Reserver; reserver != nil && (result.IsReserved || request.timeoutCount > 0) {
 		r.reservations.addReservedShard(reserver.Attempt.Decode().ID, request.getShard()) // Another copy may have taken a lock.
+		r.reservations.isDelegationSuggested = r.reservations.isDelegationSuggested || result.SuggestsDelegation
 	}
 	for offset, state := range result.States {
 		target := &s.slots[r.roundSlots[request.index+offset]]

@@ -20,6 +20,8 @@ type reservations struct {
 	reservedShards []int
 	// isInterrupted means that the latest read has ended the call.
 	isInterrupted bool
+	// isDelegationSuggested means that a reply of this run has suggested it, and no attempt has followed (C11).
+	isDelegationSuggested bool
 }
 
 func (s *reservations) addReservedShard(id record.ID, shard int) {
@@ -54,6 +56,7 @@ func (r *Read) newReserver() *message.Reserver {
 	if t := r.transaction; t != nil {
 		attempt = record.Attempt{ID: t.id, Number: uint32(max(t.restartCount, 1))}
 		reserver.StartTimeUs, reserver.LocksContendedKeys = t.startTimeUs, true
+		reserver.IsFirstRead = !slices.ContainsFunc(r.snapshot.slots, func(s slot) bool { return s.isExposed })
 		holdTime += 2 * t.longestRunTime
 	}
 	reserver.Attempt, reserver.HoldMs = attempt.Encode(), min(convertToMs(holdTime), reserver.TimeoutMs)

@@ -85,7 +85,7 @@ func (t *Transaction) Restart() {
 	for index := range t.writes {
 		t.markExclusive(t.writes[index].Key)
 	}
-	t.snapshot, t.runStartedAt = snapshot{slots: slots}, Never
+	t.snapshot, t.runStartedAt, t.isDelegationSuggested = snapshot{slots: slots}, Never, false
 	t.hasRead, t.writes, t.writeBytes, t.err = false, nil, 0, nil
 	t.restartCount++
 }

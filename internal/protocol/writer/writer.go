@@ -129,8 +129,8 @@ func (w *Writer) Receive(reply *message.Message) {
 	w.now = w.environment.GetElapsed()
 	if r == nil || !r.isLive {
 		w.observeReply(nil, reply)
-		if r != nil && reply.GetFailure().GetBlocksOlder() {
-			r.task.operation.handleLockReport(r, reply.GetFailure())
+		if report := reply.GetFailure(); r != nil && (report.GetBlocksOlder() || report.GetInheritedStartTimeUs() != 0) {
+			r.task.operation.handleLockReport(r, report)
 		}
 		return
 	}

@@ -156,7 +156,7 @@ var chunkMutations = []mutation{
 	newMutation("G9.bound", "all", "protocol/agent/overwrite.go",
 		" || v.stored.MaxCommitTs >= timestamp", ""),
 	newMutation("G9.reply", "all", "protocol/agent/prepare.go",
-		"reply.MaxCommitTs = bound", ""),
+		"reply.MaxCommitTs = hlc.MinBound(reply.MaxCommitTs, key.version.stored.MaxCommitTs)", ""),
 	newMutation("G9.footprint", "TestRaceFieldWriteOverwritesOnlyItsField", "protocol/item/write.go",
 		" || !w.Footprint.Contains(operation.Name)", ""),
 	newMutation("G9.counter", "TestRaceFieldWriteOverwritesOnlyItsField", "protocol/item/write.go",

@@ -178,6 +178,11 @@ func (h *agentHost) SendRequest(request *message.Message, _ bool) {
 // SendReply implements agent.Environment.
 func (h *agentHost) SendReply(to agent.Address, reply *message.Message) {
 	h.lastSentClock = reply.Clock
+	if result := reply.GetReadReply(); result.GetIsReserved() && h.suggestsEveryDelegation {
+		// The abort of an ID from the future would leave a status record until that time.
+		id := h.reads[requestKey{to, reply.RequestId}].body.Reserver.Attempt.Decode().ID
+		result.SuggestsDelegation = id.GetTimeMs() <= h.GetClusterTimeMs()
+	}
 	h.checkReadReply(to, reply)
 	h.sendMessage(envelope{sender: h.process, receiver: h.processes[to], message: reply})
 }

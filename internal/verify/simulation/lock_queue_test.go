@@ -15,9 +15,9 @@ import (
 
 // The durations in this file are simulated, so they do not depend on the machine.
 
-func formatKeys(prefix string, indexes []int) (keys []string) {
+func formatKeys(indexes []int) (keys []string) {
 	for _, index := range indexes {
-		keys = append(keys, fmt.Sprint(prefix, index))
+		keys = append(keys, fmt.Sprint("key", index))
 	}
 	return keys
 }
@@ -31,7 +31,7 @@ func TestConflictsNeedNoTimeout(t *testing.T) {
 	})
 	for range 100 {
 		for range 12 {
-			keys := formatKeys("key", l.random.Perm(8)[:2+l.random.IntN(3)])
+			keys := formatKeys(l.random.Perm(8)[:2+l.random.IntN(3)])
 			request := writer.CommitRequest{Writes: addToCounters(keys[1:])}
 			switch l.random.IntN(4) {
 			case 0:
@@ -76,7 +76,7 @@ func measureSimultaneousCalls(t *testing.T, newCall func(l *closureLoad) func())
 func TestSimultaneousUpdatesTakeAtMostTwiceAsLong(t *testing.T) {
 	t.Parallel()
 	single, paired := measureSimultaneousCalls(t, func(l *closureLoad) func() {
-		return func() { l.startClosure(newUpdate(formatKeys("key", l.random.Perm(6))...), func() {}) }
+		return func() { l.startClosure(newUpdate(formatKeys(l.random.Perm(6))...), func() {}) }
 	})
 	require.Less(t, getPercentile(paired, 99), 2*getPercentile(single, 99))
 }
@@ -84,7 +84,7 @@ func TestSimultaneousUpdatesTakeAtMostTwiceAsLong(t *testing.T) {
 func TestSubmissionsOfOneIDDoNotBlockEachOther(t *testing.T) {
 	t.Parallel()
 	single, paired := measureSimultaneousCalls(t, func(l *closureLoad) func() {
-		keys := formatKeys("key", l.random.Perm(18))
+		keys := formatKeys(l.random.Perm(18))
 		request := writer.CommitRequest{ID: l.writers[0].writer.NewID(), Writes: addToCounters(keys)}
 		for _, key := range keys {
 			request.Conditions = append(request.Conditions, writer.Condition{Key: key, Kind: record.Condition_FIELD_ABSENT, Name: "a"})
@@ -100,6 +100,7 @@ func TestOverloadedTransfersKeepTheirGoodput(t *testing.T) {
 	bestRate := l.runWorkers(8, time.Second, l.drawTransfer)
 	for _, generate := range []func() modelClosure{l.drawTransfer, l.drawSequentialTransfer} {
 		l.offerClosures(3000, time.Second, generate)
+		require.Less(t, getPercentile(append(l.refusalLatencies, l.commitLatencies...), 99), 250*time.Millisecond, "the onset is included")
 		l.resetResults()
 		l.offerClosures(3000, time.Second, generate)
 		require.Greater(t, float64(len(l.commitLatencies)), 0.8*bestRate)
@@ -117,9 +118,63 @@ func TestOverloadedTransfersKeepTheirGoodput(t *testing.T) {
 func TestFixedNumberOfCallersIsNotRefused(t *testing.T) {
 	t.Parallel()
 	l := newClosureLoad(t)
-	require.Greater(t, l.runWorkers(800, time.Second, func() modelClosure { return newUpdate("hot") }), 260.0)
+	require.Greater(t, l.runWorkers(800, time.Second, func() modelClosure { return newUpdate("hot") }), 300.0)
 	require.Empty(t, l.refusalLatencies)
 	require.Empty(t, l.otherErrors)
+}
+
+func TestManyCallersOfSeveralKeysAreNotRefused(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	l.runWorkers(400, 6*time.Second, l.drawTransfer)
+	require.Empty(t, l.refusalLatencies)
+	require.Empty(t, l.otherErrors)
+}
+
+func TestDelayedBurstIsNotOverload(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	for index := range 600 {
+		closure := newUpdate("hot")
+		closure.reads, closure.readDelay = append([][]*message.KeyRead{selectAll(fmt.Sprint("key", index))}, closure.reads...), time.Duration(index)*time.Millisecond/2
+		closure.getWrites = func([]*message.KeyState) []writer.Write { return addToCounters([]string{"hot"}) }
+		l.startClosure(closure, func() {})
+	}
+	l.waitForClosures()
+	require.Empty(t, l.refusalLatencies)
+	require.Empty(t, l.otherErrors)
+}
+
+func TestBurstOverTenthOfSecondIsNotOverload(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	l.offerClosures(5000, 100*time.Millisecond, func() modelClosure { return newUpdate("hot") })
+	l.waitForClosures()
+	require.Empty(t, l.refusalLatencies)
+	require.Empty(t, l.otherErrors)
+}
+
+// TestWideClosuresWasteFewWrites offers wide blind writes, and closures of that width that conflict with all of them.
+func TestWideClosuresWasteFewWrites(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ width, maxRunsPerClosure int }{{500, 1}, {60, 2}} {
+		const closureCount, writesPerClosure = 8, 14
+		l := newClosureLoad(t)
+		drawKeys := func() []string { return formatKeys(l.random.Perm(8 * c.width)[:c.width]) }
+		for index := range closureCount * writesPerClosure {
+			if index%writesPerClosure == 1 {
+				l.startClosure(newUpdate(drawKeys()...), func() {})
+			}
+			l.startCommit(writer.CommitRequest{Writes: addToCounters(drawKeys())})
+			l.runUntil(l.now + time.Millisecond)
+		}
+		l.waitForClosures()
+		abortedCount := int(l.countAgentPath("C7 aborted version removed"))
+		t.Logf("width %d: %d runs, %d aborted versions", c.width, l.runCount, abortedCount)
+		require.Empty(t, l.otherErrors)
+		require.LessOrEqual(t, l.runCount, closureCount*c.maxRunsPerClosure)
+		require.Less(t, abortedCount, closureCount*c.width/2)
+	}
 }
 
 func TestSlowClosureCommitsInItsSecondRun(t *testing.T) {
@@ -151,7 +206,7 @@ func TestPageDoesNotConflictWithLaterNames(t *testing.T) {
 		l.resetResults()
 		page := []*message.KeyRead{{Key: "list", Selection: message.KeyRead_RANGE, Limit: 1}}
 		getWrites := func([]*message.KeyState) []writer.Write { return addToCounters([]string{"other"}) }
-		l.startClosure(modelClosure{[][]*message.KeyRead{page}, 30 * time.Millisecond, getWrites}, func() {})
+		l.startClosure(modelClosure{reads: [][]*message.KeyRead{page}, delay: 30 * time.Millisecond, getWrites: getWrites}, func() {})
 		l.runUntil(l.now + 10*time.Millisecond)
 		l.startCommit(writer.CommitRequest{Writes: setField(c.writtenName)})
 		l.waitForClosures()

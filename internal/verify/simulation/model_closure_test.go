@@ -23,11 +23,12 @@ type closureLoad struct {
 	runningCount, runCount            int
 }
 
-// modelClosure makes each of reads in order, computes for delay, and writes.
+// modelClosure makes each of reads in order, computes for delay, and writes. readDelay separates the reads of its first run.
 type modelClosure struct {
 	reads     [][]*message.KeyRead
 	delay     time.Duration
 	getWrites func(states []*message.KeyState) []writer.Write
+	readDelay time.Duration
 }
 
 func newClosureLoad(t *testing.T, adjustments ...func(*agent.Config)) *closureLoad {
@@ -61,7 +62,7 @@ func (l *closureLoad) startClosure(body modelClosure, done func()) {
 		if index < len(body.reads) && transaction.Err() == nil {
 			read, err := transaction.NewRead(body.reads[index], true)
 			require.NoError(l.t, err)
-			runOperation(read, 0, func() { runStep(index+1, append(states, read.Result.States...)) })
+			runOperation(read, min(time.Duration(index), 1)*body.readDelay, func() { runStep(index+1, append(states, read.Result.States...)) })
 			return
 		}
 		if transaction.Err() == nil {
@@ -74,6 +75,7 @@ func (l *closureLoad) startClosure(body modelClosure, done func()) {
 		runOperation(commit, body.delay, func() {
 			if commit.ShouldRestart() {
 				transaction.Restart()
+				body.readDelay = 0
 				runStep(0, nil)
 				return
 			}

@@ -68,6 +68,8 @@ type parameters struct {
 	clockErrors                                clockErrors
 	// ignoresDurations is that field of writer.Config.
 	ignoresDurations bool
+	// suggestsEveryDelegation makes each reply that grants a lock suggest a delegation, unless the ID is from the future (C11).
+	suggestsEveryDelegation bool
 	// snapshotReaderCount is the number of processes that read pinned snapshots.
 	snapshotReaderCount int
 }

@@ -32,6 +32,7 @@ var profiles = []profile{
 	{"real-time", favorInversions},
 	{"counters", favorCounterBounds},
 	{"pages", favorPages},
+	{"delegation", favorDelegation},
 }
 
 // GetProfileNames returns the valid values of Options.Profile.
@@ -135,6 +136,14 @@ func favorPages(s *scheduler, p *parameters) {
 	choose(s, favorConditions, favorConditions, favorInversions)(s, p)
 	p.nameCount, p.pageRate, p.closureRate, p.conditionRate = choose(s, 3, 6), 0.8, 0.5, 0
 	p.deleteRate, p.entryRate, p.smallDeltaRate = choose(s, 0.03, 0.15), 0.95, 0
+}
+
+// favorDelegation runs contended closures whose attempts are delegated, while copies of their Prepares get different replies.
+func favorDelegation(s *scheduler, p *parameters) {
+	choose(s, favorConditions, favorInversions, favorInversions, favorTakeovers, favorRetries)(s, p)
+	p.suggestsEveryDelegation, p.sessionCount, p.closureRate, p.secondWriterRate = true, 5, 0.9, 0
+	p.readRate, p.singleShardRate, p.handOffRate = choose(s, 0.05, 0.3), min(p.singleShardRate, 0.3), choose(s, 0, 0.3)
+	p.dropRate, p.duplicateRate = choose(s, 0, 0, 0.05), choose(s, 0.05, 0.4)
 }
 
 // favorRetries submits each ID several times, while commit CASes time out.

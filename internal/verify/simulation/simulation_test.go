@@ -59,7 +59,7 @@ var expectedPaths = []string{
 	"client: one-shot read reserved its keys", "fault: agent paused during a query",
 	"fault: clock jumped", "fault: clock stopped", "fault: deposed agent took the shard back", "fault: process crashed",
 	"fault: process paused", "fault: store requests stalled", "fault: takeover from a running agent",
-	"client: counter bound failed", "writer: Q2 attempt yielded",
+	"client: counter bound failed", "writer: Q2 attempt yielded", "writer: C11 delegation revoked",
 	"liveness: contended-progress", "liveness: partition-progress", "liveness: progress", "liveness: stored chunk compared",
 	"network: message dropped", "network: message duplicated", "network: request routed to an older agent",
 	"oracle: transaction committed",

@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file holds the agent's side of delegated commits (C11), which take the writer out of the path from the Prepares to the
+// commit point. journal/lock-hand-over.md has the safety argument and the measurements.
+
+// ballot holds the first vote of each shard for one attempt.
+type ballot struct {
+	attempt record.Attempt
+	shards  []uint32
+	commit  message.CommitRequest
+}
+
+// shouldSuggestDelegation reports whether a lock of granted has a waiter. An ID that might be refused rules a delegation out,
+// because its writer could then not tell that the attempt had failed.
+func (a *Agent) shouldSuggestDelegation(granted *reservation) bool {
+	ageMs := a.getIDTimeMs() - granted.id.GetTimeMs()
+	return max(ageMs, -ageMs) < min(a.config.IDRetention, a.config.IDFutureTolerance).Milliseconds()/2 &&
+		slices.ContainsFunc(granted.locks, func(l *readLock) bool { return len(l.successors) > 0 })
+}
+
+// sendVote passes reply to the status agent, if the attempt is delegated and reply cannot cause a validation (V4).
+func (r *prepareRequest) sendVote(reply *message.PrepareReply) {
+	a, delegation := r.agent, r.body.Delegation
+	if delegation == nil || reply.OriginTs > r.body.KnownTs {
+		return
+	}
+	vote := &message.Vote{
+		Attempt: r.body.Attempt, Shard: uint32(a.config.Shard), ShardCount: delegation.ShardCount,
+		MinCommitTs: max(reply.MinCommitTs, delegation.MinCommitTs), MaxCommitTs: reply.MaxCommitTs,
+	}
+	if shard := r.attempt.statusShard; shard == a.config.Shard {
+		a.handleVote(vote)
+	} else {
+		a.environment.SendRequest(&message.Message{Shard: uint32(shard), Clock: a.clock.Read(), Body: &message.Message_Vote{Vote: vote}}, false)
+	}
+}
+
+// handleVote starts the Commit that the writer would send for the same replies. After a lost vote, the writer's own does that work.
+func (a *Agent) handleVote(vote *message.Vote) {
+	if !a.IsReady() || a.validateStatusKey(vote.GetAttempt()) != nil || int(vote.Shard) >= a.config.ShardCount {
+		return
+	}
+	attempt := vote.Attempt.Decode()
+	status := a.getStatus(attempt.ID)
+	if status.ballot == nil || status.ballot.attempt != attempt {
+		status.ballot = &ballot{attempt: attempt, commit: message.CommitRequest{Attempt: vote.Attempt}}
+	}
+	b := status.ballot
+	if slices.Contains(b.shards, vote.Shard) {
+		return
+	}
+	b.shards = append(b.shards, vote.Shard)
+	b.commit.MinCommitTs = max(b.commit.MinCommitTs, vote.MinCommitTs)
+	b.commit.MaxCommitTs = hlc.MinBound(b.commit.MaxCommitTs, vote.MaxCommitTs)
+	if len(b.shards) == int(vote.ShardCount) {
+		a.countPath(pathCommitDelegated)
+		a.lastSequence++
+		a.acceptRequest(requestKey{id: a.lastSequence, isDelegated: true}, &message.Message{Body: &message.Message_Commit{Commit: &b.commit}})
+	}
+}

@@ -1,0 +1,47 @@
+package writer
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// This file holds the writer's side of delegated commits (C11). journal/lock-hand-over.md has the safety argument and the measurements.
+
+// maxDelegatedShards bounds the votes that the agent of a hot key receives for one commit.
+const maxDelegatedShards = 8
+
+// newDelegation returns nil unless this is the first attempt of a run whose locks have waiters. Giving up a delegated attempt
+// takes a CAS, so every shard with a condition must have a reservation. Another writer of the ID could hide its outcome.
+func (c *Commit) newDelegation() *message.Delegation {
+	t := c.transaction
+	if t == nil || !t.isDelegationSuggested || !c.isGenerated || len(c.plan.shards) > maxDelegatedShards {
+		return nil
+	}
+	t.isDelegationSuggested = false
+	for index, part := range c.plan.parts {
+		hasCondition := slices.ContainsFunc(part.keys, func(key *message.KeyPrepare) bool { return len(key.Conditions) > 0 })
+		if hasCondition && !slices.Contains(t.reservedShards, c.plan.shards[index]) {
+			return nil
+		}
+	}
+	return &message.Delegation{ShardCount: uint32(len(c.plan.shards)), MinCommitTs: c.session.GetToken() + 1}
+}
+
+// mayCommit reports whether the attempt can commit with no further message from this writer.
+func (c *Commit) mayCommit() bool {
+	return c.phase == phaseCommitting || c.phase == phasePreparing && c.delegation != nil
+}
+
+// revokeDelegation reports whether the attempt, which cannot complete round 1, is delegated, and if so asks for its abort. Another
+// copy of a failed Prepare may have voted. After the abort, the closure restarts if hasConflict is set, and otherwise the next attempt does.
+func (c *Commit) revokeDelegation(hasConflict bool) bool {
+	if c.phase != phasePreparing || c.delegation == nil {
+		return false
+	}
+	c.writer.countPath("C11 delegation revoked")
+	c.enterPhase(phaseCommitting)
+	c.hasConflict = hasConflict
+	c.sendStatusQuery(c.attempt.Decode(), true, statusIndex)
+	return true
+}
