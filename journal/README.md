@@ -13,6 +13,9 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [agent-design.md](agent-design.md) | The shard agent as a state machine that runs ahead of the store |
 | [real-time-order.md](real-time-order.md) | Real-time order for every observer, without a token: the safety argument and the cost |
 | [lock-queue.md](lock-queue.md) | One lock queue per key: deadlocks, overload, pages and bounded counters |
+| [lock-hand-over.md](lock-hand-over.md) | The roofline of a hot key, delegated commits with their safety argument, and the results of all contention workloads |
+| [lock-inheritance.md](lock-inheritance.md) | Wide closures among blind writes, and priority inheritance |
+| [lock-overload.md](lock-overload.md) | Telling the overload of a key from a burst within 0.2 s |
 | [takeover-cost.md](takeover-cost.md) | Intent records, so that a takeover need not scan the shard |
 | [agent-cost.md](agent-cost.md) | The agent's CPU cost, caches and second read rounds |
 | [large-items.md](large-items.md) | Large items as a log of immutable chunks |

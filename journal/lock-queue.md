@@ -6,6 +6,8 @@ Conflicting transactions waited for timers. Two read-modify-writes of the same k
 older one aborted the other after four commit latencies. Three mechanisms ordered waiters: Prepares by arrival, reservations ("turns") by ID, and
 "wide turns" by shard. A wait that crossed two of them had no order at all. Transfers among 10 accounts queued for seconds at 300/s, and a closure of 200 ms outlasted every turn.
 
+Later entries continue this one: the [hand-over](lock-hand-over.md), [wide closures](lock-inheritance.md) and [overload](lock-overload.md).
+
 ## Results
 
 The [workloads](../docs/contention.md#workloads) ran on three nodes of an otherwise idle 32-core VM, three times each, alternating. Cells are ranges. *Before* is 6395bc0, which also lacks the
