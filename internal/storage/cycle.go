@@ -85,15 +85,7 @@ func (inc *incarnation) runRaft(stage eventloop.Stage) {
 		t.propose.Schedule()
 	}
 	if len(inc.queuedWrites) > 0 {
-		// A leader's sync overlaps the round trip to its followers, so it may wait for the entries of other leaders.
-		delay := 150 * time.Microsecond
-		for _, write := range inc.queuedWrites {
-			if write.replica.leadership == nil {
-				delay = 0
-			}
-		}
-		inc.logWrites.pushLazily(inc.queuedWrites)
-		t.sync.ScheduleWithin(delay)
+		inc.logWrites.pushItem(inc.queuedWrites)
 		inc.queuedWrites = nil
 	}
 	switch {
