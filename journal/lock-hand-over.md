@@ -36,7 +36,7 @@ The VM's speed varied by 30% between runs, more than any of these effects. So a 
 | Delegation, `hot-update` | +8%, +9%, +2% on six nodes; +5% on three | Chosen |
 | Delegation, one key | +12%; +15% in the latency model | |
 | Delegation, transfers with 8 workers | 0%. Few of their locks have a waiter at the grant. | |
-| A leader delays its own sync by 150 to 200 µs, to share it with the entries of other leaders | -2%, 0%; with delegation +2%, -3%, +5% | Rejected: REJECTED_HASH |
+| A leader delays its own sync by 150 to 200 µs, to share it with the entries of other leaders | -2%, 0%; with delegation +2%, -3%, +5% | Rejected: 229e4c4 |
 | The same by 2 ms, so that the two followers form the quorum | -3%, +10%; with delegation +5%, -12%, +2% | Rejected |
 | Messages to the second follower wait, as on a busy node | -7%, +6%; with delegation -1%, -15%, -1% | Rejected |
 | The sync stays on the loop's thread | -6%, +2% | Rejected |
