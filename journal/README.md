@@ -28,6 +28,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [status-queries.md](status-queries.md) | Bounding the status queries to a slow shard |
 | [contended-conditions.md](contended-conditions.md) | Conditions and writes of one field in alternating batches |
 | [hot-cards.md](hot-cards.md) | The messages and second read rounds of hot cards; a latency model of 2,000 shards |
+| [event-loop.md](event-loop.md) | One event loop per process; the roofline with packets and syncs; what did not help with relays |
 | [agent-rounds.md](agent-rounds.md) | Rounds of the agent loops, and the savings that did not show |
 | [cpu-per-transaction.md](cpu-per-transaction.md) | Allocation, profile-guided optimization, pauses and loops once the profile is flat |
 | [protocol-allocation.md](protocol-allocation.md) | Allocations and copies in the agent and the writer |

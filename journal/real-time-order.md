@@ -83,9 +83,23 @@ After that a quiet client reads in one round, unless a key was written within th
 ## Why some writes must wait
 
 If whole transactions fit within a client's round trip, each validation of two hot keys finds a write that may have been submitted after the other key was read. Without V5 the read in
-`TestDistantReadOfTwoHotKeysEnds` (100 ms round trip, 500 writes/s per key) ends only when the load does. With it, the read takes about 1.2 s and the slowest commit 0.6 s. The delayed writes are already
-stored, and are released together. Starting at the third validation was wrong: with watermarks alone it raised the commit p99 from 74 to 241 ms. The table was measured with the fifth, which 8 of 50,000 reads still
-reached at 100,000/s, so it is the sixth.
+`TestDistantReadOfTwoHotKeysEnds` (100 ms round trip, 500 writes/s per key) ends only when the load does. With it, the read takes about 2.2 s and the slowest commit 0.3 s. The delayed writes are already
+stored, and are released together.
+
+**The first rule collapsed a large cluster.** It delayed writes from the sixth validation on, for twice the reader's round time. The latency model had passed it, but has no queues.
+On 102 two-core nodes at 73,000/s, delayed writes made reads slower, those reads validated more often, and their longer rounds made the next delay longer:
+
+| Rule, one run each | Commit p50 / p99, ms | Read p50 / p99, ms |
+|---|---|---|
+| e4c8eb3, without real-time order | 96 / 199 | 51 / 146 |
+| The first rule, with 250 to 390 delayed writes per second and node | 308 / 4,227; with the event loop 559 / 4,465 | |
+| Repeated validations read all shards together and bypass relays; delays double from 1 ms | 286 / 3,128 | |
+| The same without delays, which gives no termination | 103 / 256 | 67 / 390 |
+| No validation at all, which is unsafe | 96 / 238 | 61 / 197 |
+
+So delays must be rare, and must not depend on the load. They now start at the tenth validation, at 128 ms, and a token bucket limits them to a tenth of each key's time. On 42 nodes no write was
+delayed at 31,500/s, and at most 24 per second and node beyond the peak. The price is that many distant readers of one key share its bucket, and can then reach their deadlines.
+Beyond the peak, validations doubled the read requests.
 
 An export is a read of all keys, so the same holds for it. One shard passes S before another, and a pair of single-shard transactions can fit in between. The reader used to wait for the clocks to reach S.
 With a barrier, a takeover during that wait would stop all commits until its end. So the reader now moves the clocks at once, and the first lead is 0.25 s instead of 0.5 s, below the lifetime of a guard.

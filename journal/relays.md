@@ -114,6 +114,20 @@ A healthy node evidently has room for a hot shard beside its own. So a slow node
 
 [scaling.md](scaling.md#50-and-102-nodes-with-relays) has the runs on 50 and 102 nodes.
 
+## Choosing by the period of the loop
+
+Origins first chose the member with the least work. But with equal work, the mean cycles of 42 two-core VMs took from 0.7 to 6.5 ms. A member now reports the period of its
+[event loop](event-loop.md) instead, so fast machines relay more. With 80 clients at 31,500/s, the rules alternated every 16 s, and the second half of each turn was measured:
+
+| A relay is left for a member with | Commit | Read |
+|---|---|---|
+| Less work | 92/235 | 55/289 |
+| **A period below about 60%** | 83/240 | 49/253 |
+| A period below about 75% | 87/224 | 51/266 |
+| A lower sum of both | 87/267 | 52/280 |
+
+Each row has two or three turns of one run, during which all latencies also fell. Both changes back to the first rule raised the median, by 4 and 7%. The gain is small, but the new rule needs no weights for kinds of work.
+
 ## What remains
 
 - The commit p99 at 750/s per node is 130 to 500 ms, against a target of 100. A tenth of the commits are three round trips, and each is the slowest of several.

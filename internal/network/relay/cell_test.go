@@ -54,12 +54,20 @@ func TestOriginLeavesABusierOrSlowRelayOnceTheSuccessorIsConnected(t *testing.T)
 	}
 }
 
-func TestLoadIsTheRateOfWorkInTheLastPeriod(t *testing.T) {
+func TestLoadFollowsThePeriodOfTheLoop(t *testing.T) {
 	isSlow, now := false, time.Unix(1, 0)
 	meter := loadMeter{isSlow: func() bool { return isSlow }, sampleTime: now}
-	meter.addWork(now.Add(time.Second), 7*workPerLoadUnit)
-	require.Equal(t, 7, meter.getLoad().getCost())
+	measureCost := func(period time.Duration) int {
+		for range 1000 {
+			now = now.Add(5 * time.Millisecond)
+			meter.addPeriod(now, period)
+		}
+		return meter.getLoad().getCost()
+	}
+	require.Zero(t, measureCost(0))
+	cost := measureCost(2 * time.Millisecond)
+	require.Less(t, measureCost(2500*time.Microsecond), cost+minCostGain)
+	require.GreaterOrEqual(t, measureCost(4*time.Millisecond), cost+minCostGain)
 	isSlow = true
-	meter.addWork(now.Add(2*time.Second), 1000*workPerLoadUnit)
-	require.Equal(t, int(slowFlag-1)+slowPenalty, meter.getLoad().getCost())
+	require.Equal(t, int(slowFlag-1)+slowPenalty, measureCost(time.Hour))
 }

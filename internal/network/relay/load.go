@@ -1,20 +1,21 @@
 package relay
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// load is a node's rate of work, in units of workPerLoadUnit per second, and the flag slowFlag.
+// load is the period of a node's event loop on a logarithmic scale, and the flag slowFlag. The period shows both
+// the work of a node and the speed of its machine. journal/relays.md has the measurements.
 type load uint8
 
 const (
 	slowFlag load = 1 << 7
-	// Forwarding a request is one unit of work, and executing one is executionWork.
-	executionWork   = 2
-	workPerLoadUnit = 500
-	// slowPenalty is about the load of a two-core node at its peak.
+	// A period above referencePeriod adds about loadPerDoubling each time that it doubles.
+	referencePeriod  = 500 * time.Microsecond
+	loadPerDoubling  = 8
 	slowPenalty      = 40
 	loadSamplePeriod = 250 * time.Millisecond
 )
@@ -36,21 +37,24 @@ type loadMeter struct {
 
 	mutex      sync.Mutex
 	sampleTime time.Time
-	work       int
+	// periodSum and periodCount cover the time since sampleTime, and meanPeriod about two earlier samples.
+	periodSum, meanPeriod time.Duration
+	periodCount           int
 }
 
 func (m *loadMeter) getLoad() load { return load(m.latest.Load()) }
 
-func (m *loadMeter) addWork(now time.Time, work int) {
+func (m *loadMeter) addPeriod(now time.Time, period time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.work += work
-	if elapsed := now.Sub(m.sampleTime); elapsed >= loadSamplePeriod {
-		sample := load(min(float64(m.work)/elapsed.Seconds()/workPerLoadUnit, float64(slowFlag-1)))
-		if m.isSlow() {
-			sample |= slowFlag
-		}
-		m.latest.Store(uint32(sample))
-		m.sampleTime, m.work = now, 0
+	if m.periodSum, m.periodCount = m.periodSum+period, m.periodCount+1; now.Sub(m.sampleTime) < loadSamplePeriod {
+		return
 	}
+	m.meanPeriod = (m.meanPeriod + m.periodSum/time.Duration(m.periodCount)) / 2
+	sample := load(min(loadPerDoubling*math.Log2(1+float64(m.meanPeriod)/float64(referencePeriod)), float64(slowFlag-1)))
+	if m.isSlow() {
+		sample |= slowFlag
+	}
+	m.latest.Store(uint32(sample))
+	m.sampleTime, m.periodSum, m.periodCount = now, 0, 0
 }

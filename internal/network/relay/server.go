@@ -39,19 +39,19 @@ func NewServer(config Config, isSlow func() bool) *Server {
 
 // Receive forwards the envelopes among frames, or passes their messages to handler.
 func (s *Server) Receive(connection *transport.Connection, frames []transport.Frame, handler Handler) {
-	work := 0
+	hasRequest := false
 	visitEnvelopes(connection, frames, func(received *envelope) {
 		switch {
 		case received.isPing() && (received.hop == hopForward || received.hop == hopRequest && received.address == s.config.Self):
 			answerPing(connection, received)
 		case received.hop == hopForward:
-			work += executionWork
+			hasRequest = true
 			executeRequest(connection, received.address, received, handler)
 		case received.hop == hopRequest && received.address == s.config.Self:
-			work += executionWork
+			hasRequest = true
 			executeRequest(connection, 0, received, handler)
 		case received.hop == hopRequest:
-			work++
+			hasRequest = true
 			s.forwardRequest(connection, received)
 		case received.hop == hopReturn:
 			s.returnReply(connection, received)
@@ -59,9 +59,9 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 			s.receiveReply(connection, received, handler.HandleReply)
 		}
 	})
-	if work > 0 {
+	if hasRequest {
 		s.connectNeighbors(s.grid.Load())
-		s.meter.addWork(time.Now(), work)
+		s.meter.addPeriod(time.Now(), s.config.Transport.GetLoop().GetPeriod())
 	}
 }
 
