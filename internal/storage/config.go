@@ -89,7 +89,7 @@ type Config struct {
 	LeaseReads bool
 
 	// TickInterval is the unit of Raft timing: a heartbeat is sent every 3 ticks, and an election
-	// starts after 10 to 20 ticks without one. The default is 50 ms.
+	// starts after 10 to 12 ticks without one. The default is 50 ms.
 	TickInterval time.Duration
 	// RequestTimeout bounds the time until a request fails with kv.ErrUnavailable. The default is 5 s.
 	RequestTimeout time.Duration

@@ -75,3 +75,18 @@ func TestPeerLossElectsWhileHeartbeatsArrive(t *testing.T) {
 	})
 	c.requireValue("old", c.ids...)
 }
+
+// Raft's random timeout alone takes up to twice as long.
+func TestSilentLeaderIsReplacedAfterOneElectionTimeout(t *testing.T) {
+	for seed := range uint64(12) {
+		runSimulation(t, seed, func(s *simulation) {
+			s.waitUntilConverged()
+			s.runForDuration(10 * time.Second)
+			require.True(s.t, s.nodes[0].getStatus().IsReadyLeader)
+			s.nodes[0].resumeTime = time.Now().Add(5 * time.Second)
+			s.runUntil("a follower leads", (electionTicks+3)*simulatedTick, func() bool {
+				return s.nodes[1].getStatus().IsReadyLeader || s.nodes[2].getStatus().IsReadyLeader
+			})
+		})
+	}
+}

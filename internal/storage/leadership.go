@@ -223,6 +223,13 @@ func (r *replica) campaignIfPreferred() {
 	}
 }
 
+// detectSilentLeader replaces Raft's random timeout, of up to twice electionTicks, by the fixed order of handlePeerLoss.
+func (r *replica) detectSilentLeader() {
+	if leader := r.findPeer(r.leader); leader != nil && r.incarnation.tickCount == leader.receiveTick+electionTicks {
+		r.handlePeerLoss(r.leader)
+	}
+}
+
 // handlePeerLoss lets this replica grant pre-votes if peer is its leader. The two followers campaign on
 // different ticks, to avoid a split vote: first the one after the leader in the table. With leases
 // they must wait for the election timeout, since the leader may be alive.

@@ -177,6 +177,7 @@ func (r *replica) handleTick() {
 	isHeartbeatTick := r.incarnation.tickCount%heartbeatTicks == 0
 	if r.leadership == nil {
 		r.raft.Tick()
+		r.detectSilentLeader()
 	} else if isHeartbeatTick {
 		// A leader takes its ticks in groups, so that the heartbeats of all shards share a frame.
 		for range heartbeatTicks {
