@@ -152,7 +152,7 @@ and neither reboots, R17 reports the loss.
 
 | Case | Why |
 |---|---|
-| The assumption fails for both nodes: both machines return to snapshots with their memory, or both nodes ran elsewhere and return to their first machines. C is silent for 2 s. | The two runs above are then equal in every input. In a larger cluster, a placement table with the later configuration still ends it, if one arrives in time. |
+| The assumption fails for both nodes: both machines return to snapshots with their memory, or both nodes ran with other runtime directories, as on other machines, and return to their first ones. C is silent for 2 s. | The two runs above are then equal in every input. In a larger cluster, a placement table with the later configuration still ends it, if one arrives in time. |
 | `accept-loss` gives up A, which keeps running behind a partition. B is rolled back to before that, and reaches only A. | B cannot tell that from its own reboot. The runbook requires that A has ended, as that of e4c8eb3 did. |
 | Both machines lose power while C is catching up, and C has an entry that the leader had sent but not synced. | No write is lost, but R18 asks for `accept-loss`. It needs a power loss in the moment before C's promotion. |
 
@@ -170,7 +170,7 @@ The simulation has the faults `reboot` and `roll back two disks to an outage`, a
 | R18: any entry of the learner | 28 |
 | Deleting the record; keeping it during recovery; its checksum; the term; both voters; the 2 s; incomplete by the record; the voter that has joined | None |
 
-The first version of R18 used only applied entries. I found that gap while reading the trace of an unrelated failure of the oracle, which had not forgotten the configurations that a rollback erases.
+The review found that a node continued if it could neither update nor delete its file. That is now a disk failure. The first version of R18 used only applied entries. I found that gap while reading the trace of an unrelated failure of the oracle, which had not forgotten the configurations that a rollback erases.
 
 ## Simulation
 

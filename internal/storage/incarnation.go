@@ -116,8 +116,7 @@ func (inc *incarnation) openDisk() error {
 	if err := inc.openReplicas(); err != nil {
 		return err
 	}
-	inc.loadSyncRecords()
-	return inc.loadLostMarkers()
+	return errors.Join(inc.loadSyncRecords(), inc.loadLostMarkers())
 }
 
 // closeDisk ignores errors: nothing depends on closing, and the next incarnation verifies the files.

@@ -52,7 +52,9 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 	if err := inc.log.Write(updates, true); err != nil {
 		return err
 	}
-	inc.syncRecords.saveRecords()
+	if err := inc.syncRecords.saveRecords(); err != nil {
+		return err
+	}
 	inc.events.pushLazily(func() {
 		for _, r := range replicas {
 			r.handleSyncedWrite()

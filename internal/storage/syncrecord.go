@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path/filepath"
 
 	"github.com/cespare/xxhash/v2"
@@ -65,11 +64,11 @@ type syncRecordFile struct {
 }
 
 // loadSyncRecords verifies the disk of each replica. It runs before the Raft loop.
-func (inc *incarnation) loadSyncRecords() {
+func (inc *incarnation) loadSyncRecords() error {
 	config := inc.config
 	f := &syncRecordFile{config: config, records: map[uint32]syncRecord{}}
 	if inc.syncRecords = f; config.RuntimeDirectory == "" {
-		return
+		return nil
 	}
 	f.path = config.RuntimeFS.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d-cluster-%016x", config.NodeID, xxhash.Sum64String(config.ClusterID)))
 	dataPath, _ := filepath.Abs(config.DataDirectory)
@@ -83,7 +82,7 @@ func (inc *incarnation) loadSyncRecords() {
 		}
 	}
 	f.isModified = true
-	f.saveRecords()
+	return f.saveRecords()
 }
 
 // readRecords returns nil unless the file is intact.
@@ -121,26 +120,28 @@ func (f *syncRecordFile) setRecord(shard uint32, record syncRecord) {
 	}
 }
 
-// saveRecords deletes a file that it cannot update, and then keeps no records until the next incarnation.
-func (f *syncRecordFile) saveRecords() {
+// saveRecords deletes a file that it cannot update, and then keeps no records until the next incarnation. It
+// fails only if an outdated file remains, which would be a false proof.
+func (f *syncRecordFile) saveRecords() error {
 	if !f.isModified || f.path == "" {
-		return
+		return nil
 	}
 	f.isModified = false
 	var err error
 	if len(f.records) > 0 {
 		if err = f.writeRecords(); err == nil {
-			return
+			return nil
 		}
 	}
 	f.closeFile()
-	if removeErr := f.config.RuntimeFS.Remove(f.path); !errors.Is(removeErr, fs.ErrNotExist) {
-		err = errors.Join(err, removeErr)
+	if removeErr := f.config.RuntimeFS.Remove(f.path); removeErr != nil && f.readRecords() != nil {
+		return fmt.Errorf("delete the outdated sync records: %w", errors.Join(err, removeErr))
 	}
 	if err != nil {
 		f.config.Logger.Warn("cannot write to the runtime directory; a restart of two replicas will wait for the third", "path", f.path, "error", err)
 		f.path = ""
 	}
+	return nil
 }
 
 func (f *syncRecordFile) writeRecords() (err error) {

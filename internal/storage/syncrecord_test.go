@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -59,6 +61,30 @@ func TestDamagedSyncRecordProvesNothing(t *testing.T) {
 		s.restartNodes(s.nodes[:2]...)
 		s.requireNoLeader()
 	})
+}
+
+func TestSyncRecordThatCannotBeUpdatedIsDeletedOrFailsTheWrite(t *testing.T) {
+	for _, canRemove := range []bool{true, false} {
+		isFailing := false
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing && (operation.Kind == errorfs.OpFileWriteAt || (operation.Kind == errorfs.OpRemove && !canRemove)) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		f := &syncRecordFile{config: &Config{RuntimeFS: fs, Logger: slog.New(slog.DiscardHandler)}, path: "/records", records: map[uint32]syncRecord{}}
+		f.setRecord(0, syncRecord{term: 1})
+		require.NoError(t, f.saveRecords())
+		isFailing = true
+		f.setRecord(0, syncRecord{term: 2})
+		if err := f.saveRecords(); canRemove {
+			_, statErr := fs.Stat("/records")
+			require.NoError(t, err)
+			require.Error(t, statErr)
+		} else {
+			require.ErrorIs(t, err, errorfs.ErrInjected)
+		}
+	}
 }
 
 // No replica has the last writes, and only the sync records show that they existed.
