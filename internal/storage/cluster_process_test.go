@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,7 +22,7 @@ type machine struct {
 	id   NodeID
 	disk *faultfs.Disk
 	// memory is the file system of the runtime directory.
-	memory vfs.FS
+	memory *vfs.MemFS
 	// diskHook, if set, runs before each disk operation, and may block or fail it.
 	diskHook atomic.Pointer[func(errorfs.Op) error]
 	// process is nil while the node is down.
@@ -37,6 +38,11 @@ func (m *machine) getFS() vfs.FS {
 		}
 		return nil
 	}))
+}
+
+// detachMemory keeps a crashed node, which runs until it is closed, from recording syncs of its detached disk.
+func (m *machine) detachMemory() {
+	m.memory = m.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }
 
 // newLogger fails the test if the node reports corruption that the test did not cause. The rebuild

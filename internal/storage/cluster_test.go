@@ -94,7 +94,7 @@ func newCluster(t testing.TB, options clusterOptions) *cluster {
 	for index := range options.nodeCount {
 		id := NodeID(index + 1)
 		c.ids = append(c.ids, id)
-		c.machines[id] = &machine{id: id, disk: faultfs.NewDisk(options.seed<<8 | id), memory: vfs.NewMem()}
+		c.machines[id] = &machine{id: id, disk: faultfs.NewDisk(options.seed<<8 | id), memory: vfs.NewCrashableMem()}
 	}
 	for shard := range c.replicas {
 		for offset := range min(3, options.nodeCount) {
@@ -197,6 +197,7 @@ func (c *cluster) crashNodes(mode faultfs.CrashMode, ids ...NodeID) {
 				if crashed = c.machines[id].process.Swap(nil); crashed != nil {
 					crashed.isDead.Store(true)
 				}
+				c.machines[id].detachMemory()
 			})
 			if crashed != nil {
 				err = cmp.Or(err, crashed.node.Close())
