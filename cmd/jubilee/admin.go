@@ -6,16 +6,21 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 // runAdministration calls action with an admin client, and with timeout as its deadline. A refusal has the exit code exitUsage.
 func (f configFlag) runAdministration(ctx context.Context, timeout time.Duration, action func(context.Context, *admin.Client) error) error {
-	if err := checkFlagMinimum("timeout", &timeout, time.Millisecond); err != nil {
-		return withExitCode(exitUsage, err)
-	}
 	cluster, err := f.loadConfig()
 	if err != nil {
 		return err
+	}
+	return administerCluster(ctx, cluster, timeout, action)
+}
+
+func administerCluster(ctx context.Context, cluster *topology.Config, timeout time.Duration, action func(context.Context, *admin.Client) error) error {
+	if err := checkFlagMinimum("timeout", &timeout, time.Millisecond); err != nil {
+		return withExitCode(exitUsage, err)
 	}
 	client, err := admin.NewClient(cluster)
 	if err != nil {

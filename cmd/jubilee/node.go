@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -167,17 +168,28 @@ type nodeSetAddressCommand struct {
 }
 
 func (c *nodeSetAddressCommand) Run(ctx context.Context, env *environment) error {
-	node := c.parseHost(c.Host)
-	if node.Zone != "" {
-		return withExitCode(exitUsage, fmt.Errorf("host %q has a zone, but only `node replace` changes the zone", c.Host))
+	request, err := c.parseNewAddress(c.ID, c.Host)
+	if err != nil {
+		return err
 	}
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		request := &topologypb.Change_SetAddress{Id: c.ID, Address: node.Address, ListenAddress: node.ListenAddress}
-		if err := client.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_SetAddress_{SetAddress: request}}); err != nil {
+		if err := setNodeAddress(ctx, client, request); err != nil {
 			return err
 		}
-		return env.printResult(map[string]any{"id": c.ID, "address": node.Address}, fmt.Sprintf("node %d has address %s", c.ID, node.Address))
+		return env.printResult(map[string]any{"id": c.ID, "address": request.Address}, fmt.Sprintf("node %d has address %s", c.ID, request.Address))
 	})
+}
+
+func (f listenHostFlag) parseNewAddress(id topology.NodeID, host string) (*topologypb.Change_SetAddress, error) {
+	node := f.parseHost(host)
+	if node.Zone != "" {
+		return nil, withExitCode(exitUsage, fmt.Errorf("host %q has a zone, but only `node replace` changes the zone", host))
+	}
+	return &topologypb.Change_SetAddress{Id: id, Address: node.Address, ListenAddress: node.ListenAddress}, nil
+}
+
+func setNodeAddress(ctx context.Context, client *admin.Client, request *topologypb.Change_SetAddress) error {
+	return client.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_SetAddress_{SetAddress: request}})
 }
 
 type nodeConfigureCommand struct {
@@ -245,14 +257,37 @@ func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error 
 
 type nodeAcceptLossCommand struct {
 	waitFlags
-	IDs []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them."`
+	listenHostFlag
+	NewAddress map[topology.NodeID]string `placeholder:"ID=HOST[:PORT]" help:"Address at which a node now runs. It is stored as by set-address once the shards serve. Repeatable."`
+	IDs        []topology.NodeID          `arg:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them."`
 }
 
 func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error {
-	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+	cluster, err := c.loadConfig()
+	if err != nil {
+		return err
+	}
+	cluster.AddressOverrides = map[topology.NodeID]string{}
+	var requests []*topologypb.Change_SetAddress
+	for id, host := range c.NewAddress {
+		request, err := c.parseNewAddress(id, host)
+		if err != nil {
+			return err
+		}
+		requests, cluster.AddressOverrides[id] = append(requests, request), request.Address
+	}
+	return administerCluster(ctx, cluster, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		if err := client.WaitUntilReachable(ctx, slices.Collect(maps.Keys(c.NewAddress))); err != nil {
+			return fmt.Errorf("check --new-address: %w", err)
+		}
 		shards, err := client.AcceptLoss(ctx, c.IDs)
 		if err != nil {
 			return fmt.Errorf("accept the loss of nodes %v, after resuming %d shards: %w", c.IDs, len(shards), err)
+		}
+		for _, request := range requests {
+			if err := setNodeAddress(ctx, client, request); err != nil {
+				return fmt.Errorf("set the address of node %d, after resuming %d shards: %w", request.Id, len(shards), err)
+			}
 		}
 		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were resumed without the data of nodes %v", len(shards), c.IDs))
 	})

@@ -60,6 +60,20 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 	return slices.Compact(shards), err
 }
 
+// WaitUntilReachable gives nodes that have just started the time to answer, so that AcceptLoss counts them as running.
+func (c *Client) WaitUntilReachable(ctx context.Context, nodes []topology.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+	defer cancel()
+	return repeatUntilSuccess(ctx, func() error {
+		for _, node := range nodes {
+			if _, err := c.GetNodeStatus(ctx, node, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // isWaitingForAny reports whether a replica of shard lacks the report of one of nodes.
 func (s *ClusterStatus) isWaitingForAny(shard int, nodes []topology.NodeID) bool {
 	return slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {

@@ -56,6 +56,8 @@ type Config struct {
 	Store *Store `yaml:"store,omitempty"`
 	// Tuning may differ between processes, and is read at their start.
 	Tuning tuning.Values `yaml:"tuning,omitempty"`
+	// AddressOverrides holds the addresses of storage nodes that have moved while the placement table cannot change.
+	AddressOverrides map[NodeID]string `yaml:"-"`
 }
 
 // Node is a storage node or a coordinator.

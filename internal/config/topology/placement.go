@@ -128,10 +128,10 @@ func (p *Placement) GetNodes() []Node { return p.nodes }
 func (p *Placement) ListDialAddresses(config *Config) map[NodeID]string {
 	addresses := make(map[NodeID]string, len(p.nodes))
 	for _, node := range p.nodes {
-		addresses[node.ID] = node.Address
+		addresses[node.ID] = cmp.Or(config.AddressOverrides[node.ID], node.Address)
 	}
 	for _, node := range config.StorageNodes {
-		if addresses[node.ID] != "" {
+		if addresses[node.ID] != "" && config.AddressOverrides[node.ID] == "" {
 			addresses[node.ID] = selectAddress(FindNode(p.table, node.ID), node.Address)
 		}
 	}

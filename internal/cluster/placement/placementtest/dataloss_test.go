@@ -3,6 +3,7 @@ package placementtest
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/faults"
 )
@@ -47,6 +49,23 @@ func TestErasedMajorityStaysDownUntilTheLossIsAccepted(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.Items[0].Value)
 	require.Contains(t, c.runNodeCommand("accept-loss", 1, 2), "0 shards were resumed")
+	c.runNodeCommand("wait-balanced")
+}
+
+// The placement table cannot record the new address before its shard has resumed.
+func TestLostMajorityResumesWithANodeAtAnotherAddress(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	c.addNode("", 3)
+	c.runNodeCommand("wait-balanced")
+	for _, id := range []topology.NodeID{2, 3, 4} {
+		require.NoError(t, c.getNode(id).Kill())
+	}
+	require.NoError(t, os.RemoveAll(c.getNode(4).DataDirectory))
+	address := transporttest.ReserveAddress(t)
+	c.startCopiedNode(4, "--listen-address", address)
+	require.Contains(t, c.runNodeCommand("accept-loss", 2, 4, "--new-address", "4="+address), "3 shards were resumed")
+	c.checkMarkers(c.client)
+	c.startNodes(2)
 	c.runNodeCommand("wait-balanced")
 }
 
