@@ -22,8 +22,8 @@ func (r *Read) appendShards(shards []int, _ int) []int {
 	if r.transaction.hasReservations() {
 		return shards
 	}
-	for index := range r.snapshot.slots {
-		if s := &r.snapshot.slots[index]; s.state == nil {
+	for index := range r.snapshot.lookups {
+		if s := &r.snapshot.lookups[index]; s.state == nil {
 			shards = append(shards, s.shard)
 		}
 	}

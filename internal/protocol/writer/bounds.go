@@ -84,21 +84,21 @@ func (c *counterChanges) getStoredRange(name string, bounds CounterBounds) (lowe
 // again with the counter in its snapshot (C10).
 func (c *Commit) handleFailedCondition(failure *ConditionError) {
 	t := c.transaction
-	if t == nil || !slices.ContainsFunc(t.snapshot.slots, func(s slot) bool { return s.isExposed }) {
+	if t == nil || !slices.ContainsFunc(t.snapshot.lookups, func(s lookup) bool { return s.isExposed }) {
 		c.shouldAbortID = true
 		c.failFirstRound(failure)
 		return
 	}
 	counter := &message.KeyRead{Key: failure.Key, Selection: message.KeyRead_NAMES, Names: []string{failure.Name}}
-	index := t.snapshot.findOrAddSlot(counter, t.shardCount)
-	t.snapshot.slots[index].isBoundedCounter = true
+	index := t.snapshot.findOrAddLookup(counter, t.shardCount)
+	t.snapshot.lookups[index].isBoundedCounter = true
 	c.failFirstRound(ErrRestart)
 }
 
 // checkBounds returns a ConditionError if the snapshot has a counter that writes would leave outside its bounds.
 func (s *snapshot) checkBounds(writes []Write) error {
-	for index := range s.slots {
-		counter := &s.slots[index]
+	for index := range s.lookups {
+		counter := &s.lookups[index]
 		if !counter.isBoundedCounter || counter.state == nil {
 			continue
 		}

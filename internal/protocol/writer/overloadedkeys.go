@@ -57,8 +57,8 @@ func (r *Read) checkOverload() error {
 		return nil
 	}
 	var overloads []*overloadedSelection
-	for _, index := range r.keySlots {
-		if entry := w.findOverload(r.snapshot.slots[index].selection); entry != nil && w.now < entry.admitsAt {
+	for _, index := range r.keyLookups {
+		if entry := w.findOverload(r.snapshot.lookups[index].selection); entry != nil && w.now < entry.admitsAt {
 			w.countPath("Q6 call refused by the writer")
 			return entry.refusal
 		} else if entry != nil {

@@ -20,12 +20,12 @@ type Read struct {
 	ownSnapshot snapshot
 	// reservations is set if the read may take locks.
 	reservations *reservations
-	// keySlots and conditionSlots hold the index of the slot of each key and condition.
-	keySlots, conditionSlots []int
-	conditions               []Condition
-	// roundSlots holds the indexes of the slots that the current round reads, ordered by shard. A
-	// request's index is the offset of its first slot.
-	roundSlots               []int
+	// keyLookups and conditionLookups hold the index of the lookup of each key and condition.
+	keyLookups, conditionLookups []int
+	conditions                   []Condition
+	// roundLookups holds the indexes of the lookups that the current round reads, ordered by shard. A
+	// request's index is the offset of its first lookup.
+	roundLookups             []int
 	replyBytes, restartCount int
 	// isValidating means that the current round is a validation (V2).
 	isValidating    bool
@@ -59,13 +59,13 @@ func NewRead(shardCount int, session *Session, keys []*message.KeyRead, conditio
 	if err := checkRequestLimits(countReadKeys(keys, conditions), keyBytes+conditionBytes); err != nil {
 		return nil, err
 	}
-	r := &Read{task: task{session: session}, conditions: conditions, keySlots: make([]int, len(keys))}
+	r := &Read{task: task{session: session}, conditions: conditions, keyLookups: make([]int, len(keys))}
 	r.snapshot = &r.ownSnapshot
-	r.snapshot.slots = make([]slot, 0, len(keys)+min(len(conditions), record.MaxRequestKeys))
+	r.snapshot.lookups = make([]lookup, 0, len(keys)+min(len(conditions), record.MaxRequestKeys))
 	for index, key := range keys {
-		r.keySlots[index] = r.snapshot.addSlot(key, shardCount)
+		r.keyLookups[index] = r.snapshot.addLookup(key, shardCount)
 	}
-	r.addConditionSlots(shardCount)
+	r.addConditionLookups(shardCount)
 	return r, nil
 }
 
@@ -84,30 +84,30 @@ func countReadKeys(keys []*message.KeyRead, conditions []Condition) int {
 	return len(distinctKeys)
 }
 
-// addConditionSlots adds, for each key, at most one slot for its conditions on entries and one for
+// addConditionLookups adds, for each key, at most one lookup for its conditions on entries and one for
 // those on the whole item.
-func (r *Read) addConditionSlots(shardCount int) {
+func (r *Read) addConditionLookups(shardCount int) {
 	type target struct {
 		key       string
 		isOnEntry bool
 	}
-	slotIndexes := make(map[target]int)
-	r.conditionSlots = make([]int, len(r.conditions))
+	lookupIndexes := make(map[target]int)
+	r.conditionLookups = make([]int, len(r.conditions))
 	for index := range r.conditions {
 		condition := &r.conditions[index]
 		conditionTarget := target{condition.Key, condition.isOnEntry()}
-		slotIndex, hasSlot := slotIndexes[conditionTarget]
-		if !hasSlot {
-			slotIndex = r.snapshot.addSlot(&message.KeyRead{Key: condition.Key, Selection: message.KeyRead_METADATA}, shardCount)
-			slotIndexes[conditionTarget] = slotIndex
+		lookupIndex, hasLookup := lookupIndexes[conditionTarget]
+		if !hasLookup {
+			lookupIndex = r.snapshot.addLookup(&message.KeyRead{Key: condition.Key, Selection: message.KeyRead_METADATA}, shardCount)
+			lookupIndexes[conditionTarget] = lookupIndex
 		}
-		if selection := r.snapshot.slots[slotIndex].selection; conditionTarget.isOnEntry {
+		if selection := r.snapshot.lookups[lookupIndex].selection; conditionTarget.isOnEntry {
 			selection.Selection, selection.Names = message.KeyRead_NAMES, append(selection.Names, condition.Name)
 		}
-		r.conditionSlots[index] = slotIndex
+		r.conditionLookups[index] = lookupIndex
 	}
-	for _, conditionSlot := range r.snapshot.slots[len(r.keySlots):] {
-		sortNames(conditionSlot.selection)
+	for _, conditionLookup := range r.snapshot.lookups[len(r.keyLookups):] {
+		sortNames(conditionLookup.selection)
 	}
 }
 
@@ -130,18 +130,18 @@ func (r *Read) startOperation() {
 
 func (r *Read) wakeUp() { r.startRound() }
 
-// startRound sends Read for the slots that have no state, or else for those that need a validation, or else
+// startRound sends Read for the lookups that have no state, or else for those that need a validation, or else
 // ReadAt for those whose state is not valid at the snapshot's timestamp. If there are none, the snapshot is consistent.
 func (r *Read) startRound() {
 	s := r.snapshot
 	r.retireRequests()
 	r.isValidating = false
 	switch {
-	case r.selectSlots(func(candidate *slot) bool { return candidate.state == nil }):
+	case r.selectLookups(func(candidate *lookup) bool { return candidate.state == nil }):
 		r.sendFirstReads()
 	case s.views.selectStale():
 		r.sendValidation()
-	case r.selectSlots(func(candidate *slot) bool { return candidate.validUntilTs < s.timestamp }):
+	case r.selectLookups(func(candidate *lookup) bool { return candidate.validUntilTs < s.timestamp }):
 		r.writer.countPath("R4 ReadAt")
 		r.sendRound(s.timestamp)
 	default:
@@ -155,9 +155,9 @@ func (r *Read) sendFirstReads() {
 	for index := range s.views {
 		s.views[index].isRetained = false
 	}
-	for index := range s.slots {
-		if s.slots[index].state != nil {
-			s.views[s.slots[index].viewIndex].isRetained = true
+	for index := range s.lookups {
+		if s.lookups[index].state != nil {
+			s.views[s.lookups[index].viewIndex].isRetained = true
 		}
 	}
 	r.sendReads()
@@ -168,12 +168,12 @@ func (r *Read) sendFirstReads() {
 func (r *Read) sendValidation() {
 	s := r.snapshot
 	r.writer.countPath("V2 read validated")
-	for index := range s.slots {
-		if r.validationCount > 0 || s.slots[index].validUntilTs < s.timestamp {
-			s.views[s.slots[index].viewIndex].isRetained = false
+	for index := range s.lookups {
+		if r.validationCount > 0 || s.lookups[index].validUntilTs < s.timestamp {
+			s.views[s.lookups[index].viewIndex].isRetained = false
 		}
 	}
-	r.selectSlots(func(candidate *slot) bool { return !s.views[candidate.viewIndex].isRetained })
+	r.selectLookups(func(candidate *lookup) bool { return !s.views[candidate.viewIndex].isRetained })
 	r.isValidating = true
 	r.validationCount++
 	r.sendReads()
@@ -186,25 +186,25 @@ func (r *Read) sendReads() {
 	r.sendRound(0)
 }
 
-// selectSlots sets roundSlots, and reports whether it has an element.
-func (r *Read) selectSlots(isSelected func(*slot) bool) bool {
-	slots := r.snapshot.slots
-	r.roundSlots = slices.Grow(r.roundSlots[:0], len(slots))
-	for index := range slots {
-		if isSelected(&slots[index]) {
-			r.roundSlots = append(r.roundSlots, index)
+// selectLookups sets roundLookups, and reports whether it has an element.
+func (r *Read) selectLookups(isSelected func(*lookup) bool) bool {
+	lookups := r.snapshot.lookups
+	r.roundLookups = slices.Grow(r.roundLookups[:0], len(lookups))
+	for index := range lookups {
+		if isSelected(&lookups[index]) {
+			r.roundLookups = append(r.roundLookups, index)
 		}
 	}
-	slices.SortFunc(r.roundSlots, func(a, b int) int { return cmp.Or(slots[a].shard-slots[b].shard, a-b) })
-	return len(r.roundSlots) > 0
+	slices.SortFunc(r.roundLookups, func(a, b int) int { return cmp.Or(lookups[a].shard-lookups[b].shard, a-b) })
+	return len(r.roundLookups) > 0
 }
 
 func (r *Read) sendRound(snapshotTs uint64) {
 	r.Result.RoundCount++
-	slots := r.snapshot.slots
-	keys, requestCount := make([]*message.KeyRead, len(r.roundSlots)), len(r.roundSlots)/record.MaxRequestKeys
-	for offset, index := range r.roundSlots {
-		if keys[offset] = slots[index].selection; offset == 0 || slots[index].shard != slots[r.roundSlots[offset-1]].shard {
+	lookups := r.snapshot.lookups
+	keys, requestCount := make([]*message.KeyRead, len(r.roundLookups)), len(r.roundLookups)/record.MaxRequestKeys
+	for offset, index := range r.roundLookups {
+		if keys[offset] = lookups[index].selection; offset == 0 || lookups[index].shard != lookups[r.roundLookups[offset-1]].shard {
 			requestCount++
 		}
 	}
@@ -215,8 +215,8 @@ func (r *Read) sendRound(snapshotTs uint64) {
 	calls := make([]readCall, requestCount)
 	r.requests = slices.Grow(r.requests, requestCount)
 	for start, end := 0, 0; start < len(keys); start, calls = end, calls[1:] {
-		shard := slots[r.roundSlots[start]].shard
-		for end < len(keys) && end-start < record.MaxRequestKeys && slots[r.roundSlots[end]].shard == shard {
+		shard := lookups[r.roundLookups[start]].shard
+		for end < len(keys) && end-start < record.MaxRequestKeys && lookups[r.roundLookups[end]].shard == shard {
 			end++
 		}
 		call := &calls[0]
@@ -224,7 +224,7 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		call.request.message.Body, call.request.index = &call.body, start
 		call.read.ValidationCount = uint32(r.validationCount)
 		if call.read.Reserver = reserver; reserver != nil {
-			r.setLockModes(call.read.Keys, r.roundSlots[start:end])
+			r.setLockModes(call.read.Keys, r.roundLookups[start:end])
 		}
 		r.sendRequest(&call.request, shard)
 	}
@@ -234,7 +234,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	s, result, snapshotTs := r.snapshot, reply.GetReadReply(), request.message.GetRead().SnapshotTs
 	replyBytes, isFirstRead := r.replyBytes, snapshotTs == 0 && !r.isValidating
 	validUntilTs := cmp.Or(snapshotTs, result.ValidUntilTs)
-	view := &s.views[s.slots[r.roundSlots[request.index]].viewIndex]
+	view := &s.views[s.lookups[r.roundLookups[request.index]].viewIndex]
 	r.writer.recordOrigin(view, result.OriginTs, reply)
 	if snapshotTs == 0 {
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
@@ -244,7 +244,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 		r.reservations.isDelegationSuggested = r.reservations.isDelegationSuggested || result.SuggestsDelegation
 	}
 	for offset, state := range result.States {
-		target := &s.slots[r.roundSlots[request.index+offset]]
+		target := &s.lookups[r.roundLookups[request.index+offset]]
 		switch {
 		case isFirstRead:
 			s.timestamp = max(s.timestamp, state.Version)
@@ -282,13 +282,13 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		return
 	}
 	r.writer.countPath("R4 restart: snapshot too old")
-	if slices.ContainsFunc(r.snapshot.slots, func(candidate slot) bool { return candidate.isExposed }) {
+	if slices.ContainsFunc(r.snapshot.lookups, func(candidate lookup) bool { return candidate.isExposed }) {
 		r.finishOperation(ErrRestart)
 		return
 	}
 	r.retireRequests()
-	for index := range r.snapshot.slots {
-		r.snapshot.slots[index].state = nil
+	for index := range r.snapshot.lookups {
+		r.snapshot.lookups[index].state = nil
 	}
 	_ = r.setReplyBytes(0) // A decrease cannot fail.
 	r.restartCount++
@@ -301,15 +301,15 @@ func (r *Read) collectResult() error {
 	r.Result.SnapshotTs = s.timestamp
 	r.raiseToken(s.timestamp)
 	for index := range r.conditions {
-		condition, state := &r.conditions[index], s.slots[r.conditionSlots[index]].state
+		condition, state := &r.conditions[index], s.lookups[r.conditionLookups[index]].state
 		var encoded record.Condition
 		if condition.encodeTo(&encoded); !encoded.IsSatisfied(state.Version, getEntry(state, condition.Name)) {
 			return &ConditionError{Index: index, Key: condition.Key, Name: condition.Name}
 		}
 	}
-	states := make([]*message.KeyState, len(r.keySlots))
-	for index, slotIndex := range r.keySlots {
-		exposed := &s.slots[slotIndex]
+	states := make([]*message.KeyState, len(r.keyLookups))
+	for index, lookupIndex := range r.keyLookups {
+		exposed := &s.lookups[lookupIndex]
 		if states[index] = exposed.state; r.transaction != nil {
 			exposed.isExposed = true
 			state, err := r.transaction.applyWrites(exposed.selection, exposed.state)

@@ -52,11 +52,11 @@ func (r *Read) newReserver() *message.Reserver {
 	}
 	reserver := &message.Reserver{StartTimeUs: r.writer.getTimeUs(), TimeoutMs: convertToMs(r.call.Deadline - r.writer.now)}
 	attempt := record.Attempt{ID: r.reservations.reservedID, Number: 1}
-	holdTime := time.Duration(len(r.snapshot.slots)) * holdTimePerKey
+	holdTime := time.Duration(len(r.snapshot.lookups)) * holdTimePerKey
 	if t := r.transaction; t != nil {
 		attempt = record.Attempt{ID: t.id, Number: uint32(max(t.restartCount, 1))}
 		reserver.StartTimeUs, reserver.LocksContendedKeys = t.startTimeUs, true
-		reserver.IsFirstRead = !slices.ContainsFunc(r.snapshot.slots, func(s slot) bool { return s.isExposed })
+		reserver.IsFirstRead = !slices.ContainsFunc(r.snapshot.lookups, func(s lookup) bool { return s.isExposed })
 		holdTime += 2 * t.longestRunTime
 	}
 	reserver.Attempt, reserver.HoldMs = attempt.Encode(), min(convertToMs(holdTime), reserver.TimeoutMs)
@@ -67,18 +67,18 @@ func convertToMs(duration time.Duration) uint32 {
 	return uint32(min(max(duration.Milliseconds(), 1), math.MaxUint32))
 }
 
-// setLockModes replaces keys, which are the selections of the slots at slotIndexes, by copies with a lock mode.
-func (r *Read) setLockModes(keys []*message.KeyRead, slotIndexes []int) {
+// setLockModes replaces keys, which are the selections of the lookups at lookupIndexes, by copies with a lock mode.
+func (r *Read) setLockModes(keys []*message.KeyRead, lookupIndexes []int) {
 	for offset, key := range keys {
-		if mode := r.getLockMode(slotIndexes[offset]); mode != message.KeyRead_NO_LOCK {
+		if mode := r.getLockMode(lookupIndexes[offset]); mode != message.KeyRead_NO_LOCK {
 			keys[offset] = &message.KeyRead{Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, LockMode: mode}
 		}
 	}
 }
 
-func (r *Read) getLockMode(slotIndex int) message.KeyRead_LockMode {
-	switch t, target := r.transaction, &r.snapshot.slots[slotIndex]; {
-	case t == nil && slotIndex < len(r.keySlots): // The other slots belong to conditions.
+func (r *Read) getLockMode(lookupIndex int) message.KeyRead_LockMode {
+	switch t, target := r.transaction, &r.snapshot.lookups[lookupIndex]; {
+	case t == nil && lookupIndex < len(r.keyLookups): // The other lookups belong to conditions.
 		return message.KeyRead_EXCLUSIVE
 	case t == nil || t.restartCount == 0:
 		return message.KeyRead_NO_LOCK

@@ -9,18 +9,18 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// snapshot is a set of reads. It is consistent when every slot has a state that is valid at
+// snapshot is a set of reads. It is consistent when every lookup has a state that is valid at
 // timestamp (R4), and no shard needs a validation (V2).
 type snapshot struct {
-	slots     []slot
+	lookups   []lookup
 	timestamp uint64
 	views     shardViews
-	// clockSamples holds a sample of every shard from before the oldest Read of a closure's slots (V3).
+	// clockSamples holds a sample of every shard from before the oldest Read of a closure's lookups (V3).
 	clockSamples []clockSample
 }
 
-// slot is one selection of one key.
-type slot struct {
+// lookup is one selection of one key, and its result.
+type lookup struct {
 	selection *message.KeyRead
 	// state is nil until it is read. It holds from at most the snapshot's timestamp to validUntilTs.
 	state        *message.KeyState
@@ -31,7 +31,7 @@ type slot struct {
 	hasView bool
 	// needsExistence means that a closure sees whether the item of a NAMES selection exists.
 	needsExistence bool
-	// isRequested distinguishes the slots of this run of a closure from those that are prefetched.
+	// isRequested distinguishes the lookups of this run of a closure from those that are prefetched.
 	isRequested bool
 	// isExposed means that a closure has seen state, which therefore must not change (R5).
 	isExposed bool
@@ -48,31 +48,31 @@ func isSameSelection(a, b *message.KeyRead) bool {
 	return a.Key == b.Key && a.Selection == b.Selection && a.StartAfter == b.StartAfter && a.Limit == b.Limit && slices.Equal(a.Names, b.Names)
 }
 
-// addSlot returns the index of a new slot. It sorts the names of selection.
-func (s *snapshot) addSlot(selection *message.KeyRead, shardCount int) int {
+// addLookup returns the index of a new lookup. It sorts the names of selection.
+func (s *snapshot) addLookup(selection *message.KeyRead, shardCount int) int {
 	sortNames(selection)
-	s.slots = append(s.slots, slot{selection: selection, shard: record.GetKeyShard(selection.Key, shardCount), isRequested: true})
-	return len(s.slots) - 1
+	s.lookups = append(s.lookups, lookup{selection: selection, shard: record.GetKeyShard(selection.Key, shardCount), isRequested: true})
+	return len(s.lookups) - 1
 }
 
-// findOrAddSlot is addSlot, unless a slot has an equal selection.
-func (s *snapshot) findOrAddSlot(selection *message.KeyRead, shardCount int) int {
-	newIndex := s.addSlot(selection, shardCount)
-	for index := range s.slots[:newIndex] {
-		if isSameSelection(s.slots[index].selection, selection) {
-			s.slots = s.slots[:newIndex]
-			s.slots[index].isRequested = true
+// findOrAddLookup is addLookup, unless a lookup has an equal selection.
+func (s *snapshot) findOrAddLookup(selection *message.KeyRead, shardCount int) int {
+	newIndex := s.addLookup(selection, shardCount)
+	for index := range s.lookups[:newIndex] {
+		if isSameSelection(s.lookups[index].selection, selection) {
+			s.lookups = s.lookups[:newIndex]
+			s.lookups[index].isRequested = true
 			return index
 		}
 	}
 	return newIndex
 }
 
-// assignViews gives each new slot the view of its shard.
+// assignViews gives each new lookup the view of its shard.
 func (s *snapshot) assignViews() {
-	s.views = slices.Grow(s.views, len(s.slots)-len(s.views))
-	for index := range s.slots {
-		added := &s.slots[index]
+	s.views = slices.Grow(s.views, len(s.lookups)-len(s.views))
+	for index := range s.lookups {
+		added := &s.lookups[index]
 		if added.hasView {
 			continue
 		}
@@ -87,8 +87,8 @@ func (s *snapshot) assignViews() {
 	}
 }
 
-// isUnchanged reports whether a closure that saw the slot's state could equally have seen state.
-func (s *slot) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
+// isUnchanged reports whether a closure that saw the lookup's state could equally have seen state.
+func (s *lookup) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
 	if kind := s.selection.Selection; kind != message.KeyRead_NAMES && (kind != message.KeyRead_RANGE || isReadOnly) {
 		return state.Version == s.state.Version
 	}
@@ -98,8 +98,8 @@ func (s *slot) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
 	})
 }
 
-// appendConditions appends the conditions that hold exactly while the slot is unchanged (R6).
-func (s *slot) appendConditions(conditions []Condition) []Condition {
+// appendConditions appends the conditions that hold exactly while the lookup is unchanged (R6).
+func (s *lookup) appendConditions(conditions []Condition) []Condition {
 	key := s.selection.Key
 	if s.selection.Selection == message.KeyRead_RANGE && s.state.Exists {
 		return s.appendPageConditions(conditions)
@@ -130,7 +130,7 @@ func (s *slot) appendConditions(conditions []Condition) []Condition {
 
 // appendPageConditions covers the names up to the last of the page, and the existence of the next entry. The
 // last page covers all later names instead.
-func (s *slot) appendPageConditions(conditions []Condition) []Condition {
+func (s *lookup) appendPageConditions(conditions []Condition) []Condition {
 	key, entries, page := s.selection.Key, s.state.Entries, &derivedCondition{}
 	if s.state.HasMore {
 		page.endName = entries[len(entries)-1].Name

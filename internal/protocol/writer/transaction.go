@@ -76,16 +76,16 @@ func (t *Transaction) Err() error { return t.err }
 // Restart discards the states and the buffered writes. The first read of the next run also
 // fetches every key that this run requested (R5).
 func (t *Transaction) Restart() {
-	slots := t.snapshot.slots[:0]
-	for _, previous := range t.snapshot.slots {
+	lookups := t.snapshot.lookups[:0]
+	for _, previous := range t.snapshot.lookups {
 		if previous.isRequested || previous.isBoundedCounter {
-			slots = append(slots, slot{selection: previous.selection, shard: previous.shard, isBoundedCounter: previous.isBoundedCounter})
+			lookups = append(lookups, lookup{selection: previous.selection, shard: previous.shard, isBoundedCounter: previous.isBoundedCounter})
 		}
 	}
 	for index := range t.writes {
 		t.markExclusive(t.writes[index].Key)
 	}
-	t.snapshot, t.runStartedAt, t.isDelegationSuggested = snapshot{slots: slots}, Never, false
+	t.snapshot, t.runStartedAt, t.isDelegationSuggested = snapshot{lookups: lookups}, Never, false
 	t.hasRead, t.writes, t.writeBytes, t.err = false, nil, 0, nil
 	t.restartCount++
 }
@@ -100,20 +100,20 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 	if t.err != nil {
 		return nil, t.err
 	}
-	r := &Read{task: t.newTask(), snapshot: &t.snapshot, transaction: t, keySlots: make([]int, len(keys))}
+	r := &Read{task: t.newTask(), snapshot: &t.snapshot, transaction: t, keyLookups: make([]int, len(keys))}
 	r.validationCount = t.failedValidationCount
 	if !t.isReadOnly {
 		r.reservations = &t.reservations
 	}
 	for index, key := range keys {
-		r.keySlots[index] = t.snapshot.findOrAddSlot(key, t.shardCount)
+		r.keyLookups[index] = t.snapshot.findOrAddLookup(key, t.shardCount)
 		if needsExistence {
-			t.snapshot.slots[r.keySlots[index]].needsExistence = true
+			t.snapshot.lookups[r.keyLookups[index]].needsExistence = true
 		}
 	}
 	keyCount, byteCount := 0, 0
-	for index := range t.snapshot.slots {
-		if s := &t.snapshot.slots[index]; s.isRequested {
+	for index := range t.snapshot.lookups {
+		if s := &t.snapshot.lookups[index]; s.isRequested {
 			keyCount++
 			byteCount += getSelectionBytes(s.selection)
 		}
@@ -128,9 +128,9 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 // because the written keys are not known yet.
 func (t *Transaction) startRead(w *Writer) time.Duration {
 	if !t.isReadOnly && t.id == (record.ID{}) {
-		keys := make([]string, len(t.snapshot.slots))
+		keys := make([]string, len(t.snapshot.lookups))
 		for index := range keys {
-			keys[index] = t.snapshot.slots[index].selection.Key
+			keys[index] = t.snapshot.lookups[index].selection.Key
 		}
 		t.id = w.NewID(keys...)
 	}
@@ -165,8 +165,8 @@ func (t *Transaction) NewCommit() *Commit {
 		return c
 	}
 	request := CommitRequest{Writes: t.writes, SharesValues: true}
-	for index := range t.snapshot.slots {
-		if s := &t.snapshot.slots[index]; s.isExposed {
+	for index := range t.snapshot.lookups {
+		if s := &t.snapshot.lookups[index]; s.isExposed {
 			request.Conditions = s.appendConditions(request.Conditions)
 		}
 	}
