@@ -52,21 +52,38 @@ func (b *DirectBatch) ReadBlocks() {
 	}
 	buffer := blockBuffers.Get().(*blockBuffer)
 	defer buffer.releaseBuffer()
-	for probes := range slices.Chunk(b.probes, directio.MaxReadCount) {
-		probes = slices.DeleteFunc(probes, func(p *probe) bool { return !p.reader.directHandle.tryLockOpenFile() })
-		b.reads = b.reads[:0]
-		for _, p := range probes {
-			offset, length := p.locateBytes()
-			b.reads = append(b.reads, directio.Read{Descriptor: p.reader.directHandle.opened.Fd(), Offset: offset, Length: length})
+	for start := 0; start < len(b.probes); {
+		end := min(start+directio.MaxReadCount, len(b.probes))
+		for _, p := range b.readProbes(b.probes[start:end], buffer) {
+			if p.err = p.locateNextBlock(); p.err == nil && p.reader.tableFile != nil {
+				b.addProbe(p)
+			}
 		}
-		b.queue.ReadAll(b.reads)
-		for index, p := range probes {
-			p.reader.directHandle.mutex.RUnlock()
-			payload, _ := decodeBlock(b.reads[index].Data, getChecksumSeed(p.reader.Number, b.reads[index].Offset), &buffer.scratch)
-			record, _ := findRecord(payload, p.lookup.Key)
-			p.record = slices.Clone(record)
-		}
+		start = end
 	}
 	clear(b.probes)
 	b.probes = b.probes[:0]
+}
+
+// readProbes returns the probes whose block is intact but lacks their key, after a false positive of a filter.
+func (b *DirectBatch) readProbes(probes []*probe, buffer *blockBuffer) (unresolved []*probe) {
+	probes = slices.DeleteFunc(probes, func(p *probe) bool { return !p.reader.directHandle.tryLockOpenFile() })
+	b.reads = b.reads[:0]
+	for _, p := range probes {
+		offset, length := p.locateBytes()
+		b.reads = append(b.reads, directio.Read{Descriptor: p.reader.directHandle.opened.Fd(), Offset: offset, Length: length})
+	}
+	b.queue.ReadAll(b.reads)
+	for index, p := range probes {
+		p.reader.directHandle.mutex.RUnlock()
+		payload, blockErr := decodeBlock(b.reads[index].Data, getChecksumSeed(p.reader.Number, b.reads[index].Offset), &buffer.scratch)
+		record, recordErr := findRecord(payload, p.lookup.Key)
+		if blockErr != nil || recordErr != nil {
+			continue
+		}
+		if p.record = slices.Clone(record); record == nil {
+			unresolved = append(unresolved, p)
+		}
+	}
+	return unresolved
 }

@@ -19,8 +19,9 @@ type probe struct {
 	block  int
 	// olderRuns follow the run of reader.
 	olderRuns []*sortedRun
-	// record is set if a DirectBatch has found it.
+	// A DirectBatch sets record if it has found it, and err if it could not read an index.
 	record Record
+	err    error
 }
 
 // Load sets each lookup to a state that its key had during the call.
@@ -110,8 +111,8 @@ func (p *probe) locateBytes() (offset, length int64) {
 
 // readRecord reads a further block only after a false positive of a filter.
 func (p *probe) readRecord(buffer *blockBuffer) (Record, error) {
-	if p.record != nil {
-		return p.record, nil
+	if p.record != nil || p.err != nil {
+		return p.record, p.err
 	}
 	for p.reader.tableFile != nil {
 		payload, err := p.reader.readBlock(p.block, buffer, 0)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -193,6 +194,40 @@ func TestDirectBatchFindsEveryKeyAndDetectsDamage(t *testing.T) {
 	require.NoError(t, os.WriteFile(engine.getPath(file.getName()), make([]byte, file.getSizeBytes()), 0o600))
 	load = startLoad()
 	require.ErrorIs(t, load.Finish(), ErrCorrupt)
+}
+
+func TestDirectBatchContinuesAfterFalsePositives(t *testing.T) {
+	engine, err := openEngine(vfs.Default, func(options *Options) { options.Directory, options.MaxOpenFiles = t.TempDir(), 100 })
+	require.NoError(t, err)
+	defer engine.Close()
+	m, direct := newModelShard(t, engine.OpenShard(1, 0), 1), NewDirectBatch()
+	defer direct.Close()
+	for range 3 {
+		m.writeKeys(100, 0, 300)
+		require.NoError(t, m.Flush())
+	}
+	for file := range new(m.getManifest()).iterateFiles {
+		reader, err := file.getSharedReader()
+		require.NoError(t, err)
+		copy(reader.index.filter, bytes.Repeat([]byte{0xff}, len(reader.index.filter)))
+	}
+	dropTable(m.Shard)
+	load := m.StartLoad(newLookupSet(append(slices.Collect(maps.Keys(m.model)), "a10-absent")...), direct)
+	direct.ReadBlocks()
+	require.Equal(t, direct == nil, slices.ContainsFunc(load.probes, func(p probe) bool { return p.record == nil && p.reader.tableFile != nil }))
+	require.NoError(t, load.Finish())
+	for _, lookup := range load.set.Lookups {
+		require.Equal(t, m.model[lookup.Key], lookup.Record.GetResult())
+	}
+
+	dropTable(m.Shard)
+	load = m.StartLoad(newLookupSet("a20-absent"), direct)
+	oldest := m.getManifest().runs[2].listFilesFrom("a20-absent")[0]
+	engine.indexes.removeIndex(oldest)
+	require.NoError(t, os.Truncate(engine.getPath(oldest.getName()), 0))
+	direct.ReadBlocks()
+	require.ErrorIs(t, load.Finish(), ErrCorrupt)
+	require.False(t, m.FindCached(newLookupSet("a20-absent")), "a failed load cached the key as absent")
 }
 
 func TestDirectMergeKeepsTheContentsAndDetectsATruncatedFile(t *testing.T) {
