@@ -152,7 +152,7 @@ func (w *runWriter) finishBefore(source *mergingIterator, end string) error {
 	return w.finishFile()
 }
 
-// mergeLargestLevel replaces the longest sequence of newer runs that have one level by a run of the next level.
+// mergeLargestLevel finds the longest sequence of newer runs that have one level, and replaces its oldest by a run of the next level.
 func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
 	files, writer := s.acquireFiles(), &runWriter{shard: s, job: job}
 	defer files.releaseFiles()
@@ -169,6 +169,7 @@ func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
 	if len(inputs) == 0 {
 		return nil
 	}
+	inputs = inputs[max(len(inputs)-maxPartialMergeRunCount, 0):]
 	writer.level, writer.baseState = inputs[0].level+1, inputs[len(inputs)-1].baseState
 	source := newMergingIterator(inputs, "", "", job)
 	defer source.closeFiles()

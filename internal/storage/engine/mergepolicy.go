@@ -13,10 +13,14 @@ import (
 const (
 	minMergeRatio      = 0.5
 	lowSpaceMergeRatio = 0.125
+	// The fraction is at most freeSpaceFactor times the free space, relative to the size of all runs.
+	freeSpaceFactor = 3
 	// minMergedRunCount keeps a small shard from being rewritten after every flush.
 	minMergedRunCount = 8
-	// Above maxRunCount, a shard merges some of its newer runs. Each run costs a lookup one probe of a filter.
-	maxRunCount = 64
+	// Above maxRunCount, a shard merges up to maxPartialMergeRunCount of its newer runs. A merge of more would often be
+	// repeated by the next merge of all. Each run costs a lookup one probe of a filter.
+	maxRunCount             = 64
+	maxPartialMergeRunCount = 16
 	// A merge reads at least mergeSpeedFactor times what the node flushes meanwhile, times the square of the highest
 	// score. At minMergeRatio, 3 keeps up.
 	mergeSpeedFactor = 3
@@ -113,13 +117,13 @@ func (e *Engine) selectMerge() (selected mergeCandidate) {
 	return selected
 }
 
-// getMaxMergeRatio lets the newer runs take about half of the space that the oldest ones leave.
+// getMaxMergeRatio lets the newer runs take a half to three quarters of the space that the oldest ones leave.
 func (e *Engine) getMaxMergeRatio() float64 {
 	usage, err := e.fs.GetDiskUsage(e.options.Directory)
 	if err != nil {
 		return 2 * minMergeRatio // Not every file system reports it.
 	}
-	return max(float64(usage.AvailBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
+	return max(freeSpaceFactor*float64(usage.AvailBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
 }
 
 // startMergeJob returns a job that is late unless it is a quarter faster than planPurge assumes.
