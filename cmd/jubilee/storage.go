@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/cores"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/node"
 )
@@ -41,6 +42,7 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 	); err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	cores.AddBlockedThreads()
 	return c.runNode(ctx, env, "storage", c.NodeID, func(config *node.Config) (func(), error) {
 		config.DataDirectory, config.RuntimeDirectory, config.ListenAddress = c.DataDirectory, c.RuntimeDirectory, c.ListenAddress
 		config.CacheBytes, config.RebuildBytesPerSecond = c.CacheMiB<<20, c.RebuildMiBPerSecond<<20

@@ -2,10 +2,10 @@ package storage
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/cores"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
@@ -80,7 +80,7 @@ func (r *replica) queueDiskRead(waiting *request) {
 }
 
 func (inc *incarnation) startReaders() {
-	for range (runtime.GOMAXPROCS(0) + coresPerLoader - 1) / coresPerLoader {
+	for range (cores.GetCount() + coresPerLoader - 1) / coresPerLoader {
 		inc.startWorker(inc.runLoader)
 	}
 	for range scannerCount {

@@ -5,11 +5,11 @@ package eventloop
 import (
 	"cmp"
 	"container/heap"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/cores"
 	"jubilee.example/jubilee/internal/base/tuning"
 )
 
@@ -63,7 +63,7 @@ func New(values tuning.Values) *Loop {
 	l := &Loop{origin: time.Now(), assignments: make(chan func()), interrupts: make(chan struct{}, 1)}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if coreCount := runtime.GOMAXPROCS(0); coreCount > maxSmallCoreCount {
+	if coreCount := cores.GetCount(); coreCount > maxSmallCoreCount {
 		l.spareCoreCount = coreCount - 1
 	} else { // The hand-off of a sync costs a small machine more than the wait.
 		values.MaxSyncDuration = cmp.Or(values.MaxSyncDuration, values.FillDefaults().MaxTaskDuration)

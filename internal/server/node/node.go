@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/cores"
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/admin"
@@ -213,7 +213,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		OnLeaderChange:        n.handleLeaderChange,
 		OnHandoverPlanned:     n.agents.ExpectHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
-		MinBalancedRate:       float64(minBalancedRatePerCore * runtime.GOMAXPROCS(0)),
+		MinBalancedRate:       float64(minBalancedRatePerCore * cores.GetCount()),
 		Logger:                n.config.Logger,
 	}
 }
