@@ -39,7 +39,7 @@ func (s *Shard) Flush() error {
 		return e.isFlushUrgent.Load() || time.Since(job.startTime) > maxPacedFlushDuration
 	})}}
 	defer flush.writer.discardFiles()
-	if err := flush.writeRecords(sortRecords(listRecords())); err != nil {
+	if err := flush.writeRecords(sortRecords(listRecords(), flush.writer.job)); err != nil {
 		return e.recordFailure(err)
 	}
 	runs := flush.writer.takeRuns()
@@ -128,19 +128,30 @@ func (f *tableFlush) completePatch(patch Record) (Record, error) {
 
 // sortRecords sorts by key. It copies the keys into one buffer first, because the records are
 // scattered over the heap and each comparison would miss the processor's cache.
-func sortRecords(records []Record) []Record {
+func sortRecords(records []Record, job *backgroundJob) []Record {
+	const stepsPerYield, expectedKeyBytes = 2048, 48
 	type sortKey struct{ start, end, index int }
-	var buffer []byte
+	stepCount := 0
+	countStep := func() {
+		if stepCount++; stepCount%stepsPerYield == 0 {
+			_ = job.yieldToRequests() // The first write returns the same error.
+		}
+	}
+	buffer := make([]byte, 0, expectedKeyBytes*len(records))
 	keys := make([]sortKey, len(records))
 	for index, record := range records {
 		if index%prefetchCount == 0 {
 			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
 		}
+		countStep()
 		start := len(buffer)
 		buffer = append(buffer, record.GetKey()...)
 		keys[index] = sortKey{start: start, end: len(buffer), index: index}
 	}
-	slices.SortFunc(keys, func(a, b sortKey) int { return bytes.Compare(buffer[a.start:a.end], buffer[b.start:b.end]) })
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		countStep()
+		return bytes.Compare(buffer[a.start:a.end], buffer[b.start:b.end])
+	})
 	sorted := make([]Record, len(records))
 	for index, key := range keys {
 		sorted[index] = records[key.index]
