@@ -56,8 +56,6 @@ func SetEnabled(descriptor uintptr, isEnabled bool) bool {
 
 // ReadAll returns when all reads have ended.
 func (q *Queue) ReadAll(reads []Read) {
-	const alignmentBytes = 512
-	alignUp := func(n int64) int64 { return (n + alignmentBytes - 1) / alignmentBytes * alignmentBytes }
 	for index, read := range reads {
 		skippedBytes := read.Offset % alignmentBytes
 		q.blocks[index] = controlBlock{

@@ -6,8 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
-	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,7 +19,6 @@ const zeroFillBytes = 256 << 10
 // pageBytes is the block size of common file systems.
 const pageBytes = 4 << 10
 
-var directBuffer = func() []byte { b, _ := syscall.Mmap(-1, 0, 1<<20, 3, syscall.MAP_ANON|syscall.MAP_PRIVATE); return b }()
 var zeroFill [zeroFillBytes]byte
 
 // segment is one live segment file.
@@ -31,9 +28,6 @@ type segment struct {
 	// length is the length of the valid prefix, of which syncedLength bytes are durable.
 	length, syncedLength int64
 	fileSize             int64
-	direct               *os.File
-	tail                 [pageBytes]byte
-	hasTail              bool
 }
 
 // initializeSegment writes and syncs the header and the checkpoint frame of a new segment in file.
@@ -64,25 +58,8 @@ func (s *segment) appendFrame(frame []byte, fillLimit int64) error {
 	if s.length+int64(len(frame))+paddingLength > min(s.fileSize, fillLimit) {
 		paddingLength = 0
 	}
-	start := s.length &^ (pageBytes - 1)
-	if total := s.length + int64(len(frame)) + paddingLength - start; s.hasTail && total%pageBytes == 0 && total <= int64(len(directBuffer)) && start+total <= s.fileSize && s.file.Fd() != vfs.InvalidFd {
-		if s.direct == nil {
-			var err error
-			if s.direct, err = os.OpenFile(fmt.Sprint("/proc/self/fd/", s.file.Fd()), os.O_WRONLY|syscall.O_DIRECT, 0); err != nil {
-				return err
-			}
-		}
-		if _, err := s.direct.WriteAt(append(append(append(directBuffer[:0], s.tail[:s.length-start]...), frame...), zeroFill[:paddingLength]...), start); err != nil {
-			return err
-		}
-	} else if _, err := s.file.WriteAt(append(frame, zeroFill[:paddingLength]...), s.length); err != nil {
+	if _, err := s.file.WriteAt(append(frame, zeroFill[:paddingLength]...), s.length); err != nil {
 		return err
-	}
-	if end := s.length + int64(len(frame)); end&^(pageBytes-1) > start {
-		copy(s.tail[:], frame[len(frame)-int(end%pageBytes):])
-		s.hasTail = true
-	} else {
-		copy(s.tail[s.length-start:], frame)
 	}
 	s.length += int64(len(frame))
 	if s.length <= s.fileSize {
