@@ -92,7 +92,7 @@ func (r *readRequest) enqueueLocks() bool {
 	for index, selection := range r.body.Keys {
 		k := r.pins[index].key
 		isOptional := selection.LockMode == message.KeyRead_NO_LOCK
-		if isOptional && !locksAll && (!own.reserver.LocksContendedKeys || len(k.locks)+len(k.guards) == 0) {
+		if isOptional && !locksAll && (!own.reserver.LocksContendedKeys || len(k.locks)+len(k.guards)+len(k.undecided) == 0) {
 			continue
 		}
 		l := &readLock{selection: selection, footprint: r.footprints[index]}
@@ -123,11 +123,16 @@ func (r *readRequest) enqueueLocks() bool {
 // A run that locked only those would probably lose one of the others before its Prepare (Q5).
 func (r *readRequest) isWideAndContended() bool {
 	for index := 0; index < len(r.pins) && len(r.pins) >= minWideReadKeys; index++ {
-		k := r.pins[index].key
-		isWritten := slices.ContainsFunc(k.undecided, func(v *version) bool { return v.Footprint.Overlaps(&r.footprints[index]) })
-		if (isWritten || len(k.locks) > 0) && !k.load.isReadMostly() {
+		if k := r.pins[index].key; (k.isBeingWritten(&r.footprints[index]) || len(k.locks) > 0) && !k.load.isReadMostly() {
 			return true
 		}
+	}
+	return false
+}
+
+func (k *keyState) isBeingWritten(footprint *item.Footprint) bool {
+	for range k.iterateOverlapping(footprint) {
+		return true
 	}
 	return false
 }
@@ -149,12 +154,12 @@ func (a *Agent) updateRange(l *readLock) {
 	l.footprint, l.rangeEnd = item.NewRangeFootprint(page.StartAfter, end), end
 }
 
-// isContended reports whether another transaction is updating what l reads, so that a run without the lock would fail (Q5).
+// isContended reports whether another transaction is writing or updating what l reads, so that a run without the lock would fail (Q5).
 func (l *lock) isContended() bool {
 	k := l.key
 	isUpdateGuard := func(g *guard) bool { return g.isUpdate && g.attempt.ID != l.id && g.footprint.Overlaps(l.readPart) }
 	isUpdateLock := func(other *lock) bool { return other.conflictsWith(l) && other.isUpdate() }
-	return !k.load.isReadMostly() && (slices.ContainsFunc(k.guards, isUpdateGuard) || slices.ContainsFunc(k.locks, isUpdateLock))
+	return !k.load.isReadMostly() && (k.isBeingWritten(l.readPart) || slices.ContainsFunc(k.guards, isUpdateGuard) || slices.ContainsFunc(k.locks, isUpdateLock))
 }
 
 // dequeueIfUncontended keeps the transactions that only read a key from holding each other in its queue (Q5).

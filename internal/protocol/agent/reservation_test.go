@@ -99,6 +99,11 @@ func TestReservations(t *testing.T) {
 			t3.sendRead(noLock, "b").expect("T1 queried", "T3 answered"),
 			t1.sendCommit().expect("T2 granted"),
 		}},
+		{name: "a first run waits for a blind write of what it reads", steps: []step{
+			t1.sendPrepare(setField("a")).expect("T1 prepared"),
+			t2.sendRead(noLock, "a").expect("T2 waits for older"),
+			t1.sendCommit().expect("T2 granted"),
+		}},
 		{name: "first runs leave a queue whose holders do not write", steps: []step{
 			t1.sendRead(exclusive).expect("T1 granted"),
 			t2.sendRead(noLock).expect("T2 waits for older"),

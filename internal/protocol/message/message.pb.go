@@ -883,7 +883,7 @@ type Reserver struct {
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Added to the lease: the time that the transaction expects to need until its Prepare.
 	HoldMs uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	// A key with NO_LOCK is locked exclusively if other transactions are updating it (Q5).
+	// A key with NO_LOCK is locked exclusively if other transactions are writing it (Q5).
 	LocksContendedKeys bool `protobuf:"varint,5,opt,name=locks_contended_keys,json=locksContendedKeys,proto3" json:"locks_contended_keys,omitempty"`
 	// The run has not seen any state yet, so the writes that it waits for may pass its locks on other shards (Q8).
 	IsFirstRead   bool `protobuf:"varint,6,opt,name=is_first_read,json=isFirstRead,proto3" json:"is_first_read,omitempty"`

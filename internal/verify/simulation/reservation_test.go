@@ -74,7 +74,7 @@ func TestDeadHolderIsAbortedByItsWaiter(t *testing.T) {
 		startedAt := s.now
 		s.NoError(s.startClosure(s.addWaitingClient(), newTransfer(s.newID(0), s.keys[0], s.keys[1]))().Err)
 		s.Less(s.now-startedAt, 100*time.Millisecond)
-		s.Equal(1, s.countPathOfFirstShard("Q3 closure refused without waiting"))
+		s.Equal(1, s.countPathOfFirstShard("Q5 contended key locked"))
 		s.requireCounters(-1, 1)
 	})
 }

@@ -31,10 +31,10 @@ func TestSelectedSeeds(t *testing.T) {
 // TestQuickSeeds is the fixed set that every test run checks.
 func TestQuickSeeds(t *testing.T) {
 	t.Parallel()
-	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 450, Profile: AllProfiles})
+	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 900, Profile: AllProfiles})
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
-	require.EqualValues(t, 450, report.SeedCount)
+	require.EqualValues(t, 900, report.SeedCount)
 
 	// The agent lists all its paths. A chunk can be missing only at a deposed agent, which stops first.
 	const unreachablePath = "agent: L2 chunk missing at load"
