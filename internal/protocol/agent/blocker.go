@@ -107,6 +107,9 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 		r.hasWaited = true
 		r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
 	case a.now < queryAt:
+		if len(blocker.guards) == 0 && blocker.requiredTs == 0 && a.now > blocker.repliedAt { // Its writer delays the Resolve.
+			a.requestRefresh(blocker, a.clock.Tick())
+		}
 		a.wakeTaskAt(&r.task, queryAt)
 	case a.now < abortAt:
 		if !blocker.isOverdue { // Its Resolve may be lost, or its Prepare a late duplicate.

@@ -14,8 +14,9 @@ import (
 // ballot holds the first vote of each shard for one attempt.
 type ballot struct {
 	attempt record.Attempt
-	shards  []uint32
-	commit  message.CommitRequest
+	// waitingShards are those of shards that get a Resolve.
+	shards, waitingShards []uint32
+	commit                message.CommitRequest
 }
 
 // shouldSuggestDelegation reports whether a lock of granted has a waiter. An ID that might be refused rules a delegation out,
@@ -35,6 +36,9 @@ func (r *prepareRequest) sendVote(reply *message.PrepareReply) {
 	vote := &message.Vote{
 		Attempt: r.body.Attempt, Shard: uint32(a.config.Shard), ShardCount: delegation.ShardCount,
 		MinCommitTs: max(reply.MinCommitTs, delegation.MinCommitTs), MaxCommitTs: reply.MaxCommitTs,
+		HasWaiters: slices.ContainsFunc(r.pins, func(pin keyPin) bool {
+			return slices.ContainsFunc(pin.key.locks, func(l *lock) bool { return l.id != r.attempt.ID })
+		}),
 	}
 	if shard := r.attempt.statusShard; shard == a.config.Shard {
 		a.handleVote(vote)
@@ -57,7 +61,9 @@ func (a *Agent) handleVote(vote *message.Vote) {
 	if slices.Contains(b.shards, vote.Shard) {
 		return
 	}
-	b.shards = append(b.shards, vote.Shard)
+	if b.shards = append(b.shards, vote.Shard); vote.HasWaiters && int(vote.Shard) != a.config.Shard {
+		b.waitingShards = append(b.waitingShards, vote.Shard)
+	}
 	b.commit.MinCommitTs = max(b.commit.MinCommitTs, vote.MinCommitTs)
 	b.commit.MaxCommitTs = hlc.MinBound(b.commit.MaxCommitTs, vote.MaxCommitTs)
 	if len(b.shards) == int(vote.ShardCount) {
@@ -65,4 +71,17 @@ func (a *Agent) handleVote(vote *message.Vote) {
 		a.lastSequence++
 		a.acceptRequest(requestKey{id: a.lastSequence, isDelegated: true}, &message.Message{Body: &message.Message_Commit{Commit: &b.commit}})
 	}
+}
+
+// resolveWaitingShards must be called with a COMMITTED record. It spares the waiters the detour of the writer's Resolve.
+func (a *Agent) resolveWaitingShards(status *statusState) {
+	b := status.ballot
+	if b == nil || b.attempt != status.getAttempt() {
+		return
+	}
+	body := &message.Message_Resolve{Resolve: &message.Resolve{Attempt: b.commit.Attempt, CommitTs: status.record.CommitTs}}
+	for _, shard := range b.waitingShards {
+		a.environment.SendRequest(&message.Message{Shard: shard, Clock: a.clock.Read(), Body: body}, false)
+	}
+	b.waitingShards = nil
 }

@@ -39,7 +39,7 @@ func TestStatusAgentCommitsOnVotesOfAllShards(t *testing.T) {
 	other := attempt
 	other.Nonce++
 	newVote := func(voted record.Attempt, shard uint32, minCommitTs, maxCommitTs hlc.Timestamp) *message.Vote {
-		return &message.Vote{Attempt: voted.Encode(), Shard: shard, ShardCount: 2, MinCommitTs: minCommitTs, MaxCommitTs: maxCommitTs}
+		return &message.Vote{Attempt: voted.Encode(), Shard: shard, ShardCount: 2, MinCommitTs: minCommitTs, MaxCommitTs: maxCommitTs, HasWaiters: true}
 	}
 	for name, c := range map[string]struct {
 		votes    []*message.Vote
@@ -61,7 +61,7 @@ func TestStatusAgentCommitsOnVotesOfAllShards(t *testing.T) {
 			stored := h.agent.statuses[attempt.ID].record
 			require.Equal(t, c.expected, stored.State)
 			require.Equal(t, c.expected == record.Status_COMMITTED, stored.CommitTs > highTs)
-			require.Empty(t, h.events)
+			require.Equal(t, map[record.Status_State][]string{record.Status_COMMITTED: {"T1 resolved on shard 1"}}[c.expected], h.events)
 			h.requireCleanup(t)
 		})
 	}

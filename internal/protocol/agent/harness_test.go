@@ -76,6 +76,10 @@ func (h *harness) SendRequest(request *message.Message, isRetry bool) {
 		h.events = append(h.events, fmt.Sprintf("T%d voted", vote.Attempt.Nonce))
 		return
 	}
+	if resolve := request.GetResolve(); resolve != nil {
+		h.events = append(h.events, fmt.Sprintf("T%d resolved on shard %d", resolve.Attempt.Nonce, request.Shard))
+		return
+	}
 	for _, query := range request.GetStatus().GetQueries() {
 		kind := "queried"
 		if query.ShouldAbort {

@@ -72,6 +72,11 @@ func TestPrepareLocks(t *testing.T) {
 			t2.sendPrepare(&record.Condition{Kind: record.Condition_KEY_EXISTS}, markClosure).expect("T2 waits for older"),
 			t1.sendCommit().expect("T2 prepared"),
 		}},
+		{name: "a blind write that has had time to commit is queried at once", steps: []step{
+			t1.sendPrepare(setField("a")).expect("T1 prepared"),
+			advanceTime(time.Millisecond),
+			t2.sendPrepare(requireAbsent("a")).expect("T2 waits for older", "T1 queried"),
+		}},
 		{name: "a dead holder is queried and then aborted", steps: []step{
 			t1.sendPrepare(setField("a")).expect("T1 prepared"),
 			t2.sendPrepare(requireAbsent("a")).expect("T2 waits for older"),

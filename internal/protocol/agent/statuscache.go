@@ -108,6 +108,7 @@ func (a *Agent) completeStatusOperation(status *statusState, version kv.Version,
 	status.storeVersion, status.horizonMs, status.isLoaded, status.isBusy = version, horizonMs, true, false
 	if status.record.GetState() == record.Status_COMMITTED {
 		a.learnOutcome(status.getAttempt(), status.record.CommitTs)
+		a.resolveWaitingShards(status)
 	}
 	a.wakeTasks(&status.watchers)
 }

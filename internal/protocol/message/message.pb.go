@@ -1443,8 +1443,10 @@ type Vote struct {
 	// That of the Delegation.
 	ShardCount uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The larger of those of the reply and the Delegation.
-	MinCommitTs   uint64 `protobuf:"fixed64,4,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
-	MaxCommitTs   uint64 `protobuf:"fixed64,5,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
+	MinCommitTs uint64 `protobuf:"fixed64,4,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
+	MaxCommitTs uint64 `protobuf:"fixed64,5,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
+	// A lock is queued on one of the keys, so the status agent should send the shard a Resolve if the attempt commits.
+	HasWaiters    bool `protobuf:"varint,6,opt,name=has_waiters,json=hasWaiters,proto3" json:"has_waiters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1514,13 @@ func (x *Vote) GetMaxCommitTs() uint64 {
 		return x.MaxCommitTs
 	}
 	return 0
+}
+
+func (x *Vote) GetHasWaiters() bool {
+	if x != nil {
+		return x.HasWaiters
+	}
+	return false
 }
 
 // FailedCondition identifies a false condition by its indexes in a PrepareRequest.
@@ -2624,14 +2633,16 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\"\n" +
-	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\"\xbe\x01\n" +
+	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\"\xdf\x01\n" +
 	"\x04Vote\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12\"\n" +
 	"\rmin_commit_ts\x18\x04 \x01(\x06R\vminCommitTs\x12\"\n" +
-	"\rmax_commit_ts\x18\x05 \x01(\x06R\vmaxCommitTs\"r\n" +
+	"\rmax_commit_ts\x18\x05 \x01(\x06R\vmaxCommitTs\x12\x1f\n" +
+	"\vhas_waiters\x18\x06 \x01(\bR\n" +
+	"hasWaiters\"r\n" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
