@@ -157,9 +157,9 @@ func TestBurstOverTenthOfSecondIsNotOverload(t *testing.T) {
 // TestWideClosuresWasteFewWrites offers wide blind writes, and closures of that width that conflict with all of them.
 func TestWideClosuresWasteFewWrites(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ width, maxRunsPerClosure int }{{500, 1}, {60, 2}} {
-		const closureCount, writesPerClosure = 8, 14
-		l := newClosureLoad(t)
+	for _, c := range []struct{ width, closureCount, maxRunsPerClosure, maxAbortedPercent int }{{500, 6, 1, 1}, {60, 40, 2, 8}} {
+		const writesPerClosure = 14
+		l, closureCount := newClosureLoad(t), c.closureCount
 		drawKeys := func() []string { return formatKeys(l.random.Perm(8 * c.width)[:c.width]) }
 		for index := range closureCount * writesPerClosure {
 			if index%writesPerClosure == 1 {
@@ -173,7 +173,7 @@ func TestWideClosuresWasteFewWrites(t *testing.T) {
 		t.Logf("width %d: %d runs, %d aborted versions", c.width, l.runCount, abortedCount)
 		require.Empty(t, l.otherErrors)
 		require.LessOrEqual(t, l.runCount, closureCount*c.maxRunsPerClosure)
-		require.Less(t, abortedCount, closureCount*c.width/2)
+		require.Less(t, 100*abortedCount, c.maxAbortedPercent*closureCount*writesPerClosure*c.width)
 	}
 }
 
