@@ -5,6 +5,68 @@
 Read-modify-writes of one key commit one at a time, so the time from one grant of its lock to the next is the key's capacity. `hot-update` was to reach 75% of PostgreSQL with a row
 lock and quorum commit. After the event loop it had 357 and 388/s against 721 and 653/s, on an 8-core VM.
 
+## Results
+
+These are three runs on an otherwise idle 32-core AMD EPYC VM. The workloads ran for 3 s, and those with `--rates` for 5 s from the onset, with
+`go run ./internal/verify/contention --binary ./jubilee WORKLOAD`. The first run had the most interference from the host.
+
+| Workload | Target | Results | |
+|---|---|---|---|
+| `hot-update` | 75% of PostgreSQL | 326, 373, 432/s against 702, 762, 760/s: 47, 49, 57% | **Missed**; the roofline is 57% |
+| `hot-counter` | | 540, 504, 519/s | |
+| `paired-updates`, p99 | Twice `single-update` | 20.0, 9.8, 9.5 ms against 8.9, 5.0, 4.7: 2.25, 1.96, 2.02 times | At the limit |
+| `paired-submissions`, p90 | Twice `single-submission` | 10.4, 4.8, 5.3 ms against 7.9, 3.2, 3.1 | Met |
+| `transfers --workers 8` | | 512, 628, 598/s | |
+| `transfers --rates 300` | Waits within 250 ms | At most 56 ms, no refusal | Met |
+| `--rates 1000` | And 80% of the goodput | 432, 625, 636/s; at most 219 ms | Met against 8 workers; the first run has 76% of its best |
+| `--rates 3000` | | 565, 629, 667/s; at most 210 ms | Met |
+| `--rates 30000` | | 527, 579, 572/s; p99 116 to 158 ms, at most 274 ms | The slowest commits **miss** by 9 to 24 ms |
+| `slow-closure` | Three runs | Two | Met |
+| `lists` | 600/s | 849, 1,003, 1,019/s | Met |
+| `quota` | 5,000/s | 10,284, 12,594, 11,473/s | Met |
+| `boards` with 1,000 keys, 32 callers | e4c8eb3: 209, 204, 175/s | 257, 375, 448/s | Met |
+| The same, 8 callers | e4c8eb3: 265, 232, 387/s | 287, 278, 328/s | Within its range |
+
+The first row is `go -C benchmarks run ./compare --workloads hot-update --rate 50 --duration 1s --closed-loop-duration 3s --concurrencies 16,16 --keys 20000`. The last two alternated, and are
+`jubilee bench --workload boards --keys-per-transaction 1000 --value-bytes 10 --keys 20000 --storage-nodes 3 --rate 1 --warmup 0s --duration 4s --closed-loop 8,32`.
+Every overload drained within 43 ms. Just above the capacity, at 700/s on an 8-core VM, the longest wait was 348 ms.
+
+### Contended updates in `boards`
+
+A test build of `jubilee bench --workload boards --keys 20000 --storage-nodes 3 --rate 5000 --duration 23s` classed an update as contended if it ran twice or took a lock. That was 5 to 9% of 5,000,
+so a p99 rests on about three calls. The cells are their latency as a multiple of the others', in alternating runs on an 8-core VM.
+
+| | p50 | p99 | p99 with `--abandon-rate 0` |
+|---|---|---|---|
+| The first run reads past a blind write, and then fails | 2.0, 2.0, 1.9 | 3.1, 2.3, 2.6 | 2.25, 1.87, 2.11 |
+| It waits for that write (Q5; chosen) | 1.6, 1.6, 1.7 | 1.9, 3.0, 2.0 | 2.00, 1.97, 2.03 |
+
+The target of 2 is thus only just reached, and not with orphans, whose waiters need the timeout of Q7. A write that arrives between the read and the Prepare still costs a second run, which is twice the rounds.
+
+### Separate machines
+
+Three storage nodes and one client had two cores each, and a commit took about 10 ms through their tunnels. Cells are commits/s in runs of 3 s, alternating. *Before* is the parent of 653cd4a.
+
+| Workload | Before | Delegation and Q5 | And Resolves from the status agent |
+|---|---|---|---|
+| `hot-counter` | 78, 83, 104 | 109, 123, 122 | 110, 142, 141 |
+| `hot-update` | 82, 99, 97 | 108, 112, 116 | 102, 126, 112 |
+| `transfers --workers 32` | 112, 138, 115 | 113, 162, 140 | 128, 179, 152 |
+| `roster` | 52, 62, 58 | 51, 64, 72 | 54, 71, 70 |
+| `orders` | 60, 63, 78 | 53, 65, 76 | 51, 69, 72 |
+| `transfers --rates 15000` | 68; p99 3.0 s | 175; p99 377 ms | |
+| `updates-among-writes`, of 50/s | 15; p50 1.1 s | 22; p50 208 ms | |
+| `read-mostly`, of 2,000/s | 1,889; p50 219 ms | 1,759; p50 260 ms | |
+| `optimistic-updates` | 16 | 12 | |
+| `audits` | 3 | 3 | |
+| `computing-updates` | 14 | 12 | |
+
+The last step sends no message in the first two workloads, so their last two columns show the noise: up to 16%, which is as large as that step's gain elsewhere.
+
+I had not tuned to `roster`, `orders`, `audits`, `computing-updates` and `optimistic-updates`. None failed a call, and no closure ran more than six times. `roster` has half the rate of one key, because a hand-over across shards
+also needs a validation (V2) and a Resolve: 14 messages against 6. The Resolve from the status agent removes one. The worst is `optimistic-updates`, with 42 to 49 tries per commit while closures keep the key two thirds busy.
+That is not fixed. A plain read takes no lock, and `ReserveFor` exists for that case.
+
 ## Roofline
 
 A closure may see only committed data, and one CAS on the status key is the commit point. The writes must be durable before that CAS. So a hand-over has two replicated writes in series.

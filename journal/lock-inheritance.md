@@ -22,6 +22,8 @@ The model has 32 callers, of which 10% run closures, with 200 of 800 keys each a
 | Or instead: a request is overtaken by one batch, not each of its locks (Q1) | 433 | 0.10 | 53, 99, 132, 209 |
 | And a first run locks all its keys on a shard if one is contended (Q5; chosen) | 739 | 0.01 | 258, 161, 215, 296 |
 
+On an idle machine, the final version has [257 to 448/s against 175 to 209](lock-hand-over.md#results) for e4c8eb3.
+
 The last step harms narrow closures. With 10 of 200 keys, it lowered the commits from 1,053 to 743: a closure locked its keys on some shards, queued there, and still lost a key on another.
 So it applies from 16 keys on a shard. With fewer, the model is up to 15% slower than before (1,065 commits against 1,238), at a sixth of the aborted versions.
 

@@ -5,7 +5,7 @@
 Transfers among 10 accounts were to wait at most 250 ms at any offered rate, with 80% of the best goodput. The [first detector](lock-queue.md#overload) needed a growth of 100 calls over 0.5 s.
 At 30,000/s the goodput was 50 to 72% of that of 8 workers.
 
-A plain limit on the wait would meet the target. But it would refuse a program that starts 1,000 increments at once, 16 callers of a slow closure, and the backlog of every failover.
+The [results](lock-hand-over.md#results) on real processes are with those of the other workloads. A plain limit on the wait would meet the target. But it would refuse a program that starts 1,000 increments at once, 16 callers of a slow closure, and the backlog of every failover.
 
 ## The detector
 
