@@ -11,17 +11,19 @@ import (
 
 // runAdministration calls action with an admin client, and with timeout as its deadline. A refusal has the exit code exitUsage.
 func (f configFlag) runAdministration(ctx context.Context, timeout time.Duration, action func(context.Context, *admin.Client) error) error {
+	return f.runAdministrationAt(ctx, timeout, nil, action)
+}
+
+// runAdministrationAt is runAdministration with a client that reaches some nodes at addressOverrides.
+func (f configFlag) runAdministrationAt(ctx context.Context, timeout time.Duration, addressOverrides map[topology.NodeID]string, action func(context.Context, *admin.Client) error) error {
+	if err := checkFlagMinimum("timeout", &timeout, time.Millisecond); err != nil {
+		return withExitCode(exitUsage, err)
+	}
 	cluster, err := f.loadConfig()
 	if err != nil {
 		return err
 	}
-	return administerCluster(ctx, cluster, timeout, action)
-}
-
-func administerCluster(ctx context.Context, cluster *topology.Config, timeout time.Duration, action func(context.Context, *admin.Client) error) error {
-	if err := checkFlagMinimum("timeout", &timeout, time.Millisecond); err != nil {
-		return withExitCode(exitUsage, err)
-	}
+	cluster.AddressOverrides = addressOverrides
 	client, err := admin.NewClient(cluster)
 	if err != nil {
 		return withExitCode(exitUsage, err)

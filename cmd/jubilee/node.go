@@ -263,20 +263,16 @@ type nodeAcceptLossCommand struct {
 }
 
 func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error {
-	cluster, err := c.loadConfig()
-	if err != nil {
-		return err
-	}
-	cluster.AddressOverrides = map[topology.NodeID]string{}
+	addresses := map[topology.NodeID]string{}
 	var requests []*topologypb.Change_SetAddress
 	for id, host := range c.NewAddress {
 		request, err := c.parseNewAddress(id, host)
 		if err != nil {
 			return err
 		}
-		requests, cluster.AddressOverrides[id] = append(requests, request), request.Address
+		requests, addresses[id] = append(requests, request), request.Address
 	}
-	return administerCluster(ctx, cluster, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+	return c.runAdministrationAt(ctx, c.Timeout, addresses, func(ctx context.Context, client *admin.Client) error {
 		if err := client.WaitUntilReachable(ctx, slices.Collect(maps.Keys(c.NewAddress))); err != nil {
 			return fmt.Errorf("check --new-address: %w", err)
 		}

@@ -9,17 +9,22 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"jubilee.example/jubilee/internal/verify/simulation"
 )
 
 func init() {
 	registerCommand[simulateCommand]("simulate", "Run the protocol in a deterministic simulation with faults.")
+	commandFactories = append(commandFactories, func() kong.Option {
+		return kong.Vars{"profiles": strings.Join(simulation.GetProfileNames(), ", ")}
+	})
 }
 
 type simulateCommand struct {
 	Seed          uint64 `default:"1" help:"First seed. Without --seeds, the only one."`
 	Seeds         uint64 `default:"1" help:"Number of consecutive seeds. They run in parallel."`
-	Profile       string `default:"all" help:"Bias toward a group of rare paths: general, takeovers, deposed, conditions, retries, exceptions, sessions, chunks, snapshots, queries, real-time, counters, pages or partition. With all, each seed selects one."`
+	Profile       string `default:"all" help:"Bias toward a group of rare paths: ${profiles}. With all, each seed selects one."`
 	Trace         bool   `help:"Write every event to standard error."`
 	Paths         bool   `help:"Print how often each path ran. --json always includes it."`
 	MaxViolations int    `default:"20" help:"Stop after this many violations; 0 means never."`

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,9 +38,9 @@ func TestSimulateRefusesUnknownProfile(t *testing.T) {
 	require.Equal(t, exitUsage, exitCode)
 	require.Contains(t, stderr, `profile "misspelled" is not one of`)
 
-	field, _ := reflect.TypeFor[simulateCommand]().FieldByName("Profile")
+	help := runBinary(t, 0, "", "simulate", "--help").stdout
 	for _, name := range simulation.GetProfileNames() {
-		require.Contains(t, field.Tag.Get("help"), name)
+		require.Contains(t, help, name)
 	}
 }
 
