@@ -1,4 +1,5 @@
 import { Coordinator } from "./coordinator.js";
+import { CredentialSource, type Reloadable } from "./credentials.js";
 import { checkInteger, checkProperties, JubileeError } from "./errors.js";
 import { type CallOptions, CoordinatorPool, maxTimeoutMs } from "./pool.js";
 import { fetchTransactionId, Session } from "./session.js";
@@ -6,10 +7,10 @@ import { fetchTransactionId, Session } from "./session.js";
 export interface ClientOptions {
   /** The coordinators: `https://` URLs, or `http://` on loopback. */
   readonly urls: readonly string[];
-  /** The content of the cluster's `api-token` file. */
-  readonly apiToken: string;
-  /** The content of the cluster's `ca.crt`, for `https://`. */
-  readonly caCertificate?: string | Buffer | undefined;
+  /** The content of the cluster's `api-token` file. A function is called again at most once a second, to follow a rotation or restore. */
+  readonly apiToken: Reloadable<string>;
+  /** The content of the cluster's `ca.crt`, for `https://`. A function is treated likewise. */
+  readonly caCertificate?: Reloadable<string | Buffer> | undefined;
   /** Bounds a call, retries included. The default is 10,000. */
   readonly timeoutMs?: number | undefined;
   /** Bounds the calls in progress; further ones fail at once with `resource_exhausted`. The default is 8,192. */
@@ -25,11 +26,9 @@ export class Client {
     if (!Array.isArray(options.urls) || options.urls.length === 0) {
       throw new JubileeError("invalid_argument", "urls is not an array of at least one coordinator URL");
     }
-    if (typeof options.apiToken !== "string" || !/^[!-~]+$/.test(options.apiToken.trim())) {
-      throw new JubileeError("invalid_argument", "apiToken is not a non-empty string of printable ASCII characters");
-    }
+    const credentialSource = new CredentialSource(options.apiToken, options.caCertificate);
     this.#pool = new CoordinatorPool(
-      options.urls.map((url: string) => new Coordinator(url, options.apiToken.trim(), options.caCertificate)),
+      options.urls.map((url: string) => new Coordinator(url, credentialSource)),
       checkInteger("timeoutMs", options.timeoutMs ?? 10_000, maxTimeoutMs),
       checkInteger("maxInFlight", options.maxInFlight ?? 8192, Number.MAX_SAFE_INTEGER),
     );

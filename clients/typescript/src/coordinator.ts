@@ -1,6 +1,7 @@
 import type { UnknownField } from "@bufbuild/protobuf";
 import { ConnectError } from "@connectrpc/connect";
 import { Connection, needsOwnStream } from "./connection.js";
+import type { Credentials, CredentialSource } from "./credentials.js";
 import { type ErrorCode, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 
@@ -8,25 +9,22 @@ import * as api from "./generated/jubilee/v1/transaction_pb.js";
 const avoidanceMs = 5000;
 const loopbackPattern = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
-/** Sends calls to one coordinator, and replaces its connection when that becomes unresponsive. */
+/** Sends calls to one coordinator, and replaces its connection when that becomes unresponsive or the credentials change. */
 export class Coordinator {
   /** A time of `performance.now()`. */
   avoidedUntil = 0;
   readonly #url: string;
-  readonly #headers: Headers;
-  readonly #caCertificate: string | Buffer | undefined;
+  #currentCredentials: Credentials | undefined;
   /** The current connection, and the replaced ones that still have calls in progress. */
   readonly #connections = new Set<Connection>();
   #currentConnection: Connection | undefined;
 
-  constructor(url: string, apiToken: string, caCertificate: string | Buffer | undefined) {
+  constructor(url: string, private readonly credentialSource: CredentialSource) {
     const parsed = URL.canParse(url) ? new URL(url) : undefined;
     if (parsed?.protocol !== "https:" && !(parsed?.protocol === "http:" && loopbackPattern.test(parsed.hostname))) {
       throw new JubileeError("invalid_argument", `coordinator URL with host "${parsed?.host ?? ""}" is neither https:// nor http:// on loopback`);
     }
     this.#url = parsed.origin;
-    this.#headers = new Headers({ Authorization: `Bearer ${apiToken}` });
-    this.#caCertificate = caCertificate;
   }
 
   /** Makes one attempt. Without a result it throws `unavailable`, unless the coordinator refused the whole stream. */
@@ -44,13 +42,20 @@ export class Coordinator {
       else this.avoidedUntil = performance.now() + avoidanceMs;
       throw new JubileeError(code, `coordinator ${this.#url}: ${error.rawMessage}`, { cause });
     } finally {
-      if (connection.isUnresponsive && connection.isIdle && this.#connections.delete(connection)) connection.close();
+      if (connection.isUnresponsive || connection !== this.#currentConnection) this.#closeIfIdle(connection);
     }
   }
 
+  #closeIfIdle(connection: Connection): void {
+    if (connection.isIdle && this.#connections.delete(connection)) connection.close();
+  }
+
   #getConnection(): Connection {
-    if (this.#currentConnection === undefined || this.#currentConnection.isUnresponsive) {
-      this.#currentConnection = new Connection(this.#url, this.#headers, this.#caCertificate);
+    const credentials = this.credentialSource.getCredentials();
+    if (this.#currentConnection === undefined || this.#currentConnection.isUnresponsive || credentials !== this.#currentCredentials) {
+      if (this.#currentConnection !== undefined) this.#closeIfIdle(this.#currentConnection);
+      this.#currentConnection = new Connection(this.#url, new Headers({ Authorization: `Bearer ${credentials.apiToken}` }), credentials.caCertificate);
+      this.#currentCredentials = credentials;
       this.#connections.add(this.#currentConnection);
     }
     return this.#currentConnection;

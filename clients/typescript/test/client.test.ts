@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { v7 as generateUuidV7 } from "uuid";
 import * as jubilee from "../src/index.js";
 import { startCluster, startCoordinator } from "./cluster.js";
@@ -188,6 +189,23 @@ test("calls beyond maxInFlight are refused", async () => {
   await assert.rejects(session.read({ keys: ["k"] }), { code: "resource_exhausted" });
   await first;
   await session.read({ keys: ["k"] });
+});
+
+test("a client follows its credential functions", async (t) => {
+  const urls = [`https://${await startCoordinator(t, cluster, "--tls")}`];
+  let caCertificate = "";
+  let getToken = (): string => "outdated";
+  const client = new jubilee.Client({ urls, apiToken: () => getToken(), caCertificate: () => caCertificate, timeoutMs: 60_000 });
+  const readKey = (timeoutMs?: number) => client.newSession().read({ keys: ["tls"] }, { timeoutMs });
+  await assert.rejects(readKey(300), { code: "unavailable" });
+  caCertificate = readFileSync(`${cluster.directory}/data/credentials/ca.crt`, "utf8");
+  await assert.rejects(readKey(), { code: "unauthenticated" });
+  getToken = () => cluster.apiToken;
+  await sleep(1100);
+  await readKey();
+  getToken = () => readFileSync(`${cluster.directory}/missing`, "utf8");
+  await sleep(1100);
+  await readKey();
 });
 
 test("TLS requires the cluster's certificate authority", async (t) => {
