@@ -152,3 +152,23 @@ After the outage the cluster completed only 36,000 to 48,000 transactions/s, so 
 transactions on other shards was 12 and 11 times normal. On an idle VM the worst ratio without steal time was [3.9](results-e4c8eb3.md#loss-and-return-of-a-node).
 
 Five nodes may have too little spare capacity on that machine, or the [credits per node](node-admission.md) may hold the new leaders below theirs. Neither guess is tested.
+
+## 10. The slowest shard decided the length of a pause
+
+On 92828db, at 42,000/s with 400,000 keys and phases of 10 s, a kill raised the others' commit p99 by 1.12, 1.02 and 1.05 times. A pause raised it by 3.54, 1.83 and 1.32 times,
+with outages of 0.72, 0.89 and 0.71 s. The first of those runs was refusing calls before the fault.
+
+The others wait for the first effect of section 5, so the share of delayed calls follows the outage. Raft draws each follower's timeout from 0.5 to 1 s, and a node has five shards,
+so the last election came near the upper end. A follower now treats 0.5 s of silence as a lost connection, and the two campaign in the fixed order of section 4.
+
+| Pause, alternating, on a 32-core VM with steal time | Outage, s | Others' commit p99, during/before | The same in ms |
+|---|---|---|---|
+| Random timeout (41a09c1) | 1.00, 0.86, 1.00 | 1.95, 1.21, 0.91 | 508/261, 51/42, 61/66 |
+| Fixed order | 0.61, 0.62, 0.55 | 0.76, 1.06, 1.04 | 57/75, 43/41, 47/45 |
+
+The outage is the reliable column: steal time raised the p99 before the fault in three runs. The shortest timeout is unchanged, but a stall of 0.6 to 1 s now always costs an election, where
+it did so by chance. Its effect on a saturated cluster was not measured.
+
+The p99 of *all* calls had seemed to stay raised while a node is down. It does for 2 to 3 s after a pause, because the clients replay their waiting calls at a limited rate (section 5). It is
+normal afterwards. With three nodes at 15,000/s, a kill raised the others' commit p99 by 1.11, 1.52 and 1.47 times, and a typical second by 10 to 15%. The two remaining nodes each lead half as many shards more,
+and every commit needs both. I did not separate those causes.

@@ -41,6 +41,9 @@ best running node. No quorum commits it. It spreads like any other, because the 
 | Make the best survivor the only voter | Simplest, but it acknowledges writes on one disk, and copies the whole shard to a second survivor that already has it. |
 | Force two voters | Chosen. |
 
+A trial of the runbook showed that the command could not reach a lost node that had been started at another address: it dials the table's addresses, and the table waits for its shard.
+`--new-address` supplies the address, and stores it afterwards.
+
 The first version reported a replica as voting from the joint configuration that promotes it. `wait-stoppable` then allowed the stop of a voter that the joint
 configuration still needed, which the test on real processes showed. Such a replica, like a demoted one, now reports the role `recovering`, which also holds back `/readyz`.
 
@@ -170,7 +173,8 @@ The simulation has the faults `reboot` and `roll back two disks to an outage`, a
 | R18: any entry of the learner | 28 |
 | Deleting the record; keeping it during recovery; its checksum; the term; both voters; the 2 s; incomplete by the record; the voter that has joined | None |
 
-The review found that a node continued if it could neither update nor delete its file. That is now a disk failure. The first version of R18 used only applied entries. I found that gap while reading the trace of an unrelated failure of the oracle, which had not forgotten the configurations that a rollback erases.
+The fault tests of whole nodes then reported lost data after a plain power loss. Their crashed process runs until it is closed, and had recorded syncs of its detached disk; the harness now detaches its
+runtime directory too. The review found that a node continued if it could neither update nor delete its file. That is now a disk failure. The first version of R18 used only applied entries. I found that gap while reading the trace of an unrelated failure of the oracle, which had not forgotten the configurations that a rollback erases.
 
 ## Simulation
 
