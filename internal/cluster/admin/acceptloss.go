@@ -11,7 +11,8 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// reportTimeout is how long AcceptLoss lets a shard wait for the report of a named node that is running.
+// reportTimeout is how long AcceptLoss lets a shard wait for the report of a named node that is running, or a leader without
+// a quorum step down.
 const reportTimeout = 5 * time.Second
 
 // AcceptLoss resumes each shard whose outage is due to lostNodes alone, from its two most recent running replicas.
@@ -40,6 +41,8 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 			shard, outage := report.Shard, report.Outage
 			isAffected := slices.Contains(affectedShards, shard) || slices.Contains(shards, shard) || outage.countNamedNodes(lostNodes) > 0
 			switch {
+			case isAffected && report.IsServing && report.VotingReplicaCount < 2 && time.Since(startTime) < reportTimeout:
+				pendingErr = fmt.Errorf("the leader of shard %d may have lost its quorum", shard)
 			case report.IsServing || !isAffected:
 			case outage == nil && time.Since(startTime) > reportTimeout && status.isWaitingForAny(shard, lostNodes) && !slices.Contains(shards, shard):
 				refusalErr = fmt.Errorf("%w: shard %d waits for one of nodes %v, which runs but does not reach it: stop that node first", ErrRefused, shard, lostNodes)

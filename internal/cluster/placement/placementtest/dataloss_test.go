@@ -69,6 +69,17 @@ func TestLostMajorityResumesWithANodeAtAnotherAddress(t *testing.T) {
 	c.runNodeCommand("wait-balanced")
 }
 
+// The leader counts as serving until it has noticed the loss of its quorum.
+func TestAcceptLossDoesNotSkipAShardWhoseLeaderHasNoQuorum(t *testing.T) {
+	c := startCluster(t, 1, "", "", "")
+	c.runNodeCommand("wait-balanced")
+	leader := c.admin.GetClusterStatus(c.ctx, nil).Shards[0].Leader
+	followers := slices.DeleteFunc([]topology.NodeID{1, 2, 3}, func(id topology.NodeID) bool { return id == leader })
+	require.NoError(t, errors.Join(c.getNode(followers[0]).Kill(), c.getNode(followers[1]).Kill()))
+	_, err := c.admin.AcceptLoss(c.ctx, followers)
+	require.ErrorContains(t, err, "start one with an empty data directory")
+}
+
 func TestNodeThatMissesAFullRestartIsFencedAndRejoins(t *testing.T) {
 	c := startCluster(t, 3, "", "", "")
 	for _, node := range c.StorageNodes {
