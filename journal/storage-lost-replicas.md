@@ -161,7 +161,7 @@ and neither reboots, R17 reports the loss.
 
 Records exist only during a demotion. They cost one `pwrite` per log sync of the node, of 40 bytes for each such shard.
 
-The simulation has the faults `reboot` and `roll back two disks to an outage`, and 1,200 seeds passed. Each clause was removed alone, with 60 seeds. A scripted simulation in
+The simulation has the faults `reboot` and `roll back two disks to an outage`, and 2,400 seeds passed. Each clause was removed alone, with 60 seeds. A scripted simulation in
 `syncrecord_test.go` or `demotion_test.go` failed for every one.
 
 | Removed | First failing seed |
