@@ -30,3 +30,8 @@ With a fixed number of callers on several keys, each queue is a random walk whos
 - **A busy client was taken for dead.** At 30,000/s, one of two runs on real processes collapsed for 3 s. A trace showed that every lock lasted exactly one lease. After two expired leases the agent failed all the client's
   waiting reads (Q7). Those kept their other account while they backed off, so that lease expired too. Any message from the client now clears the suspicion, and four of four runs had no collapse.
 - **The client's own refusals ended too soon.** After each pause, all calls passed until the next refusal arrived. The client now admits one call per interval. In the model at 30,000/s, the agents refuse 12,700 calls instead of 32,000.
+
+## Under faults
+
+`jubilee bench --workload hot-update --keys 2000 --storage-nodes 3 --seed 7 --rate 80 --duration 40s --faults all` failed 41 and 43% of its calls, against 48 and 39% before these changes, with no violation. The machine was busy.
+In the second pair, over 90% of the failures were refusals by the key's queue. I did not find out which of the faults cause them.
