@@ -11,12 +11,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/tools/localcluster"
 )
 
 const modulePath = "jubilee.example/jubilee"
+
+// lowThresholds start every mechanism in a cluster of six nodes under a light load.
+const lowThresholds = "relay_min_nodes: 1, relay_start_rate: 1, relay_cell_size: 3, slack_percent: 1, max_cycle_interval: 20ms, " +
+	"max_task_duration: 60us, max_sync_duration: 50ms, deferred_apply_rate: 100, catch_up_limit_rate: 1"
 
 // mechanism is a statement that runs only while the mechanism is in effect. file is relative to the directory internal.
 type mechanism struct{ name, file, statement string }
@@ -55,28 +56,21 @@ func runGo(t *testing.T, arguments ...string) {
 	require.NoError(t, err, "%s", output)
 }
 
-// This run has no faults, and stops its nodes with SIGTERM, because a process that is killed writes no coverage counters.
-func TestLowThresholdsStartEveryMechanism(t *testing.T) {
-	directory, counterDirectory := t.TempDir(), t.TempDir()
-	binaryPath, profilePath := filepath.Join(directory, "jubilee"), filepath.Join(directory, "profile")
+// buildExecutable returns the path of a jubilee that periodically writes the coverage counters of mechanisms to GOCOVERDIR.
+func buildExecutable(t *testing.T) string {
+	directory := t.TempDir()
+	binaryPath, overlayPath := filepath.Join(directory, "jubilee"), filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, []byte(`{"Replace": {"../../base/wait/writecounters.go": "testdata/writecounters.go"}}`), 0o600))
 	packages := []string{modulePath + "/cmd/jubilee"}
 	for _, m := range mechanisms {
 		packages = append(packages, path.Join(modulePath, "internal", path.Dir(m.file)))
 	}
-	runGo(t, "build", "-buildvcs=false", "-coverpkg", strings.Join(packages, ","), "-o", binaryPath, packages[0])
-	t.Setenv("GOCOVERDIR", counterDirectory)
-	values, err := topology.ParseTuning(lowThresholds)
-	require.NoError(t, err)
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		BinaryPath: binaryPath, Directory: t.TempDir(), KillWithParent: true,
-		StorageNodeCount: nodeCount, ShardCount: nodeCount, Tuning: values, StorageArguments: []string{smallCacheFlag},
-	})
-	require.NoError(t, err)
-	func() {
-		defer func() { assert.NoError(t, cluster.Close()) }()
-		runBench(t, binaryPath, "--duration=5s", "--config", cluster.ConfigPath)
-	}()
+	runGo(t, "build", "-buildvcs=false", "-overlay", overlayPath, "-covermode=atomic", "-coverpkg", strings.Join(packages, ","), "-o", binaryPath, packages[0])
+	return binaryPath
+}
 
+func assertMechanismsAreCovered(t *testing.T, counterDirectory string) {
+	profilePath := filepath.Join(t.TempDir(), "profile")
 	runGo(t, "tool", "covdata", "textfmt", "-i", counterDirectory, "-o", profilePath)
 	profile, err := os.ReadFile(profilePath)
 	require.NoError(t, err)
