@@ -99,7 +99,7 @@ func (h *admissionHandler) newCallHandler(next http.Handler, call admittedCall) 
 }
 
 func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, writer http.ResponseWriter, request *http.Request) {
-	body := &admittedBody{ReadCloser: request.Body, reservation: call.reservation}
+	body := &admittedBody{ReadCloser: request.Body, admittedCall: call, contentLength: request.ContentLength}
 	defer body.releaseCapacity()
 	if err := h.authenticateCaller(request.Header); err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
@@ -117,7 +117,6 @@ func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, write
 		stream := body.takeReservation()
 		defer stream.releaseCapacity()
 	}
-	<-call.released
 	ctx := request.Context()
 	if request.Header["Traceparent"] != nil {
 		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(request.Header))

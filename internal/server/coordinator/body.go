@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
@@ -18,10 +19,14 @@ func getAdmittedBody(ctx context.Context) *admittedBody {
 	return ctx.Value(admittedBodyKey{}).(*admittedBody)
 }
 
-// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read.
+// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read. A large one waits, unless
+// it is a stream, whose small calls would wait too.
 type admittedBody struct {
 	io.ReadCloser
-	reservation
+	admittedCall
+	contentLength int64
+	// callContext is set for the methods of TransactionService.
+	callContext context.Context
 	// controller is set for a stream, whose reader counts only the current message.
 	controller *http.ResponseController
 	reader     chargedReader
@@ -29,6 +34,18 @@ type admittedBody struct {
 
 func (b *admittedBody) Read(buffer []byte) (int, error) {
 	count, err := b.reader.Read(buffer)
+	switch {
+	case errors.Is(err, io.EOF):
+		b.limitLargeBytes(b.reader.readBytes)
+	case err == nil && b.reader.readBytes >= minLargeBytes && b.largeBytes == 0 && b.controller == nil && b.callContext != nil:
+		expectedBytes := b.contentLength
+		if expectedBytes < 0 {
+			expectedBytes = record.MaxRequestBytes
+		}
+		if err = b.waitForLargeBytes(b.callContext, expectedBytes); err != nil {
+			count = 0
+		}
+	}
 	if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
 		b.releaseCapacity() // The reply may wait for the rest of the body.
 	}

@@ -3,6 +3,8 @@ package coordinator
 import (
 	"math"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // budget is the one limit on the calls in progress. A call costs its size in bytes, but at least an
@@ -10,11 +12,14 @@ import (
 type budget struct {
 	capacity, minCost int64
 	used              atomic.Int64
+	// largeBytes is the half of capacity for which large calls wait in arrival order. See largecalls.go.
+	largeBytes *semaphore.Weighted
 }
 
 func newBudget(maxCalls int, maxBytes int64) *budget {
 	minCost := max(maxBytes/int64(maxCalls), 1)
-	return &budget{capacity: minCost * int64(maxCalls), minCost: minCost}
+	capacity := minCost * int64(maxCalls)
+	return &budget{capacity: capacity, minCost: minCost, largeBytes: semaphore.NewWeighted(capacity / 2)}
 }
 
 // getLimit returns how much of the budget may be used after a reservation has grown to cost. The larger
@@ -45,6 +50,8 @@ func (b *budget) changeCost(previousCost, cost int64, isMessage bool) bool {
 type reservation struct {
 	handler             *admissionHandler
 	reservedBytes, cost int64
+	// largeBytes is the share in budget.largeBytes.
+	largeBytes int64
 	// isMessage means that it is for a message of a stream, which is not a call.
 	isMessage bool
 }
@@ -72,4 +79,5 @@ func (r *reservation) tryReserve(byteCount int64) bool {
 func (r *reservation) releaseCapacity() {
 	r.handler.budget.changeCost(r.cost, 0, r.isMessage)
 	r.reservedBytes, r.cost = 0, 0
+	r.limitLargeBytes(0)
 }

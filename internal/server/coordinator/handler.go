@@ -24,12 +24,22 @@ var handlerOptions = connect.WithHandlerOptions(
 		func() connect.Decompressor { return &deferringDecompressor{} }, func() connect.Compressor { return gzip.NewWriter(io.Discard) }),
 	// Most HTTP clients accept gzip without being asked to. Replies are never compressed.
 	connect.WithCompressMinBytes(math.MaxInt),
+	// Connect has applied the caller's deadline here, so the waits count toward it.
+	connect.WithRequestGate(func(ctx context.Context, _ connect.Spec, _ connect.Peer, _ http.Header) (context.Context, error) {
+		body := getAdmittedBody(ctx)
+		body.callContext = ctx
+		<-body.released
+		return ctx, nil
+	}),
 )
 
 // newHandlers returns the handlers of all methods by path. They need the context of an admissionHandler.
 func (s *service) newHandlers() map[string]http.Handler {
 	handlers := map[string]http.Handler{}
-	registerUnary(handlers, s, jubileev1connect.TransactionServiceReadProcedure, s.executeRead)
+	registerUnary(handlers, s, jubileev1connect.TransactionServiceReadProcedure,
+		func(ctx context.Context, request *jubileev1.ReadRequest, header *tokenHeader) (*jubileev1.ReadResponse, error) {
+			return s.executeChargedRead(ctx, request, header, &getAdmittedBody(ctx).reservation)
+		})
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceCommitProcedure, s.executeCommit)
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceSettleProcedure, s.executeSettle)
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceGetOutcomeProcedure, s.getOutcome)
@@ -52,9 +62,6 @@ func registerUnary[Request, Response any](handlers map[string]http.Handler, s *s
 		response, err := method(ctx, request, &header)
 		if info, _ := connect.CallInfoForHandlerContext(ctx); header.reply != "" {
 			info.ResponseHeader().Set(apiwire.SessionTokenHeader, header.reply)
-		}
-		if reply, isRead := any(response).(*jubileev1.ReadResponse); isRead && err == nil { // Refusing a read has no effect.
-			err = body.setReservedBytes(body.reservedBytes + int64(proto.Size(reply)))
 		}
 		if err != nil {
 			return nil, err

@@ -51,8 +51,8 @@ func (r *encodedRequest) isCompressed() bool { return bytes.HasPrefix(r.data, gz
 
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-// From either size, decoding takes a CPU for milliseconds.
-const minLargeRequestBytes, minLargeElementCount = 512 << 10, 16 << 10
+// From minLargeElementCount, as from minLargeBytes, decoding takes a CPU for milliseconds.
+const minLargeElementCount = 16 << 10
 
 // largeDecodingPermits keeps half of the CPUs free for small calls.
 var largeDecodingPermits = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
@@ -68,7 +68,7 @@ func (r *encodedRequest) decodeInto(message proto.Message, admitted *reservation
 		hasPermit := false
 		err = r.format.Decode(data, message, func(count int) error {
 			err := admitted.setReservedBytes(int64(len(data) + elementBytes*count))
-			if hasPermit = err == nil && (len(data) >= minLargeRequestBytes || count >= minLargeElementCount); hasPermit {
+			if hasPermit = err == nil && (len(data) >= minLargeBytes || count >= minLargeElementCount); hasPermit {
 				largeDecodingPermits <- struct{}{}
 			}
 			return err

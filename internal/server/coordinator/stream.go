@@ -118,7 +118,7 @@ func (s *serverStream) startCalls(ctx context.Context, message *encodedRequest) 
 		return cause == nil
 	}
 	// Decoding would be most of the cost of a refusal. The calls of a large message could leave no budget to decode it.
-	if message.format == apiwire.Binary && !message.isCompressed() && len(message.data) < minLargeRequestBytes {
+	if message.format == apiwire.Binary && !message.isCompressed() && len(message.data) < minLargeBytes {
 		messageBytes.releaseCapacity()
 		message.data = apiwire.FilterCalls(message.data, admitCall)
 	}
@@ -149,7 +149,7 @@ func (s *serverStream) startCall(ctx context.Context, call *jubileev1.Call, admi
 	s.calls.Add(1)
 	s.service.workers.StartTask(func() {
 		defer s.calls.Done()
-		s.queueResult(call, s.service.executeCall(ctx, call, admitted.released), &admitted.reservation)
+		s.queueResult(call, s.service.executeCall(ctx, call, &admitted), &admitted.reservation)
 	})
 }
 
@@ -159,30 +159,23 @@ func (s *serverStream) queueRefusal(callID int64, cause *refusal) {
 
 func (s *serverStream) queueResult(call *jubileev1.Call, result *jubileev1.CallResult, admitted *reservation) {
 	result.CallId = call.GetCallId()
-	byteCount := proto.Size(result)
-	if result.GetRead() != nil { // Refusing a read has no effect.
-		if err := admitted.setReservedBytes(admitted.reservedBytes + int64(byteCount)); err != nil {
-			s.queueResult(call, newErrorResult(err, ""), admitted)
-			return
-		}
-	}
-	s.results <- apiwire.StreamElement[jubileev1.CallResult]{Message: result, ByteCount: byteCount, Release: admitted.releaseCapacity}
+	s.results <- apiwire.StreamElement[jubileev1.CallResult]{Message: result, ByteCount: proto.Size(result), Release: admitted.releaseCapacity}
 }
 
-// executeCall starts the timeout of call, and then waits until released is closed.
-func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, released <-chan struct{}) *jubileev1.CallResult {
+// executeCall starts the timeout of call, and then waits for the cpuGate.
+func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, admitted *admittedCall) *jubileev1.CallResult {
 	timeout := s.defaultTimeout
 	if call.GetTimeoutMs() != 0 {
 		timeout = limitTimeout(time.Duration(call.GetTimeoutMs()) * time.Millisecond)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	<-released
+	<-admitted.released
 	result, header, err := &jubileev1.CallResult{}, tokenHeader{}, error(nil)
 	switch request := call.GetRequest().(type) {
 	case *jubileev1.Call_Read:
 		response := &jubileev1.CallResult_Read{}
-		response.Read, err = s.executeRead(ctx, request.Read, &header)
+		response.Read, err = s.executeChargedRead(ctx, request.Read, &header, &admitted.reservation)
 		result.Response = response
 	case *jubileev1.Call_Commit:
 		response := &jubileev1.CallResult_Commit{}

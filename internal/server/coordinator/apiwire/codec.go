@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -43,7 +44,8 @@ func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 
 // MarshalAppend includes default values, so that an absent key has `"exists": false`.
 func (jsonCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
-	encoder := jsonEncoder{text: buffer}
+	// Growing a large text step by step would copy it several times.
+	encoder := jsonEncoder{text: slices.Grow(buffer, proto.Size(message.(proto.Message))/2*3)}
 	encoder.appendMessage(message.(proto.Message).ProtoReflect())
 	return encoder.text, encoder.err
 }

@@ -18,18 +18,20 @@ const (
 	// maxStreamCount bounds the handlers of one connection. An excess must reach SelectHandler to be refused, so it is
 	// above the default limit of a coordinator.
 	maxStreamCount = 16384
-	// The windows bound the input that handlers have not read. One stalled stream leaves room for the others.
-	connectionWindowBytes, streamWindowBytes = 6 << 20, 4 << 20
-	// minWindowUpdateBytes is the least increment of a WINDOW_UPDATE.
-	minWindowUpdateBytes = 256 << 10
-	inputBufferBytes     = 64 << 10
+	// The window of a stream bounds the input that its handler has not read, and grows by what the handler reads. That of the
+	// connection is released on arrival, so a handler that waits delays no other.
+	minStreamWindowBytes, maxStreamWindowBytes, connectionWindowBytes = 64 << 10, 4 << 20, 8 << 20
+	inputBufferBytes                                                  = 64 << 10
 
 	// These are the defaults of RFC 9113.
 	defaultWindowBytes, maxFrameBytes, headerTableBytes = 65535, 16384, 4096
 )
 
 // receiveWindow is the flow control of one stream's or one connection's input.
-type receiveWindow struct{ availableBytes, consumedBytes int }
+type receiveWindow struct {
+	// consumedBytes were read since the last WINDOW_UPDATE.
+	sizeBytes, consumedBytes int
+}
 
 // http2Connection reads frames on one goroutine, and writes them on another.
 type http2Connection struct {
@@ -51,7 +53,7 @@ type http2Connection struct {
 func serveHTTP2(base *connection) {
 	c := &http2Connection{
 		connection: base, streams: map[uint32]*http2Stream{},
-		receiveWindow: receiveWindow{availableBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes,
+		receiveWindow: receiveWindow{sizeBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes,
 	}
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(c.input, preface); err != nil || string(preface) != http2.ClientPreface {
@@ -148,14 +150,12 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 
 func (c *http2Connection) receiveData(stream *http2Stream, frame *http2.DataFrame) error {
 	length := int(frame.Length)
-	if c.receiveWindow.availableBytes -= length; c.receiveWindow.availableBytes < 0 {
-		return http2.ConnectionError(http2.ErrCodeFlowControl)
-	}
+	c.releaseInput(0, &c.receiveWindow, length)
 	if stream != nil {
 		return stream.receiveData(frame.Data(), length-len(frame.Data()), frame.StreamEnded())
 	}
 	// The reply is complete. Most requests end with this frame, and then need no reset.
-	if c.releaseInput(0, &c.receiveWindow, length); !frame.StreamEnded() && frame.StreamID != c.lastResetID && frame.StreamID <= c.lastStreamID {
+	if !frame.StreamEnded() && frame.StreamID != c.lastResetID && frame.StreamID <= c.lastStreamID {
 		c.resetStream(frame.StreamID, http2.ErrCodeNo)
 	}
 	return nil
@@ -163,9 +163,10 @@ func (c *http2Connection) receiveData(stream *http2Stream, frame *http2.DataFram
 
 // releaseInput lets the peer send byteCount more in window, which is that of streamID.
 func (c *http2Connection) releaseInput(streamID uint32, window *receiveWindow, byteCount int) {
-	if window.consumedBytes += byteCount; window.consumedBytes >= minWindowUpdateBytes {
-		_ = c.encoder.WriteWindowUpdate(streamID, uint32(window.consumedBytes))
-		*window = receiveWindow{availableBytes: window.availableBytes + window.consumedBytes}
+	if window.consumedBytes += byteCount; window.consumedBytes >= window.sizeBytes/4 {
+		growthBytes := max(min(window.consumedBytes, maxStreamWindowBytes-window.sizeBytes), 0)
+		_ = c.encoder.WriteWindowUpdate(streamID, uint32(window.consumedBytes+growthBytes))
+		*window = receiveWindow{sizeBytes: window.sizeBytes + growthBytes}
 	}
 }
 

@@ -63,12 +63,6 @@ func (c frameClient) requireFrames(expected ...string) {
 
 func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 	s := startServer(t)
-	fillWindow := func(c frameClient, id uint32, byteCount int) {
-		c.openStream(id, "/wait", false)
-		for range byteCount / maxFrameBytes {
-			_ = c.WriteData(id, false, make([]byte, maxFrameBytes))
-		}
-	}
 	for _, test := range []struct {
 		expected    string
 		writeFrames func(c frameClient)
@@ -86,10 +80,11 @@ func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 			c.openStream(1, "/wait", true)
 			_ = c.WriteData(1, true, nil)
 		}},
-		{"1 reset FLOW_CONTROL_ERROR", func(c frameClient) { fillWindow(c, 1, streamWindowBytes+maxFrameBytes) }},
-		{"goaway 3 FLOW_CONTROL_ERROR", func(c frameClient) {
-			fillWindow(c, 1, streamWindowBytes)
-			fillWindow(c, 3, connectionWindowBytes-streamWindowBytes+maxFrameBytes)
+		{"1 reset FLOW_CONTROL_ERROR", func(c frameClient) {
+			c.openStream(1, "/wait", false)
+			for range minStreamWindowBytes/maxFrameBytes + 1 {
+				_ = c.WriteData(1, false, make([]byte, maxFrameBytes))
+			}
 		}},
 		{"goaway 0 FLOW_CONTROL_ERROR", func(c frameClient) { _ = c.WriteWindowUpdate(0, math.MaxInt32) }},
 		{"goaway 0 PROTOCOL_ERROR", func(c frameClient) { c.openStream(2, "/echo", true) }},

@@ -34,7 +34,7 @@ func (c *http2Connection) initializeOutput() {
 	c.outputAdded.L, c.outputTaken.L, c.sendWindow = &c.mutex, &c.mutex, defaultWindowBytes
 	_ = c.encoder.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
-		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: minStreamWindowBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
 	_ = c.encoder.WriteWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
 }

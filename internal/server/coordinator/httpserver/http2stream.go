@@ -65,7 +65,7 @@ func (c *http2Connection) openStream(frame *http2.MetaHeadersFrame) error {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &http2Stream{
-		connection: c, id: id, cancel: cancel, sendWindow: c.initialSendWindow, receiveWindow: receiveWindow{availableBytes: streamWindowBytes},
+		connection: c, id: id, cancel: cancel, sendWindow: c.initialSendWindow, receiveWindow: receiveWindow{sizeBytes: minStreamWindowBytes},
 		missingBytes: contentLength, hasLength: contentLength >= 0, readDeadline: time.Now().Add(c.server.TransferTimeout),
 	}
 	s.changed.L, c.streams[id] = &c.mutex, s
@@ -109,10 +109,8 @@ func convertFields(fields []hpack.HeaderField) http.Header {
 	return header
 }
 
-// receiveData takes input that the window of the connection has admitted.
 func (s *http2Stream) receiveData(data []byte, paddingBytes int, endsRequest bool) error {
 	s.input.Write(data)
-	s.receiveWindow.availableBytes -= len(data) + paddingBytes
 	s.missingBytes -= int64(len(data))
 	if s.releaseInput(paddingBytes); s.isInputClosed {
 		s.discardInput()
@@ -122,7 +120,7 @@ func (s *http2Stream) receiveData(data []byte, paddingBytes int, endsRequest boo
 		return nil
 	case s.isRequestEnded:
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
-	case s.receiveWindow.availableBytes < 0:
+	case s.input.Len()+s.receiveWindow.consumedBytes > s.receiveWindow.sizeBytes:
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
 	case s.hasLength && (s.missingBytes < 0 || endsRequest && s.missingBytes > 0):
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
@@ -133,9 +131,8 @@ func (s *http2Stream) receiveData(data []byte, paddingBytes int, endsRequest boo
 }
 
 func (s *http2Stream) releaseInput(byteCount int) {
-	c := s.connection
-	if c.releaseInput(0, &c.receiveWindow, byteCount); !s.isRequestEnded && s.err == nil {
-		c.releaseInput(s.id, &s.receiveWindow, byteCount)
+	if !s.isRequestEnded && s.err == nil {
+		s.connection.releaseInput(s.id, &s.receiveWindow, byteCount)
 	}
 }
 

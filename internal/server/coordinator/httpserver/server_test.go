@@ -145,7 +145,7 @@ func (c testClient) mustPost(path string, body []byte) testReply {
 func TestConcurrentBodiesOfAllSizesArriveIntact(t *testing.T) {
 	runOnBothProtocols(t, func(c testClient) {
 		var calls errgroup.Group
-		for index, size := range []int{0, 1, 5, maxFrameBytes + 1, maxBufferedReplyBytes, maxBufferedReplyBytes + 1, 1 << 20, 2 * connectionWindowBytes, 2 * streamWindowBytes} {
+		for index, size := range []int{0, 1, 5, maxFrameBytes + 1, maxBufferedReplyBytes, maxBufferedReplyBytes + 1, 1 << 20, 2 * connectionWindowBytes, 2 * maxStreamWindowBytes} {
 			expected := make([]byte, size)
 			_, _ = rand.Read(expected)
 			body := io.Reader(bytes.NewReader(expected))
@@ -167,12 +167,28 @@ func TestConcurrentBodiesOfAllSizesArriveIntact(t *testing.T) {
 
 func TestRefusedBodiesLeaveTheConnectionUsable(t *testing.T) {
 	runOnBothProtocols(t, func(c testClient) {
-		for _, size := range []int{0, 10, 10, streamWindowBytes + 1, streamWindowBytes + 1, 10} {
+		for _, size := range []int{0, 10, 10, maxStreamWindowBytes + 1, maxStreamWindowBytes + 1, 10} {
 			reply := c.mustPost("/refuse", make([]byte, size))
 			require.Equal(c, http.StatusTooManyRequests, reply.status)
 			require.Equal(c, "refused\n", string(reply.body))
 		}
 		require.Len(c, c.mustPost("/echo", make([]byte, connectionWindowBytes)).body, connectionWindowBytes)
+	})
+}
+
+func TestUnreadBodiesDelayNoOtherRequest(t *testing.T) {
+	runOnBothProtocols(t, func(c testClient) {
+		var calls errgroup.Group
+		for range 2 * connectionWindowBytes / minStreamWindowBytes {
+			calls.Go(func() error {
+				_, err := c.sendRequest(http.MethodPost, "/wait", nil, bytes.NewReader(make([]byte, 2*minStreamWindowBytes)))
+				return err
+			})
+			<-c.started
+		}
+		require.Len(c, c.mustPost("/echo", make([]byte, 1<<20)).body, 1<<20)
+		close(c.released)
+		require.NoError(c, calls.Wait())
 	})
 }
 
