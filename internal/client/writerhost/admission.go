@@ -20,6 +20,8 @@ const (
 	sheddingDuration, sheddingQueueDivisor = 2 * time.Second, 8
 	// A queue within the replies of rateInterval is that of a stall. One gap between replies counts up to maxReplyGap.
 	rateInterval, maxReplyGap = 250 * time.Millisecond, 10 * time.Millisecond
+	// minReplyCount is the estimate for sparse traffic, and so also applies to a new client.
+	minReplyCount = int64(rateInterval / maxReplyGap)
 )
 
 var (
@@ -91,11 +93,12 @@ func (a *admission) ObserveReply(sample writer.LatencySample, now time.Duration)
 func (a *admission) isOpen() bool { return a.queueLength.Load() == 0 && a.hasRoom() }
 
 // tryShed reports whether a call that would have to wait is refused.
-func (a *admission) tryShed(arrivedAt, now time.Duration) bool {
+func (a *admission) tryShed(arrivedAt, now, deadline time.Duration) bool {
 	switch queueLength := a.queueLength.Load(); {
 	case int64(now) < a.sheddingUntil.Load() && queueLength > a.limit.Load()/requestCost/sheddingQueueDivisor:
 	case a.total.count.Load() >= a.total.bound && queueLength > a.recentReplyCount.Load():
 	case int64(arrivedAt) > a.sheddingStartsAt.Load():
+	case a.IsCongested(now) && queueLength > max(a.recentReplyCount.Load(), minReplyCount)*int64(getMaxWait(deadline-arrivedAt)/rateInterval):
 	default:
 		return false
 	}
@@ -103,11 +106,14 @@ func (a *admission) tryShed(arrivedAt, now time.Duration) bool {
 	return true
 }
 
+// getMaxWait returns the wait, actual or expected, that starts shedding.
+func getMaxWait(timeout time.Duration) time.Duration { return max(minSheddingWait, timeout/4) }
+
 // waitForRoom adds one empty request to the window, which the caller must remove. arrivedAt
 // precedes any wait in another queue, so that a burst that passes through one is still a burst in the next.
 func (a *admission) waitForRoom(ctx context.Context, arrivedAt, now, deadline time.Duration) (err error) {
 	timeout := deadline - arrivedAt
-	call := &queuedCall{sheddingStartsAt: arrivedAt + max(minSheddingWait, timeout/4), admitted: make(chan struct{}, 1)}
+	call := &queuedCall{sheddingStartsAt: arrivedAt + getMaxWait(timeout), admitted: make(chan struct{}, 1)}
 	a.changeQueueLength(1)
 	a.mutex.Lock()
 	element := a.queue.PushBack(call)

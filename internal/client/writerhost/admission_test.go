@@ -56,7 +56,7 @@ func (c *modelCluster) serveCall() writer.LatencySample {
 func (c *modelCluster) startCall() {
 	c.group.Go(func() error {
 		now := c.getElapsed()
-		if c.admission.tryShed(now, now) {
+		if c.admission.tryShed(now, now, now+defaultTimeout) {
 			c.refusedCount.Add(1)
 			return nil
 		}
@@ -114,6 +114,13 @@ func TestDistantClusterIsNotThrottled(t *testing.T) {
 		c.offerLoad(10_000, 2*time.Second)
 		assert.Zero(t, c.refusedCount.Load())
 		assert.Greater(t, c.completedCount.Load(), int64(17_000))
+	})
+}
+
+func TestDeepOverloadQueuesNoCallThatWouldTimeOut(t *testing.T) {
+	runModel(t, 400, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
+		c.offerLoad(4000, 5*time.Second)
+		assert.Positive(t, c.refusedCount.Load())
 	})
 }
 

@@ -69,7 +69,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 		if reserved = append(reserved, found); found.isOpen() || slices.ContainsFunc(full, func(other nodeShard) bool { return other.node == found }) {
 			continue
 		}
-		if found.tryShed(arrivedAt, h.getElapsed()) {
+		if found.tryShed(arrivedAt, h.getElapsed(), deadline) {
 			return reserved[:0], nodeShard{found, shard}.wrapError(errShed)
 		}
 		full = append(full, nodeShard{found, shard})
