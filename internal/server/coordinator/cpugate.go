@@ -8,8 +8,8 @@ import (
 const (
 	// batchCallsPerCPU is the work of a few milliseconds.
 	batchCallsPerCPU = 64
-	// maxQueuedBatchCount bounds the wait to about 300 ms. A burst or a closed loop of that many calls is not refused.
-	maxQueuedBatchCount = 32
+	// maxQueuedBatchCount bounds the wait to about 100 ms. A burst or a closed loop of that many calls is not refused.
+	maxQueuedBatchCount = 16
 )
 
 // cpuGate starts calls in batches, in arrival order, and each batch only when the CPUs have run out of other work. An

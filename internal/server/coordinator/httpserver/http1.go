@@ -59,7 +59,7 @@ func serveHTTP1Request(c *connection) bool {
 	exchange := &http1Exchange{connection: c, request: request, body: request.Body}
 	exchange.awaitsContinue = request.ContentLength != 0 && request.ProtoMinor > 0 && strings.EqualFold(request.Header.Get("Expect"), "100-continue")
 	request.Body = exchange
-	handler := c.server.SelectHandler(request.URL.Path, request.Header.Get("Content-Type"))
+	handler := c.server.SelectHandler(request.URL.EscapedPath(), request.Header.Get("Content-Type"))
 	return c.runHandler(handler, request.WithContext(c.lifetime), exchange) && !exchange.isLast
 }
 

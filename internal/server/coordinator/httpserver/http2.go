@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -36,6 +35,7 @@ type receiveWindow struct {
 // http2Connection reads frames on one goroutine, and writes them on another.
 type http2Connection struct {
 	*connection
+	header   *headerDecoder
 	handlers sync.WaitGroup
 
 	// mutex guards the remaining fields, and those of the streams.
@@ -52,7 +52,7 @@ type http2Connection struct {
 
 func serveHTTP2(base *connection) {
 	c := &http2Connection{
-		connection: base, streams: map[uint32]*http2Stream{},
+		connection: base, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{},
 		receiveWindow: receiveWindow{sizeBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes,
 	}
 	preface := make([]byte, len(http2.ClientPreface))
@@ -84,11 +84,13 @@ func (c *http2Connection) Read(buffer []byte) (int, error) {
 
 func (c *http2Connection) readFrames() error {
 	decoder := http2.NewFramer(nil, bufio.NewReaderSize(c, inputBufferBytes))
-	decoder.ReadMetaHeaders, decoder.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), maxHeaderBytes
 	decoder.SetMaxReadFrameSize(maxFrameBytes)
 	decoder.SetReuseFrames()
 	for {
 		frame, err := decoder.ReadFrame()
+		if err == nil {
+			err = c.header.decodeFrame(frame)
+		}
 		c.mutex.Lock()
 		for c.output.Len() > maxOutputBytes && c.outputErr == nil { // A peer that does not read gets no further replies queued.
 			c.outputTaken.Wait()
@@ -113,12 +115,13 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 	id := frame.Header().StreamID
 	stream := c.streams[id]
 	switch frame := frame.(type) {
-	case *http2.MetaHeadersFrame:
+	case *http2.HeadersFrame, *http2.ContinuationFrame:
 		switch {
+		case !c.header.isComplete:
 		case id%2 == 0:
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		case id > c.lastStreamID:
-			return c.openStream(frame)
+			return c.openStream(id)
 		case stream != nil: // The fields of a request's trailer are ignored.
 			return stream.receiveData(nil, 0, true)
 		}
@@ -205,8 +208,6 @@ func (c *http2Connection) resetStream(id uint32, code http2.ErrCode) {
 	_ = c.encoder.WriteRSTStream(id, code)
 	if stream := c.streams[id]; stream != nil {
 		stream.abortStream(http2.StreamError{StreamID: id, Code: code})
-	} else if id%2 == 1 { // Its header may have been invalid.
-		c.lastStreamID = max(c.lastStreamID, id)
 	}
 }
 

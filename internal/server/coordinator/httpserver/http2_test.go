@@ -76,6 +76,20 @@ func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 			c.openStream(1, "/echo", false, "content-length", "1")
 			_ = c.WriteData(1, true, []byte("ab"))
 		}},
+		{"1 reset PROTOCOL_ERROR", func(c frameClient) { c.openStream(1, "/echo", true, ":path", "/echo") }},
+		{"1 reset PROTOCOL_ERROR", func(c frameClient) { c.openStream(1, "/echo", true, "echo", "a\nb") }},
+		{"1 reset PROTOCOL_ERROR", func(c frameClient) { // Each byte is a field of the static table.
+			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: append([]byte{0x83, 0x84}, bytes.Repeat([]byte{0x90}, 2000)...), EndHeaders: true})
+		}},
+		{"goaway 0 COMPRESSION_ERROR", func(c frameClient) {
+			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x40}, EndHeaders: true})
+		}},
+		{"goaway 0 ENHANCE_YOUR_CALM", func(c frameClient) {
+			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83}})
+			for range maxHeaderFrameCount {
+				_ = c.WriteContinuation(1, false, nil)
+			}
+		}},
 		{"1 reset STREAM_CLOSED", func(c frameClient) {
 			c.openStream(1, "/wait", true)
 			_ = c.WriteData(1, true, nil)

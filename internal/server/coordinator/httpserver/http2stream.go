@@ -5,10 +5,8 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -41,72 +39,37 @@ type http2Stream struct {
 	isReplyEnded bool
 }
 
-// openStream refuses the request of frame, or starts its handler.
-func (c *http2Connection) openStream(frame *http2.MetaHeadersFrame) error {
-	id, method, target := frame.StreamID, frame.PseudoValue("method"), frame.PseudoValue("path")
-	c.lastStreamID = id
-	switch {
-	case c.isClosing || len(c.streams) >= maxStreamCount:
+// openStream refuses the request that c.header holds, or starts its handler.
+func (c *http2Connection) openStream(id uint32) error {
+	if c.lastStreamID = id; c.isClosing || len(c.streams) >= maxStreamCount {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
-	case frame.Truncated || method == "" || !strings.HasPrefix(target, "/"):
-		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
-	location, urlErr := url.ParseRequestURI(target)
-	contentLength, lengthErr := parseContentLength(frame)
-	if urlErr != nil || lengthErr != nil {
-		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
-	}
-	handler := c.server.SelectHandler(location.Path, findField(frame, "content-type"))
-	if reply, isFixed := handler.(*FixedReply); isFixed && method != http.MethodHead && c.tryEncodeFixedReply(id, reply) {
+	fields := c.header.fields
+	path, _, _ := strings.Cut(fields.findValue(":path"), "?")
+	handler := c.server.SelectHandler(path, fields.findValue("content-type"))
+	if reply, isFixed := handler.(*FixedReply); isFixed && fields.findValue(":method") != http.MethodHead && c.tryEncodeFixedReply(id, reply) {
 		return nil
 	}
-	if strings.EqualFold(findField(frame, "expect"), "100-continue") {
-		c.encodeFields(id, appendHTTP2Header(nil, http.StatusContinue, nil), false)
-	}
+	request, isValid := fields.newRequest()
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &http2Stream{
 		connection: c, id: id, cancel: cancel, sendWindow: c.initialSendWindow, receiveWindow: receiveWindow{sizeBytes: minStreamWindowBytes},
-		missingBytes: contentLength, hasLength: contentLength >= 0, readDeadline: time.Now().Add(c.server.TransferTimeout),
+		missingBytes: request.ContentLength, hasLength: request.ContentLength >= 0, readDeadline: time.Now().Add(c.server.TransferTimeout),
 	}
-	s.changed.L, c.streams[id] = &c.mutex, s
+	s.changed.L, c.streams[id], request.Body = &c.mutex, s, s
+	boundRequest := request.WithContext(ctx)
 	c.handlers.Add(1)
-	fields, host := frame.RegularFields(), frame.PseudoValue("authority")
 	c.server.Workers.StartTask(func() {
 		defer c.handlers.Done()
-		request := http.Request{
-			Method: method, URL: location, RequestURI: target, Host: host, Proto: "HTTP/2.0", ProtoMajor: 2,
-			Header: convertFields(fields), ContentLength: contentLength, Body: s,
-		}
-		s.closeStream(c.runHandler(handler, request.WithContext(ctx), s))
+		s.closeStream(c.runHandler(handler, boundRequest, s))
 	})
-	return s.receiveData(nil, 0, frame.StreamEnded())
-}
-
-func findField(frame *http2.MetaHeadersFrame, name string) string {
-	for _, field := range frame.Fields {
-		if field.Name == name {
-			return field.Value
-		}
+	if !isValid || c.header.fieldBytes > maxHeaderBytes { // The handler can then neither read nor reply.
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
-	return ""
-}
-
-// parseContentLength returns -1 if frame has none.
-func parseContentLength(frame *http2.MetaHeadersFrame) (int64, error) {
-	text := findField(frame, "content-length")
-	if text == "" {
-		return -1, nil
+	if strings.EqualFold(fields.findValue("expect"), "100-continue") {
+		c.encodeFields(id, appendHTTP2Header(nil, http.StatusContinue, nil), false)
 	}
-	length, err := strconv.ParseUint(text, 10, 63)
-	return int64(length), err
-}
-
-func convertFields(fields []hpack.HeaderField) http.Header {
-	header := make(http.Header, len(fields)+1) // Connect adds Host.
-	for _, field := range fields {
-		header.Add(field.Name, field.Value)
-	}
-	return header
+	return s.receiveData(nil, 0, c.header.endsStream)
 }
 
 func (s *http2Stream) receiveData(data []byte, paddingBytes int, endsRequest bool) error {

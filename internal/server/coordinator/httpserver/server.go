@@ -38,7 +38,7 @@ const (
 // Server must not be changed after Serve is called. Only TLSConfig is optional.
 type Server struct {
 	// SelectHandler runs on the goroutine that reads the connection, so it must not block. The Server calls the
-	// result exactly once, unless it is a *FixedReply.
+	// result exactly once, unless it is a *FixedReply. path has no query, and is not unescaped.
 	SelectHandler func(path, contentType string) http.Handler
 	// Workers runs the handlers of HTTP/2 requests.
 	Workers   *workerpool.Pool

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
@@ -71,7 +72,7 @@ func startServer(t *testing.T, changeOptions ...func(*Server)) *testServer {
 	ctx, cancel := context.WithCancel(context.Background())
 	handlers := s.newHandlers()
 	server := &Server{
-		SelectHandler: func(path, _ string) http.Handler { return handlers[path] }, Workers: workerpool.New(ctx.Done()), Logger: slog.New(slog.DiscardHandler),
+		SelectHandler: func(path, _ string) http.Handler { return cmp.Or(handlers[path], http.NotFoundHandler()) }, Workers: workerpool.New(ctx.Done()), Logger: slog.New(slog.DiscardHandler),
 		TransferTimeout: time.Hour, IdleTimeout: time.Hour, ShutdownTimeout: time.Hour, MaxDiscardedBytes: testMaxDiscardedBytes,
 	}
 	for _, change := range changeOptions {
