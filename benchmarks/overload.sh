@@ -10,8 +10,8 @@ source "$(dirname "$0")/cluster.sh"
 CORES=0-11 coordinator_cores=12-19 load_cores=20-31 rates=500,500,500,500,500
 overload_rates=0,0,2x,2x,0.7x,10x,10x,0.7x
 case $section in
-  coordinator) CORES=0-5 coordinator_cores=6 load_cores=7-31 rates=$overload_rates flags=(-clients 8) ;;
-  cluster) CORES=0 coordinator_cores=1-8 load_cores=9-31 rates=$overload_rates flags=(-clients 8) ;;
+  coordinator) CORES=0-5 coordinator_cores=6 load_cores=8-31 rates=$overload_rates flags=(-clients 4) ;;
+  cluster) CORES=0 coordinator_cores=2-13 load_cores=14-31 rates=$overload_rates flags=(-clients 4 -callers 2000) ;;
   heavy-commits) flags=(-heavy-callers "0,0,1,4,32" -heavy-mib 15) ;;
   heavy-reads) flags=(-heavy-callers "0,0,1,4,16" -heavy-mib 60 -heavy-reads) ;;
   *) echo "section $section is not coordinator, cluster, heavy-commits or heavy-reads" >&2; exit 2 ;;

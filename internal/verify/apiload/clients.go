@@ -9,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/verify/apiclient"
@@ -33,6 +34,14 @@ func newClient() (client, error) {
 	node, err := config.GetCoordinator(1)
 	if err != nil {
 		return nil, err
+	}
+	if *via == "grpc-frames" {
+		options, err := apiclient.LoadClientOptions(config, node)
+		if err != nil {
+			return nil, err
+		}
+		connected, err := newFrameClient(node.Address, options.APIToken)
+		return coordinatorClient{connected}, err
 	}
 	connected, err := apiclient.Connect(config, node, *via)
 	return coordinatorClient{connected}, err
@@ -61,7 +70,9 @@ func (c libraryClient) readItems(ctx context.Context, keys []string, checkItem f
 	return len(result.Items), err
 }
 
-type coordinatorClient struct{ *apiclient.Client }
+type coordinatorClient struct {
+	jubileev1connect.TransactionServiceClient
+}
 
 func (c coordinatorClient) putValues(ctx context.Context, keys []string, value []byte) error {
 	request := &jubileev1.CommitRequest{TransactionId: record.NewID(time.Now().UnixMilli(), rand.Uint64(), rand.Uint64()).String()}

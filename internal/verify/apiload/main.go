@@ -1,5 +1,5 @@
-// Command apiload measures the library or a coordinator under overload and beside heavy callers. Its clients neither
-// back off nor limit their calls.
+// Command apiload measures the library or a coordinator under overload and beside heavy callers. Its clients never
+// back off.
 package main
 
 import (
@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
@@ -18,7 +19,7 @@ import (
 
 var (
 	configPath     = flag.String("config", "", "cluster.yaml of a scratch cluster, whose first coordinator receives the calls")
-	via            = flag.String("via", "json", "library, json, grpc-unary or grpc (Execute)")
+	via            = flag.String("via", "json", "library, json, grpc (Execute), grpc-unary, or grpc-frames (the same from a cheaper client)")
 	clientCount    = flag.Int("clients", 1, "clients that share the small calls, each with its own connections")
 	rates          = flag.String("rates", "0", "small calls per second of each phase. 0 is a closed loop, and 2x is twice the goodput of the latest one")
 	callerCount    = flag.Int("callers", 512, "callers of a closed loop")
@@ -30,6 +31,11 @@ var (
 
 // ballastBytes makes garbage collections as rare as in an application with some data.
 const ballastBytes = 256 << 20
+
+// maxOpenLoopCallCount keeps this process from collapsing under its own backlog. The report counts the calls that it skips.
+const maxOpenLoopCallCount = 60_000
+
+var openLoopCallCount atomic.Int64
 
 func main() {
 	flag.Parse()
@@ -110,9 +116,15 @@ func startOpenLoop(calls *sync.WaitGroup, rate float64, startTime time.Time, out
 			for index := firstIndex; index < int(rate*phaseDuration.Seconds()); index += starterCount {
 				dueTime := startTime.Add(time.Duration(float64(index) / rate * float64(time.Second)))
 				time.Sleep(time.Until(dueTime))
+				if openLoopCallCount.Load() >= maxOpenLoopCallCount {
+					output.findPhase(dueTime).skippedCount.Add(1)
+					continue
+				}
+				openLoopCallCount.Add(1)
 				calls.Add(1)
 				workers.StartTask(func() {
 					defer calls.Done()
+					defer openLoopCallCount.Add(-1)
 					output.recordCall(dueTime, call)
 				})
 			}

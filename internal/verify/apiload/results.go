@@ -24,9 +24,9 @@ type phaseResults struct {
 	completedCount atomic.Int64
 
 	// Latencies count from the due time, so they include the lag of this process.
-	succeeded, refused, lags histogram
-	failedCount              atomic.Int64
-	firstFailure             error
+	succeeded, refused, lags  histogram
+	failedCount, skippedCount atomic.Int64
+	firstFailure              error
 	// lastRefusalOffset is the latest due time of a refused call, from the start of the phase.
 	lastRefusalOffset atomic.Int64
 }
@@ -107,6 +107,9 @@ func (r *results) formatPhase(phaseIndex int) string {
 	text := fmt.Sprintf("%.1f/s in %s; lag %.0f ms", r.getGoodput(phaseIndex), &phase.succeeded, phase.lags.getPercentileMs(99))
 	if count := phase.refused.getCount(); count > 0 {
 		text += fmt.Sprintf("; %d refused in %s, until %.1f s", count, &phase.refused, time.Duration(phase.lastRefusalOffset.Load()).Seconds())
+	}
+	if count := phase.skippedCount.Load(); count > 0 {
+		text += fmt.Sprintf("; %d skipped", count)
 	}
 	if count := phase.failedCount.Load(); count > 0 {
 		text += fmt.Sprintf("; %d failed: %.100s", count, phase.firstFailure)
