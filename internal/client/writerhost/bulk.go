@@ -5,9 +5,12 @@ import (
 	"fmt"
 )
 
-// Commits of at least writer.MinLargeBytes run up to maxBulkBytes at a time, and further ones wait in arrival order.
+// Commits of at least minBulkBytes run up to maxBulkBytes at a time, and further ones wait in arrival order.
 // More would only fill the send queues in front of small requests.
-const maxBulkBytes = 32 << 20
+const (
+	minBulkBytes = 64 << 10
+	maxBulkBytes = 32 << 20
+)
 
 func (c *Call) acquireBulkBytes(ctx context.Context, byteCount int64) error {
 	h := c.stripe.host

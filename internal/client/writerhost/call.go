@@ -59,7 +59,7 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
 	w.reservedNodes = w.reservedNodes[:0]
-	if bulkBytes := int64(min(writer.GetWriteBytes(operation), maxBulkBytes)); bulkBytes >= writer.MinLargeBytes {
+	if bulkBytes := int64(min(writer.GetWriteBytes(operation), maxBulkBytes)); bulkBytes >= minBulkBytes {
 		if call.Refusal = c.acquireBulkBytes(ctx, bulkBytes); call.Refusal == nil {
 			defer s.host.bulkBytes.Release(bulkBytes)
 		}

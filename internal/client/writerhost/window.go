@@ -40,7 +40,7 @@ type window struct {
 }
 
 // getCost does not count the bytes that acquireBulkBytes limits.
-func getCost(byteCount int) int64 { return requestCost + int64(min(byteCount, writer.MinLargeBytes)) }
+func getCost(byteCount int) int64 { return requestCost + int64(min(byteCount, minBulkBytes)) }
 
 func (w *window) IsCongested(now time.Duration) bool { return int64(now) < w.congestedUntil.Load() }
 

@@ -6,15 +6,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// MinLargeBytes is the size from which a request or a reply waits for other large ones, and small ones pass it.
-const MinLargeBytes = 64 << 10
-
-// minLargeReplyLatency saves computing the size of a reply that is fast anyway.
-const minLargeReplyLatency = 50 * time.Millisecond
-
 // LatencySample is the congestion signal of a request.
 type LatencySample struct {
-	// Latency is 0 if the request or its reply is large, or it waited for a down shard or a conflicting transaction.
+	// Latency is 0 if the request waited for a down shard, a conflicting transaction or other large requests.
 	Latency time.Duration
 	// Timeout is the time that the operation had left when the request was sent.
 	Timeout      time.Duration
@@ -101,9 +95,6 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 		return LatencySample{}
 	}
 	r.peer.latency.addSample(min(latency, 2*timeout))
-	if r.byteCount >= MinLargeBytes || latency > minLargeReplyLatency && reply.SizeVT() >= MinLargeBytes {
-		return LatencySample{}
-	}
 	return LatencySample{Latency: latency, Timeout: r.deadline - r.measuredFrom, RequestBytes: r.byteCount, IsWrite: r.isWrite}
 }
 
