@@ -3,6 +3,7 @@ package coordinator
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -20,11 +21,15 @@ type cpuGate struct {
 	batchCallCount int
 	// probeRequests has an element or a probe in flight whenever the current batch is full.
 	probeRequests chan struct{}
+	// refusedCount counts the calls that the library has refused since the last probe.
+	refusedCount atomic.Int64
 
 	mutex sync.Mutex
 	// current is the batch whose calls may start. Only the last of current and queued has room.
 	current callBatch
 	queued  []callBatch
+	// isClusterOverloaded limits queued to one batch, since most calls would only wait for their refusal.
+	isClusterOverloaded bool
 }
 
 type callBatch struct {
@@ -48,7 +53,7 @@ func (g *cpuGate) joinQueue() <-chan struct{} {
 		return g.current.released
 	}
 	if len(g.queued) == 0 || g.queued[len(g.queued)-1].callCount == g.batchCallCount {
-		if len(g.queued) == maxQueuedBatchCount {
+		if len(g.queued) == maxQueuedBatchCount || len(g.queued) > 0 && g.isClusterOverloaded {
 			return nil
 		}
 		g.queued = append(g.queued, callBatch{released: make(chan struct{})})
@@ -68,6 +73,7 @@ func (g *cpuGate) probeIfFull() {
 func (g *cpuGate) releaseBatch() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.isClusterOverloaded = g.refusedCount.Swap(0) > int64(g.batchCallCount/2)
 	if g.current.callCount = 0; len(g.queued) > 0 {
 		g.current, g.queued = g.queued[0], g.queued[1:]
 		close(g.current.released)

@@ -34,6 +34,22 @@ func TestGateReleasesOneBatchPerProbeAndRefusesOnlyWhileFull(t *testing.T) {
 	}
 }
 
+func TestGateQueuesOneBatchWhileTheLibraryRefusesMostCalls(t *testing.T) {
+	gate := newCPUGate(1)
+	countJoined := func() (count int) {
+		for gate.joinQueue() != nil {
+			count++
+		}
+		<-gate.probeRequests
+		return count
+	}
+	gate.refusedCount.Store(batchCallsPerCPU)
+	gate.releaseBatch()
+	require.Equal(t, 2*batchCallsPerCPU, countJoined())
+	gate.releaseBatch()
+	require.Equal(t, maxQueuedBatchCount*batchCallsPerCPU, countJoined())
+}
+
 func TestProbesReleaseEveryCall(t *testing.T) {
 	gate := newCPUGate(1)
 	stopProbing, err := gate.startProbing()

@@ -69,7 +69,9 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 
 	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
 	methods.workers = workerpool.New(methods.shutdown)
-	return &Server{options: options, service: methods, admission: newAdmissionHandler(options, methods.metrics)}, nil
+	admission := newAdmissionHandler(options, methods.metrics)
+	methods.gate = admission.gate
+	return &Server{options: options, service: methods, admission: admission}, nil
 }
 
 // Serve serves calls on a TCP listener until ctx ends. It then closes listener and completes the calls in progress.

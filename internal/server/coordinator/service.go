@@ -18,6 +18,7 @@ type service struct {
 	// shutdown is closed when the server stops accepting calls.
 	shutdown chan struct{}
 	metrics  *metrics
+	gate     *cpuGate
 	// workers runs the calls of HTTP/2 connections.
 	workers *workerpool.Pool
 }
@@ -37,6 +38,9 @@ func (s *service) runInSession(header *tokenHeader, requestToken string, operati
 	}
 	err = operation(session)
 	header.reply = string(session.GetToken())
+	if errors.Is(err, jubilee.ErrOverloaded) {
+		s.gate.refusedCount.Add(1)
+	}
 	if err != nil {
 		return "", convertError(err)
 	}
