@@ -16,8 +16,8 @@ const (
 	minQueueBound = 6144
 	// minSheddingWait is the least wait that starts shedding below that bound.
 	minSheddingWait = time.Second
-	// For sheddingDuration after a refusal, the queue holds the replies of rateInterval, or with sparse traffic the window
-	// divided by sheddingQueueDivisor. With less, a stall or a closed loop of callers would prolong the shedding.
+	// For sheddingDuration after a refusal, the queue holds the window divided by sheddingQueueDivisor. With dense traffic, all
+	// queues together also hold the replies of rateInterval, so that a stall or a closed loop does not prolong the shedding.
 	sheddingDuration, sheddingQueueDivisor = 2 * time.Second, 8
 	// A queue within the replies of rateInterval is that of a stall. One gap between replies counts up to maxReplyGap.
 	rateInterval, maxReplyGap = 250 * time.Millisecond, 10 * time.Millisecond
@@ -96,7 +96,8 @@ func (a *admission) isOpen() bool { return a.queueLength.Load() == 0 && a.hasRoo
 // tryShed reports whether a call that would have to wait is refused.
 func (a *admission) tryShed(arrivedAt, now, deadline time.Duration) bool {
 	switch queueLength, replyCount := a.queueLength.Load(), a.recentReplyCount.Load(); {
-	case int64(now) < a.sheddingUntil.Load() && queueLength > max(a.limit.Load()/requestCost/sheddingQueueDivisor, replyCount-2*minReplyCount):
+	case int64(now) < a.sheddingUntil.Load() && queueLength > a.limit.Load()/requestCost/sheddingQueueDivisor &&
+		a.total.count.Load() > replyCount-2*minReplyCount:
 	case a.total.count.Load() >= a.total.bound && queueLength > replyCount:
 	case int64(arrivedAt) > a.sheddingStartsAt.Load():
 	case a.IsCongested(now) && queueLength > max(replyCount, minReplyCount)*int64(getMaxWait(deadline-arrivedAt)/rateInterval):

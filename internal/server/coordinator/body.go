@@ -32,21 +32,23 @@ type admittedBody struct {
 	reader     chargedReader
 }
 
-func (b *admittedBody) Read(buffer []byte) (int, error) {
-	count, err := b.reader.Read(buffer)
-	switch {
-	case errors.Is(err, io.EOF):
-		b.limitLargeBytes(b.reader.readBytes)
-	case err == nil && b.reader.readBytes >= minLargeBytes && b.largeBytes == 0 && b.controller == nil && b.callContext != nil:
-		expectedBytes := b.contentLength
-		if expectedBytes < 0 {
-			expectedBytes = record.MaxRequestBytes
-		}
-		if err = b.waitForLargeBytes(b.callContext, expectedBytes); err != nil {
-			count = 0
+func (b *admittedBody) Read(buffer []byte) (count int, err error) {
+	if b.largeBytes == 0 && b.controller == nil && b.callContext != nil {
+		switch smallBytes := minLargeBytes - b.reader.readBytes; {
+		case b.contentLength >= minLargeBytes && b.reader.readBytes == 0:
+			err = b.waitForLargeBytes(b.callContext, b.contentLength)
+		case smallBytes == 0: // gRPC sends no Content-Length.
+			err = b.waitForLargeBytes(b.callContext, record.MaxRequestBytes)
+		case smallBytes > 0:
+			buffer = buffer[:min(int64(len(buffer)), smallBytes)]
 		}
 	}
-	if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+	if err == nil {
+		count, err = b.reader.Read(buffer)
+	}
+	if errors.Is(err, io.EOF) {
+		b.limitLargeBytes(b.reader.readBytes)
+	} else if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
 		b.releaseCapacity() // The reply may wait for the rest of the body.
 	}
 	return count, err
