@@ -11,6 +11,9 @@ A purge deletes the spare segments, starts a new file, and forbids the reuse of 
 created after the purge began, so the stale tail of a recycled segment needs no zeroing. The delay before the forced truncation is an eighth to a quarter of the
 interval, so a short absence of a follower still needs no snapshot.
 
+A purge of an idle node once hung in CI. Entries that a follower had not applied yet were copied to the new segment, which released the old one. But the log looked for
+released segments only after a truncation or a new segment, and an idle node has neither. It now also looks after any replacement of entries (`6b8c335`).
+
 ## The engine
 
 My first version called Pebble's `Compact` on each shard (`8075092`). The test, which searches all files for the deleted bytes, then found deleted *keys* in

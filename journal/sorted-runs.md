@@ -49,6 +49,8 @@ Each cluster figure is one run unless stated.
 
 ## Results before the single event loop
 
+[large-data.md](large-data.md) has the later ones.
+
 | Run | Cached | Large |
 |---|---|---|
 | 2,250/s, for 3 and 30 minutes: commit p50, p99; failures | 43, 77 ms; 0 | 52, 178 ms; 0 |
@@ -73,7 +75,7 @@ The engine's part of the profile rose from 13.5% to 16%, and that of garbage col
 - **Value separation.** It gained 4% [before](data-beyond-cache.md). Collecting blob files at 50% garbage writes as much as these merges do, and a purge
   would rewrite all of them anyway.
 - **A write that does not read.** The leader needs the record's version, and the record keeps its old value until the commit. A follower could keep a delta without its base until the
-  second CAS replaces it. By calculation that saves up to 10 KB of log per commit, but every read, scan and flush would have to complete such records.
+  second CAS replaces it. By calculation that saves up to 10 KB of log per commit, but every read, scan and flush would have to complete such records. It was [built later](uncached-writes.md).
 - **Status records that expire without deletions.** A deletion is about 30 B in one flush. The cost was in scans that passed all deletions again, so each shard now remembers
   its first present key.
 - **Warm followers.** In the first 30 s after all nodes restarted with empty caches, a transaction made 4.5 disk reads, against 3.6 when warm. So a failover can gain at most a fifth

@@ -17,7 +17,7 @@ func GetCount() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
 
 // AddBlockedThreads raises GOMAXPROCS on a small machine, unless the environment sets it. A thread in a system call
 // keeps its scheduler permit, so the event loop would otherwise wait for one while a core is idle.
-// journal/uncached-writes.md has the measurements.
+// journal/large-data.md has the measurements.
 func AddBlockedThreads() {
 	runtime.GOMAXPROCS(selectThreadCount(runtime.NumCPU(), os.Getenv("GOMAXPROCS")))
 }
