@@ -85,8 +85,12 @@ type keyState struct {
 	idleBytes                                int
 }
 
-// plainKeyCacheDivisor is the ratio of CacheBytes to the memory of the idle keys without entries.
-const plainKeyCacheDivisor = 32
+// A plain key has no chunks, and at most maxPlainEntryCount entries. plainKeyCacheDivisor is the ratio of CacheBytes to
+// the memory of the idle ones. journal/large-data.md has the measurements.
+const (
+	maxPlainEntryCount   = 32
+	plainKeyCacheDivisor = 32
+)
 
 // idleList holds idle keys, starting with the next to evict.
 type idleList struct {
@@ -99,7 +103,7 @@ type idleList struct {
 type keyCache struct {
 	keys       map[string]*keyState
 	activeKeys linkedList[keyState]
-	// An idle key without entries is cheap to load again, and the store has its own cache. Keeping few
+	// An idle plain key is cheap to load again, and the store has its own cache. Keeping few
 	// of them keeps the heap that the garbage collector traverses small.
 	idlePlainKeys, idleMapKeys                idleList
 	changedKeys                               []*keyState
@@ -186,7 +190,7 @@ func (a *Agent) updateResidency(k *keyState) {
 
 func (a *Agent) addIdleKey(k *keyState) {
 	state := k.base.GetItem()
-	if k.idleList = &a.idlePlainKeys; state.CountEntries() > 0 {
+	if k.idleList = &a.idlePlainKeys; state.CountEntries() > maxPlainEntryCount || len(k.storedRuns) > 0 {
 		k.idleList = &a.idleMapKeys
 	}
 	k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
