@@ -1,0 +1,48 @@
+# Large data under the event loop
+
+## Problem
+
+[Sorted runs](sorted-runs.md) missed the targets for the peak, the p99 and the bytes of a commit. At `7acaae7`, large data had a commit p99 of 92 and 145 ms on two sets of VMs, and
+a peak of 5,604 and 6,045/s. Cached data had about 50 ms and 12,500/s.
+
+## Method
+
+Three VMs with two cores hold 24 million keys, or 15.7 GB each, under a memory cgroup of 1,440 MiB. A fourth runs `boards`; [the sizing guide](../docs/deployment.md#data-beyond-memory) has the command.
+*Cached* is the same with 600,000 keys. The VMs share their hosts, steal time reached a fifth of their two cores, and their disks hold only 24 GB.
+
+Two equal runs differed by more than most changes. So an experimental build, which was not kept, switched each change on and off every 8 s during one run. The table has the means of 3 to 6 windows
+per variant. Its p99 is the mean of the p99 of single seconds.
+
+## Changes
+
+| Change | Peak, without and with | Commit p50 and p99 at 750 per node (ms), without; with | Kept |
+|---|---|---|---|
+| Flushes and merges with `O_DIRECT` | 6,106; 6,828 | 41, 88; 43, 98. Then 37, 78; 34, 76 | Yes |
+| No merges at all, as a bound for the above | 6,106; 6,924 | 41, 88; 34, 86 | |
+| [Patches](uncached-writes.md) | 6,402; 6,827 | 41, 88; 38, 85 | Yes |
+| `GOMAXPROCS` 4 instead of 2 | 6,106; 6,616. Then 6,827; 7,096. Cached: 10,657; 11,567 | 41, 88; 35, 93. Then 34, 76; 33, 82. Then 34, 88; 30, 84. Cached: 20, 45; 21, 49 | Yes |
+| The sync always beside the loop | 6,106; 5,598 | 41, 88; 43, 97. With 4 threads: 30, 84; 29, 77, but 10% more CPU, and 20% more on cached data | No |
+| No wait of the loader | 6,106; 5,652 | 41, 88; 39, 92 | No |
+| Log writes with `O_DIRECT` (`3249144`) | 6,827; 6,908 | 34, 76; 35, 77. With 4 threads: 30, 84; 28, 82 | No: a lagging follower would always be served from the disk |
+| Reads aligned to 512 B (`3249144`) | 6,827; 6,779 | 34, 76; 37, 79 | No |
+| No periodic scan of the data records, as a bound | 6,827; 6,664 | 34, 76; 34, 76 | |
+| `GOGC=45`, which keeps the heap below its limit. Windows of 24 s. | | 46, 120; 45, 124 | No |
+
+These were not isolated:
+
+- **False positives.** After a direct read of a block without the key, the loader read that block again and then the next, each by itself. The batch now continues.
+- **Merges on a full disk.** With 4.7 GB free, shards merged at a ratio of 0.3, and a node wrote up to 79 MB/s at the peak. They now merge at 0.5 to 0.6. A shard with too many runs merges 16 of them, not all.
+- **The sort of a flush** ran for up to 93 ms without a pause. It now uses the background budget.
+
+## The garbage collector makes the tail
+
+I expected merges to cause the p99, but it stayed without them. A log of every step above 12 ms showed clusters of slow steps during the 300 ms before the end of each collection. I then blamed the return of
+pages at the memory limit, which `GOGC=45` disproved.
+
+The 30-minute run showed the cause. Its quiet seconds had a p99 of 32 to 45 ms, as with cached data, but its worst ones rose from 110 to 250 ms over 12 minutes. A heap profile had 46,000 idle keys in the agents, with
+most of the 780,000 objects, and the collector took 9% of the node's CPU. Every key with a field could use the agents' whole cache, and large data has enough small access lists to fill it.
+Keys with up to 32 entries now share the small cache of plain values (`9f38307`).
+
+## Open
+
+One run at saturation completed nothing twice in 225 s, for about 2 and 3 s. No leader changed, and all nodes were mostly idle. I did not find whether the client, the tunnel or a disk had stalled.
