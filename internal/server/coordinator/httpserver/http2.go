@@ -122,6 +122,8 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		case id > c.lastStreamID:
 			return c.openStream(id)
+		case stream != nil && !c.header.endsStream:
+			return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 		case stream != nil: // The fields of a request's trailer are ignored.
 			return stream.receiveData(nil, 0, true)
 		}

@@ -90,6 +90,11 @@ func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 				_ = c.WriteContinuation(1, false, nil)
 			}
 		}},
+		{"1 reset PROTOCOL_ERROR", func(c frameClient) { // A trailer without END_STREAM must not complete the body.
+			c.openStream(1, "/echo", false)
+			_ = c.WriteData(1, false, []byte("a"))
+			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte("\x00\x01a\x01b"), EndHeaders: true})
+		}},
 		{"1 reset STREAM_CLOSED", func(c frameClient) {
 			c.openStream(1, "/wait", true)
 			_ = c.WriteData(1, true, nil)
