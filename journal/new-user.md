@@ -88,8 +88,8 @@ The shell examples of the manual ran on loopback, with smaller rates and sizes. 
 
 ### Test tools
 
-- The fault test of a large cluster ran an executable with injected `println` calls. It now runs the shipped one, and a second test uses Go's coverage counters to show that
-  the same thresholds start each mechanism. One test for both was not possible, because a killed process writes no counters. So no test shows any longer that a mechanism ran *during* the faults.
+- The fault test of a large cluster ran an executable with injected `println` calls. It was first split into a run of the shipped one, and a test that used Go's coverage counters to show that
+  the same thresholds start each mechanism. I thought one test impossible, because a killed process writes no counters, and so left no test that a mechanism ran *during* the faults.
   Counters in the product would show that, but would be on the request path for one test. A later [review](safety-reviews.md#changed-fault-tests) restored the single test.
 - `storeserver` and `testbinary` stay apart. They share no code, and one package would link the PostgreSQL client into every test that only starts `jubilee`.
 - The test that no commit is canceled on PostgreSQL slept for 1 s. It now counts cancel requests at a proxy, and fails with 2 of them if the adapter's guard is removed.
