@@ -126,7 +126,7 @@ Origins first chose the member with the least work. But with equal work, the mea
 | A period below about 75% | 87/224 | 51/266 |
 | A lower sum of both | 87/267 | 52/280 |
 
-Each row has two or three turns of one run, during which all latencies also fell. Both changes back to the first rule raised the median, by 4 and 7%. The gain is small, but the new rule needs no weights for kinds of work.
+Each row has two or three turns of one run, during which all latencies also fell. Both changes back to the first rule raised the median by about 7%. The gain is small, but the new rule needs no weights for kinds of work.
 
 ## What remains
 
