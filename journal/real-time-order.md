@@ -99,7 +99,21 @@ On 102 two-core nodes at 73,000/s, delayed writes made reads slower, those reads
 
 So delays must be rare, and must not depend on the load. They now start at the tenth validation, at 128 ms, and a token bucket limits them to a tenth of each key's time. On 42 nodes no write was
 delayed at 31,500/s, and at most 24 per second and node beyond the peak. The price is that many distant readers of one key share its bucket, and can then reach their deadlines.
-Beyond the peak, validations doubled the read requests.
+
+**Validations now bound the peak of a large cluster.** On 102 two-core nodes at 140,000/s, these variants alternated every 8 s:
+
+| Variant | Done per second | Commit p50 / p99, ms | Read p50 / p99, ms |
+|---|---|---|---|
+| Repeated validations bypass relays (c7aee33) | 124,816 | 492 / 2,684 | 394 / 4,285 |
+| They do not | 127,915 | 466 / 2,860 | 388 / 4,380 |
+| Also, a silent node is bypassed after 1 s instead of 250 ms (kept) | 125,523 | 381 / 2,347 | 292 / 4,081 |
+| Also, no validation, which is unsafe | 138,528 | 186 / 596 | 135 / 882 |
+
+There was about one validation per read, and some reads reached their deadlines. When status queries are slow, a hot key nearly always shows a write that is younger than the reader's round trip.
+Validating all shards together only from the fifth time changed nothing. At 75,000/s no read failed, but their p99 exceeded that of commits.
+
+**Not built:** a validation needs only the writes that were acknowledged before the origin of one that the reader has seen. If it carried the age of that origin, an agent could leave out
+younger versions, and most reads would end in two rounds. That rests on the clocks of two agents, so it needs its own safety argument.
 
 An export is a read of all keys, so the same holds for it. One shard passes S before another, and a pair of single-shard transactions can fit in between. The reader used to wait for the clocks to reach S.
 With a barrier, a takeover during that wait would stop all commits until its end. So the reader now moves the clocks at once, and the first lead is 0.25 s instead of 0.5 s, below the lifetime of a guard.

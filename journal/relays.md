@@ -128,6 +128,12 @@ Origins first chose the member with the least work. But with equal work, the mea
 
 Each row has two or three turns of one run, during which all latencies also fell. Both changes back to the first rule raised the median by about 7%. The gain is small, but the new rule needs no weights for kinds of work.
 
+## Small clients
+
+160 clients with 470 transactions/s each stayed below the rate for relays, and overloaded 102 nodes at 75,000/s: 18% of the calls failed, and commits took 777/4,604. Forced through relays, the same load took
+146/355, and a node sent 5,200 packets per second instead of 6,500. But at 25,000/s, direct requests take only 34/92. So a small client now follows the period that the nodes announce.
+That was 1.2 ms at 25,000/s, 2.0 at 40,000/s and 3.8 at 75,000/s. With the new rule, no call failed at those rates, and commits took 34/92, 70/154 and 141-174/296-469.
+
 ## What remains
 
 - The commit p99 at 750/s per node is 130 to 500 ms, against a target of 100. A tenth of the commits are three round trips, and each is the slowest of several.

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// replyTimeout is how long requests may stay without any reply before their path is avoided.
-	replyTimeout = 250 * time.Millisecond
+	// These are how long requests may stay without any reply before their path is avoided. A silent destination
+	// is more often busy than unreachable, and direct requests would cost it more packets.
+	relayTimeout, destinationTimeout = 250 * time.Millisecond, time.Second
 	// bypassDuration is how long requests then go directly, unless a relayed reply arrives.
 	bypassDuration = 2 * time.Second
 	// An origin compares its relay with another member about once per meanReviewInterval, and changes if
@@ -78,25 +79,25 @@ func (m *member) choosePath(now time.Duration, expectsReply bool, network links)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	hasFailed := c.updateRelay(now, network)
-	if m.waitingSince != 0 && now-m.waitingSince > replyTimeout+bypassDuration {
+	if m.waitingSince != 0 && now-m.waitingSince > destinationTimeout+bypassDuration {
 		m.waitingSince = 0
 	}
-	if shouldBypass = hasFailed || isSilent(m.waitingSince, now); !shouldBypass && expectsReply {
+	if shouldBypass = hasFailed || isSilent(m.waitingSince, now, destinationTimeout); !shouldBypass && expectsReply {
 		m.waitingSince, c.waitingSince = cmp.Or(m.waitingSince, now), cmp.Or(c.waitingSince, now)
 	}
 	return c.relay.id, shouldBypass
 }
 
-func isSilent(waitingSince, now time.Duration) bool {
-	return waitingSince != 0 && now-waitingSince >= replyTimeout
+func isSilent(waitingSince, now, timeout time.Duration) bool {
+	return waitingSince != 0 && now-waitingSince >= timeout
 }
 
 // updateRelay reports whether the relay is unreachable or silent, and has no connected successor yet.
 func (c *cell) updateRelay(now time.Duration, network links) (hasFailed bool) {
-	if c.waitingSince != 0 && now-c.waitingSince > replyTimeout+bypassDuration {
+	if c.waitingSince != 0 && now-c.waitingSince > relayTimeout+bypassDuration {
 		c.waitingSince, c.successor = 0, nil
 	}
-	hasFailed = isSilent(c.waitingSince, now) || network.GetFailure(c.relay.id) != nil
+	hasFailed = isSilent(c.waitingSince, now, relayTimeout) || network.GetFailure(c.relay.id) != nil
 	switch {
 	case c.successor != nil:
 	case hasFailed:
@@ -146,7 +147,7 @@ func (m *member) observeEnvelope(now time.Duration, relay topology.NodeID, recei
 		c.relay.load, c.relay.loadExpiresAt, c.waitingSince = received.relayLoad, now+loadLifetime, 0
 	}
 	if received.hop == hopRefusal {
-		m.waitingSince = now - replyTimeout
+		m.waitingSince = now - destinationTimeout
 	} else {
 		m.load, m.loadExpiresAt, m.waitingSince = received.destinationLoad, now+loadLifetime, 0
 	}

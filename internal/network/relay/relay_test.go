@@ -123,7 +123,7 @@ func TestRequestsAvoidASilentRelay(t *testing.T) {
 	startEndpoint(t, cluster, 3)
 	client := startClient(t, cluster, 2, 3) // Node 1 never answers.
 	client.sendRead(2, 1)
-	client.elapsed.Add(int64(replyTimeout))
+	client.elapsed.Add(int64(relayTimeout))
 	expectRoundTrip(t, client, destination, 2)
 }
 
@@ -134,25 +134,13 @@ func TestRequestsGoDirectlyWhileTheRelayLosesThem(t *testing.T) {
 	client := startClient(t, cluster, 1, 2)
 	client.sendRead(2, 1)
 	expectRoundTrip(t, client, relay, 2)
-	client.elapsed.Add(int64(replyTimeout))
+	client.elapsed.Add(int64(destinationTimeout))
 	client.sendRead(2, 3)
 	require.Equal(t, delivery{requestID: 3, isDirect: true}, transporttest.Receive(t, destination.deliveries))
 
 	require.NoError(t, relay.transport.SetFaults(transport.Faults{}))
 	client.elapsed.Add(int64(bypassDuration) + 1)
 	expectRoundTrip(t, client, destination, 4)
-}
-
-func TestRepeatedValidationGoesDirectly(t *testing.T) {
-	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
-	startEndpoint(t, cluster, 1)
-	destination := startEndpoint(t, cluster, 2)
-	client := startClient(t, cluster, 1, 2)
-	for validationCount, isDirect := range []bool{false, false, true} {
-		read := &message.ReadRequest{ValidationCount: uint32(validationCount)}
-		client.Send(2, transport.ChannelProtocol, &message.Message{Body: &message.Message_Read{Read: read}}, 0)
-		require.Equal(t, isDirect, transporttest.Receive(t, destination.deliveries).isDirect)
-	}
 }
 
 func TestRelayReturnsARequestForANodeThatItDoesNotKnow(t *testing.T) {
@@ -182,16 +170,21 @@ func TestDestinationDropsWhatMayNotBeRelayed(t *testing.T) {
 	transporttest.Receive(t, connection.GetContext().Done())
 }
 
-func TestClientUsesRelaysOnlyWhileItSendsManyRequests(t *testing.T) {
+func TestClientUsesRelaysOnlyWhileItSendsManyRequestsOrNodesAreBusy(t *testing.T) {
 	client := startEndpoint(t, transporttest.NewCluster(t, 3, 3), 0)
 	for index, step := range []struct {
-		rateShare float64
-		expected  bool
-	}{{0.9, false}, {1, true}, {0.8, true}, {0.6, false}, {0.8, false}} {
+		rateShare, periodShare float64
+		expected               bool
+	}{
+		{0.9, 0, false}, {1, 0, true}, {0.8, 0, true}, {0.6, 0, false}, {0.8, 0, false},
+		{0.3, 0.9, false}, {0.05, 2, false}, {0.3, 1.1, true}, {0.3, 0.6, true}, {0.3, 0.4, false},
+	} {
 		now := time.Duration(index+1) * time.Second
 		client.getElapsed = func() time.Duration { return now }
 		client.requestCount.Store(int64(step.rateShare * float64(client.tuning.RelayStartRate)))
-		require.Equal(t, step.expected, client.countRequest(), "step %d", index)
+		client.periodSum.Store(client.requestCount.Load() * int64(step.periodShare*float64(busyPeriod)))
+		client.countRequest(0)
+		require.Equal(t, step.expected, client.isActive.Load(), "step %d", index)
 	}
 }
 

@@ -19,7 +19,11 @@ const (
 
 	// Relays add hops, so a client uses them only from tuning.Values.RelayStartRate, at which its requests
 	// share packets. It stops below stopShare of that.
-	stopShare        = 0.7
+	stopShare = 0.7
+	// Packets from many small clients saturate the slowest nodes. So from smallClientShare of that rate, a client also
+	// uses relays once the mean period of the nodes to which it writes reaches busyPeriod, and until it is below half of that.
+	smallClientShare = 0.1
+	busyPeriod       = 2 * time.Millisecond
 	rateSamplePeriod = 250 * time.Millisecond
 )
 
@@ -41,10 +45,10 @@ type Sender struct {
 	config   Config
 	grid     atomic.Pointer[grid]
 	isActive atomic.Bool
-	// requestCount covers the time since sampledAt, which is a time.Duration.
-	requestCount, sampledAt atomic.Int64
-	detours                 detourTable
-	getElapsed              func() time.Duration
+	// requestCount and periodSum cover the time since sampledAt. The last two are time.Durations.
+	requestCount, periodSum, sampledAt atomic.Int64
+	detours                            detourTable
+	getElapsed                         func() time.Duration
 }
 
 // grid is the part of a Sender that the set of nodes determines. It is empty in a small cluster.
@@ -111,18 +115,19 @@ func (s *Sender) connectNeighbors(g *grid) {
 	})
 }
 
-// countRequest reports whether relays are in use.
-func (s *Sender) countRequest() (isActive bool) {
-	if s.config.Self != 0 {
-		return true
-	}
+// countRequest decides whether a client uses relays. period is that of the node to which it writes.
+func (s *Sender) countRequest(period time.Duration) {
 	s.requestCount.Add(1)
+	s.periodSum.Add(int64(period))
 	now, sampledAt := s.getElapsed(), s.sampledAt.Load()
 	if elapsed := now - time.Duration(sampledAt); elapsed >= rateSamplePeriod && s.sampledAt.CompareAndSwap(sampledAt, int64(now)) {
-		share := float64(s.requestCount.Swap(0)) / elapsed.Seconds() / float64(s.tuning.RelayStartRate)
-		s.isActive.Store(share >= 1 || s.isActive.Load() && share >= stopShare)
+		requestCount := max(s.requestCount.Swap(0), 1)
+		share, meanPeriod := float64(requestCount)/elapsed.Seconds()/float64(s.tuning.RelayStartRate), time.Duration(s.periodSum.Swap(0)/requestCount)
+		if s.isActive.Load() {
+			share, meanPeriod = share/stopShare, 2*meanPeriod
+		}
+		s.isActive.Store(share >= 1 || share >= smallClientShare && meanPeriod >= busyPeriod)
 	}
-	return s.isActive.Load()
 }
 
 // Send is transport.Transport.Send, except that it may relay a request.
@@ -132,17 +137,18 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	if relay := s.detours.getRelay(node); relay != 0 && isRelayable(request) {
 		return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 	}
-	if g.members[node] == nil || !s.countRequest() {
+	if g.members[node] == nil {
 		return network.Send(node, channel, payload, maxDelay)
 	}
-	if !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
+	relay := node
+	if s.config.Self == 0 {
+		defer func() { s.countRequest(network.GetPeerPeriod(relay)) }()
+	}
+	if !s.isActive.Load() || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
-	// A repeated validation (V5) is likelier to succeed on the shortest path.
-	isUrgent := request.GetRead().GetValidationCount() > 1
-	relay, shouldBypass := g.members[node].choosePath(s.getElapsed(), request.GetResolve() == nil && !isUrgent, network)
-	shouldBypass = shouldBypass || isUrgent
+	relay, shouldBypass := g.members[node].choosePath(s.getElapsed(), request.GetResolve() == nil, network)
 	if shouldBypass && network.Connect(node) {
 		return network.Send(node, channel, payload, maxDelay)
 	}

@@ -29,3 +29,11 @@ func (c *Connection) announcePeriod() {
 func (c *Connection) getWriteDelay() time.Duration {
 	return time.Duration(c.peerPeriod.Load())*periodUnit*writeSpacingPercent/100 - time.Since(c.writeTime)
 }
+
+// GetPeerPeriod returns the last cycle period that node has announced, or zero. It dials node if there is no connection.
+func (t *Transport) GetPeerPeriod(node NodeID) time.Duration {
+	if connection := t.GetNodeConnection(node); connection != nil {
+		return time.Duration(connection.peerPeriod.Load()) * periodUnit
+	}
+	return 0
+}
