@@ -20,9 +20,9 @@ const (
 	// queues together also hold the replies of rateInterval, so that a stall or a closed loop does not prolong the shedding.
 	sheddingDuration, sheddingQueueDivisor = 2 * time.Second, 8
 	// A queue within the replies of rateInterval is that of a stall. One gap between replies counts up to maxReplyGap.
-	rateInterval, maxReplyGap = 250 * time.Millisecond, 10 * time.Millisecond
-	// minReplyCount is the estimate for sparse traffic, and so also applies to a new client.
-	minReplyCount = int64(rateInterval / maxReplyGap)
+	rateInterval, maxReplyGap = 250 * time.Millisecond, 50 * time.Millisecond
+	// minReplyCount is the count up to which the estimate is too uncertain to use.
+	minReplyCount = 25
 )
 
 var (
