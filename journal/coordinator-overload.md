@@ -1,5 +1,7 @@
 # Overload and heavy callers at a coordinator
 
+[flow-control.md](flow-control.md) explains the collapse below, and replaces this design.
+
 ## Problem
 
 The clients of `bench` refused excess calls themselves, which no generated client does. Without that throttle, a coordinator at twice its peak did

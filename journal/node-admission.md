@@ -1,5 +1,7 @@
 # One slow node: credits per node, and timeouts per connection
 
+[flow-control.md](flow-control.md) later replaced the credits and the client-wide limit by one window per node.
+
 ## Problem
 
 On 400 machines, throughput fell as the load rose, and one slow node or client caused failures far beyond its share ([scaling.md](scaling.md#bottlenecks)).
