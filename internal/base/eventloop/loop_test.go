@@ -130,7 +130,7 @@ func TestCyclesOverlapOnlyWithSpareCores(t *testing.T) {
 
 func TestIntervalFollowsUtilization(t *testing.T) {
 	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
-		const cycleCost = 200 * time.Microsecond
+		cycleCost := loop.tuning.MaxCycleInterval * 2 / 15
 		task := loop.NewTask(Execute, func() { time.Sleep(cycleCost) })
 		measureUtilization := func(gap time.Duration) float64 {
 			busyTime := loop.GetStatistics().BusyTime
