@@ -16,7 +16,7 @@ func init() {
 
 type importCommand struct {
 	transferFlags
-	File       string                `arg:"" help:"File with one item per line."`
+	File       string                `arg:"" help:"File with one item per line, plain or compressed with gzip."`
 	OnConflict backup.ConflictPolicy `default:"fail" enum:"fail,skip,overwrite" help:"What to do with an item whose key exists with different content: fail, skip or overwrite."`
 }
 

@@ -69,6 +69,8 @@ func TestParseErrorsNameFieldAndValue(t *testing.T) {
 		{"shard_count: 15", "shard_count: 15\nshard_count: 16", `"shard_count" already defined`},
 		{"10m", "4s", "id_retention 4s is below the minimum 5s"},
 		{"10m", "600", "id_retention: 600"},
+		{"10m", "1d", `line 4: ` + durationRule + ` ("id_retention: 1d")`},
+		{"10m", "10 minutes", "a duration needs one of the units"},
 		{": credentials", ":", "credentials_directory is missing"},
 		{"  - {id: 3, address: \"[::1]:7500\"}\n", "", "storage_nodes has 2 nodes"},
 		{"id: 3", "id: 0", "storage_nodes[2].id 0"},

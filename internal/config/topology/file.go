@@ -57,6 +57,11 @@ func ParseTuning(fields string) (tuning.Values, error) {
 	return values, cmp.Or(err, values.Validate())
 }
 
+// durationRule replaces a match of durationErrorPattern, the decoder's message that names only a Go type.
+const durationRule = "a duration needs one of the units h, m, s, ms, us and ns, such as 90s, 1h30m, or 24h for one day"
+
+var durationErrorPattern = regexp.MustCompile(`(?s)cannot unmarshal .* into time\.Duration$`)
+
 // decodeDocument decodes the only YAML document of content. It rejects unknown fields and ambiguous numbers.
 func decodeDocument(content []byte, target any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
@@ -67,7 +72,7 @@ func decodeDocument(content []byte, target any) error {
 	case errors.Is(err, io.EOF):
 		return errors.New("the file is empty")
 	case errors.As(err, &typeError):
-		return quoteSourceLine(typeError.Errors[0], content)
+		return quoteSourceLine(durationErrorPattern.ReplaceAllLiteralString(typeError.Errors[0], durationRule), content)
 	case err != nil:
 		return quoteSourceLine(strings.TrimPrefix(err.Error(), "yaml: "), content)
 	case !errors.Is(decoder.Decode(&yaml.Node{}), io.EOF):

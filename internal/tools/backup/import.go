@@ -29,7 +29,7 @@ type importFile struct {
 	digest []byte
 }
 
-// Import validates the whole file at path, and then commits its items.
+// Import validates the whole file at path, which may be compressed with gzip, and then commits its items.
 func Import(ctx context.Context, client *jubilee.Client, path string, policy ConflictPolicy, options Options) (Result, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -53,7 +53,11 @@ func (f *importFile) visitItems(ctx context.Context, partitioning partitioning, 
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	return parseItems(ctx, f, partitioning, visit)
+	content, err := decompressInput(f)
+	if err != nil {
+		return nil, err
+	}
+	return parseItems(ctx, content, partitioning, visit)
 }
 
 func (f *importFile) validateLines(ctx context.Context, options Options) (Result, error) {

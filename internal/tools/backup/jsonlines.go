@@ -103,6 +103,9 @@ func setElement[Value any](elements *map[string]Value, name string, value Value)
 // parseLine returns the put of one line. Its errors contain no value.
 func parseLine(line []byte) (jubilee.Write, error) {
 	if line[0] != '{' {
+		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			return jubilee.Write{}, errors.New("expected JSON text, not binary data; extract an archive first, and decompress any format but gzip")
+		}
 		return jubilee.Write{}, errors.New(`expected one JSON object per line, such as {"key":"a","value":"b"}, with no enclosing array, header or comment`)
 	}
 	var item jsonItem
