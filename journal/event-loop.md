@@ -107,6 +107,22 @@ That would make a key's outcome depend on every shard of the transaction instead
 
 The one gain was in [the choice of relays](relays.md#choosing-by-the-period-of-the-loop).
 
+## Eight-core nodes with many shards
+
+2,000 shards on 48 nodes are 42 leaders per node. At 5,000 transactions/s per eight-core VM, after the first 12 s:
+
+| Nodes; clients | Shards per node | Build | Commit | Read |
+|---|---|---|---|---|
+| 12; 19 | 5 | New | 50/108 | 26/75 |
+| 12; 19 | 42 | e4c8eb3 | 72/158 | 35/105 |
+| 12; 57 | 42 | New, with variants | 112-147/253-380 | 57-76/164-270 |
+| 3; 20 | 42 | e4c8eb3 | 42-59/78-112 | 19-25/42-59 |
+| 3; 20 | 42 | New, with 6%; 3% steal time | 71/146; 54/103 | 31/77; 24/54 |
+
+The runs were not alternated, but **the new loop seems slower here than the old code.** All Raft groups of a node share one task, which was 75% busy with 126 replicas. A CAS waits for it about six times.
+Sending frames after each of its runs gave 51 instead of 54 ms, and also keeping it on one thread 49. Neither is kept. Fewer rounds in flight were worse: 80 ms with two, and 94 with one, against 71.
+The remedy is to divide the replicas among several Raft tasks, which is not built. The tunnel took 1.7 cores, and writes spaced by 7.5 ms lowered the median on 12 nodes from 159 to 116 ms.
+
 ## Bugs
 
 - **A lost wake-up.** The poller enabled its inner epoll instance with `EPOLL_CTL_MOD`, which reports nothing while that instance is still on the outer one's ready list.
