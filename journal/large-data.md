@@ -41,7 +41,27 @@ pages at the memory limit, which `GOGC=45` disproved.
 
 The 30-minute run showed the cause. Its quiet seconds had a p99 of 32 to 45 ms, as with cached data, but its worst ones rose from 110 to 250 ms over 12 minutes. A heap profile had 46,000 idle keys in the agents, with
 most of the 780,000 objects, and the collector took 9% of the node's CPU. Every key with a field could use the agents' whole cache, and large data has enough small access lists to fill it.
-Keys with up to 32 entries now share the small cache of plain values (`9f38307`).
+Keys with up to 32 entries now share the small cache of plain values (`9f38307`). **That change came after the 30-minute run had started, and its gain is not shown.** In one pair of 70 s runs the
+commit p99 was 152 ms before it and 134 ms after, but the cache was not full in the first, and the second had more merges and a p50 of 39 instead of 30 ms.
+
+## Results
+
+These are of `a6da1f6`, apart from its last rebase, one run each. The cached run lacks the last commits before it. The 30 minutes began when merges of all runs were due, and the peak followed them.
+
+| Figure | Cached | Large | Target |
+|---|---|---|---|
+| Peak | 12,438/s | 6,443/s, or 52% | 60%: **missed** |
+| 750 per node: failures | 0 | 0 in 4.0 million | Met |
+| Commit p50, p99 (ms) | 18, 47 | 31, 150 | 1.5 times the p99: **missed** |
+| Windows of 10 s above twice the p99 | | Not computed. In 8 of 180, some second had a p99 of 300 to 402 ms. | Not shown |
+| Bytes per commit | 34 KB | 54 KB | 25 KB: **missed**, and [out of reach](uncached-writes.md#the-target-of-25-kb) |
+
+Before any merge of all runs was due, the peak was 7,736 to 8,344/s. That is not a steady state. The p50 rose from about 25 to 50 ms two minutes after status collection began, and took eight minutes to fall to 30. I did not
+separate that from merges and steal time. [The sizing guide](../docs/deployment.md#restarts) has the restarts.
+
+The checks of 10.0 million transactions on these VMs, and of 7.9 million on the other set, found no violation. They cover the experiments and restarts too.
+Two power losses of all nodes, with 1.8 GB under `GOMEMLIMIT=256MiB` and `--purge-interval 2m`, hit direct merges and patches. No replica
+needed a snapshot, and the read-back of all 2.8 million keys found no violation.
 
 ## Open
 

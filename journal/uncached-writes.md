@@ -26,7 +26,7 @@ the files under one mutex, and the files then have either the base or the result
 ## Costs
 
 - A flush reads one block for each transaction that is between its two writes. That added 0.06 reads per transaction at 750 per node, and up to 0.7 at the peak with the second design, which also evicted flushed patches.
-- Those reads load the indexes of a follower's files. A node with 18 GB of files held 105 MB of indexes, where those of its leaders alone would be a third of that.
+- Those reads load the indexes of a follower's files. Nodes with 18 and 19 GB of files held 105 and 153 MB of indexes, where those of its leaders alone would be a third of that.
 - A patch with a wrong base is found at the flush, not when it is applied. It is reported as corruption in both cases.
 
 ## The target of 25 KB
