@@ -115,8 +115,19 @@ func (c *Client) queryNodes(ctx context.Context, options *adminpb.StatusOptions,
 		if len(missingNodes) == 0 {
 			return current, reports
 		}
-		for _, report := range c.querySomeNodes(ctx, missingNodes, options, onStatus) {
-			reportsByID[report.ID] = report
+		// A newer table ends the round. A silent node would otherwise leave no time for the nodes that only that table lists.
+		roundContext, endRound := context.WithCancel(ctx)
+		roundReports := c.querySomeNodes(roundContext, missingNodes, options, func(status *adminpb.NodeStatus) {
+			if onStatus(status); c.GetPlacement().GetVersion() != current.GetVersion() {
+				endRound()
+			}
+		})
+		isInterrupted := roundContext.Err() != nil && ctx.Err() == nil
+		endRound()
+		for _, report := range roundReports {
+			if reportsByID[report.ID] = report; isInterrupted && report.Error != "" {
+				delete(reportsByID, report.ID)
+			}
 		}
 	}
 }

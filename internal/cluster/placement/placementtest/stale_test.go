@@ -1,6 +1,7 @@
 package placementtest
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -52,4 +53,26 @@ func TestNewAdminClientLooksBeyondARemovedNode(t *testing.T) {
 	require.NoError(t, newClient().WaitUntilStoppable(c.ctx, []topology.NodeID{newestNode.ID}))
 	_, err = newClient().GetNodeStatus(c.ctx, newestNode.ID+1, nil)
 	require.ErrorContains(t, err, "no node with id")
+}
+
+// The configuration lists only the initial nodes, so a new client learns of the added node from their replies.
+func TestSilentInitialNodeDoesNotHideAnAddedNode(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	addedNode := c.addNode("", 0)
+	c.waitUntilFinal()
+	require.NoError(t, c.getNode(3).Pause())
+	client, err := admin.NewClient(c.Config)
+	require.NoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	var silentNodes []topology.NodeID
+	reports := client.GetClusterStatus(ctx, nil).Nodes
+	for _, report := range reports {
+		if report.Error != "" {
+			silentNodes = append(silentNodes, report.ID)
+		}
+	}
+	require.Equal(t, addedNode.ID, reports[len(reports)-1].ID)
+	require.Equal(t, []topology.NodeID{3}, silentNodes)
 }
