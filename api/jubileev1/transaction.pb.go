@@ -436,6 +436,7 @@ type Condition struct {
 	//	*Condition_Exists
 	//	*Condition_FieldEquals
 	//	*Condition_FieldExists
+	//	*Condition_CounterEquals
 	Kind          isCondition_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -521,6 +522,15 @@ func (x *Condition) GetFieldExists() *FieldExists {
 	return nil
 }
 
+func (x *Condition) GetCounterEquals() *CounterEquals {
+	if x != nil {
+		if x, ok := x.Kind.(*Condition_CounterEquals); ok {
+			return x.CounterEquals
+		}
+	}
+	return nil
+}
+
 type isCondition_Kind interface {
 	isCondition_Kind()
 }
@@ -541,6 +551,10 @@ type Condition_FieldExists struct {
 	FieldExists *FieldExists `protobuf:"bytes,5,opt,name=field_exists,json=fieldExists,proto3,oneof"`
 }
 
+type Condition_CounterEquals struct {
+	CounterEquals *CounterEquals `protobuf:"bytes,6,opt,name=counter_equals,json=counterEquals,proto3,oneof"`
+}
+
 func (*Condition_VersionEquals) isCondition_Kind() {}
 
 func (*Condition_Exists) isCondition_Kind() {}
@@ -548,6 +562,8 @@ func (*Condition_Exists) isCondition_Kind() {}
 func (*Condition_FieldEquals) isCondition_Kind() {}
 
 func (*Condition_FieldExists) isCondition_Kind() {}
+
+func (*Condition_CounterEquals) isCondition_Kind() {}
 
 type FieldEquals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -654,6 +670,59 @@ func (x *FieldExists) GetExists() bool {
 	return false
 }
 
+// CounterEquals holds if the counter exists and has the value. An absent counter does not equal 0.
+type CounterEquals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counter       string                 `protobuf:"bytes,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	Value         int64                  `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CounterEquals) Reset() {
+	*x = CounterEquals{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CounterEquals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CounterEquals) ProtoMessage() {}
+
+func (x *CounterEquals) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CounterEquals.ProtoReflect.Descriptor instead.
+func (*CounterEquals) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CounterEquals) GetCounter() string {
+	if x != nil {
+		return x.Counter
+	}
+	return ""
+}
+
+func (x *CounterEquals) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // Write is an operation on one key. It has exactly one kind.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +741,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +753,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +766,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Write) GetKey() string {
@@ -805,7 +874,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +886,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +899,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Put) GetValue() []byte {
@@ -862,7 +931,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +943,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +956,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 // SetField creates the key if it is absent.
@@ -901,7 +970,7 @@ type SetField struct {
 
 func (x *SetField) Reset() {
 	*x = SetField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +982,7 @@ func (x *SetField) String() string {
 func (*SetField) ProtoMessage() {}
 
 func (x *SetField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +995,7 @@ func (x *SetField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetField.ProtoReflect.Descriptor instead.
 func (*SetField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetField) GetField() string {
@@ -952,7 +1021,7 @@ type DeleteField struct {
 
 func (x *DeleteField) Reset() {
 	*x = DeleteField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1033,7 @@ func (x *DeleteField) String() string {
 func (*DeleteField) ProtoMessage() {}
 
 func (x *DeleteField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1046,7 @@ func (x *DeleteField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteField.ProtoReflect.Descriptor instead.
 func (*DeleteField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteField) GetField() string {
@@ -1001,7 +1070,7 @@ type AddCounter struct {
 
 func (x *AddCounter) Reset() {
 	*x = AddCounter{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1082,7 @@ func (x *AddCounter) String() string {
 func (*AddCounter) ProtoMessage() {}
 
 func (x *AddCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1095,7 @@ func (x *AddCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCounter.ProtoReflect.Descriptor instead.
 func (*AddCounter) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddCounter) GetCounter() string {
@@ -1074,7 +1143,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1155,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1168,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetTransactionId() string {
@@ -1148,7 +1217,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1229,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1242,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResponse) GetSessionToken() string {
@@ -1201,7 +1270,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1282,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1295,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettleRequest) GetTransactionId() string {
@@ -1255,7 +1324,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1336,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1349,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SettleResponse) GetSessionToken() string {
@@ -1315,7 +1384,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1396,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1409,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() string {
@@ -1369,7 +1438,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1450,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1463,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOutcomeResponse) GetSessionToken() string {
@@ -1427,7 +1496,7 @@ type NewTransactionIdRequest struct {
 
 func (x *NewTransactionIdRequest) Reset() {
 	*x = NewTransactionIdRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1508,7 @@ func (x *NewTransactionIdRequest) String() string {
 func (*NewTransactionIdRequest) ProtoMessage() {}
 
 func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1521,7 @@ func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdRequest.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NewTransactionIdRequest) GetHomeKey() string {
@@ -1471,7 +1540,7 @@ type NewTransactionIdResponse struct {
 
 func (x *NewTransactionIdResponse) Reset() {
 	*x = NewTransactionIdResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1552,7 @@ func (x *NewTransactionIdResponse) String() string {
 func (*NewTransactionIdResponse) ProtoMessage() {}
 
 func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1565,7 @@ func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdResponse.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NewTransactionIdResponse) GetTransactionId() string {
@@ -1521,7 +1590,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1602,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1615,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rejection) GetCode() string {
@@ -1580,7 +1649,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1661,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1674,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FailedCondition) GetIndex() int32 {
@@ -1653,7 +1722,7 @@ type UnavailableShard struct {
 
 func (x *UnavailableShard) Reset() {
 	*x = UnavailableShard{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1734,7 @@ func (x *UnavailableShard) String() string {
 func (*UnavailableShard) ProtoMessage() {}
 
 func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1747,7 @@ func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableShard.ProtoReflect.Descriptor instead.
 func (*UnavailableShard) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UnavailableShard) GetShard() int32 {
@@ -1698,7 +1767,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1779,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1792,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExecuteRequest) GetCalls() []*Call {
@@ -1754,7 +1823,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1835,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1848,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Call) GetCallId() int64 {
@@ -1892,7 +1961,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1973,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1986,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExecuteResponse) GetResults() []*CallResult {
@@ -1945,7 +2014,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2026,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2039,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallResult) GetCallId() int64 {
@@ -2097,7 +2166,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2178,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2191,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CallError) GetCode() string {
@@ -2201,13 +2270,14 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe4\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa8\x02\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x0eversion_equals\x18\x02 \x01(\tH\x00R\rversionEquals\x12\x18\n" +
 	"\x06exists\x18\x03 \x01(\bH\x00R\x06exists\x12<\n" +
 	"\ffield_equals\x18\x04 \x01(\v2\x17.jubilee.v1.FieldEqualsH\x00R\vfieldEquals\x12<\n" +
-	"\ffield_exists\x18\x05 \x01(\v2\x17.jubilee.v1.FieldExistsH\x00R\vfieldExistsB\x06\n" +
+	"\ffield_exists\x18\x05 \x01(\v2\x17.jubilee.v1.FieldExistsH\x00R\vfieldExists\x12B\n" +
+	"\x0ecounter_equals\x18\x06 \x01(\v2\x19.jubilee.v1.CounterEqualsH\x00R\rcounterEqualsB\x06\n" +
 	"\x04kind\"9\n" +
 	"\vFieldEquals\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x14\n" +
@@ -2215,7 +2285,10 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\vFieldExists\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1b\n" +
 	"\x06exists\x18\x02 \x01(\bH\x00R\x06exists\x88\x01\x01B\t\n" +
-	"\a_exists\"\xa2\x02\n" +
+	"\a_exists\"?\n" +
+	"\rCounterEquals\x12\x18\n" +
+	"\acounter\x18\x01 \x01(\tR\acounter\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value\"\xa2\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
 	"\x03put\x18\x02 \x01(\v2\x0f.jubilee.v1.PutH\x00R\x03put\x12,\n" +
@@ -2352,7 +2425,7 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
 	(*ReadRequest)(nil),              // 1: jubilee.v1.ReadRequest
@@ -2363,85 +2436,87 @@ var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(*Condition)(nil),                // 6: jubilee.v1.Condition
 	(*FieldEquals)(nil),              // 7: jubilee.v1.FieldEquals
 	(*FieldExists)(nil),              // 8: jubilee.v1.FieldExists
-	(*Write)(nil),                    // 9: jubilee.v1.Write
-	(*Put)(nil),                      // 10: jubilee.v1.Put
-	(*Delete)(nil),                   // 11: jubilee.v1.Delete
-	(*SetField)(nil),                 // 12: jubilee.v1.SetField
-	(*DeleteField)(nil),              // 13: jubilee.v1.DeleteField
-	(*AddCounter)(nil),               // 14: jubilee.v1.AddCounter
-	(*CommitRequest)(nil),            // 15: jubilee.v1.CommitRequest
-	(*CommitResponse)(nil),           // 16: jubilee.v1.CommitResponse
-	(*SettleRequest)(nil),            // 17: jubilee.v1.SettleRequest
-	(*SettleResponse)(nil),           // 18: jubilee.v1.SettleResponse
-	(*GetOutcomeRequest)(nil),        // 19: jubilee.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 20: jubilee.v1.GetOutcomeResponse
-	(*NewTransactionIdRequest)(nil),  // 21: jubilee.v1.NewTransactionIdRequest
-	(*NewTransactionIdResponse)(nil), // 22: jubilee.v1.NewTransactionIdResponse
-	(*Rejection)(nil),                // 23: jubilee.v1.Rejection
-	(*FailedCondition)(nil),          // 24: jubilee.v1.FailedCondition
-	(*UnavailableShard)(nil),         // 25: jubilee.v1.UnavailableShard
-	(*ExecuteRequest)(nil),           // 26: jubilee.v1.ExecuteRequest
-	(*Call)(nil),                     // 27: jubilee.v1.Call
-	(*ExecuteResponse)(nil),          // 28: jubilee.v1.ExecuteResponse
-	(*CallResult)(nil),               // 29: jubilee.v1.CallResult
-	(*CallError)(nil),                // 30: jubilee.v1.CallError
-	nil,                              // 31: jubilee.v1.Item.FieldsEntry
-	nil,                              // 32: jubilee.v1.Item.CountersEntry
-	nil,                              // 33: jubilee.v1.Put.FieldsEntry
-	nil,                              // 34: jubilee.v1.Put.CountersEntry
+	(*CounterEquals)(nil),            // 9: jubilee.v1.CounterEquals
+	(*Write)(nil),                    // 10: jubilee.v1.Write
+	(*Put)(nil),                      // 11: jubilee.v1.Put
+	(*Delete)(nil),                   // 12: jubilee.v1.Delete
+	(*SetField)(nil),                 // 13: jubilee.v1.SetField
+	(*DeleteField)(nil),              // 14: jubilee.v1.DeleteField
+	(*AddCounter)(nil),               // 15: jubilee.v1.AddCounter
+	(*CommitRequest)(nil),            // 16: jubilee.v1.CommitRequest
+	(*CommitResponse)(nil),           // 17: jubilee.v1.CommitResponse
+	(*SettleRequest)(nil),            // 18: jubilee.v1.SettleRequest
+	(*SettleResponse)(nil),           // 19: jubilee.v1.SettleResponse
+	(*GetOutcomeRequest)(nil),        // 20: jubilee.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 21: jubilee.v1.GetOutcomeResponse
+	(*NewTransactionIdRequest)(nil),  // 22: jubilee.v1.NewTransactionIdRequest
+	(*NewTransactionIdResponse)(nil), // 23: jubilee.v1.NewTransactionIdResponse
+	(*Rejection)(nil),                // 24: jubilee.v1.Rejection
+	(*FailedCondition)(nil),          // 25: jubilee.v1.FailedCondition
+	(*UnavailableShard)(nil),         // 26: jubilee.v1.UnavailableShard
+	(*ExecuteRequest)(nil),           // 27: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 28: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 29: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 30: jubilee.v1.CallResult
+	(*CallError)(nil),                // 31: jubilee.v1.CallError
+	nil,                              // 32: jubilee.v1.Item.FieldsEntry
+	nil,                              // 33: jubilee.v1.Item.CountersEntry
+	nil,                              // 34: jubilee.v1.Put.FieldsEntry
+	nil,                              // 35: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	6,  // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
 	2,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
 	3,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
 	5,  // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
-	31, // 4: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	32, // 5: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	32, // 4: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	33, // 5: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
 	7,  // 6: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
 	8,  // 7: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
-	10, // 8: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
-	11, // 9: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
-	12, // 10: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
-	13, // 11: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
-	14, // 12: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	33, // 13: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	34, // 14: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
-	6,  // 15: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
-	9,  // 16: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
-	0,  // 17: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
-	0,  // 18: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	27, // 19: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
-	1,  // 20: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
-	15, // 21: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
-	17, // 22: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
-	19, // 23: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
-	21, // 24: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
-	29, // 25: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
-	30, // 26: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
-	4,  // 27: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
-	16, // 28: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
-	18, // 29: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
-	20, // 30: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
-	22, // 31: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
-	24, // 32: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
-	25, // 33: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
-	1,  // 34: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
-	15, // 35: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
-	17, // 36: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
-	19, // 37: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
-	21, // 38: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	26, // 39: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
-	4,  // 40: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
-	16, // 41: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
-	18, // 42: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
-	20, // 43: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
-	22, // 44: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	28, // 45: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
-	40, // [40:46] is the sub-list for method output_type
-	34, // [34:40] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	9,  // 8: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
+	11, // 9: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
+	12, // 10: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
+	13, // 11: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
+	14, // 12: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
+	15, // 13: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
+	34, // 14: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	35, // 15: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	6,  // 16: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
+	10, // 17: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
+	0,  // 18: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
+	0,  // 19: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
+	28, // 20: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	1,  // 21: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
+	16, // 22: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
+	18, // 23: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
+	20, // 24: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
+	22, // 25: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
+	30, // 26: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	31, // 27: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	4,  // 28: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
+	17, // 29: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
+	19, // 30: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
+	21, // 31: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
+	23, // 32: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
+	25, // 33: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
+	26, // 34: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
+	1,  // 35: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
+	16, // 36: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
+	18, // 37: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
+	20, // 38: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
+	22, // 39: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
+	27, // 40: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	4,  // 41: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
+	17, // 42: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
+	19, // 43: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
+	21, // 44: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
+	23, // 45: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
+	29, // 46: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	41, // [41:47] is the sub-list for method output_type
+	35, // [35:41] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_v1_transaction_proto_init() }
@@ -2454,24 +2529,25 @@ func file_jubilee_v1_transaction_proto_init() {
 		(*Condition_Exists)(nil),
 		(*Condition_FieldEquals)(nil),
 		(*Condition_FieldExists)(nil),
+		(*Condition_CounterEquals)(nil),
 	}
 	file_jubilee_v1_transaction_proto_msgTypes[7].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[8].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{
 		(*Write_Put)(nil),
 		(*Write_Delete)(nil),
 		(*Write_SetField)(nil),
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[13].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[26].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[27].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),
 		(*Call_Settle)(nil),
 		(*Call_GetOutcome)(nil),
 		(*Call_NewTransactionId)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[28].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[29].OneofWrappers = []any{
 		(*CallResult_Error)(nil),
 		(*CallResult_Read)(nil),
 		(*CallResult_Commit)(nil),
@@ -2485,7 +2561,7 @@ func file_jubilee_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

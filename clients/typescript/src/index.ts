@@ -4,7 +4,7 @@ export type { ErrorCode, FailedCondition } from "./errors.js";
 export type { Item } from "./item.js";
 export {
   addCounter, addCounterWithin, deleteField, deleteKey, putItem, putValue, setField,
-  requireFieldAbsent, requireFieldEquals, requireFieldExists, requireKeyAbsent, requireKeyExists, requireVersion,
+  requireCounterEquals, requireFieldAbsent, requireFieldEquals, requireFieldExists, requireKeyAbsent, requireKeyExists, requireVersion,
 } from "./operations.js";
 export type { Bytes, Condition, ItemContent, KeyRead, Write } from "./operations.js";
 export type { CallOptions } from "./pool.js";

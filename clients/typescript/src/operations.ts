@@ -130,3 +130,9 @@ export function requireFieldExists(key: string, field: string): Condition {
 export function requireFieldAbsent(key: string, field: string): Condition {
   return newCondition(key, { case: "fieldExists", value: { field: checkName(field), exists: false } });
 }
+
+/** Holds if the counter exists and has `value`. An absent counter does not equal 0. */
+export function requireCounterEquals(key: string, counter: string, value: bigint): Condition {
+  if (typeof value !== "bigint") throw new JubileeError("invalid_argument", `value ${String(value)} of counter ${counter} must be a bigint`);
+  return newCondition(key, { case: "counterEquals", value: { counter: checkName(counter), value } });
+}

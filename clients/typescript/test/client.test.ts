@@ -44,6 +44,21 @@ test("each condition holds in one state and fails in the other", async () => {
   }
 });
 
+test("a counter condition guards a read and a commit with all 64 bits", async () => {
+  const [session, value] = [client.newSession(), 2n ** 62n + 1n];
+  await session.commit({ writes: [jubilee.addCounter("stock", "count", value)] });
+  const conditions = [jubilee.requireCounterEquals("stock", "count", value)];
+  const request = { conditions, writes: [jubilee.addCounter("stock", "count", -1n)] };
+  assert.equal((await session.read({ conditions, keys: ["stock"] }))[0].counters.get("count"), value);
+  await session.commit(request);
+  const failure = { code: "failed_precondition", failedCondition: { index: 0, key: "stock", field: "count", afterTransactionId: "" } };
+  await assert.rejects(session.commit(request), { name: "NotCommittedError", ...failure });
+  await assert.rejects(session.read({ conditions, keys: ["stock"] }), failure);
+  await assert.rejects(session.commit({ conditions: [jubilee.requireCounterEquals("stock", "absent", 0n)] }), { code: "failed_precondition" });
+  await assert.rejects(session.commit({ conditions: [jubilee.requireCounterEquals("stock", "count", 1n << 63n)] }), { code: "invalid_argument" });
+  assert.throws(() => jubilee.requireCounterEquals("stock", "count", undefined as unknown as bigint), { code: "invalid_argument" });
+});
+
 test("unusual names and 64-bit counters survive, and pages follow byte order", async () => {
   const session = client.newSession();
   const names = ["10", "9", "__proto__", "toString", "\ufeffa", "\uffff", "\u{1f600}", "\u{1f601}", "\u{1f602}"];

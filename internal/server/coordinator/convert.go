@@ -45,9 +45,11 @@ func convertCondition(condition *jubileev1.Condition) (jubilee.Condition, error)
 			return jubilee.RequireFieldExists(key, kind.FieldExists.GetField()), nil
 		}
 		return jubilee.RequireFieldAbsent(key, kind.FieldExists.GetField()), nil
+	case *jubileev1.Condition_CounterEquals:
+		return jubilee.RequireCounterEquals(key, kind.CounterEquals.GetCounter(), kind.CounterEquals.GetValue()), nil
 	}
 	return jubilee.Condition{}, fmt.Errorf(
-		"%w: a condition needs one of versionEquals, exists, fieldEquals and fieldExists", jubilee.ErrInvalidArgument)
+		"%w: a condition needs one of versionEquals, exists, fieldEquals, fieldExists and counterEquals", jubilee.ErrInvalidArgument)
 }
 
 func convertWrite(write *jubileev1.Write) (jubilee.Write, error) {

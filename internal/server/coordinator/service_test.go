@@ -69,6 +69,7 @@ func TestReadSelectsFieldsAndPages(t *testing.T) {
 
 func TestConditionsGuardReadsAndCommits(t *testing.T) {
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
+		s.mustCommit(`{"writes": [{"key": "stock", "put": {"fields": {"name": ""}, "counters": {"zero": "0", "low": "-9223372036854775807"}}}]}`)
 		version, absentVersion := s.mustCommit(createList).GetVersion(), s.readItem("absent").GetVersion()
 		var commitCount int64
 		for _, test := range []struct {
@@ -89,6 +90,12 @@ func TestConditionsGuardReadsAndCommits(t *testing.T) {
 			{"acl", "cy", `"fieldExists": {"field": "cy", "exists": false}`, false},
 			{"acl", "dan", `"fieldExists": {"field": "dan", "exists": true}`, false},
 			{"acl", "dan", `"fieldExists": {"field": "dan", "exists": false}`, true},
+			{"stock", "low", `"counterEquals": {"counter": "low", "value": "-9223372036854775807"}`, true},
+			{"stock", "low", `"counterEquals": {"counter": "low", "value": "-9223372036854775808"}`, false},
+			{"stock", "zero", `"counterEquals": {"counter": "zero"}`, true},
+			{"stock", "zero", `"counterEquals": {"counter": "zero", "value": 1}`, false},
+			{"stock", "name", `"counterEquals": {"counter": "name", "value": "0"}`, false},
+			{"absent", "zero", `"counterEquals": {"counter": "zero", "value": "0"}`, false},
 		} {
 			conditions := fmt.Sprintf(`{"conditions": [{"key": "other", "exists": false}, {"key": %q, %s}], `, test.key, test.kind)
 			id := newTransactionID()

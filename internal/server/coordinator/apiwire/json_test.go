@@ -12,7 +12,8 @@ import (
 
 var canonicalJSONSeeds = []string{
 	`{"transactionId": "a\n\u00e9\"", "afterTransactionIds": ["a", ""], "conditions": [{"key": "k", "exists": false},
-	  {"fieldExists": {"field": "f", "exists": false}}, {"versionEquals": ""}, {"fieldEquals": {"value": ""}}],
+	  {"fieldExists": {"field": "f", "exists": false}}, {"versionEquals": ""}, {"fieldEquals": {"value": ""}},
+	  {"counterEquals": {"counter": "c", "value": "-1"}}],
 	  "writes": [{"put": {"value": "aGk=", "fields": {"b": "", "a": "/+8="}, "counters": {"c": "-9223372036854775808"}}},
 	  {"delete": {}}, {"addCounter": {"counter": "c", "delta": "0"}}]} `,
 	`{"keys": [{"key": "k", "fields": ["a"], "fieldRange": {"startAfter": "", "limit": -2147483648}}]}`,

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file jubilee/v1/transaction.proto.
  */
 export const file_jubilee_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSJXCgtLZXlTZWxlY3RvchILCgNrZXkYASABKAkSDgoGZmllbGRzGAIgAygJEisKC2ZpZWxkX3JhbmdlGAMgASgLMhYuanViaWxlZS52MS5GaWVsZFJhbmdlIjAKCkZpZWxkUmFuZ2USEwoLc3RhcnRfYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKAUiWwoMUmVhZFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSHwoFaXRlbXMYAiADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SEwoLcm91bmRfY291bnQYAyABKAUilQIKBEl0ZW0SCwoDa2V5GAEgASgJEg4KBmV4aXN0cxgCIAEoCBIPCgd2ZXJzaW9uGAMgASgJEg0KBXZhbHVlGAQgASgMEiwKBmZpZWxkcxgFIAMoCzIcLmp1YmlsZWUudjEuSXRlbS5GaWVsZHNFbnRyeRIwCghjb3VudGVycxgGIAMoCzIeLmp1YmlsZWUudjEuSXRlbS5Db3VudGVyc0VudHJ5EhAKCGhhc19tb3JlGAcgASgIGi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIq4BCglDb25kaXRpb24SCwoDa2V5GAEgASgJEhgKDnZlcnNpb25fZXF1YWxzGAIgASgJSAASEAoGZXhpc3RzGAMgASgISAASLwoMZmllbGRfZXF1YWxzGAQgASgLMhcuanViaWxlZS52MS5GaWVsZEVxdWFsc0gAEi8KDGZpZWxkX2V4aXN0cxgFIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFeGlzdHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMi7QEKBVdyaXRlEgsKA2tleRgBIAEoCRIeCgNwdXQYAiABKAsyDy5qdWJpbGVlLnYxLlB1dEgAEiQKBmRlbGV0ZRgDIAEoCzISLmp1YmlsZWUudjEuRGVsZXRlSAASKQoJc2V0X2ZpZWxkGAQgASgLMhQuanViaWxlZS52MS5TZXRGaWVsZEgAEi8KDGRlbGV0ZV9maWVsZBgFIAEoCzIXLmp1YmlsZWUudjEuRGVsZXRlRmllbGRIABItCgthZGRfY291bnRlchgGIAEoCzIWLmp1YmlsZWUudjEuQWRkQ291bnRlckgAQgYKBGtpbmQi0gEKA1B1dBINCgV2YWx1ZRgBIAEoDBIrCgZmaWVsZHMYAiADKAsyGy5qdWJpbGVlLnYxLlB1dC5GaWVsZHNFbnRyeRIvCghjb3VudGVycxgDIAMoCzIdLmp1YmlsZWUudjEuUHV0LkNvdW50ZXJzRW50cnkaLQoLRmllbGRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgMOgI4ARovCg1Db3VudGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEiCAoGRGVsZXRlIigKCFNldEZpZWxkEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIhwKC0RlbGV0ZUZpZWxkEg0KBWZpZWxkGAEgASgJInAKCkFkZENvdW50ZXISDwoHY291bnRlchgBIAEoCRINCgVkZWx0YRgCIAEoAxIUCgdtaW5pbXVtGAMgASgDSACIAQESFAoHbWF4aW11bRgEIAEoA0gBiAEBQgoKCF9taW5pbXVtQgoKCF9tYXhpbXVtIqsBCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkSHQoVYWZ0ZXJfdHJhbnNhY3Rpb25faWRzGAMgAygJEikKCmNvbmRpdGlvbnMYBCADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIhCgZ3cml0ZXMYBSADKAsyES5qdWJpbGVlLnYxLldyaXRlIjgKDkNvbW1pdFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSDwoHdmVyc2lvbhgCIAEoCSI+Cg1TZXR0bGVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiXgoOU2V0dGxlUmVzcG9uc2USFQoNc2Vzc2lvbl90b2tlbhgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuanViaWxlZS52MS5PdXRjb21lEg8KB3ZlcnNpb24YAyABKAkiQgoRR2V0T3V0Y29tZVJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAkSFQoNc2Vzc2lvbl90b2tlbhgCIAEoCSJiChJHZXRPdXRjb21lUmVzcG9uc2USFQoNc2Vzc2lvbl90b2tlbhgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuanViaWxlZS52MS5PdXRjb21lEg8KB3ZlcnNpb24YAyABKAkiKwoXTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3QSEAoIaG9tZV9rZXkYASABKAkiMgoYTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJIisKCVJlamVjdGlvbhIMCgRjb2RlGAEgASgJEhAKCGlzX2ZpbmFsGAIgASgIInQKD0ZhaWxlZENvbmRpdGlvbhINCgVpbmRleBgBIAEoBRILCgNrZXkYAiABKAkSDQoFZmllbGQYAyABKAkSHAoUYWZ0ZXJfdHJhbnNhY3Rpb25faWQYBCABKAkSGAoQaXNfY291bnRlcl9ib3VuZBgFIAEoCCIhChBVbmF2YWlsYWJsZVNoYXJkEg0KBXNoYXJkGAEgASgFIjEKDkV4ZWN1dGVSZXF1ZXN0Eh8KBWNhbGxzGAEgAygLMhAuanViaWxlZS52MS5DYWxsIrICCgRDYWxsEg8KB2NhbGxfaWQYASABKAMSEgoKdGltZW91dF9tcxgCIAEoBRInCgRyZWFkGAMgASgLMhcuanViaWxlZS52MS5SZWFkUmVxdWVzdEgAEisKBmNvbW1pdBgEIAEoCzIZLmp1YmlsZWUudjEuQ29tbWl0UmVxdWVzdEgAEisKBnNldHRsZRgFIAEoCzIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdEgAEjQKC2dldF9vdXRjb21lGAYgASgLMh0uanViaWxlZS52MS5HZXRPdXRjb21lUmVxdWVzdEgAEkEKEm5ld190cmFuc2FjdGlvbl9pZBgHIAEoCzIjLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3RIAEIJCgdyZXF1ZXN0IjoKD0V4ZWN1dGVSZXNwb25zZRInCgdyZXN1bHRzGAEgAygLMhYuanViaWxlZS52MS5DYWxsUmVzdWx0ItICCgpDYWxsUmVzdWx0Eg8KB2NhbGxfaWQYASABKAMSJgoFZXJyb3IYAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvckgAEigKBHJlYWQYAyABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZUgAEiwKBmNvbW1pdBgEIAEoCzIaLmp1YmlsZWUudjEuQ29tbWl0UmVzcG9uc2VIABIsCgZzZXR0bGUYBSABKAsyGi5qdWJpbGVlLnYxLlNldHRsZVJlc3BvbnNlSAASNQoLZ2V0X291dGNvbWUYBiABKAsyHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZUgAEkIKEm5ld190cmFuc2FjdGlvbl9pZBgHIAEoCzIkLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlSABCCgoIcmVzcG9uc2UisQEKCUNhbGxFcnJvchIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSFQoNc2Vzc2lvbl90b2tlbhgDIAEoCRI1ChBmYWlsZWRfY29uZGl0aW9uGAQgASgLMhsuanViaWxlZS52MS5GYWlsZWRDb25kaXRpb24SNwoRdW5hdmFpbGFibGVfc2hhcmQYBSABKAsyHC5qdWJpbGVlLnYxLlVuYXZhaWxhYmxlU2hhcmQqegoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARITCg9PVVRDT01FX0FCT1JURUQQAhITCg9PVVRDT01FX0VYUElSRUQQAxIVChFPVVRDT01FX1VOREVDSURFRBAEMsUDChJUcmFuc2FjdGlvblNlcnZpY2USOQoEUmVhZBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRI/CgZDb21taXQSGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3QaGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlEj8KBlNldHRsZRIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdBoaLmp1YmlsZWUudjEuU2V0dGxlUmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZRJdChBOZXdUcmFuc2FjdGlvbklkEiMuanViaWxlZS52MS5OZXdUcmFuc2FjdGlvbklkUmVxdWVzdBokLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEkYKB0V4ZWN1dGUSGi5qdWJpbGVlLnYxLkV4ZWN1dGVSZXF1ZXN0GhsuanViaWxlZS52MS5FeGVjdXRlUmVzcG9uc2UoATABQidaJWp1YmlsZWUuZXhhbXBsZS9qdWJpbGVlL2FwaS9qdWJpbGVldjFiBnByb3RvMw");
+  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSJXCgtLZXlTZWxlY3RvchILCgNrZXkYASABKAkSDgoGZmllbGRzGAIgAygJEisKC2ZpZWxkX3JhbmdlGAMgASgLMhYuanViaWxlZS52MS5GaWVsZFJhbmdlIjAKCkZpZWxkUmFuZ2USEwoLc3RhcnRfYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKAUiWwoMUmVhZFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSHwoFaXRlbXMYAiADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SEwoLcm91bmRfY291bnQYAyABKAUilQIKBEl0ZW0SCwoDa2V5GAEgASgJEg4KBmV4aXN0cxgCIAEoCBIPCgd2ZXJzaW9uGAMgASgJEg0KBXZhbHVlGAQgASgMEiwKBmZpZWxkcxgFIAMoCzIcLmp1YmlsZWUudjEuSXRlbS5GaWVsZHNFbnRyeRIwCghjb3VudGVycxgGIAMoCzIeLmp1YmlsZWUudjEuSXRlbS5Db3VudGVyc0VudHJ5EhAKCGhhc19tb3JlGAcgASgIGi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIuMBCglDb25kaXRpb24SCwoDa2V5GAEgASgJEhgKDnZlcnNpb25fZXF1YWxzGAIgASgJSAASEAoGZXhpc3RzGAMgASgISAASLwoMZmllbGRfZXF1YWxzGAQgASgLMhcuanViaWxlZS52MS5GaWVsZEVxdWFsc0gAEi8KDGZpZWxkX2V4aXN0cxgFIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFeGlzdHNIABIzCg5jb3VudGVyX2VxdWFscxgGIAEoCzIZLmp1YmlsZWUudjEuQ291bnRlckVxdWFsc0gAQgYKBGtpbmQiKwoLRmllbGRFcXVhbHMSDQoFZmllbGQYASABKAkSDQoFdmFsdWUYAiABKAwiPAoLRmllbGRFeGlzdHMSDQoFZmllbGQYASABKAkSEwoGZXhpc3RzGAIgASgISACIAQFCCQoHX2V4aXN0cyIvCg1Db3VudGVyRXF1YWxzEg8KB2NvdW50ZXIYASABKAkSDQoFdmFsdWUYAiABKAMi7QEKBVdyaXRlEgsKA2tleRgBIAEoCRIeCgNwdXQYAiABKAsyDy5qdWJpbGVlLnYxLlB1dEgAEiQKBmRlbGV0ZRgDIAEoCzISLmp1YmlsZWUudjEuRGVsZXRlSAASKQoJc2V0X2ZpZWxkGAQgASgLMhQuanViaWxlZS52MS5TZXRGaWVsZEgAEi8KDGRlbGV0ZV9maWVsZBgFIAEoCzIXLmp1YmlsZWUudjEuRGVsZXRlRmllbGRIABItCgthZGRfY291bnRlchgGIAEoCzIWLmp1YmlsZWUudjEuQWRkQ291bnRlckgAQgYKBGtpbmQi0gEKA1B1dBINCgV2YWx1ZRgBIAEoDBIrCgZmaWVsZHMYAiADKAsyGy5qdWJpbGVlLnYxLlB1dC5GaWVsZHNFbnRyeRIvCghjb3VudGVycxgDIAMoCzIdLmp1YmlsZWUudjEuUHV0LkNvdW50ZXJzRW50cnkaLQoLRmllbGRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgMOgI4ARovCg1Db3VudGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEiCAoGRGVsZXRlIigKCFNldEZpZWxkEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIhwKC0RlbGV0ZUZpZWxkEg0KBWZpZWxkGAEgASgJInAKCkFkZENvdW50ZXISDwoHY291bnRlchgBIAEoCRINCgVkZWx0YRgCIAEoAxIUCgdtaW5pbXVtGAMgASgDSACIAQESFAoHbWF4aW11bRgEIAEoA0gBiAEBQgoKCF9taW5pbXVtQgoKCF9tYXhpbXVtIqsBCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkSHQoVYWZ0ZXJfdHJhbnNhY3Rpb25faWRzGAMgAygJEikKCmNvbmRpdGlvbnMYBCADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIhCgZ3cml0ZXMYBSADKAsyES5qdWJpbGVlLnYxLldyaXRlIjgKDkNvbW1pdFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSDwoHdmVyc2lvbhgCIAEoCSI+Cg1TZXR0bGVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiXgoOU2V0dGxlUmVzcG9uc2USFQoNc2Vzc2lvbl90b2tlbhgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuanViaWxlZS52MS5PdXRjb21lEg8KB3ZlcnNpb24YAyABKAkiQgoRR2V0T3V0Y29tZVJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAkSFQoNc2Vzc2lvbl90b2tlbhgCIAEoCSJiChJHZXRPdXRjb21lUmVzcG9uc2USFQoNc2Vzc2lvbl90b2tlbhgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuanViaWxlZS52MS5PdXRjb21lEg8KB3ZlcnNpb24YAyABKAkiKwoXTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3QSEAoIaG9tZV9rZXkYASABKAkiMgoYTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJIisKCVJlamVjdGlvbhIMCgRjb2RlGAEgASgJEhAKCGlzX2ZpbmFsGAIgASgIInQKD0ZhaWxlZENvbmRpdGlvbhINCgVpbmRleBgBIAEoBRILCgNrZXkYAiABKAkSDQoFZmllbGQYAyABKAkSHAoUYWZ0ZXJfdHJhbnNhY3Rpb25faWQYBCABKAkSGAoQaXNfY291bnRlcl9ib3VuZBgFIAEoCCIhChBVbmF2YWlsYWJsZVNoYXJkEg0KBXNoYXJkGAEgASgFIjEKDkV4ZWN1dGVSZXF1ZXN0Eh8KBWNhbGxzGAEgAygLMhAuanViaWxlZS52MS5DYWxsIrICCgRDYWxsEg8KB2NhbGxfaWQYASABKAMSEgoKdGltZW91dF9tcxgCIAEoBRInCgRyZWFkGAMgASgLMhcuanViaWxlZS52MS5SZWFkUmVxdWVzdEgAEisKBmNvbW1pdBgEIAEoCzIZLmp1YmlsZWUudjEuQ29tbWl0UmVxdWVzdEgAEisKBnNldHRsZRgFIAEoCzIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdEgAEjQKC2dldF9vdXRjb21lGAYgASgLMh0uanViaWxlZS52MS5HZXRPdXRjb21lUmVxdWVzdEgAEkEKEm5ld190cmFuc2FjdGlvbl9pZBgHIAEoCzIjLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3RIAEIJCgdyZXF1ZXN0IjoKD0V4ZWN1dGVSZXNwb25zZRInCgdyZXN1bHRzGAEgAygLMhYuanViaWxlZS52MS5DYWxsUmVzdWx0ItICCgpDYWxsUmVzdWx0Eg8KB2NhbGxfaWQYASABKAMSJgoFZXJyb3IYAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvckgAEigKBHJlYWQYAyABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZUgAEiwKBmNvbW1pdBgEIAEoCzIaLmp1YmlsZWUudjEuQ29tbWl0UmVzcG9uc2VIABIsCgZzZXR0bGUYBSABKAsyGi5qdWJpbGVlLnYxLlNldHRsZVJlc3BvbnNlSAASNQoLZ2V0X291dGNvbWUYBiABKAsyHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZUgAEkIKEm5ld190cmFuc2FjdGlvbl9pZBgHIAEoCzIkLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlSABCCgoIcmVzcG9uc2UisQEKCUNhbGxFcnJvchIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSFQoNc2Vzc2lvbl90b2tlbhgDIAEoCRI1ChBmYWlsZWRfY29uZGl0aW9uGAQgASgLMhsuanViaWxlZS52MS5GYWlsZWRDb25kaXRpb24SNwoRdW5hdmFpbGFibGVfc2hhcmQYBSABKAsyHC5qdWJpbGVlLnYxLlVuYXZhaWxhYmxlU2hhcmQqegoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARITCg9PVVRDT01FX0FCT1JURUQQAhITCg9PVVRDT01FX0VYUElSRUQQAxIVChFPVVRDT01FX1VOREVDSURFRBAEMsUDChJUcmFuc2FjdGlvblNlcnZpY2USOQoEUmVhZBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRI/CgZDb21taXQSGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3QaGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlEj8KBlNldHRsZRIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdBoaLmp1YmlsZWUudjEuU2V0dGxlUmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZRJdChBOZXdUcmFuc2FjdGlvbklkEiMuanViaWxlZS52MS5OZXdUcmFuc2FjdGlvbklkUmVxdWVzdBokLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEkYKB0V4ZWN1dGUSGi5qdWJpbGVlLnYxLkV4ZWN1dGVSZXF1ZXN0GhsuanViaWxlZS52MS5FeGVjdXRlUmVzcG9uc2UoATABQidaJWp1YmlsZWUuZXhhbXBsZS9qdWJpbGVlL2FwaS9qdWJpbGVldjFiBnByb3RvMw");
 
 /**
  * @generated from message jubilee.v1.ReadRequest
@@ -232,6 +232,12 @@ export type Condition = Message<"jubilee.v1.Condition"> & {
      */
     value: FieldExists;
     case: "fieldExists";
+  } | {
+    /**
+     * @generated from field: jubilee.v1.CounterEquals counter_equals = 6;
+     */
+    value: CounterEquals;
+    case: "counterEquals";
   } | { case: undefined; value?: undefined };
 };
 
@@ -289,6 +295,30 @@ export const FieldExistsSchema: GenMessage<FieldExists> = /*@__PURE__*/
   messageDesc(file_jubilee_v1_transaction, 7);
 
 /**
+ * CounterEquals holds if the counter exists and has the value. An absent counter does not equal 0.
+ *
+ * @generated from message jubilee.v1.CounterEquals
+ */
+export type CounterEquals = Message<"jubilee.v1.CounterEquals"> & {
+  /**
+   * @generated from field: string counter = 1;
+   */
+  counter: string;
+
+  /**
+   * @generated from field: int64 value = 2;
+   */
+  value: bigint;
+};
+
+/**
+ * Describes the message jubilee.v1.CounterEquals.
+ * Use `create(CounterEqualsSchema)` to create a new message.
+ */
+export const CounterEqualsSchema: GenMessage<CounterEquals> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 8);
+
+/**
  * Write is an operation on one key. It has exactly one kind.
  *
  * @generated from message jubilee.v1.Write
@@ -340,7 +370,7 @@ export type Write = Message<"jubilee.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 8);
+  messageDesc(file_jubilee_v1_transaction, 9);
 
 /**
  * Put replaces the whole item.
@@ -369,7 +399,7 @@ export type Put = Message<"jubilee.v1.Put"> & {
  * Use `create(PutSchema)` to create a new message.
  */
 export const PutSchema: GenMessage<Put> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 9);
+  messageDesc(file_jubilee_v1_transaction, 10);
 
 /**
  * @generated from message jubilee.v1.Delete
@@ -382,7 +412,7 @@ export type Delete = Message<"jubilee.v1.Delete"> & {
  * Use `create(DeleteSchema)` to create a new message.
  */
 export const DeleteSchema: GenMessage<Delete> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 10);
+  messageDesc(file_jubilee_v1_transaction, 11);
 
 /**
  * SetField creates the key if it is absent.
@@ -406,7 +436,7 @@ export type SetField = Message<"jubilee.v1.SetField"> & {
  * Use `create(SetFieldSchema)` to create a new message.
  */
 export const SetFieldSchema: GenMessage<SetField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 11);
+  messageDesc(file_jubilee_v1_transaction, 12);
 
 /**
  * @generated from message jubilee.v1.DeleteField
@@ -423,7 +453,7 @@ export type DeleteField = Message<"jubilee.v1.DeleteField"> & {
  * Use `create(DeleteFieldSchema)` to create a new message.
  */
 export const DeleteFieldSchema: GenMessage<DeleteField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 12);
+  messageDesc(file_jubilee_v1_transaction, 13);
 
 /**
  * AddCounter creates the key if it is absent. A counter starts at 0.
@@ -459,7 +489,7 @@ export type AddCounter = Message<"jubilee.v1.AddCounter"> & {
  * Use `create(AddCounterSchema)` to create a new message.
  */
 export const AddCounterSchema: GenMessage<AddCounter> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 13);
+  messageDesc(file_jubilee_v1_transaction, 14);
 
 /**
  * @generated from message jubilee.v1.CommitRequest
@@ -504,7 +534,7 @@ export type CommitRequest = Message<"jubilee.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 14);
+  messageDesc(file_jubilee_v1_transaction, 15);
 
 /**
  * @generated from message jubilee.v1.CommitResponse
@@ -528,7 +558,7 @@ export type CommitResponse = Message<"jubilee.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 15);
+  messageDesc(file_jubilee_v1_transaction, 16);
 
 /**
  * @generated from message jubilee.v1.SettleRequest
@@ -552,7 +582,7 @@ export type SettleRequest = Message<"jubilee.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 16);
+  messageDesc(file_jubilee_v1_transaction, 17);
 
 /**
  * @generated from message jubilee.v1.SettleResponse
@@ -581,7 +611,7 @@ export type SettleResponse = Message<"jubilee.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 17);
+  messageDesc(file_jubilee_v1_transaction, 18);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeRequest
@@ -605,7 +635,7 @@ export type GetOutcomeRequest = Message<"jubilee.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 18);
+  messageDesc(file_jubilee_v1_transaction, 19);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeResponse
@@ -634,7 +664,7 @@ export type GetOutcomeResponse = Message<"jubilee.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 19);
+  messageDesc(file_jubilee_v1_transaction, 20);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdRequest
@@ -651,7 +681,7 @@ export type NewTransactionIdRequest = Message<"jubilee.v1.NewTransactionIdReques
  * Use `create(NewTransactionIdRequestSchema)` to create a new message.
  */
 export const NewTransactionIdRequestSchema: GenMessage<NewTransactionIdRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 20);
+  messageDesc(file_jubilee_v1_transaction, 21);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdResponse
@@ -668,7 +698,7 @@ export type NewTransactionIdResponse = Message<"jubilee.v1.NewTransactionIdRespo
  * Use `create(NewTransactionIdResponseSchema)` to create a new message.
  */
 export const NewTransactionIdResponseSchema: GenMessage<NewTransactionIdResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 21);
+  messageDesc(file_jubilee_v1_transaction, 22);
 
 /**
  * Rejection is the error detail that states what became of a call. An error without it leaves the outcome
@@ -698,7 +728,7 @@ export type Rejection = Message<"jubilee.v1.Rejection"> & {
  * Use `create(RejectionSchema)` to create a new message.
  */
 export const RejectionSchema: GenMessage<Rejection> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 22);
+  messageDesc(file_jubilee_v1_transaction, 23);
 
 /**
  * FailedCondition is the error detail of `failed_precondition`.
@@ -742,7 +772,7 @@ export type FailedCondition = Message<"jubilee.v1.FailedCondition"> & {
  * Use `create(FailedConditionSchema)` to create a new message.
  */
 export const FailedConditionSchema: GenMessage<FailedCondition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 23);
+  messageDesc(file_jubilee_v1_transaction, 24);
 
 /**
  * UnavailableShard is an error detail that names the shard that did not answer.
@@ -761,7 +791,7 @@ export type UnavailableShard = Message<"jubilee.v1.UnavailableShard"> & {
  * Use `create(UnavailableShardSchema)` to create a new message.
  */
 export const UnavailableShardSchema: GenMessage<UnavailableShard> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 24);
+  messageDesc(file_jubilee_v1_transaction, 25);
 
 /**
  * ExecuteRequest holds independent calls. They run concurrently, in no particular order.
@@ -780,7 +810,7 @@ export type ExecuteRequest = Message<"jubilee.v1.ExecuteRequest"> & {
  * Use `create(ExecuteRequestSchema)` to create a new message.
  */
 export const ExecuteRequestSchema: GenMessage<ExecuteRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 25);
+  messageDesc(file_jubilee_v1_transaction, 26);
 
 /**
  * Call is one call of another method of the service.
@@ -843,7 +873,7 @@ export type Call = Message<"jubilee.v1.Call"> & {
  * Use `create(CallSchema)` to create a new message.
  */
 export const CallSchema: GenMessage<Call> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 26);
+  messageDesc(file_jubilee_v1_transaction, 27);
 
 /**
  * ExecuteResponse holds the results of calls that have ended, in no particular order.
@@ -862,7 +892,7 @@ export type ExecuteResponse = Message<"jubilee.v1.ExecuteResponse"> & {
  * Use `create(ExecuteResponseSchema)` to create a new message.
  */
 export const ExecuteResponseSchema: GenMessage<ExecuteResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 27);
+  messageDesc(file_jubilee_v1_transaction, 28);
 
 /**
  * @generated from message jubilee.v1.CallResult
@@ -920,7 +950,7 @@ export type CallResult = Message<"jubilee.v1.CallResult"> & {
  * Use `create(CallResultSchema)` to create a new message.
  */
 export const CallResultSchema: GenMessage<CallResult> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 28);
+  messageDesc(file_jubilee_v1_transaction, 29);
 
 /**
  * CallError is the error that the method would have returned. Only a coordinator produces it, so its code needs no Rejection.
@@ -963,7 +993,7 @@ export type CallError = Message<"jubilee.v1.CallError"> & {
  * Use `create(CallErrorSchema)` to create a new message.
  */
 export const CallErrorSchema: GenMessage<CallError> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 29);
+  messageDesc(file_jubilee_v1_transaction, 30);
 
 /**
  * @generated from enum jubilee.v1.Outcome
