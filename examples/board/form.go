@@ -70,7 +70,7 @@ func (scope *requestScope) getDraft() *draft {
 	if form.User == scope.user {
 		form.ReportedCommit = scope.reportedCommit
 	}
-	return &draft{form, scope.request.URL.EscapedPath(), values.Get("title"), values.Get("text"), values.Get("member")}
+	return &draft{form, scope.request.URL.RequestURI(), values.Get("title"), values.Get("text"), values.Get("member")}
 }
 
 // getSubmissionKey returns the idempotency key of the submission. A transaction ID in the form would not

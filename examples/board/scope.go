@@ -17,6 +17,8 @@ const (
 	userCookie = "board_user"
 	// tokenCookiePrefix starts the names of the cookies that order the user's commits across application servers.
 	tokenCookiePrefix = "board_token_"
+	// nameRule describes userPattern.
+	nameRule = "1 to 32 letters (a-z), digits, hyphens or underscores"
 )
 
 var (
@@ -32,6 +34,9 @@ type requestScope struct {
 	request *http.Request
 	user    string
 	session *jubilee.Session
+	cursor  pageCursor
+	// returnPath is set if the page has the sign-in form, and is where that form leads.
+	returnPath string
 	// reportedCommit is formState.ReportedCommit for the page that answers the request.
 	reportedCommit string
 }
@@ -78,7 +83,7 @@ func (scope *requestScope) saveToken() {
 func (scope *requestScope) getUserName(field string) (string, error) {
 	name := strings.ToLower(strings.TrimSpace(scope.request.PostFormValue(field)))
 	if !userPattern.MatchString(name) {
-		return "", fmt.Errorf("%w: %s must be 1 to 32 letters (a-z), digits, hyphens or underscores", errInvalidInput, field)
+		return "", fmt.Errorf("%w: %s must be %s", errInvalidInput, field, nameRule)
 	}
 	return name, nil
 }

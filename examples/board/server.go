@@ -25,6 +25,9 @@ var assets embed.FS
 
 var templates = template.Must(template.ParseFS(assets, "assets/pages.html"))
 
+// limits has the values that the pages state.
+var limits = map[string]any{"NameRule": nameRule, "TitleLength": maxTitleLength, "CardLength": maxCardLength, "PageSize": pageSize}
+
 // response is a redirect, or a template and its data.
 type response struct {
 	redirectPath string
@@ -89,7 +92,10 @@ func serveAction(scope *requestScope, run action) {
 		scope.writer.WriteHeader(status)
 		result = response{templateName: "error", data: message}
 	}
-	page := map[string]any{"User": scope.user, "Form": scope.newFormState(), "Draft": scope.getDraft(), "Data": result.data}
+	page := map[string]any{
+		"User": scope.user, "Form": scope.newFormState(), "Draft": scope.getDraft(),
+		"ReturnPath": scope.returnPath, "Limits": limits, "Data": result.data,
+	}
 	if err := templates.ExecuteTemplate(scope.writer, result.templateName, page); err != nil {
 		slog.Warn("page not sent", "template", result.templateName, "error", err)
 	}
@@ -114,14 +120,19 @@ func describeError(err error) (status int, message string) {
 	return http.StatusServiceUnavailable, "The request failed, and changed nothing. Try again."
 }
 
-// requireUser also validates the IDs in the path, which become parts of keys.
+// requireUser also validates the IDs in the path, which become parts of keys, and the cursor in the query.
 func requireUser(run action) action {
 	return func(scope *requestScope) (response, error) {
 		if user := scope.getCookie(userCookie); userPattern.MatchString(user) {
 			scope.user = user
 		}
-		if err := scope.checkForm(); err != nil || scope.user == "" {
-			return response{templateName: "sign-in"}, err
+		err := scope.checkForm()
+		if err != nil {
+			return response{}, err
+		}
+		if scope.user == "" {
+			scope.returnPath = buildReturnPath(scope.request.URL.RequestURI())
+			return response{templateName: "sign-in"}, nil
 		}
 		if id, isReported := scope.getUnknownCommit(); isReported {
 			scope.reportedCommit = id
@@ -131,6 +142,9 @@ func requireUser(run action) action {
 				return response{}, fmt.Errorf("%w: the %s ID in the address is malformed", errInvalidInput, name)
 			}
 		}
+		if scope.cursor, err = parseCursor(scope.request.URL.Query()); err != nil {
+			return response{}, err
+		}
 		return run(scope)
 	}
 }
@@ -138,7 +152,8 @@ func requireUser(run action) action {
 func signIn(scope *requestScope) (response, error) {
 	user, err := scope.getUserName("name")
 	scope.setCookie(userCookie, user)
-	return response{redirectPath: "/"}, err
+	scope.returnPath = buildReturnPath(scope.request.PostFormValue("return_path"))
+	return response{redirectPath: scope.returnPath}, err
 }
 
 func signOut(scope *requestScope) (response, error) {
@@ -147,16 +162,14 @@ func signOut(scope *requestScope) (response, error) {
 }
 
 func showBoardList(scope *requestScope) (response, error) {
-	boards, err := readBoardList(scope.request.Context(), scope.session, scope.user)
+	boards, err := readBoardList(scope.request.Context(), scope.session, scope.user, scope.cursor)
 	return response{templateName: "boards", data: boards}, err
 }
 
 func showBoard(scope *requestScope) (response, error) {
-	result, err := readBoard(scope.request.Context(), scope.session, scope.user, scope.request.PathValue("board"))
+	result, err := readBoard(scope.request.Context(), scope.session, scope.user, scope.request.PathValue("board"), scope.cursor)
 	return response{templateName: "board", data: result}, err
 }
-
-func getBoardPath(boardID string) string { return "/boards/" + boardID }
 
 func createBoard(scope *requestScope) (response, error) {
 	title, err := scope.getText("title", maxTitleLength)
@@ -177,7 +190,7 @@ func changeMember(buildRequest func(user, boardID, member string) jubilee.Commit
 			return response{}, fmt.Errorf("%w: you cannot change your own membership", errInvalidInput)
 		}
 		boardID := scope.request.PathValue("board")
-		return scope.commitSubmission(buildRequest(scope.user, boardID, member), getBoardPath(boardID))
+		return scope.commitSubmission(buildRequest(scope.user, boardID, member), getBoardPath(boardID)+scope.cursor.FormatQuery())
 	}
 }
 
@@ -190,10 +203,11 @@ func createCard(scope *requestScope) (response, error) {
 	if err := observeAccessList(scope.request.Context(), scope.session, boardID); err != nil {
 		return response{}, err
 	}
-	return scope.commitSubmission(buildCardCreation(scope.user, boardID, text), getBoardPath(boardID))
+	return scope.commitSubmission(buildCardCreation(scope.user, boardID, text), getBoardPath(boardID)+scope.cursor.FormatQuery())
 }
 
 func deleteCard(scope *requestScope) (response, error) {
 	boardID := scope.request.PathValue("board")
-	return scope.commitSubmission(buildCardDeletion(scope.user, boardID, scope.request.PathValue("card")), getBoardPath(boardID))
+	request := buildCardDeletion(scope.user, boardID, scope.request.PathValue("card"))
+	return scope.commitSubmission(request, getBoardPath(boardID)+scope.cursor.FormatQuery())
 }

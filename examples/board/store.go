@@ -50,15 +50,22 @@ type board struct {
 	// Members maps users to roles.
 	Members map[string][]byte
 	Cards   []card
+	// Cursor selects Members and Cards. A field of NextCursor is empty on the last page of its list.
+	Cursor, NextCursor pageCursor
 }
 
-func selectFirstPage(key string) jubilee.KeyRead {
-	return jubilee.KeyRead{Key: key, FieldRange: &jubilee.FieldRange{Limit: pageSize}}
+type boardList struct {
+	Boards             []board
+	Cursor, NextCursor pageCursor
+}
+
+func selectPage(key, startAfter string) jubilee.KeyRead {
+	return jubilee.KeyRead{Key: key, FieldRange: &jubilee.FieldRange{StartAfter: startAfter, Limit: pageSize}}
 }
 
 // readBoard authorizes and fetches in one snapshot. With a second snapshot for the content, a removal
 // and a confidential post could both commit in between, and user would see the post.
-func readBoard(ctx context.Context, session *jubilee.Session, user, boardID string) (result board, err error) {
+func readBoard(ctx context.Context, session *jubilee.Session, user, boardID string, cursor pageCursor) (result board, err error) {
 	_, err = session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error {
 		role, isMember, err := snapshot.GetField(ctx, getAccessListKey(boardID), user)
 		if err != nil {
@@ -67,7 +74,7 @@ func readBoard(ctx context.Context, session *jubilee.Session, user, boardID stri
 		if !isMember {
 			return errAccessDenied
 		}
-		result = board{ID: boardID, IsManager: string(role) == roleManager}
+		result = board{ID: boardID, IsManager: string(role) == roleManager, Cursor: cursor}
 		return readContent(ctx, snapshot, &result)
 	})
 	return result, err
@@ -75,11 +82,12 @@ func readBoard(ctx context.Context, session *jubilee.Session, user, boardID stri
 
 func readContent(ctx context.Context, snapshot *jubilee.Snapshot, result *board) error {
 	items, err := snapshot.GetItems(ctx, jubilee.KeyRead{Key: getBoardKey(result.ID)},
-		selectFirstPage(getAccessListKey(result.ID)), selectFirstPage(getCardListKey(result.ID)))
+		selectPage(getAccessListKey(result.ID), result.Cursor.Member), selectPage(getCardListKey(result.ID), result.Cursor.Card))
 	if err != nil {
 		return err
 	}
 	result.Title, result.Members = string(items[0].Value), items[1].Fields
+	result.NextCursor = pageCursor{Member: items[1].NextStartAfter, Card: items[2].NextStartAfter}
 	var reads []jubilee.KeyRead
 	for _, cardID := range slices.Sorted(maps.Keys(items[2].Fields)) {
 		result.Cards = append(result.Cards, card{ID: cardID})
@@ -95,15 +103,16 @@ func readContent(ctx context.Context, snapshot *jubilee.Snapshot, result *board)
 	return err
 }
 
-// readBoardList returns the IDs and titles of the boards of user. The list changes in the same commit
+// readBoardList returns the IDs and titles of one page of the boards of user. The list changes in the same commit
 // as the access lists, so it authorizes the titles in its snapshot.
-func readBoardList(ctx context.Context, session *jubilee.Session, user string) (boards []board, err error) {
+func readBoardList(ctx context.Context, session *jubilee.Session, user string, cursor pageCursor) (result boardList, err error) {
 	_, err = session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error {
-		boards = nil
-		lists, err := snapshot.GetItems(ctx, selectFirstPage(getBoardListKey(user)))
+		result = boardList{Cursor: cursor}
+		lists, err := snapshot.GetItems(ctx, selectPage(getBoardListKey(user), cursor.Board))
 		if err != nil || len(lists[0].Fields) == 0 {
 			return err
 		}
+		result.NextCursor.Board = lists[0].NextStartAfter
 		var reads []jubilee.KeyRead
 		boardIDs := slices.Sorted(maps.Keys(lists[0].Fields))
 		for _, boardID := range boardIDs {
@@ -111,11 +120,11 @@ func readBoardList(ctx context.Context, session *jubilee.Session, user string) (
 		}
 		items, err := snapshot.GetItems(ctx, reads...)
 		for index, item := range items {
-			boards = append(boards, board{ID: boardIDs[index], Title: string(item.Value)})
+			result.Boards = append(result.Boards, board{ID: boardIDs[index], Title: string(item.Value)})
 		}
 		return err
 	})
-	return boards, err
+	return result, err
 }
 
 // observeAccessList orders the session's next commit after every removal that is committed. Jubilee does that

@@ -41,8 +41,8 @@ async function saveScreenshot(page: Page, name: string): Promise<void> {
   if (directory !== undefined) await page.screenshot({ path: `${directory}/${name}.png` });
 }
 
-async function clickAndLoad(page: Page, buttonName: string): Promise<void> {
-  await Promise.all([page.waitForEvent("load"), page.getByRole("button", { name: buttonName, exact: true }).first().click()]);
+async function clickAndLoad(page: Page, name: string, role: "button" | "link" = "button"): Promise<void> {
+  await Promise.all([page.waitForEvent("load"), page.getByRole(role, { name, exact: true }).first().click()]);
 }
 
 async function submitForm(page: Page, label: string, text: string, buttonName: string): Promise<void> {
@@ -237,4 +237,73 @@ test("a post after a lost commit keeps its draft, and only that user's posts are
   assert.deepEqual(await contractor.locator("article p").allTextContents(), ["From Carl", "Welcome, Carl"]);
   await clickAndLoad(manager, "Send again as ana");
   assert.equal(await manager.locator("article p").first().textContent(), confidentialText);
+});
+
+test("cards and members beyond 200 are on further pages, which a change keeps and a removed member cannot read", async () => {
+  const { manager, contractor, path } = await createBoard("Large board");
+  const names = Array.from({ length: 202 }, (_, index) => `user${String(index).padStart(3, "0")}`);
+  for (const name of names) {
+    await Promise.all(([["cards", "text"], ["members", "member"]] as const).map(async ([list, field]) => {
+      const body = new URLSearchParams({ form_id: randomUUID(), user: "ana", [field]: name });
+      const response = await fetch(`${firstUrl + path}/${list}`, { method: "POST", headers: { Cookie: "board_user=ana" }, body, redirect: "manual" });
+      assert.equal(response.status, 303);
+    }));
+  }
+  const getCards = (): Promise<string[]> => manager.locator("article p").allTextContents();
+  const getMembers = async (): Promise<string[]> => (await manager.locator("li > span").allTextContents()).map((text) => text.replace(/ .*/, ""));
+  await manager.reload();
+  assert.deepEqual([await getCards(), await getMembers()], [names.slice(2).reverse(), ["ana", "carl", ...names.slice(0, 198)]]);
+
+  await contractor.goto(secondUrl + path);
+  await submitForm(contractor, "Card text", "Posted between two pages", "Post card");
+  await clickAndLoad(manager, "Older cards", "link");
+  await clickAndLoad(manager, "Next members", "link");
+  assert.deepEqual([await getCards(), await getMembers()], [["user001", "user000", "Welcome, Carl"], names.slice(198)]);
+  assert.deepEqual(await manager.locator("nav a").allTextContents(), ["Newest cards", "First members"]);
+  await saveScreenshot(manager, "last-page");
+
+  await manager.getByText("Delete", { exact: true }).first().click();
+  await clickAndLoad(manager, "Delete this card");
+  await manager.getByText("Remove", { exact: true }).first().click();
+  await clickAndLoad(manager, "Remove user198");
+  assert.deepEqual([await getCards(), await getMembers()], [["user000", "Welcome, Carl"], names.slice(199)]);
+  const lastPageUrl = manager.url();
+  assert.equal((await contractor.goto(lastPageUrl))?.status(), 200);
+  await submitForm(manager, "Card text", "Posted from the last page", "Post card");
+  assert.deepEqual([(await getCards())[0], await getMembers()], ["Posted from the last page", names.slice(199)]);
+
+  await clickAndLoad(manager, "First members", "link");
+  await manager.locator("li", { hasText: "carl" }).locator("summary").click();
+  await clickAndLoad(manager, "Remove carl");
+  assert.equal((await contractor.goto(lastPageUrl))?.status(), 403);
+});
+
+test("a direct link is kept through sign-in, but never leads to another site", async () => {
+  const { contractor, path } = await createBoard("Linked board");
+  const link = `${firstUrl + path}?after_member=ana`;
+  const otherUrl = await startHttpServer((_, response) => response.end("other site"));
+  for (const returnPath of [undefined, otherUrl, otherUrl.replace("http:", ""), otherUrl.replace("http://", "/\\")]) {
+    await clickAndLoad(contractor, "Sign out");
+    await contractor.goto(link);
+    if (returnPath !== undefined) await contractor.locator("[name=return_path]").evaluate((input, value) => input.setAttribute("value", value), returnPath);
+    await submitForm(contractor, "Name", "Carl", "Sign in");
+    const expected = returnPath === undefined ? [link, "Linked board"] : [`${firstUrl}/`, "Your boards"];
+    assert.deepEqual([contractor.url(), await contractor.locator("h1").textContent()], expected);
+  }
+});
+
+test("each input states its rule before anything is submitted", async () => {
+  const { manager } = await createBoard("Launch plan");
+  const assertDescription = async (label: string, expected: RegExp): Promise<void> => {
+    const description = manager.locator(`#${await manager.getByLabel(label, { exact: true }).getAttribute("aria-describedby")}`);
+    assert.ok(await description.isVisible());
+    assert.match(await description.innerText(), expected);
+  };
+  const nameRule = /1 to 32 letters \(a-z\), digits, hyphens or underscores/;
+  await assertDescription("Card text", /2000 characters.* 200 cards.* 200 members/);
+  await assertDescription("New member", nameRule);
+  await manager.goto(firstUrl);
+  await assertDescription("Title", /80 characters.* 200 boards/);
+  await clickAndLoad(manager, "Sign out");
+  await assertDescription("Name", nameRule);
 });
