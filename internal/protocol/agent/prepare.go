@@ -183,7 +183,9 @@ func (r *prepareRequest) executeKeys() {
 			r.delayEndsAt = max(r.delayEndsAt, key.key.writeDelayEndsAt)
 		} else {
 			a.countPath(pathPrepareRepeated)
-			key.version.OriginTs = a.clock.Tick() // V4
+			if r.renewsOrigin() {
+				key.version.OriginTs = a.clock.Tick()
+			}
 			if r.body.IsValidation && key.version.isAcknowledgedHere() {
 				continue
 			}

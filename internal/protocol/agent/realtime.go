@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -68,6 +69,12 @@ func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, mask item.Mask, minTs 
 		}
 	}
 	return k.base.FindOriginTs(snapshotTs, mask, minTs)
+}
+
+// renewsOrigin reports whether a repeated Prepare may follow a later origin than its first copy (V4). A mere
+// retransmission must keep originTs. It can arrive just before the commit, and would then fail the validations of readers.
+func (r *prepareRequest) renewsOrigin() bool {
+	return r.body.IsValidation || slices.ContainsFunc(r.body.Keys, func(key *message.KeyPrepare) bool { return len(key.Conditions) > 0 })
 }
 
 const (
