@@ -145,6 +145,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [classic-design.md](classic-design.md) | The classic design on the same store |
 | [peers.md](peers.md) | The setup and tuning of PostgreSQL and etcd |
 | [results-e4c8eb3.md](results-e4c8eb3.md), [measurements.md](measurements.md) | The figures and verdicts up to release e4c8eb3, and their runs |
+| [400-nodes-with-event-loop.md](400-nodes-with-event-loop.md) | The event loop and real-time order on 102, 400 and 198 machines: a collapse, and its cause |
 | [400-nodes-with-relays.md](400-nodes-with-relays.md) | e4c8eb3 on 400 machines: 410,000/s at the peak, and three collapses at 300,000/s |
 
 ## Targets and results

@@ -110,4 +110,6 @@ The run on 4717c7e had four cores per storage VM and six per load VM. Its first 
 A fourth cluster ran `go run ./internal/verify/contention --cluster cluster.yaml --workers 12 --duration 20s --timeout 20s` in four loops, with `hot-update`, `transfers`, `roster` and `lists`.
 All 72 runs, of which about 48 were under the faults, ended with correct data and no unknown outcome. The nodes counted 7,608 delegated commits between their last restarts and the end of the faults.
 
-Commits after 4717c7e were not audited. They change the client's choice of relays and its shedding, the import of compressed files, the loading of `cluster.yaml`, and the status query above.
+One later commit changes the protocol: bbd341e, by which a retransmitted Prepare keeps originTs. Another model reviewed it, and ran the audit on one machine (`--seed 601 --overlap --snapshots --storage-nodes 6 --duration 60s`, 42,130 calls) and
+`bench --workload contractor --faults all`. It also passed 1,000,000 seeds, and [a checked run with faults on 198 nodes](400-nodes-with-event-loop.md#198-nodes-with-the-fix).
+The audit on separate machines was not repeated for it, nor for the other commits after 4717c7e. They add `counterEquals` to the API, and change the client's choice of relays and its shedding, the import of compressed files, the loading of `cluster.yaml`, and the status query above.

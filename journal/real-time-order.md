@@ -22,12 +22,12 @@ writes to that key that were acknowledged before origin(T). A session's history 
    rises afterwards. A ReadAt promises no recency, so it never counts as a validation.
 2. **Each shard of a committed T executed a Prepare of T after origin(T), and commitTs is above the reply.** Without conditions this holds for any Prepare. A shard's own conditions saw
    only what was committed when it executed. What other shards' conditions saw is, by V4, either covered by a watermark from before this Prepare was sent, and so older by
-   step 3 for a lower commitTs, or else this Prepare is repeated. The two steps are one induction on commitTs.
-3. **A watermark w with originTs(T) <= w was issued after origin(T).** Let X be the agent of that last Prepare, which ticked its clock. X's earlier watermarks are below the tick.
+   step 3 for a lower commitTs, or else this Prepare is repeated. A retransmission without conditions sees nothing, and its first copy was sent after those watermarks, so it need not renew originTs. The two steps are one induction on commitTs.
+3. **A watermark w with originTs(T) <= w was issued after origin(T).** Let X be the agent of the last Prepare that set originTs, by a tick of its clock. X's earlier watermarks are below the tick.
    Those of earlier owners are at most their ceiling, and X started above it. No later owner existed, since X passed an ownership check afterwards.
 4. **Every substitute for originTs is at least as high.** A loaded version uses commitTs, which exceeds the tick. The stored prepareTs would be wrong, because a validation is not stored.
    Folded writes keep their originTs in the undo log. Trimmed, evicted and G9-dropped ones are at or below floorTs. A collected deletion is at or below settledTs, the floor of a blank key.
-5. **A deposed agent cannot report an outdated originTs.** If the last Prepare ran at its successor, commitTs is above its ceiling, and it promises nothing there (O2).
+5. **A deposed agent cannot report an outdated originTs.** If a later such Prepare ran at its successor, commitTs is above its ceiling, and it promises nothing there (O2).
 6. **The reader's invariant.** For each shard, `known` was issued before the latest Read of every key on other shards was sent, and `readTs` is the least readTs of the shard's own keys, which is also
    a watermark. A result is returned only if each originTs is at or below both. By steps 3 and 1 that is the condition above.
 7. **Pinned snapshots.** Let t be the time at which the last ADVANCE was answered. No commitTs above S was issued before t: owners before the pin had a ceiling below S, and later ones
@@ -100,7 +100,7 @@ On 102 two-core nodes at 73,000/s, delayed writes made reads slower, those reads
 So delays must be rare, and must not depend on the load. They now start at the tenth validation, at 128 ms, and a token bucket limits them to a tenth of each key's time. On 42 nodes no write was
 delayed at 31,500/s, and at most 24 per second and node beyond the peak. The price is that many distant readers of one key share its bucket, and can then reach their deadlines.
 
-**Validations now bound the peak of a large cluster.** On 102 two-core nodes at 140,000/s, these variants alternated every 8 s:
+**Validations still overloaded large clusters.** On 102 two-core nodes at 140,000/s, these variants alternated every 8 s:
 
 | Variant | Done per second | Commit p50 / p99, ms | Read p50 / p99, ms |
 |---|---|---|---|
@@ -109,11 +109,22 @@ delayed at 31,500/s, and at most 24 per second and node beyond the peak. The pri
 | Also, a silent node is bypassed after 1 s instead of 250 ms (kept) | 125,523 | 381 / 2,347 | 292 / 4,081 |
 | Also, no validation, which is unsafe | 138,528 | 186 / 596 | 135 / 882 |
 
-There was about one validation per read, and some reads reached their deadlines. When status queries are slow, a hot key nearly always shows a write that is younger than the reader's round trip.
-Validating all shards together only from the fifth time changed nothing. At 75,000/s no read failed, but their p99 exceeded that of commits.
+There was about one validation per read, and some reads reached their deadlines. Validating all shards together only from the fifth time changed nothing. On [400 nodes](400-nodes-with-event-loop.md),
+2% of the reads never ended. I blamed slow status queries, and then the write delays. Both were wrong.
 
-**Not built:** a validation needs only the writes that were acknowledged before the origin of one that the reader has seen. If it carried the age of that origin, an agent could leave out
-younger versions, and most reads would end in two rounds. That rests on the clocks of two agents, so it needs its own safety argument.
+**The cause was that every repeated Prepare renewed originTs, also a mere retransmission.** A copy that crosses the reply arrives just before the commit, so its write looks younger than any reader's round trip.
+Delayed or slow Prepares are retransmitted, which closed the loop. It showed when a longer delay *raised* the number of validations. These are 42 nodes with 80 clients, and four keys that are each in 9% of
+the transactions. Variants alternated every 8 or 9 s:
+
+| Write delays | Every copy renews (35,000/s): validations per second and load VM; read p99 | Only validations and conditions renew (38,000/s) |
+|---|---|---|
+| As in V5 | 489; 683 ms. At 38,000/s: 652; 860 ms | **274; 423 ms** |
+| 60 ms from the second validation | 217; 394 ms | 199; 465 ms |
+| 120 ms from the second | 3,165; 2,842 ms | 108; 412 ms |
+| 250 ms from the second | 5,896; 4,508 ms | 156; 494 ms |
+
+With the fix, no read reached its tenth validation. Earlier delays then gain nothing in the read p99, and raised the commit p50 from 104 to between 117 and 164 ms, so V5 stays.
+Another model reviewed the change, and found no counterexample. The first collapse above probably had the same cause.
 
 An export is a read of all keys, so the same holds for it. One shard passes S before another, and a pair of single-shard transactions can fit in between. The reader used to wait for the clocks to reach S.
 With a barrier, a takeover during that wait would stop all commits until its end. So the reader now moves the clocks at once, and the first lead is 0.25 s instead of 0.5 s, below the lifetime of a guard.
