@@ -150,6 +150,37 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 
 ## Targets and results
 
+These are the targets of the work after release e4c8eb3. The entries above have the commands, the commits and the worse runs.
+
+| Area | Target | Measured | Verdict |
+|---|---|---|---|
+| [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 320 of 332 mutations detected, and 12 redundant | Met |
+| [Audit](audit-after-e4c8eb3.md) | No broken promise on separate machines | 209,222 calls on 9 machines at 4717c7e; later commits on one machine only | Met at that commit |
+| [Real-time order](real-time-order.md) | No card with the old access list, without a token | No violation under all faults; 1.9% more CPU | Met, with an assumption on clock rates |
+| Maintenance | Two intact replicas serve within 5 s | 0.9 to 3.9 s | Met |
+| | Service within 3 s of a partial partition | 0.5 to 1.8 s | Met |
+| [Request path](event-loop.md) | Within 1.4 times the null system on 12 nodes | p50 1.3 to 1.6 times; p99 1.6 to 2.1 times | **Missed** |
+| | 5,000 per core, and 80,000/s | 3,167 per core, and a peak of 78,700/s | **Missed** |
+| | At 10,000/s: 2,000 per core and 4.5 ms | 1,139 and 8.7 ms | **Missed** |
+| | p99 of the other shards when a node is killed; paused | 1.02 to 1.12 times; 0.76 to 1.06 times | Met |
+| [Flow control](flow-control.md) | Goodput and quick refusals under overload | Met for gRPC at twice the peak; JSON has 38 to 48% goodput; slow refusals at ten times | **Missed** in part |
+| | Small calls beside large ones | p99 9 to 18 times | **Missed** |
+| [Large data](large-data.md) | 60% of the cached peak | 52% | **Missed** |
+| | p99 near that of cached data | 150 ms against 47 | **Missed** |
+| | Bytes written per commit | 54 KB | **Missed** |
+| | 30 minutes without a failure, with level metadata | No failure; metadata levels off; background work still shows in the latency | Met in part |
+| Contention | Paired updates: p99 at most 2 times | 1.96 to 2.25 times | **Missed** in some runs |
+| | One ID sent twice: at most 2 times | 1.3 to 1.7 times | Met |
+| | Transfers: 80% goodput; waits within 250 ms | Goodput met; the slowest wait was 259 to 274 ms at 30,000/s offered | **Missed** by 24 ms |
+| | A slow closure commits within three runs | Two runs | Met |
+| | Moves among lists: 600/s | 849 to 1,019/s | Met |
+| | `hot-update`: 75% of PostgreSQL | 47 to 57% | **Missed** |
+| | Bounded counter: 5,000/s | 10,284 to 12,594/s | Met |
+| [400 machines](400-nodes-with-event-loop.md) | 300,000/s with at most 0.01% failed | 203,613/s and 32% failed at 543b3c1. After the fix, 198 nodes held the same rate per node with no failure. | **Missed** |
+| Watches and the change feed | | Not built | **Missed** |
+
+### Release e4c8eb3
+
 Each link has the command, the commit and the worse runs. Unless stated, the hardware is one 32-core VM with 6 storage nodes.
 
 | Area | Target | Measured | Verdict |

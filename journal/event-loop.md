@@ -123,6 +123,29 @@ The runs were not alternated, but **the new loop seems slower here than the old 
 Sending frames after each of its runs gave 51 instead of 54 ms, and also keeping it on one thread 49. Neither is kept. Fewer rounds in flight were worse: 80 ms with two, and 94 with one, against 71.
 The remedy is to divide the replicas among several Raft tasks, which is not built. The tunnel took 1.7 cores, and writes spaced by 7.5 ms lowered the median on 12 nodes from 159 to 116 ms.
 
+## The result, against e4c8eb3
+
+Commit bbd341e. One otherwise idle 32-core VM with 6 nodes and 200,000 keys, medians of three alternating runs:
+
+| Load | e4c8eb3 | bbd341e |
+|---|---|---|
+| `boards` at 10,000/s: per core; commit p50 | 951; 9.0 | 1,139; 8.7 |
+| `boards` at 60,000/s: per core; commit p99 | 3,062; 62 | **2,786**; 54 |
+| `boards` with 2,048 callers: done/s; per core; commit p99 | 72,700; 3,137; 141 | 78,700; 3,167; 89 |
+| `hot-list` at 40,000/s: commit p99 | 30 | 27 |
+
+12 two-core nodes, with only two alternating runs of each build. Commit p50/p99 in ms:
+
+| Offered/s | e4c8eb3 | New | Null system |
+|---|---|---|---|
+| 9,000 | 36-41/67-109 | 20-24/56-63 | 15/35 |
+| 9,000, reads | 14.5-16/32-57 | 11-13/38-43 | 8/20 |
+| 15,000 | 41-49/77-139 | 27-31/86-88 | |
+| 18,000 | 55/186-208 | 37-38/96-143 | |
+| 24,000 | 83-88/267-320 | 54-61/156-247 | |
+
+The loop bought latency, not CPU: a saturated machine does the same work per core as before.
+
 ## Bugs
 
 - **A lost wake-up.** The poller enabled its inner epoll instance with `EPOLL_CTL_MOD`, which reports nothing while that instance is still on the outer one's ready list.
