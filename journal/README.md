@@ -162,7 +162,7 @@ These are the targets of the work after release e4c8eb3. The entries above have 
 | [Request path](event-loop.md) | Within 1.4 times the null system on 12 nodes | p50 1.3 to 1.6 times; p99 1.6 to 2.1 times | **Missed** |
 | | 5,000 per core, and 80,000/s | 3,167 per core, and a peak of 78,700/s | **Missed** |
 | | At 10,000/s: 2,000 per core and 4.5 ms | 1,139 and 8.7 ms | **Missed** |
-| | p99 of the other shards when a node is killed; paused | 1.02 to 1.12 times; 0.76 to 1.06 times | Met |
+| | p99 of the other shards when a node is killed; paused | 1.02 to 1.12 times; 0.76 to 1.06 times. The one pause on the [results page](../docs/performance.md#faults-under-load) gave 2.2 to 2.8 times. | Met, except in that run |
 | [Flow control](flow-control.md) | Goodput and quick refusals under overload | Met for gRPC at twice the peak; JSON has 38 to 48% goodput; slow refusals at ten times | **Missed** in part |
 | | Small calls beside large ones | p99 9 to 18 times | **Missed** |
 | [Large data](large-data.md) | 60% of the cached peak | 52% | **Missed** |
