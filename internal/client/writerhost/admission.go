@@ -111,9 +111,20 @@ func (a *admission) tryShed(arrivedAt, now, deadline time.Duration) bool {
 // getMaxWait returns the wait, actual or expected, that starts shedding.
 func getMaxWait(timeout time.Duration) time.Duration { return max(minSheddingWait, timeout/4) }
 
+// getQueueTimeout returns the wait that ends with errQueueTimeout.
+func getQueueTimeout(timeout time.Duration) time.Duration { return timeout / 4 * 3 }
+
+// getWaitError returns the error of a wait that ended without admission. ctx is the caller's context.
+func getWaitError(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("wait for admission: %w", ctx.Err())
+	}
+	return errQueueTimeout
+}
+
 // waitForRoom adds one empty request to the window, which the caller must remove. arrivedAt
 // precedes any wait in another queue, so that a burst that passes through one is still a burst in the next.
-func (a *admission) waitForRoom(ctx context.Context, arrivedAt, now, deadline time.Duration) (err error) {
+func (a *admission) waitForRoom(ctx context.Context, arrivedAt, now, deadline time.Duration) error {
 	timeout := deadline - arrivedAt
 	call := &queuedCall{sheddingStartsAt: arrivedAt + getMaxWait(timeout), admitted: make(chan struct{}, 1)}
 	a.changeQueueLength(1)
@@ -122,18 +133,15 @@ func (a *admission) waitForRoom(ctx context.Context, arrivedAt, now, deadline ti
 	a.admitCalls()
 	a.mutex.Unlock()
 
-	timer := time.NewTimer(timeout/4*3 - (now - arrivedAt))
+	timer := time.NewTimer(getQueueTimeout(timeout) - (now - arrivedAt))
 	defer timer.Stop()
 	select {
 	case <-call.admitted:
 		return nil
 	case <-timer.C:
-		err = errQueueTimeout
 	case <-ctx.Done():
 	}
-	if ctx.Err() != nil {
-		err = fmt.Errorf("wait for admission: %w", ctx.Err())
-	}
+	err := getWaitError(ctx)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(call.admitted) > 0 {

@@ -1,9 +1,6 @@
 package writerhost
 
-import (
-	"context"
-	"fmt"
-)
+import "context"
 
 // Commits of at least minBulkBytes run up to maxBulkBytes at a time, and further ones wait in arrival order.
 // More would only fill the send queues in front of small requests.
@@ -14,13 +11,10 @@ const (
 
 func (c *Call) acquireBulkBytes(ctx context.Context, byteCount int64) error {
 	h := c.stripe.host
-	waitContext, cancel := context.WithTimeout(ctx, (c.deadline-c.readyAt)/4*3)
+	waitContext, cancel := context.WithTimeout(ctx, getQueueTimeout(c.deadline-c.readyAt))
 	defer cancel()
-	switch err := h.bulkBytes.Acquire(waitContext, byteCount); {
-	case err == nil:
-		return nil
-	case ctx.Err() != nil:
-		return fmt.Errorf("wait for admission: %w", ctx.Err())
+	if h.bulkBytes.Acquire(waitContext, byteCount) != nil {
+		return getWaitError(ctx)
 	}
-	return errQueueTimeout
+	return nil
 }
