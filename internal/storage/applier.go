@@ -97,12 +97,12 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 		if a.appliedIndex.Load() >= a.incoming.index {
 			a.incoming.discardFiles()
 		}
-		inc.events.pushLazily(func() {
+		r.partition.events.pushLazily(func() {
 			r.queuedApplyCount--
 			r.finishApply(message)
 		})
 		if !isDeferred {
-			inc.events.wakeConsumer()
+			r.partition.events.wakeConsumer()
 		}
 		return nil
 	})

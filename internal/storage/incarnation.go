@@ -23,8 +23,9 @@ const (
 // incarnation is one period of a node between opening its disk and closing it. It assumes nothing
 // about earlier incarnations beyond what its peers confirm.
 //
-// Unless stated otherwise, the fields of an incarnation, its sessions and its replicas belong to the
-// Raft loop. Other goroutines reach them by pushing a function to events.
+// Unless stated otherwise, only the control task changes the fields of an incarnation and its sessions. A replica
+// belongs to that task and to its partition, which together are the Raft loop. Other goroutines reach either by
+// pushing a function to events.
 type incarnation struct {
 	// These fields are constant or safe for concurrent use.
 	node       *Node
@@ -37,6 +38,12 @@ type incarnation struct {
 	flushes    *mailbox[func() error]
 	diskReads  readQueues
 	inboxBytes atomic.Int64
+	partitions []*partition
+	// establishedPeers maps a NodeID to the peerIncarnation of its session, once that is established.
+	establishedPeers sync.Map
+	// controlFrameCount is the number of frames in events.
+	controlFrameCount atomic.Int64
+	unsyncedBytes     atomic.Int64
 	// syncRecords belongs to the log writer.
 	syncRecords *syncRecordFile
 	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
@@ -44,7 +51,9 @@ type incarnation struct {
 	stop     context.CancelCauseFunc
 	workers  sync.WaitGroup
 
-	replicas map[uint32]*replica
+	// isExclusive means that the control task is running.
+	isExclusive bool
+	replicas    map[uint32]*replica
 	// busyShards holds the shards whose replica is being created or deleted.
 	busyShards map[uint32]bool
 	// placement is nil until the node has been given a table.
@@ -55,17 +64,10 @@ type incarnation struct {
 	// catchUpTick is the last tick at which any replica was far behind its leader.
 	catchUpTick uint64
 	meter       rateMeter
-	tasks       raftTasks
+	tasks       nodeTasks
 	balancer    loadBalancer
-	// dirty lists the replicas that may have work.
-	dirty []*replica
-	// queuedWrites holds the log writes of the current loop iteration.
-	queuedWrites  []logWrite
-	unsyncedBytes int
 	// largeWriteEndTick is the tick by which a slow but healthy disk has written the large entries so far.
 	largeWriteEndTick uint64
-	commands          commandEncoder
-	frameBuffer       []byte
 	// checkpointCreditBytes is the log growth that no flush has answered yet, and checkpointCount
 	// selects the replica of checkpointOrder that is next in turn.
 	checkpointCreditBytes int64
@@ -172,6 +174,11 @@ func (inc *incarnation) runUntilStopped() error {
 
 func (inc *incarnation) handleTick() {
 	inc.tickCount++
+	for _, p := range inc.partitions {
+		inc.meter.operationCount += p.operationCount
+		inc.checkpointCreditBytes += int64(p.appendedBytes)
+		p.operationCount, p.appendedBytes = 0, 0
+	}
 	inc.meter.updateRate(time.Now())
 	inc.followPlacement()
 	for _, r := range inc.replicas {
@@ -180,6 +187,7 @@ func (inc *incarnation) handleTick() {
 	inc.resizeCaches()
 	for _, s := range inc.sessions {
 		s.advanceFragments()
+		s.updateHealth()
 	}
 	inc.balanceLoad()
 	inc.advanceCheckpoint()

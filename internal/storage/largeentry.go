@@ -74,12 +74,11 @@ func (r *replica) sendLargeAppend(peer *replicaPeer, message *raftpb.Message) {
 	if last == peer.deliveredPosition {
 		// A probing leader repeats its append at each heartbeat, also while the follower syncs it.
 		encoded.Index, encoded.LogTerm, encoded.Entries = last.Index, last.Term, nil
-		frame := peer.session.getFrame(messageOverheadBytes)
-		frame.RaftMessages = append(frame.RaftMessages, encoded)
+		peer.session.addMessage(encoded, 0, true)
 		return
 	}
 	peer.hasLargeAppend = true
-	peer.session.sendLargeFrame(func() (*storagepb.Frame, error) {
+	build := func() (*storagepb.Frame, error) {
 		entries, err := r.loadEntries(message.Entries)
 		if errors.Is(err, errEntryRemoved) {
 			return nil, nil
@@ -90,10 +89,17 @@ func (r *replica) sendLargeAppend(peer *replicaPeer, message *raftpb.Message) {
 			encoded.Entries[index].Data = entry.Data
 		}
 		return &storagepb.Frame{RaftMessages: []*storagepb.RaftMessage{encoded}}, nil
-	}, func(isDelivered bool) {
-		if peer.hasLargeAppend = false; isDelivered {
-			peer.deliveredPosition = last
+	}
+	recipient := peer.session.peerIncarnation
+	r.incarnation.runExclusively(func() {
+		if peer.session.peerIncarnation != recipient {
+			return
 		}
+		peer.session.sendLargeFrame(build, func(isDelivered bool) {
+			if peer.hasLargeAppend = false; isDelivered {
+				peer.deliveredPosition = last
+			}
+		})
 	})
 }
 

@@ -17,9 +17,9 @@ const (
 	maxSilentTicks = 2
 )
 
-// isHealthy reports whether the peer answers, and is neither slow, hot nor catching up.
-func (s *peerSession) isHealthy() bool {
-	return s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.receiveTick+maxSilentTicks
+// updateHealth runs on each tick.
+func (s *peerSession) updateHealth() {
+	s.isHealthy = s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.receiveTick+maxSilentTicks
 }
 
 // isLazyFollower reports whether leader should form its quorums with other, and not with follower. Between
@@ -32,17 +32,17 @@ func isLazyFollower(leader, follower, other NodeID, isFollowerHealthy, isOtherHe
 // a wrong decision costs only time.
 func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
 	inc := r.incarnation
-	if !inc.tasks.isBusy || len(r.peers) != 2 {
+	if !r.partition.isBusy || len(r.peers) != 2 {
 		return false
 	}
 	other := r.peers[0]
 	if other == peer {
 		other = r.peers[1]
 	}
-	self, isOtherHealthy := inc.config.NodeID, other.isVoter && other.session.isHealthy()
+	self, isOtherHealthy := inc.config.NodeID, other.isVoter && other.session.isHealthy
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		return isLazyFollower(self, peer.session.peer, other.session.peer, peer.session.isHealthy(), isOtherHealthy) ||
+		return isLazyFollower(self, peer.session.peer, other.session.peer, peer.session.isHealthy, isOtherHealthy) ||
 			len(message.Entries) == 0 && len(message.Context) == 0
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		return isLazyFollower(peer.session.peer, self, other.session.peer, inc.balancer.acceptsLeaders, isOtherHealthy)
@@ -52,6 +52,8 @@ func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
 
 // flushDueFrame sends the frame, or returns how much longer all its messages can wait.
 func (s *peerSession) flushDueFrame() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.frame != nil && !s.isFrameUrgent && s.frameBytes < maxDelayedBytes {
 		if s.delayedSince.IsZero() {
 			s.delayedSince = time.Now()

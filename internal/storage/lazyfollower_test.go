@@ -14,10 +14,10 @@ import (
 // newBusyReplica returns the replica of node self in a healthy group of the nodes 0, 1 and 2.
 func newBusyReplica(self NodeID, network Network) *replica {
 	inc := &incarnation{id: 1, config: &Config{NodeID: self, Network: network, Tuning: tuning.Values{LazyFollowerDelay: time.Second}}}
-	inc.tasks.isBusy, inc.balancer.acceptsLeaders = true, true
-	r := &replica{incarnation: inc, configuration: &configuration{}}
+	inc.balancer.acceptsLeaders = true
+	r := &replica{incarnation: inc, partition: &partition{isBusy: true}, configuration: &configuration{}}
 	for _, id := range []NodeID{(self + 1) % 3, (self + 2) % 3} {
-		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &peerSession{incarnation: inc, peer: id, peerLoad: nodeLoad{acceptsLeaders: true}}})
+		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &peerSession{incarnation: inc, peer: id, isHealthy: true, peerLoad: nodeLoad{acceptsLeaders: true}}})
 	}
 	return r
 }
@@ -35,6 +35,7 @@ func TestLeaderAndFollowersAgreeOnAtMostOneLazyFollower(t *testing.T) {
 			replicas, r.incarnation.balancer.acceptsLeaders = append(replicas, r), isHealthy(id)
 			for _, peer := range r.peers {
 				peer.session.peerLoad.acceptsLeaders = isHealthy(peer.session.peer)
+				peer.session.updateHealth()
 			}
 		}
 		for leaderID, leader := range replicas {
@@ -55,11 +56,12 @@ func TestFrameToTheLazyFollowerWaitsOnlyForABoundedTime(t *testing.T) {
 		"vote":    func(r *replica, p *replicaPeer) { r.sendRaftMessage(p, &raftpb.Message{Type: raftpb.MsgVote.Enum()}) },
 		"large":   func(_ *replica, p *replicaPeer) { p.session.growFrame(maxDelayedBytes, false) },
 		"idle node": func(r *replica, p *replicaPeer) {
-			r.incarnation.tasks.isBusy = false
+			r.partition.isBusy = false
 			r.sendRaftMessage(p, newAppend())
 		},
 		"other down": func(r *replica, p *replicaPeer) {
 			r.incarnation.tickCount += maxSilentTicks + 1
+			r.findPeer(0).session.updateHealth()
 			r.sendRaftMessage(p, newAppend())
 		},
 	} {

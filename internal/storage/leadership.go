@@ -193,8 +193,8 @@ func (r *replica) isDiskStalled() bool {
 // any replica of the node catches up, a leader's messages would queue behind that traffic.
 func (r *replica) balanceLeadership() {
 	tick := r.incarnation.tickCount
-	if r.isVoter && (r.leader != 0 && !r.recovery.isCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag) {
-		r.incarnation.catchUpTick = tick
+	if r.isLagging || r.isVoter && (r.leader != 0 && !r.recovery.isCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag) {
+		r.incarnation.catchUpTick, r.isLagging = tick, false
 	}
 	switch {
 	case r.isDiskStalled():

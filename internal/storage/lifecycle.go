@@ -110,6 +110,8 @@ func (r *replica) openStore(isDeleted bool) (*engine.Shard, *storagepb.ShardStat
 }
 
 func (inc *incarnation) attachReplica(r *replica) {
+	r.partition = inc.selectPartition()
+	r.partition.replicaCount++
 	r.setConfiguration(r.configuration)
 	r.updatePreference()
 	r.applier.lifetime, r.applier.stop = context.WithCancel(inc.lifetime)
@@ -167,6 +169,7 @@ func (r *replica) startDeletion() {
 	r.raft, r.leadership, r.isDeleted = nil, nil, true
 	r.applier.isDeleted.Store(true)
 	delete(inc.replicas, r.shard)
+	r.partition.replicaCount--
 	inc.checkpointOrder = slices.DeleteFunc(inc.checkpointOrder, func(other *replica) bool { return other == r })
 	inc.busyShards[r.shard] = true
 	hosted.stopServing(ShardStatus{Shard: int(r.shard)}, "the replica was removed", inc.config)

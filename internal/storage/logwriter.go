@@ -35,7 +35,7 @@ type unsyncedWrite struct {
 // writeLog is the log writer, which runs in the stage Sync. One sync serves all updates that queued during the previous one.
 func (inc *incarnation) writeLog(batches [][]logWrite) error {
 	var updates []raftlog.Update
-	var replicas []*replica
+	replicas := make([][]*replica, len(inc.partitions))
 	hasTruncation := false
 	for _, batch := range batches {
 		for _, write := range batch {
@@ -44,7 +44,8 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 				return err
 			}
 			updates = append(updates, write.update)
-			replicas = append(replicas, write.replica)
+			index := write.replica.partition.index
+			replicas[index] = append(replicas[index], write.replica)
 			inc.syncRecords.setRecord(write.replica.shard, write.record)
 			hasTruncation = hasTruncation || write.update.Truncate != nil
 		}
@@ -55,15 +56,18 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 	if err := inc.syncRecords.saveRecords(); err != nil {
 		return err
 	}
-	inc.events.pushLazily(func() {
-		for _, r := range replicas {
-			r.handleSyncedWrite()
+	for index, synced := range replicas {
+		if len(synced) > 0 {
+			inc.partitions[index].events.pushItem(func() {
+				for _, r := range synced {
+					r.handleSyncedWrite()
+				}
+			})
 		}
-		if hasTruncation {
-			inc.truncateLog()
-		}
-	})
-	inc.tasks.acknowledge.Schedule()
+	}
+	if hasTruncation {
+		inc.events.pushItem(inc.truncateLog)
+	}
 	return nil
 }
 
@@ -78,12 +82,12 @@ func (r *replica) writeUpdate(update raftlog.Update) {
 		write.firstIndex = update.Entries[0].GetIndex()
 	}
 	r.unsynced = append(r.unsynced, write)
-	inc.unsyncedBytes += write.sizeBytes
+	inc.unsyncedBytes.Add(int64(write.sizeBytes))
 	if slices.ContainsFunc(update.Entries, r.isLargeEntry) {
-		inc.allowLargeWrite(write.sizeBytes)
+		inc.runExclusively(func() { inc.allowLargeWrite(write.sizeBytes) })
 	}
-	inc.checkpointCreditBytes += int64(write.sizeBytes - len(update.Entries)*entryOverheadBytes)
-	inc.queuedWrites = append(inc.queuedWrites, logWrite{replica: r, update: update, record: r.newSyncRecord()})
+	r.partition.appendedBytes += write.sizeBytes - len(update.Entries)*entryOverheadBytes
+	r.partition.queuedWrites = append(r.partition.queuedWrites, logWrite{replica: r, update: update, record: r.newSyncRecord()})
 }
 
 // handleStorageAppend handles a MsgStorageAppend. The commit index is not stored: after a restart it
@@ -118,7 +122,7 @@ const maxHeldResponses = 4096
 func (r *replica) handleSyncedWrite() {
 	write := r.unsynced[0]
 	r.unsynced[0], r.unsynced = unsyncedWrite{}, r.unsynced[1:]
-	r.incarnation.unsyncedBytes -= write.sizeBytes
+	r.incarnation.unsyncedBytes.Add(-int64(write.sizeBytes))
 	r.synced = write.last
 	if r.isDeleted {
 		if len(r.unsynced) == 0 {

@@ -32,11 +32,12 @@ func (m *mailbox[T]) pushItem(item T) {
 	m.wakeConsumer()
 }
 
-// pushLazily adds item for the next time that the consumer wakes.
-func (m *mailbox[T]) pushLazily(item T) {
+// pushLazily adds item for the next time that the consumer wakes, and reports whether it is the only one.
+func (m *mailbox[T]) pushLazily(item T) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.items = append(m.items, item)
+	return len(m.items) == 1
 }
 
 // takeAll returns the queued items in order. The slice is valid until the next call.

@@ -109,11 +109,18 @@ func (r *replica) encodeMetadata() []byte {
 	return encodeMessage(&storagepb.ReplicaMetadata{Committed: r.configuration, Proposed: r.proposed, RebuildFloor: encodePosition(r.recovery.rebuildFloor)})
 }
 
-// adoptProposedConfiguration runs after Raft has handed out committed entries.
-func (r *replica) adoptProposedConfiguration() {
-	if proposed := r.getProposedConfiguration(); proposed != nil && proposed.Position.GetIndex() <= r.dispatchedIndex {
-		r.incarnation.learnConfiguration(r.hosted, proposed)
+// adoptProposedConfiguration switches to a configuration that Raft has handed out as committed. It returns false if
+// the replica has been deleted, or must wait for the control task to do so.
+func (r *replica) adoptProposedConfiguration() bool {
+	proposed, inc := r.getProposedConfiguration(), r.incarnation
+	if proposed == nil || proposed.Position.GetIndex() > r.dispatchedIndex {
+		return true
 	}
+	inc.runExclusively(func() {
+		inc.learnConfiguration(r.hosted, proposed)
+		r.markDirty()
+	})
+	return inc.isExclusive && r.raft != nil
 }
 
 // switchConfiguration requires that next has this replica as a member.

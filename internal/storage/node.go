@@ -2,7 +2,7 @@
 // Raft log and one engine per node. docs/storage.md describes the design.
 //
 // A Node supervises a sequence of incarnations. An incarnation lasts from opening the disk until the
-// first disk failure, and runs one Raft loop, one log writer, one flusher, a pool of readers and one
+// first disk failure, and runs a control task, its partitions, one log writer, one flusher, a pool of readers and one
 // applier per shard.
 package storage
 
@@ -79,6 +79,12 @@ func newNode(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open storage node: %w", err)
 	}
 	n := &Node{config: config, shards: make([]*hostedShard, len(config.Replicas)), closing: make(chan struct{}), closed: make(chan struct{})}
+	var callbackMutex sync.Mutex
+	n.config.OnLeaderChange = func(shard int, leader NodeID, isReadyLeader bool) {
+		callbackMutex.Lock()
+		defer callbackMutex.Unlock()
+		config.OnLeaderChange(shard, leader, isReadyLeader)
+	}
 	for shard, nodes := range config.Replicas {
 		n.shards[shard] = &hostedShard{requests: requestTable{shard: shard}, configuration: newInitialConfiguration(nodes), status: ShardStatus{Shard: shard}}
 		if config.Placement != nil && shard < len(config.Placement.Shards) {

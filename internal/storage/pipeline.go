@@ -47,20 +47,22 @@ type readRound struct {
 
 // submitRequest is safe for concurrent use.
 func (r *replica) submitRequest(submitted *request) {
-	inc := r.incarnation
-	inc.events.pushLazily(func() {
-		inc.meter.countRequest(submitted)
-		switch l := r.leadership; {
-		case l == nil:
-			r.hosted.requests.failRequests([]*request{submitted}, reasonNotLeader)
-		case submitted.mutationCount > 0:
-			l.waitingWrites = append(l.waitingWrites, submitted)
-		default:
-			l.waitingReads = append(l.waitingReads, submitted)
-		}
-		r.markDirty()
-	})
-	inc.tasks.propose.Schedule()
+	if r.partition.requests.pushLazily(routedRequest{r, submitted}) {
+		r.partition.propose.Schedule()
+	}
+}
+
+func (r *replica) queueRequest(submitted *request) {
+	r.partition.operationCount += min(len(submitted.operations), maxCountedOperations)
+	switch l := r.leadership; {
+	case l == nil:
+		r.hosted.requests.failRequests([]*request{submitted}, reasonNotLeader)
+	case submitted.mutationCount > 0:
+		l.waitingWrites = append(l.waitingWrites, submitted)
+	default:
+		l.waitingReads = append(l.waitingReads, submitted)
+	}
+	r.markDirty()
 }
 
 func (r *replica) canStartRequests() bool {
@@ -73,7 +75,7 @@ func (p *pipeline) canStartReads() bool {
 
 func (r *replica) startWaitingRequests() {
 	l, inc := r.leadership, r.incarnation
-	if l == nil || !inc.tasks.isProposing {
+	if l == nil || !r.partition.isProposing {
 		return
 	}
 	if inc.tickCount >= l.pruneTick+electionTicks {
@@ -90,7 +92,7 @@ func (r *replica) startWaitingRequests() {
 		l.readRoundCount++
 		l.readRounds = append(l.readRounds, readRound{number: l.readRoundCount, startTime: time.Now(), requests: l.waitingReads})
 		l.waitingReads = nil
-		if len(l.proposals) > proposalCount && inc.tasks.canShareRounds {
+		if len(l.proposals) > proposalCount && r.partition.canShareRounds {
 			// The quorum that commits the new entry also confirms the leadership after the arrival of the reads.
 			l.readRounds[len(l.readRounds)-1].index = l.proposals[proposalCount].index
 		} else {

@@ -33,7 +33,7 @@ func (r *replica) isLargeBatch(batch *request) bool {
 // effects of all earlier terms.
 func (r *replica) canProposeWrites() bool {
 	l := r.leadership
-	if len(l.waitingWrites) == 0 || l.isEvaluating || r.incarnation.unsyncedBytes > maxUnsyncedBytes || r.log.applied.Term != l.term {
+	if len(l.waitingWrites) == 0 || l.isEvaluating || r.incarnation.unsyncedBytes.Load() > maxUnsyncedBytes || r.log.applied.Term != l.term {
 		return false
 	}
 	return len(l.proposals) == 0 || (len(l.proposals) < maxProposalsInFlight && !r.isLargeBatch(l.waitingWrites[0]))
@@ -42,7 +42,7 @@ func (r *replica) canProposeWrites() bool {
 // proposeWrites evaluates the oldest waiting writes that fit one entry, and proposes it. A batch with
 // a key that is not in memory returns to waitingWrites after a reader has loaded it.
 func (r *replica) proposeWrites() {
-	l, encoder := r.leadership, &r.incarnation.commands
+	l, encoder := r.leadership, &r.partition.commands
 	if first := l.waitingWrites[0]; r.isLargeBatch(first) {
 		if l.waitingWrites = slices.Delete(l.waitingWrites, 0, 1); r.applier.store.FindCached(&first.keys) {
 			r.startLargeProposal(first)

@@ -17,10 +17,6 @@ type rateMeter struct {
 	operationRate  float64
 }
 
-func (m *rateMeter) countRequest(r *request) {
-	m.operationCount += min(len(r.operations), maxCountedOperations)
-}
-
 // updateRate runs on each tick.
 func (m *rateMeter) updateRate(now time.Time) {
 	if elapsed := now.Sub(m.sampleTime); elapsed >= minSamplePeriod {

@@ -121,7 +121,7 @@ func TestRestartOfAllNodesKeepsWritesOnOneCurrentDisk(t *testing.T) {
 	c.waitUntil("node 3 has synced", func() bool {
 		inc := c.getNode(3).current.Load()
 		isSynced := make(chan bool)
-		inc.events.pushItem(func() { isSynced <- inc.unsyncedBytes == 0 })
+		inc.events.pushItem(func() { isSynced <- inc.unsyncedBytes.Load() == 0 })
 		return <-isSynced
 	})
 	c.crashNode(1)

@@ -33,6 +33,7 @@ var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 type replica struct {
 	// These fields are constant or safe for concurrent use.
 	incarnation *incarnation
+	partition   *partition
 	shard       uint32
 	hosted      *hostedShard
 	applier     *applier
@@ -73,6 +74,8 @@ type replica struct {
 	leader NodeID
 	// appendTick is the tick at which an append last arrived.
 	appendTick uint64
+	// isLagging means that an append since the last tick has shown the replica far behind its leader.
+	isLagging bool
 	// stableSinceTick is the last tick at which the leader changed or this replica was unfit to lead.
 	stableSinceTick uint64
 	// campaignTick is the next tick at which to replace the disconnected leader of lostTerm.
@@ -150,7 +153,7 @@ func (r *replica) findPeer(id NodeID) *replicaPeer {
 func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		r.incarnation.dirty = append(r.incarnation.dirty, r)
+		r.partition.dirty = append(r.partition.dirty, r)
 	}
 }
 
@@ -224,10 +227,8 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 			return
 		}
 	case raftpb.MsgApp:
-		if encoded.Commit > r.log.last.Index+maxSuccessorLag {
-			inc.catchUpTick = inc.tickCount
-		}
-		if r.appendTick = inc.tickCount; inc.unsyncedBytes > maxUnsyncedBytes {
+		r.isLagging = r.isLagging || encoded.Commit > r.log.last.Index+maxSuccessorLag
+		if r.appendTick = inc.tickCount; inc.unsyncedBytes.Load() > maxUnsyncedBytes {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -250,7 +251,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 
 // processReady starts the waiting requests and carries out everything that Raft asks for.
 func (r *replica) processReady() {
-	for r.raft != nil {
+	for r.raft != nil && r.adoptProposedConfiguration() {
 		r.updateLeadership()
 		r.startConfirmedReads()
 		r.startWaitingRequests()
@@ -265,7 +266,6 @@ func (r *replica) processReady() {
 			r.routeMessage(message)
 		}
 		r.recordConfirmedReads(ready.ReadStates)
-		r.adoptProposedConfiguration()
 	}
 	if r.isDeleted {
 		return
@@ -294,7 +294,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
-		r.startSnapshotTransfer(peer, message.GetTerm())
+		inc.runExclusively(func() { r.startSnapshotTransfer(peer, message.GetTerm()) })
 		return
 	case raftpb.MsgPreVote:
 		if !r.canCampaign() {
@@ -331,10 +331,9 @@ func (r *replica) sendDeferred(peer *replicaPeer, deferred **raftpb.Message) {
 }
 
 func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
-	frame := peer.session.growFrame(messageOverheadBytes+getEntriesBytes(message.Entries), !r.canDelay(peer, message))
 	encoded := encodeRaftMessage(r.shard, message)
 	encoded.Generation = r.configuration.Generation
-	frame.RaftMessages = append(frame.RaftMessages, encoded)
+	peer.session.addMessage(encoded, getEntriesBytes(message.Entries), !r.canDelay(peer, message))
 }
 
 func (r *replica) publishStatus() {

@@ -63,8 +63,10 @@ func (n *simulatedNode) startProcess() {
 	require.NoError(s.t, err)
 	n.incarnation, err = openIncarnation(node)
 	require.NoError(s.t, err)
-	n.incarnation.id, n.incarnation.tasks.isProposing = s.random.Uint64()|1, true
-	n.incarnation.tasks.canShareRounds = n.incarnation.id&2 != 0
+	n.incarnation.id = s.random.Uint64() | 1
+	for _, p := range n.incarnation.partitions {
+		p.isProposing, p.canShareRounds = true, n.incarnation.id&2 != 0
+	}
 	node.current.Store(n.incarnation)
 	n.resumeTime, n.isTaskScheduled, n.outbox = time.Time{}, map[any]bool{}, map[NodeID][][]byte{}
 	n.isPlacementCurrent, n.logWrites = s.placement.Version == 0, newMailbox[[]logWrite]()
@@ -113,13 +115,18 @@ func (n *simulatedNode) runStep(action func()) {
 		n.scheduleStep(remaining, action)
 		return
 	}
+	inc.isExclusive = true
 	action()
 	synctest.Wait() // An action or event can wake a goroutine that sends a snapshot.
-	for _, event := range inc.events.takeAll() {
-		event()
-		synctest.Wait()
+	// The partitions first run by themselves, and then within the control task.
+	for _, inc.isExclusive = range []bool{false, true} {
+		if inc.isExclusive {
+			n.runEvents()
+		}
+		for _, p := range inc.partitions {
+			p.handleInput()
+		}
 	}
-	inc.processReplicas()
 	for _, s := range inc.sessions {
 		s.flushFrame()
 	}
@@ -133,11 +140,20 @@ func (n *simulatedNode) runStep(action func()) {
 	n.simulation.checkInvariants(n)
 }
 
+func (n *simulatedNode) runEvents() {
+	for _, event := range n.incarnation.events.takeAll() {
+		event()
+		synctest.Wait()
+	}
+}
+
 func (n *simulatedNode) scheduleDiskOperations() {
 	inc := n.incarnation
-	if len(inc.queuedWrites) > 0 {
-		n.logWrites.pushLazily(inc.queuedWrites)
-		inc.queuedWrites = nil
+	for _, p := range inc.partitions {
+		if len(p.queuedWrites) > 0 {
+			n.logWrites.pushLazily(p.queuedWrites)
+			p.queuedWrites = nil
+		}
 	}
 	scheduleConsumer(n, n.logWrites, inc.writeLog)
 	scheduleConsumer(n, inc.flushes, runTasks)

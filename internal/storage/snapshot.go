@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,10 +57,10 @@ func (p *replicaPeer) handleSnapshotAck(ack *storagepb.SnapshotAck) {
 
 func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 	inc := r.incarnation
-	peer.cancelTransfer()
-	if r.leadership == nil || r.leadership.term != term {
+	if r.leadership == nil || r.leadership.term != term || !slices.Contains(r.peers, peer) {
 		return
 	}
+	peer.cancelTransfer()
 	if inc.activeTransferCount >= maxOutgoingTransfers {
 		r.raft.ReportSnapshot(peer.session.peer, raft.SnapshotFailure)
 		return

@@ -191,3 +191,33 @@ func TestEveryScheduleIsFollowedByARun(t *testing.T) {
 		}
 	})
 }
+
+func TestChildrenOverlapEachOtherButNotTheirParent(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		var runningCount, maxRunningCount, parentRunCount atomic.Int32
+		parent := loop.NewTask(Apply, func() {
+			if runningCount.Load() == 0 {
+				if time.Sleep(time.Second); runningCount.Load() == 0 {
+					parentRunCount.Add(1)
+				}
+			}
+		})
+		for range 2 {
+			var child *Task
+			child = parent.NewChild(Apply, func() {
+				maxRunningCount.Store(max(maxRunningCount.Load(), runningCount.Add(1)))
+				time.Sleep(time.Second)
+				runningCount.Add(-1)
+				child.Schedule()
+			})
+			child.Schedule()
+			time.Sleep(time.Second / 3)
+		}
+		for range 3 { // Some child is always running, unless the parent keeps them from starting.
+			parent.Schedule()
+			time.Sleep(5 * time.Second)
+		}
+		parent.Close()
+		require.Equal(t, []int32{0, 2, 3}, []int32{runningCount.Load(), maxRunningCount.Load(), parentRunCount.Load()})
+	})
+}

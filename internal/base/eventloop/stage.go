@@ -7,7 +7,7 @@ type Stage uint8
 const (
 	// Receive reads, decrypts and decodes.
 	Receive Stage = iota
-	// Apply steps Raft with the received messages, and completes store requests.
+	// Apply steps Raft with the received messages and the synced writes, and completes store requests.
 	Apply
 	// Execute runs the agents.
 	Execute
@@ -15,7 +15,7 @@ const (
 	Propose
 	// Sync writes the Raft log.
 	Sync
-	// Acknowledge releases the Raft messages, including those that waited for the log.
+	// Acknowledge builds one Raft frame for each peer.
 	Acknowledge
 	// Send encrypts and writes.
 	Send
@@ -28,4 +28,4 @@ func (s Stage) String() string {
 }
 
 // cycleStages sends before it syncs, so that replies do not wait for the disk, and leader and followers sync concurrently.
-var cycleStages = []Stage{Receive, Apply, Execute, Propose, Acknowledge, Send, Sync, Acknowledge, Send}
+var cycleStages = []Stage{Receive, Apply, Execute, Propose, Acknowledge, Send, Sync, Apply, Acknowledge, Send}

@@ -23,7 +23,7 @@ type Task struct {
 
 	// The mutex of the loop guards the remaining fields.
 	group *taskGroup
-	// A pending task is not queued if its stage came while its group was running.
+	// A pending task is not queued if its stage came while it could not run.
 	isPending, isQueued bool
 	scheduledAt         time.Duration
 	meanDuration        time.Duration
@@ -37,6 +37,12 @@ type Task struct {
 type taskGroup struct {
 	isRunning, isClosed bool
 	tasks               []*Task
+	// A group runs neither with its parent nor with any of its children.
+	parent            *taskGroup
+	children          []*taskGroup
+	runningChildCount int
+	// isAwaitingChildren keeps further children from starting.
+	isAwaitingChildren bool
 }
 
 // NewTask returns a task that is not scheduled. run should not block.
@@ -54,6 +60,16 @@ func (l *Loop) addTask(group *taskGroup, stage Stage, run func()) *Task {
 
 // NewSibling returns a task that may share the state of t without a lock.
 func (t *Task) NewSibling(stage Stage, run func()) *Task { return t.loop.addTask(t.group, stage, run) }
+
+// NewChild returns a task that never runs concurrently with t, but may with other children. So it may read
+// the state of t without a lock.
+func (t *Task) NewChild(stage Stage, run func()) *Task {
+	child := t.loop.addTask(&taskGroup{parent: t.group}, stage, run)
+	t.loop.mutex.Lock()
+	defer t.loop.mutex.Unlock()
+	t.group.children = append(t.group.children, child.group)
+	return child
+}
 
 // Schedule runs t at the next occurrence of its stage.
 func (t *Task) Schedule() {
@@ -96,15 +112,23 @@ func (t *Task) MarkLong() {
 // HasHangUp reports whether the descriptor that schedules t has failed, or its peer has closed it.
 func (t *Task) HasHangUp() bool { return t.hasHangUp.Load() }
 
-// Close waits for a run in progress, and prevents further runs of t and its siblings. They must not call it.
+// Close waits for the runs in progress, and prevents further runs of t, its siblings and its children. They must not call it.
 func (t *Task) Close() {
 	l := t.loop
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for t.group.isClosed = true; t.group.isRunning; {
-		l.taskEnded.Wait()
+	groups := append([]*taskGroup{t.group}, t.group.children...)
+	for _, g := range groups {
+		g.isClosed = true
 	}
-	l.removeTimer(t)
+	for _, g := range groups {
+		for g.isRunning {
+			l.taskEnded.Wait()
+		}
+		for _, closed := range g.tasks {
+			l.removeTimer(closed)
+		}
+	}
 }
 
 func (l *Loop) enqueueTask(t *Task) {
@@ -116,7 +140,10 @@ func (l *Loop) enqueueTask(t *Task) {
 	}
 }
 
-func (t *Task) isRunnable() bool { return t.isPending && !t.group.isRunning && !t.group.isClosed }
+func (t *Task) isRunnable() bool {
+	g := t.group
+	return t.isPending && !g.isRunning && !g.isClosed && g.runningChildCount == 0 && (g.parent == nil || !g.parent.isRunning && !g.parent.isAwaitingChildren)
+}
 
 // IsLong reports whether t runs beside the cycle.
 func (t *Task) IsLong() bool {
@@ -139,10 +166,14 @@ func (l *Loop) removeTimer(t *Task) {
 func (l *Loop) runTask(t *Task) time.Duration {
 	g := t.group
 	if !t.isRunnable() {
+		g.isAwaitingChildren = g.isAwaitingChildren || t.isPending && g.runningChildCount > 0
 		return 0
 	}
+	if g.parent != nil {
+		g.parent.runningChildCount++
+	}
 	l.removeTimer(t)
-	g.isRunning, t.isPending = true, false
+	g.isRunning, g.isAwaitingChildren, t.isPending = true, false, false
 	startedAt, statistics := l.getElapsed(), &l.statistics.Stages[t.stage]
 	statistics.addWait(startedAt - t.scheduledAt)
 	l.mutex.Unlock()
@@ -155,13 +186,26 @@ func (l *Loop) runTask(t *Task) time.Duration {
 	if g.isRunning = false; g.isClosed {
 		l.taskEnded.Broadcast()
 	}
-	for _, sibling := range g.tasks {
-		if sibling.isPending && !sibling.isQueued {
-			l.enqueueTask(sibling)
-			l.wakeBefore(0)
+	l.requeueTasks(g)
+	for _, child := range g.children {
+		l.requeueTasks(child)
+	}
+	if g.parent != nil {
+		if g.parent.runningChildCount--; g.parent.runningChildCount == 0 {
+			l.requeueTasks(g.parent)
 		}
 	}
 	return duration
+}
+
+// requeueTasks queues the tasks of g whose stage came while they could not run.
+func (l *Loop) requeueTasks(g *taskGroup) {
+	for _, t := range g.tasks {
+		if t.isPending && !t.isQueued {
+			l.enqueueTask(t)
+			l.wakeBefore(0)
+		}
+	}
 }
 
 // timerHeap implements heap.Interface, ordered by deadline.

@@ -1,0 +1,183 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+const (
+	// maxInboxBytes bounds the frames that wait for the Raft loop. Further ones are dropped.
+	maxInboxBytes = 256 << 20
+	// frameOverheadBytes is what a waiting frame counts in addition to its encoded size.
+	frameOverheadBytes = 512
+)
+
+// receivedFrame is a frame that counts toward maxInboxBytes.
+type receivedFrame struct {
+	*storagepb.Frame
+	from      NodeID
+	sizeBytes int64
+}
+
+// reserveInbox is safe for concurrent use.
+func (inc *incarnation) reserveInbox(sizeBytes int64) bool {
+	if inc.inboxBytes.Add(sizeBytes) > maxInboxBytes {
+		inc.inboxBytes.Add(-sizeBytes)
+		return false
+	}
+	return true
+}
+
+// enqueueFrame passes appends, heartbeats and their responses to the partitions, and the rest of the frame to the
+// control task. It is safe for concurrent use.
+func (inc *incarnation) enqueueFrame(from NodeID, decoded *storagepb.Frame, encodedBytes int) {
+	frame := &receivedFrame{Frame: decoded, from: from, sizeBytes: int64(encodedBytes + frameOverheadBytes)}
+	if !inc.reserveInbox(frame.sizeBytes) {
+		return
+	}
+	var messages []*storagepb.RaftMessage
+	accepted, _ := inc.establishedPeers.Load(from)
+	if accepted == frame.Sender.Incarnation && frame.Recipient.GetIncarnation() == inc.id && !frame.Recipient.IsSuperseded {
+		messages, frame.RaftMessages = frame.RaftMessages, nil
+		messages = slices.DeleteFunc(messages, func(message *storagepb.RaftMessage) bool {
+			isRare := inc.findPartition(message) == nil
+			if isRare {
+				frame.RaftMessages = append(frame.RaftMessages, message)
+			}
+			return isRare
+		})
+	}
+	needsControl := len(messages) == 0 || hasPayload(frame.Frame)
+	if needsControl {
+		inc.controlFrameCount.Add(1)
+		inc.events.pushItem(func() { inc.handleControlFrame(frame) })
+	}
+	var targets [maxPartitionCount]*partition
+	for index, message := range messages {
+		// A replica that has just been deleted has no partition, and any can drop its message.
+		p := cmp.Or(inc.findPartition(message), inc.partitions[0])
+		p.messages.pushLazily(receivedMessage{message: message, frame: frame, handlesHeader: index == 0 && !needsControl})
+		targets[p.index] = p
+	}
+	for _, p := range targets {
+		if p != nil {
+			p.apply.Schedule()
+		}
+	}
+}
+
+func hasPayload(frame *storagepb.Frame) bool {
+	return len(frame.RaftMessages)+len(frame.Notices)+len(frame.Reports)+len(frame.SnapshotChunks)+len(frame.SnapshotAcks)+
+		len(frame.Fragments)+len(frame.FragmentAcks) > 0
+}
+
+// findPartition returns nil if message is for the control task. It is safe for concurrent use.
+func (inc *incarnation) findPartition(message *storagepb.RaftMessage) *partition {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		if shards := inc.node.shards; int(message.Shard) < len(shards) {
+			if r := shards[message.Shard].replica.Load(); r != nil && r.incarnation == inc {
+				return r.partition
+			}
+		}
+	}
+	return nil
+}
+
+func (inc *incarnation) handleControlFrame(frame *receivedFrame) {
+	inc.controlFrameCount.Add(-1)
+	inc.inboxBytes.Add(-frame.sizeBytes)
+	s := inc.getSession(frame.from)
+	if !s.acceptFrame(frame.Frame) {
+		return
+	}
+	s.observeHeader(frame.Frame)
+	for _, fragment := range frame.Fragments {
+		s.handleFragment(fragment)
+	}
+	for _, ack := range frame.FragmentAcks {
+		s.handleFragmentAck(ack)
+	}
+	inc.dispatchPayload(s, frame.Frame)
+}
+
+// handleMessage drops a message whose sender has been superseded, or whose replica has been deleted, since its arrival.
+func (p *partition) handleMessage(received receivedMessage) {
+	inc, frame := p.incarnation, received.frame
+	s := inc.sessions[frame.from]
+	isAccepted := s.peerIncarnation == frame.Sender.Incarnation
+	if received.handlesHeader {
+		if inc.inboxBytes.Add(-frame.sizeBytes); isAccepted {
+			s.observeHeader(frame.Frame)
+		}
+	}
+	if isAccepted && inc.findPartition(received.message) == p {
+		inc.dispatchMessage(s, received.message)
+	}
+}
+
+// observeHeader is safe for concurrent use by partitions.
+func (s *peerSession) observeHeader(frame *storagepb.Frame) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peerEpoch, s.receiveTick = max(s.peerEpoch, frame.Sender.Epoch), s.incarnation.tickCount
+	s.observeLoad(frame)
+}
+
+// findReplicaPeer returns a nil peer unless both nodes have a replica of shard.
+func (inc *incarnation) findReplicaPeer(s *peerSession, shard uint32) (*replica, *replicaPeer) {
+	if r := inc.replicas[shard]; r != nil {
+		return r, r.findPeer(s.peer)
+	}
+	return nil, nil
+}
+
+// admitMessage returns the recipient and the sender of a message, or a nil peer if it must be dropped. If
+// the cause is a difference in configuration, it starts an exchange of them.
+func (inc *incarnation) admitMessage(s *peerSession, shard uint32, generation uint64, requiresVoter bool) (*replica, *replicaPeer) {
+	switch r, peer := inc.findReplicaPeer(s, shard); {
+	case peer != nil && peer.isLost:
+	case peer != nil && r.acceptsGeneration(peer, generation) && (peer.isVoter || !requiresVoter):
+		return r, peer
+	case int(shard) < len(inc.node.shards):
+		inc.runExclusively(func() { s.sendNotice(inc.node.shards[shard]) })
+	}
+	return nil, nil
+}
+
+func (inc *incarnation) dispatchMessage(s *peerSession, message *storagepb.RaftMessage) {
+	if r, peer := inc.admitMessage(s, message.Shard, message.Generation, isVoterOnly(raftpb.MessageType(message.Type))); peer != nil {
+		r.handleRaftMessage(peer, message)
+	}
+}
+
+// dispatchPayload delivers the messages of frame to their shards.
+func (inc *incarnation) dispatchPayload(s *peerSession, frame *storagepb.Frame) {
+	for _, notice := range frame.Notices {
+		if int(notice.Shard) < len(inc.node.shards) {
+			inc.handleNotice(s, inc.node.shards[notice.Shard], notice)
+		}
+	}
+	for _, report := range frame.Reports {
+		if r := inc.replicas[report.Shard]; r != nil {
+			r.handleReport(s.peer, report)
+		}
+	}
+	for _, message := range frame.RaftMessages {
+		inc.dispatchMessage(s, message)
+	}
+	for _, chunk := range frame.SnapshotChunks {
+		if r, peer := inc.admitMessage(s, chunk.Shard, chunk.Generation, true); peer != nil {
+			r.handleSnapshotChunk(peer, chunk)
+		}
+	}
+	for _, ack := range frame.SnapshotAcks {
+		if _, peer := inc.findReplicaPeer(s, ack.Shard); peer != nil && !peer.isLost {
+			peer.handleSnapshotAck(ack)
+		}
+	}
+}

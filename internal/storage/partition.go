@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+
+	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+const (
+	// A node has one partition per coresPerPartition, which is about the store's share of its CPU.
+	coresPerPartition = 2
+	maxPartitionCount = 8
+)
+
+// partition does the frequent work of some of a node's replicas: it steps Raft with appends, heartbeats and their
+// responses, evaluates requests and applies entries. Partitions run concurrently with each other, but not with the
+// control task. They may read the state of the node, and pass changes of it to incarnation.runExclusively.
+type partition struct {
+	// These fields are constant or safe for concurrent use. The two tasks are siblings.
+	incarnation    *incarnation
+	index          int
+	apply, propose *eventloop.Task
+	events         *mailbox[func()]
+	messages       *mailbox[receivedMessage]
+	requests       *mailbox[routedRequest]
+
+	replicaCount int
+	// dirty lists the replicas that may have work.
+	dirty []*replica
+	// queuedWrites holds the log writes of the current run.
+	queuedWrites []logWrite
+	commands     commandEncoder
+	// isProposing lets leaders start their waiting requests. They do so after the agents have added theirs.
+	isProposing bool
+	// isBusy means that the event loop has an interval.
+	isBusy bool
+	// canShareRounds lets an entry confirm the reads that wait, which saves their heartbeats. They then wait
+	// for a sync, so the disk must be fast.
+	canShareRounds bool
+	// operationCount and appendedBytes cover the time since the last tick.
+	operationCount, appendedBytes int
+}
+
+// receivedMessage is a message of a frame whose sender was accepted at its arrival.
+type receivedMessage struct {
+	message *storagepb.RaftMessage
+	frame   *receivedFrame
+	// handlesHeader is set for one message of a frame that the control task does not see.
+	handlesHeader bool
+}
+
+// routedRequest is a request on its way to a partition.
+type routedRequest struct {
+	replica *replica
+	request *request
+}
+
+func getPartitionCount(coreCount int) int {
+	return min((coreCount+coresPerPartition-1)/coresPerPartition, maxPartitionCount)
+}
+
+func newPartition(inc *incarnation, index int) *partition {
+	p := &partition{incarnation: inc, index: index, events: newMailbox[func()](), messages: newMailbox[receivedMessage](), requests: newMailbox[routedRequest]()}
+	p.apply = inc.tasks.control.NewChild(eventloop.Apply, inc.guardTask(func() { p.runStage(eventloop.Apply) }))
+	p.propose = p.apply.NewSibling(eventloop.Propose, inc.guardTask(func() { p.runStage(eventloop.Propose) }))
+	p.events.wakeConsumer = p.apply.Schedule
+	return p
+}
+
+// selectPartition returns the one with the fewest replicas.
+func (inc *incarnation) selectPartition() *partition {
+	return slices.MinFunc(inc.partitions, func(a, b *partition) int { return cmp.Compare(a.replicaCount, b.replicaCount) })
+}
+
+func (p *partition) runStage(stage eventloop.Stage) {
+	inc := p.incarnation
+	p.isProposing, p.isBusy = stage == eventloop.Propose, inc.config.Loop.GetInterval() > 0
+	p.canShareRounds = p.isProposing && p.isBusy && !inc.tasks.sync.IsLong()
+	p.handleInput()
+	p.finishRun()
+	inc.tasks.flush.Schedule()
+}
+
+func (p *partition) handleInput() {
+	for _, event := range p.events.takeAll() {
+		event()
+	}
+	// A message must not overtake the configuration that precedes it in its frame. The control task runs this afterwards.
+	if inc := p.incarnation; inc.isExclusive || inc.controlFrameCount.Load() == 0 {
+		for _, received := range p.messages.takeAll() {
+			p.handleMessage(received)
+		}
+	}
+	for _, routed := range p.requests.takeAll() {
+		routed.replica.queueRequest(routed.request)
+	}
+	p.processReplicas()
+}
+
+// processReplicas leaves those replicas dirty whose requests wait for the stage Propose.
+func (p *partition) processReplicas() {
+	waiting := p.dirty[:0]
+	for _, r := range p.dirty {
+		r.processReady()
+		if r.isDirty = !p.isProposing && r.canStartRequests(); r.isDirty {
+			waiting = append(waiting, r)
+		}
+	}
+	p.dirty = waiting
+}
+
+func (p *partition) finishRun() {
+	if p.isProposing = false; len(p.dirty) > 0 {
+		p.propose.Schedule()
+	}
+	if len(p.queuedWrites) > 0 {
+		p.incarnation.logWrites.pushItem(p.queuedWrites)
+		p.queuedWrites = nil
+	}
+}
