@@ -91,6 +91,8 @@ type meter struct {
 	// affected, if set, receives instead the transactions that touch affectedShards.
 	affected       *meter
 	affectedShards atomic.Pointer[shardSet]
+	// windows belongs to reportProgress until that returns.
+	windows windowTracker
 
 	mutex                    sync.Mutex
 	scheduled                *tally

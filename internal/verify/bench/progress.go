@@ -58,7 +58,9 @@ func (r *runner) reportProgress(ctx context.Context, meter *meter, hooks progres
 	meter.startIntervals()
 	var previous time.Duration
 	for elapsed := range meter.waitForSeconds(ctx, hooks.delay) {
-		second := Second{ElapsedSeconds: elapsed.Seconds(), Summary: meter.takeInterval().summarize(elapsed - previous), Nodes: nodeLoad.Load()}
+		interval := meter.takeInterval()
+		meter.windows.addInterval(interval, elapsed)
+		second := Second{ElapsedSeconds: elapsed.Seconds(), Summary: interval.summarize(elapsed - previous), Nodes: nodeLoad.Load()}
 		if meter.affected != nil {
 			second.Affected = new(meter.affected.takeInterval().summarize(elapsed - previous))
 		}

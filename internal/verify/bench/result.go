@@ -140,6 +140,8 @@ type Result struct {
 	DurationSeconds  float64 `json:"duration_seconds"`
 
 	Summary
+	// WorstWindow is nil if the run was shorter than one window.
+	WorstWindow *WorstWindow `json:"worst_window,omitempty"`
 	// MeetsLimits reports whether the timed run stayed within the limits of the rate search.
 	MeetsLimits               bool        `json:"meets_limits"`
 	TransactionsPerCoreSecond float64     `json:"transactions_per_core_second"`
@@ -205,6 +207,9 @@ func (r *Result) formatPhase() string {
 	addRow("commits", "p50 %.1f ms, p99 %.1f ms, max %.1f ms", r.CommitP50Ms, r.CommitP99Ms, r.CommitMaxMs)
 	addRow("reads", "p50 %.1f ms, p99 %.1f ms, max %.1f ms; %.1f%% in one round",
 		r.ReadP50Ms, r.ReadP99Ms, r.ReadMaxMs, 100*r.OneRoundReadFraction)
+	if worst := r.WorstWindow; worst != nil {
+		addRow("worst 10 s", "commits p50 %.1f ms, p99 %.1f ms; reads p99 %.1f ms", worst.CommitP50Ms, worst.CommitP99Ms, worst.ReadP99Ms)
+	}
 	addRow("failed", "%d (%.3f%%), besides %d false conditions and %d commits abandoned on purpose",
 		r.FailedCount, 100*r.FailedFraction, r.FalseConditionCount, r.AbandonedCount)
 	for _, class := range slices.Sorted(maps.Keys(r.Failures)) {

@@ -29,7 +29,7 @@ func (r *runner) newResult(rate float64) *Result {
 
 // completeResult adds the figures of meter to a result that has its CPU time.
 func (r *runner) completeResult(result *Result, meter *meter) {
-	result.Summary = meter.summarize()
+	result.Summary, result.WorstWindow = meter.summarize(), meter.windows.worst
 	result.MeetsLimits = r.options.meetsLimits(result.Summary)
 	totalRate, transactionCount, commitCount := result.TransactionsPerSecond, meter.endedCount, meter.endedCommits
 	if meter.affected != nil {
