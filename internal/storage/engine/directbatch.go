@@ -69,14 +69,25 @@ func (b *DirectBatch) ReadBlocks() {
 func (b *DirectBatch) readProbes(probes []*probe, buffer *blockBuffer) (unresolved []*probe) {
 	probes = slices.DeleteFunc(probes, func(p *probe) bool { return !p.reader.directHandle.tryLockOpenFile() })
 	b.reads = b.reads[:0]
-	for _, p := range probes {
-		offset, length := p.locateBytes()
-		b.reads = append(b.reads, directio.Read{Descriptor: p.reader.directHandle.opened.Fd(), Offset: offset, Length: length})
+	// Neighboring keys, as in the deletions of a page of status records, share one read.
+	needsRead := func(index int) bool {
+		return index == 0 || probes[index].reader.tableFile != probes[index-1].reader.tableFile || probes[index].block != probes[index-1].block
+	}
+	for index, p := range probes {
+		if needsRead(index) {
+			offset, length := p.locateBytes()
+			b.reads = append(b.reads, directio.Read{Descriptor: p.reader.directHandle.opened.Fd(), Offset: offset, Length: length})
+		}
 	}
 	b.queue.ReadAll(b.reads)
+	var payload []byte
+	var blockErr error
+	reads := b.reads
 	for index, p := range probes {
-		p.reader.directHandle.mutex.RUnlock()
-		payload, blockErr := decodeBlock(b.reads[index].Data, getChecksumSeed(p.reader.Number, b.reads[index].Offset), &buffer.scratch)
+		if p.reader.directHandle.mutex.RUnlock(); needsRead(index) {
+			payload, blockErr = decodeBlock(reads[0].Data, getChecksumSeed(p.reader.Number, reads[0].Offset), &buffer.scratch)
+			reads = reads[1:]
+		}
 		record, recordErr := findRecord(payload, p.lookup.Key)
 		if blockErr != nil || recordErr != nil {
 			continue
