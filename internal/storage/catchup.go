@@ -8,11 +8,16 @@ const (
 	catchUpBytesPerSecond = 32 << 20
 	// Each tick discards 1/creditDecayTicks of the unused credit. A fixed bound would be too low for large entries.
 	creditDecayTicks = 4
+	// A follower that lacks more than 1/farBacklogDivisor of LogRetentionBytes is offered the changed keys instead. It then
+	// writes each value once, and applies nothing. journal/restart-time.md has the measurements.
+	farBacklogDivisor = 4
 )
 
 // catchUpLimiter bounds the rate at which one replica reads applied entries from the disk for its followers.
 type catchUpLimiter struct {
 	isEnabled bool
+	// isSuspended means that a follower receives the changed keys, or waits for that transfer.
+	isSuspended bool
 	// creditBytes is negative after a read that exceeded it.
 	creditBytes int
 	// activeTicks counts down from the last attempted read. On an idle shard, only heartbeats cause attempts.
@@ -21,7 +26,7 @@ type catchUpLimiter struct {
 
 func (l *catchUpLimiter) admitRead() bool {
 	l.activeTicks = heartbeatTicks + 1
-	return !l.isEnabled || l.creditBytes >= 0
+	return !l.isEnabled || (l.creditBytes >= 0 && !l.isSuspended)
 }
 
 func (l *catchUpLimiter) countRead(sizeBytes int) {
@@ -50,9 +55,31 @@ func (inc *incarnation) refillCatchUpLimiters() {
 		if limiter.isEnabled = isBusy && (limiter.activeTicks == 0 || r.findSuccessor() != 0); limiter.activeTicks > 0 {
 			activeCount++
 		}
+		limiter.isSuspended = limiter.isEnabled && limiter.activeTicks > 0 && r.offerChangedKeys()
 	}
 	shareBytes := int(catchUpBytesPerSecond*inc.config.TickInterval.Seconds()) / max(activeCount, 1)
 	for _, r := range inc.checkpointOrder {
 		r.log.catchUp.handleTick(shareBytes)
 	}
+}
+
+// offerChangedKeys starts one optional transfer to each follower that is far behind, and reports whether any is waiting or in progress.
+func (r *replica) offerChangedKeys() (isPending bool) {
+	inc := r.incarnation
+	for _, peer := range r.peers {
+		progress, isLive := r.getProgress(peer)
+		switch {
+		case peer.transfer != nil:
+			isPending = isPending || peer.transfer.isOptional
+		case !isLive || progress.Match == 0:
+		case r.log.disk.CountLaterSegments(r.log.group, progress.Match+1)*inc.config.LogSegmentBytes <= inc.config.LogRetentionBytes/farBacklogDivisor:
+			peer.wasOfferedChanges = false
+		case !peer.wasOfferedChanges && progress.Match+maxSuccessorLag < r.log.applied.Index:
+			if isPending = true; inc.activeTransferCount < maxOutgoingTransfers {
+				peer.wasOfferedChanges = true
+				r.runTransfer(peer, r.leadership.term, true)
+			}
+		}
+	}
+	return isPending
 }

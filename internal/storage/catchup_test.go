@@ -1,9 +1,16 @@
 package storage
 
 import (
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/kv"
 )
 
 // simulateCatchUp returns the bytes that a follower with an unlimited backlog receives in tickCount ticks.
@@ -62,4 +69,51 @@ func TestCatchUpIsLimitedOnlyOnABusyNodeWithACurrentFollower(t *testing.T) {
 	c.isolateNode(2)
 	c.isolateNode(3)
 	c.waitUntil("the limit is lifted", func() bool { return !isLimited(float64(c.getNode(1).config.Tuning.CatchUpLimitRate)) })
+}
+
+func TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog(t *testing.T) {
+	for _, isMerged := range []bool{false, true} {
+		t.Run(fmt.Sprint("isMerged=", isMerged), func(t *testing.T) {
+			c := startCluster(t, 1, slowDownElections, func(config *Config) {
+				config.KeyCacheBytes, config.LogRetentionBytes, config.Tuning.CatchUpLimitRate = 16<<20, 4*minTailBytes, -1 // The node is always busy.
+			})
+			leader := c.getNode(1).current.Load().engine.OpenShard(0, 16<<20)
+			c.createKeys(0, "old", 100)
+			require.NoError(t, leader.Flush())
+			c.createKeys(0, "shared", 10)
+			c.requireEqualReplicas()
+			require.NoError(t, c.getNode(3).Purge(t.Context()))
+			disk := c.crashNode(3)
+			version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "old50"}).Version
+			c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "old50", ExpectedVersion: version})
+			for index := range 2 * maxSuccessorLag {
+				c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("new", index), Value: make([]byte, minTailBytes/maxSuccessorLag)})
+			}
+			if isMerged {
+				require.NoError(t, leader.Purge(t.Context()))
+			}
+			var chunkCount atomic.Int64
+			c.network.setFilter(func(sent sentMessage) bool {
+				for _, chunk := range sent.frame.GetSnapshotChunks() {
+					chunkCount.Add(1)
+					assert.Equal(t, chunk.SequenceNumber > 0, chunk.IsIncremental)
+					for _, record := range chunk.Records {
+						assert.NotContains(t, []string{"old99", "shared9"}, string(record.Key))
+					}
+				}
+				// The follower stays far behind until the transfer has started, and until it has ended if it is incremental.
+				return (isMerged && chunkCount.Load() > 0) || !slices.ContainsFunc(sent.frame.GetRaftMessages(), func(message *storagepb.RaftMessage) bool {
+					return len(message.Entries) > 0 && message.Index > 120 && message.Index < 2*maxSuccessorLag
+				})
+			})
+			c.startNode(3, disk)
+			c.requireEqualReplicas()
+			require.Positive(t, chunkCount.Load())
+			if isMerged {
+				require.Zero(t, c.getStatus(3).InstalledSnapshotCount)
+			} else {
+				require.EqualValues(t, 1, c.getStatus(3).InstalledSnapshotCount)
+			}
+		})
+	}
 }

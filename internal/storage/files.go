@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/base/memlimit"
@@ -21,6 +22,7 @@ func (inc *incarnation) openFiles() (err error) {
 	inc.engine, err = engine.Open(engine.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "engine"), IndexCacheBytes: config.getMaxIndexBytes(),
 		MaxOpenFiles: filelimit.GetMaxOpenTables(), PurgeInterval: config.PurgeInterval, Logger: config.Logger, OnFailure: inc.stop,
+		IsRecovering:   inc.node.isRecovering,
 		MinDirectBytes: minDirectDataRatio * min(memlimit.GetBudgetBytes(), math.MaxInt64/minDirectDataRatio),
 	})
 	if errors.Is(err, engine.ErrUnsupportedFormat) {
@@ -61,4 +63,9 @@ func (inc *incarnation) checkLogContinuity(group uint64) error {
 			raftlog.ErrCorrupt, group, logState.Truncated.Index, state.GetApplied().GetIndex())
 	}
 	return err
+}
+
+// isRecovering reports whether any replica does not vote yet. It is safe for concurrent use.
+func (n *Node) isRecovering() bool {
+	return slices.ContainsFunc(n.shards, func(hosted *hostedShard) bool { return hosted.getStatus().Role == RoleRecovering })
 }

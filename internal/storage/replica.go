@@ -111,6 +111,8 @@ type replicaPeer struct {
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
 	deferredHeartbeatResponse *raftpb.Message
 	transfer                  *snapshotTransfer
+	// wasOfferedChanges means that an optional transfer has been started for its present backlog.
+	wasOfferedChanges bool
 	// hasLargeAppend means that one is in the session's queue. deliveredPosition is the end of the last one
 	// that arrived, unless the peer has rejected an append since.
 	hasLargeAppend    bool

@@ -32,6 +32,8 @@ type snapshotTransfer struct {
 	cancel            context.CancelFunc
 	acks              chan *storagepb.SnapshotAck
 	acknowledgedBytes atomic.Int64
+	// isOptional means that Raft has not asked for it. It ends unless it can be incremental, and the follower continues from the log.
+	isOptional bool
 	// finalIndex is zero until the last chunk. From then on, the log keeps the entries after it.
 	finalIndex atomic.Uint64
 	// These belong to the sending goroutine. receiverDelay is the pause that the last acknowledgment asked for.
@@ -65,16 +67,25 @@ func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 		r.raft.ReportSnapshot(peer.session.peer, raft.SnapshotFailure)
 		return
 	}
+	r.runTransfer(peer, term, false)
+}
+
+// runTransfer starts the goroutine that sends a snapshot to peer, which must have no transfer.
+func (r *replica) runTransfer(peer *replicaPeer, term uint64, isOptional bool) {
+	inc := r.incarnation
 	inc.activeTransferCount++
 	inc.transferCount++
 	ctx, cancel := context.WithCancel(inc.lifetime)
-	transfer := &snapshotTransfer{number: inc.transferCount, cancel: cancel, acks: make(chan *storagepb.SnapshotAck, 16)}
+	transfer := &snapshotTransfer{number: inc.transferCount, cancel: cancel, acks: make(chan *storagepb.SnapshotAck, 16), isOptional: isOptional}
 	peer.transfer = transfer
 	inc.startWorker(func() error {
 		defer cancel()
 		status := raft.SnapshotFailure
 		isFinalRound := func(index uint64) bool { return r.finishRound(ctx, transfer, index) }
 		err := r.readRounds(isFinalRound, func(chunk *storagepb.SnapshotChunk) (uint64, bool) {
+			if isOptional && chunk.SequenceNumber > 0 && !chunk.IsIncremental {
+				return 0, false
+			}
 			chunk.Term, chunk.TransferNumber = term, transfer.number
 			ack := r.deliverChunk(ctx, peer, transfer, chunk)
 			if ack.GetIsComplete() {
@@ -153,7 +164,7 @@ func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(
 			isIncremental = reader.RestartFromKnownState(func(encoded []byte) bool {
 				base, err := decodeShardState(encoded)
 				return err == nil && base.GetApplied().GetIndex() <= receiverIndex
-			})
+			}, getWriteVersion(receiverIndex+1, 0)-1)
 		}
 	}
 }

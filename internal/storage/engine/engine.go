@@ -45,6 +45,8 @@ type Options struct {
 	// MinDirectBytes is the size of all files from which their reads and writes bypass the page cache. 0 means never.
 	MinDirectBytes int64
 	Logger         *slog.Logger
+	// IsRecovering, unless it is nil, delays the first merge while it returns true, by at most maxRecoveryDelay.
+	IsRecovering func() bool
 	// OnFailure is called once, with the first I/O error or corruption. It must not block. The engine must then be closed.
 	OnFailure func(error)
 

@@ -19,7 +19,12 @@ const smallRecordBytes = 160
 func drawFlushFraction() float64 { return 0.35 + 0.15*rand.Float64() }
 
 // Flush makes every completed Apply durable. It writes the dirty records as a new run.
-func (s *Shard) Flush() error {
+func (s *Shard) Flush() error { return s.flushRecords(maxPacedFlushDuration) }
+
+func (s *Shard) flushWithoutPauses() error { return s.flushRecords(0) }
+
+// flushRecords yields to requests for up to pacedDuration.
+func (s *Shard) flushRecords(pacedDuration time.Duration) error {
 	defer s.lockFiles()()
 	e := s.engine
 	if err := e.getFailure(); err != nil {
@@ -36,7 +41,7 @@ func (s *Shard) Flush() error {
 	s.mutex.Unlock()
 
 	flush := tableFlush{previous: previous, writer: runWriter{shard: s, baseState: previous.state, job: e.startJob(context.Background(), func(job *backgroundJob) bool {
-		return e.isFlushUrgent.Load() || time.Since(job.startTime) > maxPacedFlushDuration
+		return e.isFlushUrgent.Load() || time.Since(job.startTime) >= pacedDuration
 	})}}
 	defer flush.writer.discardFiles()
 	if err := flush.writeRecords(sortRecords(listRecords(), flush.writer.job)); err != nil {

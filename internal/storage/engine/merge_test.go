@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
@@ -206,5 +207,27 @@ func TestPagedScansSeeTheWritesBetweenTheirPages(t *testing.T) {
 		if request.Start = ""; page.HasMore {
 			request.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
 		}
+	}
+}
+
+func TestFirstMergeWaitsForTheRecoveryOrItsTimeout(t *testing.T) {
+	for _, recoveryDuration := range []time.Duration{time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			engine, err := openEngine(vfs.NewMem(), func(options *Options) {
+				options.IsRecovering = func() bool { return time.Since(startTime) < recoveryDuration }
+			})
+			require.NoError(t, err)
+			defer engine.Close()
+			m := newModelShard(t, engine.OpenShard(1, 0), 1)
+			for range 4 * minMergedRunCount {
+				m.writeKeys(10, 0, 100)
+				require.NoError(t, m.Flush())
+			}
+			time.Sleep(min(recoveryDuration, maxRecoveryDelay) - recoveryPollInterval)
+			require.Len(t, m.getManifest().runs, 4*minMergedRunCount)
+			time.Sleep(2 * recoveryPollInterval)
+			require.Len(t, m.getManifest().runs, 1)
+		})
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
 )
 
 // A shard merges all its runs once the newer ones reach a fraction of the oldest, which each shard draws anew
@@ -24,12 +26,16 @@ const (
 	// A merge reads at least mergeSpeedFactor times what the node flushes meanwhile, times the square of the highest
 	// score. At minMergeRatio, 3 keeps up.
 	mergeSpeedFactor = 3
+
+	maxRecoveryDelay     = 20 * time.Second
+	recoveryPollInterval = 100 * time.Millisecond
 )
 
 func drawMergeRatio() float64 { return minMergeRatio * (1 + rand.Float64()) }
 
 // runMerger performs the merges that are due until the engine is closed or fails.
 func (e *Engine) runMerger() {
+	e.waitForRecovery()
 	for e.lifetime.Err() == nil {
 		purged, delay := e.planPurge()
 		selected := e.selectMerge()
@@ -45,6 +51,16 @@ func (e *Engine) runMerger() {
 		}
 		if err := selected.shard.runMerge(e.lifetime, selected.mergeRuns); err != nil && e.lifetime.Err() == nil {
 			_ = e.recordCorruption(err) // An I/O error would have been recorded first, so this one concerns the contents.
+		}
+	}
+}
+
+// waitForRecovery leaves the processor and the disk of a restarted node to its catch-up, whose flushes would make a merge late.
+func (e *Engine) waitForRecovery() {
+	isRecovering := e.options.IsRecovering
+	for deadline := time.Now().Add(maxRecoveryDelay); isRecovering != nil && isRecovering() && time.Now().Before(deadline); {
+		if wait.ForDuration(e.lifetime, recoveryPollInterval) != nil {
+			return
 		}
 	}
 }

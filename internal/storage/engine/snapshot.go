@@ -21,6 +21,8 @@ type SnapshotReader struct {
 	// files holds what the current round reads.
 	files            []*fileSet
 	isReadingChanges bool
+	// The receiver has every present key whose version is at most knownVersion.
+	knownVersion kv.Version
 	// flushes holds the output of each later flush, from the oldest to the newest. The shard's mutex guards it.
 	flushes []*fileSet
 }
@@ -32,7 +34,7 @@ func (e *Engine) startSnapshotJob() *backgroundJob {
 
 // NewSnapshotReader flushes the shard and starts the first round.
 func (s *Shard) NewSnapshotReader() (*SnapshotReader, error) {
-	if err := s.Flush(); err != nil {
+	if err := s.flushWithoutPauses(); err != nil {
 		return nil, err
 	}
 	r := &SnapshotReader{shard: s, job: s.engine.startSnapshotJob()}
@@ -52,9 +54,10 @@ func (r *SnapshotReader) startIterator() {
 	r.iterator = newMergingIterator(runs, "", "", r.job)
 }
 
-// RestartFromKnownState replaces the first round by the changes since the latest state that isKnown accepts. They lead
-// from that state, and from any later one, to State. It returns false and has no effect if the runs do not reach back that far.
-func (r *SnapshotReader) RestartFromKnownState(isKnown func(state []byte) bool) bool {
+// RestartFromKnownState replaces the first round by the changes since the latest state that isKnown accepts, except for the
+// writes through knownVersion. They lead to State from any state that follows both. It returns false and has no effect if the runs
+// do not reach back that far.
+func (r *SnapshotReader) RestartFromKnownState(isKnown func(state []byte) bool, knownVersion kv.Version) bool {
 	if r.isReadingChanges {
 		return false
 	}
@@ -62,7 +65,7 @@ func (r *SnapshotReader) RestartFromKnownState(isKnown func(state []byte) bool) 
 	oldest := slices.IndexFunc(runs, func(run *sortedRun) bool { return run.baseState != nil && isKnown(run.baseState) })
 	if r.isReadingChanges = oldest >= 0; r.isReadingChanges {
 		r.iterator.closeFiles()
-		r.iterator = newMergingIterator(runs[:oldest+1], "", "", r.job)
+		r.iterator, r.knownVersion = newMergingIterator(runs[:oldest+1], "", "", r.job), knownVersion
 	}
 	return r.isReadingChanges
 }
@@ -70,7 +73,7 @@ func (r *SnapshotReader) RestartFromKnownState(isKnown func(state []byte) bool) 
 // StartNextRound flushes the shard, and continues with what has changed since the current round, which must have been read
 // to its end. It returns false if nothing has, or if the shard has been replaced or deleted before any change.
 func (r *SnapshotReader) StartNextRound() (hasChanges bool, err error) {
-	if err := r.shard.Flush(); err != nil {
+	if err := r.shard.flushWithoutPauses(); err != nil {
 		return false, err
 	}
 	r.takeFlushes()
@@ -104,6 +107,9 @@ func (r *SnapshotReader) ReadPage(maxBytes int) (page kv.ScanResult, err error) 
 		}
 		if page.HasMore = r.iterator.record != nil; !page.HasMore || pageBytes >= maxBytes {
 			return page, r.iterator.err
+		}
+		if version := r.iterator.record.GetVersion(); version != 0 && version <= r.knownVersion {
+			continue
 		}
 		record := Record(bytes.Clone(r.iterator.record))
 		page.Entries = append(page.Entries, kv.Entry{Key: record.GetKey(), Value: record.GetResult().Value, Version: record.GetVersion()})
@@ -169,7 +175,7 @@ func (s *Shard) InstallSnapshot(writer *SnapshotWriter) error {
 		return err
 	}
 	if writer.isIncremental {
-		if err := s.Flush(); err != nil {
+		if err := s.flushWithoutPauses(); err != nil {
 			return err
 		}
 	}

@@ -113,6 +113,17 @@ func (l *Log) locateEntries(groupID, low, high, maxBytes uint64) ([]entryLocatio
 	return slices.Clone(locations), nil
 }
 
+// CountLaterSegments returns the number of segments after the one that holds an entry, or 0 if the log lacks it. It performs no I/O.
+func (l *Log) CountLaterSegments(groupID, index uint64) int64 {
+	l.stateMutex.RLock()
+	defer l.stateMutex.RUnlock()
+	state := l.getGroupOrEmpty(groupID)
+	if index <= state.truncated.Index || index > state.lastIndex || len(l.segments) == 0 {
+		return 0
+	}
+	return int64(l.getActiveSegment().number - state.locations[index-state.truncated.Index-1].segment.number)
+}
+
 // Pin is a group that has entries in the oldest segment.
 type Pin struct {
 	Group uint64
