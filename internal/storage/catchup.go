@@ -11,6 +11,8 @@ const (
 	// A follower that lacks more than 1/farBacklogDivisor of LogRetentionBytes is offered the changed keys instead. It then
 	// writes each value once, and applies nothing. journal/restart-time.md has the measurements.
 	farBacklogDivisor = 4
+	// maxOptionalTransfers replaces maxOutgoingTransfers for those offers, which are short and wait mostly for acknowledgments.
+	maxOptionalTransfers = 4
 )
 
 // catchUpLimiter bounds the rate at which one replica reads applied entries from the disk for its followers.
@@ -75,7 +77,7 @@ func (r *replica) offerChangedKeys() (isPending bool) {
 		case r.log.disk.CountLaterSegments(r.log.group, progress.Match+1)*inc.config.LogSegmentBytes <= inc.config.LogRetentionBytes/farBacklogDivisor:
 			peer.wasOfferedChanges = false
 		case !peer.wasOfferedChanges && progress.Match+maxSuccessorLag < r.log.applied.Index:
-			if isPending = true; inc.activeTransferCount < maxOutgoingTransfers {
+			if isPending = true; inc.activeTransferCount < maxOptionalTransfers {
 				peer.wasOfferedChanges = true
 				r.runTransfer(peer, r.leadership.term, true)
 			}

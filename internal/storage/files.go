@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/base/memlimit"
@@ -30,17 +33,12 @@ func (inc *incarnation) openFiles() (err error) {
 	} else if err != nil {
 		return err
 	}
-	skippedCount, err := inc.engine.VerifyTables(verificationTimeout)
-	if err != nil {
-		return err
-	}
-	if skippedCount > 0 {
-		config.Logger.Info("table files are left to the background scrub", "file_count", skippedCount, "verification_timeout", verificationTimeout)
-	}
+	var verification errgroup.Group
+	verification.Go(inc.verifyTables)
 	inc.log, err = raftlog.Open(raftlog.Options{
-		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes,
+		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, AfterReplay: verification.Wait,
 	})
-	if err != nil {
+	if err := cmp.Or(verification.Wait(), err); err != nil {
 		return err
 	}
 	for _, group := range inc.log.ListGroups() {
@@ -53,6 +51,14 @@ func (inc *incarnation) openFiles() (err error) {
 		return err
 	}
 	return inc.engine.StartWriting()
+}
+
+func (inc *incarnation) verifyTables() error {
+	skippedCount, err := inc.engine.VerifyTables(verificationTimeout)
+	if err == nil && skippedCount > 0 {
+		inc.config.Logger.Info("table files are left to the background scrub", "file_count", skippedCount, "verification_timeout", verificationTimeout)
+	}
+	return err
 }
 
 // checkLogContinuity detects an engine that has lost a flush on which a truncation of the log relied.

@@ -30,6 +30,8 @@ type Options struct {
 	// MaxSpareSegments is the number of obsolete files that are kept for reuse. Further ones are
 	// deleted. The default is 8.
 	MaxSpareSegments int
+	// AfterReplay, unless it is nil, is called before Open deletes or starts a segment. Its error makes Open fail.
+	AfterReplay func() error
 }
 
 // Log is an open write-ahead log. It is safe for concurrent use, and reads do not wait for a sync.
@@ -80,6 +82,11 @@ func (l *Log) recoverState() (err error) {
 	}
 	if err := l.replaySegments(); err != nil {
 		return err
+	}
+	if l.options.AfterReplay != nil {
+		if err := l.options.AfterReplay(); err != nil {
+			return err
+		}
 	}
 	if err := l.directory.removeLeftovers(); err != nil {
 		return err
