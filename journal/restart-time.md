@@ -1,0 +1,35 @@
+# The time until a restarted node votes
+
+## Problem
+
+With 15.7 GB per node and 750 transactions/s per node, a node that had been down for 100 s voted 16 s after its start. The target is 10 s.
+[large-data.md](large-data.md#method) has the machines. Each row below is one run, timed from the start of the process.
+
+I had assumed that the node needed snapshots. Its log showed none: 100 s are 470 MB, which the leaders' logs still held. The node took them at about 40 MB/s with
+both cores busy. It wrote each value to its log, applied it, and flushed it. The flushes then made a merge late, which read and wrote another 1 GB at full speed.
+
+## Options
+
+| Variant | Open (s) | All replicas vote (s) | Worst commit p99 of 2 s (ms) |
+|---|---|---|---|
+| Before | 2.8 | About 17, by its disk traffic | 382 |
+| Four times the rate limit of the log | 3.5 | 17.5 | |
+| The changed keys instead of the log, and no merge until the replicas vote | 3.7 | 12.8 | 152 |
+| **Also: the log is replayed while the table files are verified, and a leader sends four shards at a time instead of two** | 1.7 | 9.3 | 250 |
+
+The limit was not the bound, so raising it gained nothing. With two transfers per leader, each round of four shards took 1.7 s, with idle cores on both sides: a transfer waits for the
+acknowledgment of each chunk.
+
+## Design
+
+The leader starts the transfer by itself, and suspends its log reads for that shard. Raft's progress for the follower does not change until the follower answers from its new position. My first
+plan was to tell Raft that the entries were compacted. But a transfer that fails, or finds no free slot, resets that progress, and could then have caused a copy of the whole shard.
+
+If the leader has merged the shard since the follower's position, it cannot tell the deletions. The transfer then ends after its first chunk, and the follower gets the log.
+
+A run can start long before the follower's position. A version contains the index of its entry, so the sender now skips the records that the follower has. Deletions have no version, and are always sent.
+
+## Limits
+
+The time grows with the absence, not with the data. Beyond the log, which is about 110 s at this rate, a shard that its leader has merged meanwhile is copied whole.
+Keeping the newest runs out of a merge would avoid that, but would delay the purge for an absent node. It was not built.
