@@ -1,10 +1,9 @@
 package writerhost
 
 import (
-	"container/list"
 	"context"
 	"fmt"
-	"sync"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -14,15 +13,10 @@ import (
 const (
 	// minQueueBound is the least number of a client's calls that may wait before shedding starts.
 	minQueueBound = 6144
-	// minSheddingWait is the least wait that starts shedding below that bound.
+	// minSheddingWait is the least expected wait that starts shedding below that bound.
 	minSheddingWait = time.Second
-	// For sheddingDuration after a refusal, the queue holds the window divided by sheddingQueueDivisor. With dense traffic, all
-	// queues together also hold the replies of rateInterval, so that a stall or a closed loop does not prolong the shedding.
-	sheddingDuration, sheddingQueueDivisor = 2 * time.Second, 8
-	// A queue within the replies of rateInterval is that of a stall. One gap between replies counts up to maxReplyGap.
-	rateInterval, maxReplyGap = 250 * time.Millisecond, 50 * time.Millisecond
-	// minReplyCount is the count up to which the estimate is too uncertain to use.
-	minReplyCount = 25
+	// For sheddingDuration after a refusal, a call waits only if it is expected to start within sheddingWait.
+	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
 )
 
 var (
@@ -30,86 +24,6 @@ var (
 	// errQueueTimeout leaves the caller time for a retry elsewhere, and starts no call that is unlikely to finish.
 	errQueueTimeout = fmt.Errorf("%w: the call waited for admission for three quarters of its timeout", writer.ErrOverloaded)
 )
-
-// queueTotal counts the waiting calls of all nodes.
-type queueTotal struct {
-	count atomic.Int64
-	bound int64
-}
-
-// admission starts the operations that use one node as its window allows. Further ones wait in arrival order, which
-// absorbs a burst or a stall. A long queue or a long wait indicates sustained overload: then new calls are refused on
-// arrival, so that the queue stays short. It implements writer.PeerObserver, and is safe for concurrent use.
-type admission struct {
-	total *queueTotal
-	// Calls pass or are refused without the mutex. With n goroutines waiting for one mutex, the garbage collector of
-	// Go 1.26 takes time in n² to shrink their stacks. queueLength includes the calls that wait for the mutex.
-	queueLength, recentReplyCount atomic.Int64
-	// These are time.Durations. sheddingStartsAt is that of the oldest waiting call.
-	sheddingStartsAt, sheddingUntil atomic.Int64
-
-	mutex sync.Mutex
-	window
-	queue    list.List // Of *queuedCall.
-	isClosed bool
-	// replyCount estimates the replies of rateInterval, and recentReplyCount is its copy.
-	replyCount float64
-	repliedAt  time.Duration
-}
-
-type queuedCall struct {
-	// sheddingStartsAt is the time from which the wait of the call starts shedding.
-	sheddingStartsAt time.Duration
-	admitted         chan struct{}
-}
-
-func newAdmission(total *queueTotal) *admission {
-	a := &admission{total: total}
-	a.limit.Store(initialLimit)
-	a.sheddingStartsAt.Store(int64(writer.Never))
-	return a
-}
-
-func (a *admission) AddRequest(byteCount int) { a.usedCost.Add(getCost(byteCount)) }
-
-func (a *admission) RemoveRequest(byteCount int) {
-	if a.usedCost.Add(-getCost(byteCount)); a.queueLength.Load() > 0 {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.admitCalls()
-	}
-}
-
-func (a *admission) ObserveReply(sample writer.LatencySample, now time.Duration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	gap := min(max(now-a.repliedAt, 0), maxReplyGap)
-	a.replyCount, a.repliedAt = a.replyCount*(1-float64(gap)/float64(rateInterval))+1, max(now, a.repliedAt)
-	a.recentReplyCount.Store(int64(a.replyCount))
-	a.addReply(sample, now)
-	a.admitCalls()
-}
-
-// isOpen reports whether a call may start without waitForRoom.
-func (a *admission) isOpen() bool { return a.queueLength.Load() == 0 && a.hasRoom() }
-
-// tryShed reports whether a call that would have to wait is refused.
-func (a *admission) tryShed(arrivedAt, now, deadline time.Duration) bool {
-	switch queueLength, replyCount := a.queueLength.Load(), a.recentReplyCount.Load(); {
-	case int64(now) < a.sheddingUntil.Load() && queueLength > a.limit.Load()/requestCost/sheddingQueueDivisor &&
-		a.total.count.Load() > replyCount-2*minReplyCount:
-	case a.total.count.Load() >= a.total.bound && queueLength > replyCount:
-	case int64(arrivedAt) > a.sheddingStartsAt.Load():
-	case a.IsCongested(now) && queueLength > max(replyCount, minReplyCount)*int64(getMaxWait(deadline-arrivedAt)/rateInterval):
-	default:
-		return false
-	}
-	a.sheddingUntil.Store(int64(now + sheddingDuration))
-	return true
-}
-
-// getMaxWait returns the wait, actual or expected, that starts shedding.
-func getMaxWait(timeout time.Duration) time.Duration { return max(minSheddingWait, timeout/4) }
 
 // getQueueTimeout returns the wait that ends with errQueueTimeout.
 func getQueueTimeout(timeout time.Duration) time.Duration { return timeout / 4 * 3 }
@@ -122,60 +36,72 @@ func getWaitError(ctx context.Context) error {
 	return errQueueTimeout
 }
 
-// waitForRoom adds one empty request to the window, which the caller must remove. arrivedAt
-// precedes any wait in another queue, so that a burst that passes through one is still a burst in the next.
-func (a *admission) waitForRoom(ctx context.Context, arrivedAt, now, deadline time.Duration) error {
-	timeout := deadline - arrivedAt
-	call := &queuedCall{sheddingStartsAt: arrivedAt + getMaxWait(timeout), admitted: make(chan struct{}, 1)}
-	a.changeQueueLength(1)
-	a.mutex.Lock()
-	element := a.queue.PushBack(call)
-	a.admitCalls()
-	a.mutex.Unlock()
-
-	timer := time.NewTimer(getQueueTimeout(timeout) - (now - arrivedAt))
-	defer timer.Stop()
-	select {
-	case <-call.admitted:
-		return nil
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	err := getWaitError(ctx)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if len(call.admitted) > 0 {
-		return nil
-	}
-	a.queue.Remove(element)
-	a.changeQueueLength(-1)
-	a.admitCalls()
-	return err
+// shedder decides whether a call waits at a full gate. A burst or a stall only waits. A long queue indicates
+// sustained overload, and then stays short. Its methods are safe for concurrent use.
+type shedder struct {
+	waitingCount atomic.Int64
+	waitingBound int64
+	// sheddingUntil is a time.Duration.
+	sheddingUntil atomic.Int64
 }
 
-func (a *admission) changeQueueLength(change int64) {
-	a.queueLength.Add(change)
-	a.total.count.Add(change)
+func (s *shedder) isShedding(now time.Duration) bool { return int64(now) < s.sheddingUntil.Load() }
+
+func (s *shedder) extendShedding(now time.Duration) {
+	s.sheddingUntil.Store(int64(now + sheddingDuration))
 }
 
-// admitCalls gives the room in the window to the oldest waiting calls. It follows every change of the queue.
-func (a *admission) admitCalls() {
-	for a.queue.Len() > 0 && (a.hasRoom() || a.isClosed) {
-		a.AddRequest(0)
-		a.queue.Remove(a.queue.Front()).(*queuedCall).admitted <- struct{}{}
-		a.changeQueueLength(-1)
+// tryShed reports whether a call with timeout is refused instead of waiting for expectedWait.
+func (s *shedder) tryShed(expectedWait, timeout time.Duration, isCongested bool, now time.Duration) bool {
+	isShed := expectedWait > sheddingWait && s.isShedding(now) ||
+		expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound ||
+		expectedWait > max(minSheddingWait, timeout/4) && isCongested
+	if isShed {
+		s.extendShedding(now)
 	}
-	sheddingStartsAt := writer.Never
-	if oldest := a.queue.Front(); oldest != nil {
-		sheddingStartsAt = oldest.Value.(*queuedCall).sheddingStartsAt
-	}
-	a.sheddingStartsAt.Store(int64(sheddingStartsAt))
+	return isShed
 }
 
-// admitAll ends the waiting in a closed Host, which cancels each call as it starts.
-func (a *admission) admitAll() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.isClosed = true
-	a.admitCalls()
+// reserveRoom adds an empty request for each of shards to the windows, so that operations that wait for a CPU or a stripe
+// count too. If gates are full, it first waits at the one with the longest queue: waiting at several would leave the room in
+// the first unused. It appends the nodes to the empty buffer reserved, and the caller passes the result to releaseRoom.
+func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, arrivedAt, deadline time.Duration) ([]*node, error) {
+	// One rank serves all nodes, so they refuse the same calls.
+	rank, now, timeout := rand.Float64(), h.getElapsed(), deadline-arrivedAt
+	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateWait(len(shards))
+	for index, shard := range shards {
+		found, _ := h.findNode(shard)
+		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(now), now) {
+			h.shedder.extendShedding(now)
+			return reserved[:0], found.wrapError(shard, errShed)
+		}
+		if wait := found.estimateWait(1); wait > longestWait {
+			full, fullIndex, requestCount, longestWait = &found.gate, index, 1, wait
+		}
+	}
+	if longestWait >= 0 {
+		err, cost := errShed, int64(requestCount)*requestCost
+		if !h.shedder.tryShed(longestWait, timeout, full.IsCongested(now), now) {
+			h.shedder.waitingCount.Add(1)
+			err = full.waitForRoom(ctx, cost, arrivedAt+getQueueTimeout(timeout)-now)
+			h.shedder.waitingCount.Add(-1)
+		}
+		if err != nil && fullIndex >= 0 {
+			return reserved[:0], reserved[fullIndex].wrapError(shards[fullIndex], err)
+		} else if err != nil {
+			return reserved[:0], err
+		}
+		defer full.removeCost(cost)
+	}
+	for _, target := range reserved {
+		target.AddRequest(0)
+	}
+	return reserved, nil
+}
+
+// releaseRoom follows the start of an operation, whose requests are then in the windows.
+func releaseRoom(reserved []*node) {
+	for _, target := range reserved {
+		target.RemoveRequest(0)
+	}
 }

@@ -2,6 +2,8 @@ package writerhost
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,31 +13,50 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"jubilee.example/jubilee/internal/base/delay"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // modelCluster is a FIFO server in virtual time, behind the admission of one client.
 type modelCluster struct {
-	admission                *admission
-	origin                   time.Time
+	host                     *Host
+	node                     *node
 	serviceTime, baseLatency time.Duration
 	busyUntil                atomic.Int64
+
+	mutex sync.Mutex
+	meter delay.Meter
 
 	completedCount, refusedCount atomic.Int64
 	group                        errgroup.Group
 }
 
+// silentRouter has one node, and drops all messages.
+type silentRouter struct{}
+
+func (silentRouter) Send(*message.Message, bool) bool               { return true }
+func (silentRouter) GetLeader(int) (topology.NodeID, time.Duration) { return 1, 0 }
+func (silentRouter) Close() error                                   { return nil }
+
 func runModel(t *testing.T, callsPerSecond int, baseLatency time.Duration, body func(*testing.T, *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &modelCluster{origin: time.Now(), serviceTime: time.Second / time.Duration(callsPerSecond), baseLatency: baseLatency}
-		c.admission = newAdmission(&queueTotal{bound: minQueueBound})
+		host, err := New(Cluster{ShardCount: 1, Connect: func(router.Receiver) (router.Router, error) { return silentRouter{}, nil }}, Options{})
+		require.NoError(t, err)
+		defer host.Close()
+		time.Sleep(time.Minute) // The host's first requests end.
+		c := &modelCluster{host: host, serviceTime: time.Second / time.Duration(callsPerSecond), baseLatency: baseLatency}
+		c.node, _ = host.findNode(0)
 		body(t, c)
 		require.NoError(t, c.group.Wait())
-		assert.Zero(t, c.admission.usedCost.Load())
+		assert.Zero(t, c.node.usedCost.Load())
+		assert.Zero(t, host.gate.usedCost.Load())
 	})
 }
 
-func (c *modelCluster) getElapsed() time.Duration { return time.Since(c.origin) }
+func (c *modelCluster) getElapsed() time.Duration { return c.host.getElapsed() }
 
 func (c *modelCluster) getQueueDelay() time.Duration {
 	return time.Duration(c.busyUntil.Load()) - c.getElapsed()
@@ -50,21 +71,23 @@ func (c *modelCluster) serveCall() writer.LatencySample {
 	latency := time.Duration(c.busyUntil.Add(int64(c.serviceTime))) - now + c.baseLatency
 	time.Sleep(latency)
 	c.completedCount.Add(1)
-	return writer.LatencySample{Latency: latency, Timeout: defaultTimeout}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A node sees about half of the waits of a request.
+	c.meter.AddSample((latency-c.baseLatency)/2, c.getElapsed())
+	return writer.LatencySample{Latency: latency, Queueing: c.meter.GetDelay(c.getElapsed())}
 }
 
 func (c *modelCluster) startCall() {
 	c.group.Go(func() error {
 		now := c.getElapsed()
-		if c.admission.tryShed(now, now, now+defaultTimeout) {
+		reserved, err := c.host.reserveRoom(context.Background(), nil, []int{0}, now, now+defaultTimeout)
+		if errors.Is(err, errShed) {
 			c.refusedCount.Add(1)
 			return nil
-		}
-		err := c.admission.waitForRoom(context.Background(), now, now, now+defaultTimeout)
-		if err == nil {
-			sample := c.serveCall()
-			c.admission.ObserveReply(sample, c.getElapsed())
-			c.admission.RemoveRequest(0)
+		} else if err == nil {
+			c.node.ObserveReply(c.serveCall(), c.getElapsed())
+			releaseRoom(reserved)
 		}
 		return err
 	})
@@ -84,7 +107,7 @@ func TestSustainedOverloadIsRefusedAtOnceAndKeepsTheClusterBusy(t *testing.T) {
 		c.offerLoad(4000, 10*time.Second)
 		assert.Greater(t, c.completedCount.Load(), int64(19_000))
 		assert.Greater(t, c.refusedCount.Load(), int64(15_000))
-		assert.Less(t, c.getQueueDelay(), sparseTargetDelay*11/10)
+		assert.Less(t, c.getQueueDelay(), 220*time.Millisecond)
 
 		c.offerLoad(1000, 100*time.Millisecond)
 		refusedCount := c.refusedCount.Load()
@@ -103,7 +126,7 @@ func TestBurstWaitsInTheClientAndIsNotRefused(t *testing.T) {
 			c.startCall()
 		}
 		time.Sleep(3 * time.Second)
-		assert.Less(t, c.getQueueDelay(), sparseTargetDelay*3/2)
+		assert.Less(t, c.getQueueDelay(), 300*time.Millisecond)
 		require.NoError(t, c.group.Wait())
 		assert.Zero(t, c.refusedCount.Load())
 	})
@@ -128,7 +151,7 @@ func TestDenseOverloadKeepsAShortQueue(t *testing.T) {
 	runModel(t, 25_000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
 		c.offerLoad(50_000, 2*time.Second)
 		assert.Greater(t, c.completedCount.Load(), int64(49_000))
-		assert.Less(t, c.getQueueDelay(), 2*denseTargetDelay)
+		assert.Less(t, c.getQueueDelay(), 100*time.Millisecond)
 	})
 }
 
@@ -138,24 +161,24 @@ func TestStallCausesNoRefusalAndLeavesNoBacklog(t *testing.T) {
 		c.busyUntil.Add(int64(time.Second))
 		c.offerLoad(4000, 2100*time.Millisecond)
 		assert.Zero(t, c.refusedCount.Load())
-		assert.True(t, c.admission.isOpen())
+		assert.Negative(t, c.node.estimateWait(1))
+		assert.Negative(t, c.host.gate.estimateWait(1))
 	})
 }
 
 func TestWaitingCallEndsByCancellationTimeoutOrClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(&queueTotal{})
-		a.usedCost.Store(initialLimit)
+		a := &gate{}
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		err := a.waitForRoom(canceled, 0, 0, time.Second)
+		err := a.waitForRoom(canceled, requestCost, time.Second)
 		require.ErrorIs(t, err, context.Canceled)
-		err = a.waitForRoom(t.Context(), 0, 0, time.Second)
+		err = a.waitForRoom(t.Context(), requestCost, time.Second)
 		require.ErrorIs(t, err, writer.ErrOverloaded)
 		require.Zero(t, a.queue.Len())
 
 		time.AfterFunc(time.Millisecond, a.admitAll)
-		err = a.waitForRoom(t.Context(), 0, 0, time.Second)
+		err = a.waitForRoom(t.Context(), requestCost, time.Second)
 		require.NoError(t, err)
 	})
 }

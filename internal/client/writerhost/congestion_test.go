@@ -124,6 +124,27 @@ func TestSaturatedClusterDoesNotCollapse(t *testing.T) {
 	assert.Less(t, result.nodeCounts["Copy"], sumCounts(result.nodeCounts)/20)
 }
 
+// One request of each client is more than a node serves in its target delay, so windows alone cannot hold its queue.
+func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, rate = 3, 1200
+		m := newModel(t, nodeCount, 160)
+		m.offerLoad(rate, baselineDuration, nil)
+		for _, node := range m.nodes {
+			node.messageCost.Store(int64(2*baselineDuration) / int64(sumCounts(node.takeMessageCounts())))
+		}
+		m.offerLoad(rate, saturationTransient, nil)
+		_, calls := m.offerLoad(rate, steadyDuration, nil)
+		m.offerLoad(rate/4, 2*time.Second, nil)
+		_, laterCalls := m.offerLoad(rate/4, time.Second, nil)
+		m.group.Wait()
+		t.Log(calls)
+		calls.requireNoCollapse(t)
+		assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
+		assert.Equal(t, 1.0, laterCalls.getDoneShare())
+	})
+}
+
 func TestStallingNodeCausesNoFailure(t *testing.T) {
 	result := runFault(t, 0, func(m *model, messageGaps map[*process]time.Duration) *process {
 		m.nodes[0].messageCost.Store(int64(messageGaps[m.nodes[0]] / 3))

@@ -65,6 +65,8 @@ type Host struct {
 	isClosed      atomic.Bool
 	inFlightCount atomic.Int64
 	nodes         nodeTable
+	gate          clientGate
+	shedder       shedder
 	bulkBytes     *semaphore.Weighted
 	tracer        trace.Tracer // nil without a TracerProvider.
 	stopWatcher   context.CancelFunc
@@ -94,7 +96,8 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
 	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byID: map[topology.NodeID]*node{}}
-	h.nodes.waiting.bound = int64(max(minQueueBound, options.MaxInFlight/32*3))
+	h.gate.limit.Store(initialLimit)
+	h.shedder.waitingBound = int64(max(minQueueBound, options.MaxInFlight/32*3))
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
 		found, expectedReplyInterval := h.findNode(shard)
 		return &found.peer, expectedReplyInterval
@@ -128,6 +131,7 @@ func (h *Host) Close() error {
 	}
 	h.stopWatcher()
 	h.watcher.Wait()
+	h.gate.admitAll()
 	for _, known := range h.nodes.listNodes() {
 		known.admitAll()
 	}

@@ -433,6 +433,8 @@ type Message struct {
 	MonotonicNs uint64 `protobuf:"fixed64,43,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
 	// In a reply with an origin_ts: how long ago the watermark had reached it, at least (V7).
 	OriginAgeUs uint32 `protobuf:"varint,44,opt,name=origin_age_us,json=originAgeUs,proto3" json:"origin_age_us,omitempty"`
+	// In a reply: the standing queueing delay of the shard's requests, from all clients.
+	QueueingMs uint32 `protobuf:"varint,45,opt,name=queueing_ms,json=queueingMs,proto3" json:"queueing_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -544,6 +546,13 @@ func (x *Message) GetMonotonicNs() uint64 {
 func (x *Message) GetOriginAgeUs() uint32 {
 	if x != nil {
 		return x.OriginAgeUs
+	}
+	return 0
+}
+
+func (x *Message) GetQueueingMs() uint32 {
+	if x != nil {
+		return x.QueueingMs
 	}
 	return 0
 }
@@ -2527,7 +2536,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x85\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa6\n" +
 	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -2540,7 +2549,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12!\n" +
 	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x12!\n" +
 	"\fmonotonic_ns\x18+ \x01(\x06R\vmonotonicNs\x12\"\n" +
-	"\rorigin_age_us\x18, \x01(\rR\voriginAgeUs\x125\n" +
+	"\rorigin_age_us\x18, \x01(\rR\voriginAgeUs\x12\x1f\n" +
+	"\vqueueing_ms\x18- \x01(\rR\n" +
+	"queueingMs\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +

@@ -60,6 +60,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.QueueingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.OriginAgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginAgeUs))
 		i--
@@ -2295,6 +2302,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.OriginAgeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OriginAgeUs))
 	}
+	if m.QueueingMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueingMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3993,6 +4003,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OriginAgeUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueingMs", wireType)
+			}
+			m.QueueingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueingMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,10 +9,10 @@ import (
 // LatencySample is the congestion signal of a request.
 type LatencySample struct {
 	// Latency is 0 if the request waited for a down shard, a conflicting transaction or other large requests.
-	Latency time.Duration
-	// Timeout is the time that the operation had left when the request was sent.
-	Timeout      time.Duration
+	Latency      time.Duration
 	RequestBytes int
+	// Queueing is the delay that the shard has reported.
+	Queueing time.Duration
 	// KeyLoadPercent is that of a PrepareReply.
 	KeyLoadPercent uint32
 	// IsWrite means that the operation is a Commit. IsRefused means that the shard answered OVERLOADED.
@@ -30,7 +30,6 @@ type transmission struct {
 	peer *Peer
 	// measuredFrom is the time of the first copy to peer since the request was last parked.
 	measuredFrom time.Duration
-	deadline     time.Duration
 	byteCount    int
 	isWrite      bool
 	// hasWaited means that the time to the reply is not a sample of the latency.
@@ -69,7 +68,7 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) {
 	if r != nil && r.peer == peer && (failure == nil || isOwnTimeout(reply)) {
 		sample = w.recordLatency(r, timeout, reply)
 	}
-	sample.KeyLoadPercent = reply.GetPrepareReply().GetKeyLoadPercent()
+	sample.KeyLoadPercent, sample.Queueing = reply.GetPrepareReply().GetKeyLoadPercent(), time.Duration(reply.QueueingMs)*time.Millisecond
 	if peer.Observer != nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		peer.Observer.ObserveReply(sample, w.now)
 	}
@@ -95,7 +94,7 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 		return LatencySample{}
 	}
 	r.peer.latency.addSample(min(latency, 2*timeout))
-	return LatencySample{Latency: latency, Timeout: r.deadline - r.measuredFrom, RequestBytes: r.byteCount, IsWrite: r.isWrite}
+	return LatencySample{Latency: latency, RequestBytes: r.byteCount, IsWrite: r.isWrite}
 }
 
 // takeAbandonedRequest returns nil if the Writer does not remember requestID.

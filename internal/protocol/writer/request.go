@@ -50,7 +50,7 @@ func (t *task) sendRequest(r *request, shard int) {
 	w := t.writer
 	r.message.Shard, r.message.RequestId, r.message.Clock = uint32(shard), w.nextRequestID, w.clock
 	w.nextRequestID += w.config.RequestIDStride
-	r.task, r.isLive, r.firstSentAt, r.deadline, r.isWrite = t, true, w.now, t.call.Deadline, t.isCommit()
+	r.task, r.isLive, r.firstSentAt, r.isWrite = t, true, w.now, t.isCommit()
 	w.requests.addRequest(r)
 	t.requests = append(t.requests, r)
 	t.liveCount++

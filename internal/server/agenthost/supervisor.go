@@ -23,13 +23,15 @@ const (
 const noDeadline = time.Duration(math.MaxInt64)
 
 // supervisor holds the successive agents of one shard between StartAgent and StopAgent, and is their
-// agent.Environment. Except for the first five, only its task uses its fields.
+// agent.Environment. Except for the first six, only its task uses its fields.
 type supervisor struct {
 	shard        int
 	host         *Host
 	task         *eventloop.Task
 	inbox        inbox
 	messageCount atomic.Uint64
+	// queueingMs is the estimate of meter at the latest iteration.
+	queueingMs atomic.Uint32
 
 	events  []event
 	elapsed time.Duration
@@ -38,6 +40,7 @@ type supervisor struct {
 	deadline time.Duration
 	// wasReady reports that one of the agents has taken the shard.
 	wasReady bool
+	meter    queueingMeter
 
 	createdAt        time.Duration
 	replacementDelay time.Duration
@@ -81,6 +84,7 @@ func (s *supervisor) flushAgent() {
 	if s.agent == nil {
 		return
 	}
+	s.queueingMs.Store(uint32(s.meter.getQueueing(s.elapsed).Milliseconds()))
 	s.deadline = s.agent.Flush()
 	if !s.wasReady && s.agent.IsReady() {
 		s.wasReady = true
@@ -158,23 +162,27 @@ func (s *supervisor) SendReply(to agent.Address, reply *message.Message) {
 		}
 		reply = host.newNotOwnerRefusal(reply) // An agent does not know the leader.
 	}
+	reply.QueueingMs = s.queueingMs.Load()
 	host.routeReply(to, reply)
 }
 
 func (s *supervisor) Submit(batch kv.Batch, done func([]kv.Result, error)) {
-	s.host.config.Store.Submit(s.shard, batch, bindToAgent(s, done))
+	s.host.config.Store.Submit(s.shard, batch, bindToAgent(s, s.meter.findMeter(batch), done))
 }
 
 func (s *supervisor) Scan(request kv.ScanRequest, done func(kv.ScanResult, error)) {
-	s.host.config.Store.Scan(s.shard, request, bindToAgent(s, done))
+	s.host.config.Store.Scan(s.shard, request, bindToAgent(s, nil, done))
 }
 
 // bindToAgent returns a store callback that runs done in the task of s, unless the current agent of s
-// has been discarded by then.
-func bindToAgent[Result any](s *supervisor, done func(Result, error)) func(Result, error) {
-	replacementCount := s.replacementCount
+// has been discarded by then. meter, unless it is nil, gets the latency of a success.
+func bindToAgent[Result any](s *supervisor, meter *kindMeter, done func(Result, error)) func(Result, error) {
+	replacementCount, submittedAt := s.replacementCount, s.elapsed
 	return func(result Result, err error) {
 		s.postCall(func() {
+			if meter != nil && err == nil {
+				meter.addLatency(s.elapsed-submittedAt, s.elapsed)
+			}
 			if s.agent != nil && s.replacementCount == replacementCount {
 				done(result, err)
 			}

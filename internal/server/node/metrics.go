@@ -85,6 +85,7 @@ func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *adminpb.Node
 	sink.emitMetric("cluster_placement_version", "Version of this node's placement table.", float64(status.PlacementVersion))
 	sink.emitMetric("node_clock_offset_seconds", "System clock minus cluster time.", status.ClockOffsetSeconds)
 	sink.emitMetric("node_trusted_authorities", "CAs that this node trusts: 2 during a rotation.", float64(len(status.Certificates.TrustedAuthorities)))
+	sink.emitMetric("node_queueing_seconds", "Highest queueing delay that a shard reports to its clients.", m.node.agents.GetQueueing().Seconds())
 	sink.emitMetric("transport_connections", "Open connections.", float64(status.ConnectionCount))
 	sink.emitMetric("transport_received_frames_total", "Received frames.", float64(status.ReceivedFrameCount))
 	sink.emitMetric("transport_dropped_frames_total", "Frames dropped because their peer was unreachable or its queue full.", float64(status.DroppedFrameCount))

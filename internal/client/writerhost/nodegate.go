@@ -1,0 +1,84 @@
+package writerhost
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/delay"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+const (
+	// denseTarget is the queueing at which a window of initialLimit settles. The target doubles for each sixteenth of that
+	// size, so all clients that want more than their share get the same window. At minLimit it is sparseTarget.
+	denseTarget, sparseTarget = 20 * time.Millisecond, 80 * time.Millisecond
+	// Above sparseTarget, each halvingDelay of queueing halves the share of the calls that start, up to maxHalvings times.
+	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
+	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
+	reportLifetime = 500 * time.Millisecond
+	// keyLoadDuration is how long the report of a nearly full key applies to all replies, which would otherwise outvote it.
+	keyLoadDuration = 100 * time.Millisecond
+)
+
+// nodeGate limits the requests of a client to one node, by the queueing that the node reports. It implements
+// writer.PeerObserver, and passes each request on to client.
+type nodeGate struct {
+	gate
+	client *clientGate
+	// These are time.Durations. queueing is the latest report.
+	queueing, reportedAt atomic.Int64
+
+	keyLoad             float64
+	keyLoadAt           time.Duration
+	readBase, writeBase delay.Base
+}
+
+func (n *nodeGate) AddRequest(byteCount int) {
+	n.usedCost.Add(getCost(byteCount))
+	n.client.usedCost.Add(getCost(byteCount))
+}
+
+func (n *nodeGate) RemoveRequest(byteCount int) {
+	n.removeCost(getCost(byteCount))
+	n.client.removeCost(getCost(byteCount))
+}
+
+func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) {
+	n.mutex.Lock()
+	n.countReply(sample.RequestBytes, n.computeLoad(sample, now), now)
+	var replyDelay time.Duration
+	if sample.Latency > 0 && sample.IsWrite {
+		replyDelay = n.writeBase.MeasureDelay(sample.Latency, now)
+	} else if sample.Latency > 0 {
+		replyDelay = n.readBase.MeasureDelay(sample.Latency, now)
+	}
+	n.mutex.Unlock()
+	n.client.observeReply(sample, replyDelay, now)
+}
+
+func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) float64 {
+	if sample.KeyLoadPercent > 0 || now-n.keyLoadAt > keyLoadDuration {
+		n.keyLoad, n.keyLoadAt = float64(sample.KeyLoadPercent)/100, now
+	}
+	if sample.IsRefused {
+		return maxLoad
+	}
+	n.queueing.Store(int64(sample.Queueing))
+	n.reportedAt.Store(int64(now))
+	size := float64(min(max(n.usedCost.Load(), minLimit), initialLimit)) / initialLimit
+	return max(n.keyLoad, float64(sample.Queueing)/float64(denseTarget)*math.Sqrt(math.Sqrt(size)))
+}
+
+// getAdmittedShare returns the share of the calls with timeout that may start. It is below 1 if the node has so many
+// clients that their least windows overload it, or if its queueing would take up the timeout of a commit.
+// Unless isShedding, that takes twice the queueing, which a burst or a stall seldom causes.
+func (n *nodeGate) getAdmittedShare(timeout time.Duration, isShedding bool, now time.Duration) float64 {
+	target := min(sparseTarget, max(timeout/4, denseTarget))
+	excess := time.Duration(n.queueing.Load()) - target
+	if excess <= 0 || !isShedding && (excess < target || n.limit.Load() > minLimit) {
+		return 1
+	}
+	excess = min(excess, maxHalvings*halvingDelay) - max(now-time.Duration(n.reportedAt.Load())-reportLifetime, 0)/2
+	return math.Exp2(-float64(max(excess, 0)) / float64(halvingDelay))
+}

@@ -1,0 +1,76 @@
+package writerhost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+func newFullGate(requestCount int64) *nodeGate {
+	n := &nodeGate{client: &clientGate{}}
+	n.usedCost.Store(requestCount * requestCost)
+	n.limit.Store(requestCount * requestCost)
+	return n
+}
+
+func TestReplyChangesTheLimitByItsCostAndLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		requestCount   int64
+		sample         writer.LatencySample
+		expectedChange float64
+	}{
+		"no queue":               {64, writer.LatencySample{}, 1},
+		"no queue, with 24 KiB":  {64, writer.LatencySample{RequestBytes: 24 << 10}, 4},
+		"late without a queue":   {64, writer.LatencySample{Latency: time.Hour}, 1},
+		"30 ms, 64 requests":     {64, writer.LatencySample{Queueing: 30 * time.Millisecond}, 0.25},
+		"30 ms, 2000 requests":   {2000, writer.LatencySample{Queueing: 30 * time.Millisecond}, -0.5},
+		"long queue":             {64, writer.LatencySample{Queueing: time.Hour}, -0.9},
+		"long queue, 4 requests": {4, writer.LatencySample{Queueing: time.Hour}, 0},
+		"refused":                {64, writer.LatencySample{IsRefused: true}, -0.9},
+		"full key":               {64, writer.LatencySample{KeyLoadPercent: 125}, -0.25},
+	} {
+		n := newFullGate(test.requestCount)
+		n.ObserveReply(test.sample, time.Second)
+		require.InDelta(t, test.expectedChange, float64(n.limit.Load()-n.usedCost.Load())/requestCost, 0.001, name)
+	}
+}
+
+func TestCongestionRemovesTheUnusedLimit(t *testing.T) {
+	n := newFullGate(0)
+	n.limit.Store(initialLimit)
+	n.ObserveReply(writer.LatencySample{IsRefused: true}, time.Second)
+	require.EqualValues(t, minLimit, n.limit.Load())
+}
+
+func TestFullKeyShrinksTheWindowDespiteOtherReplies(t *testing.T) {
+	n := newFullGate(10)
+	n.ObserveReply(writer.LatencySample{KeyLoadPercent: 200}, time.Second)
+	n.ObserveReply(writer.LatencySample{}, time.Second+keyLoadDuration)
+	shrunkLimit := n.limit.Load()
+	require.InDelta(t, 8.2, float64(shrunkLimit)/requestCost, 0.001)
+	n.ObserveReply(writer.LatencySample{}, time.Second+2*keyLoadDuration)
+	require.Greater(t, n.limit.Load(), shrunkLimit)
+}
+
+func TestAdmittedShareFollowsTheLatestReport(t *testing.T) {
+	n := newFullGate(1)
+	n.ObserveReply(writer.LatencySample{Queueing: sparseTarget}, 0)
+	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, true, 0), 0)
+	require.InDelta(t, 0.5, n.getAdmittedShare(4*(sparseTarget-halvingDelay), true, 0), 0.001, "a short timeout")
+	n.ObserveReply(writer.LatencySample{Queueing: sparseTarget + 2*halvingDelay}, 0)
+	require.InDelta(t, 0.25, n.getAdmittedShare(time.Minute, true, reportLifetime), 0.001)
+	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, true, reportLifetime+4*halvingDelay), 0, "the report has expired")
+}
+
+func TestOnlyALongQueueStartsShedding(t *testing.T) {
+	n := newFullGate(1)
+	n.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay}, 0)
+	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, false, 0), 0)
+	n.ObserveReply(writer.LatencySample{Queueing: time.Second}, 0)
+	require.InDelta(t, 1.0/32, n.getAdmittedShare(time.Minute, false, 0), 0.001)
+	n.limit.Store(2 * minLimit)
+	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, false, 0), 0, "the window can still shrink")
+}

@@ -1,0 +1,61 @@
+package agenthost
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/base/delay"
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/kv"
+)
+
+// The kinds of store requests, each with its own normal latency.
+const (
+	loadKind = iota
+	checkKind
+	writeKind
+	kindCount
+)
+
+// queueingMeter measures the standing queueing of one shard, which each reply reports to its client. It times the agent's store requests:
+// they pass the node's event loop, sockets and disks, and unlike a client's request they never wait for a transaction.
+type queueingMeter [kindCount]kindMeter
+
+type kindMeter struct {
+	base delay.Base
+	delay.Meter
+}
+
+// findMeter returns nil for a batch that is slow because of its size.
+func (q *queueingMeter) findMeter(batch kv.Batch) *kindMeter {
+	if !batch.HasFinalGet {
+		return &q[loadKind]
+	}
+	kind := checkKind
+	for index := range batch.Operations {
+		if operation := &batch.Operations[index]; len(operation.Value) > agent.MaxSmallItemBytes {
+			return nil
+		} else if operation.Kind >= kv.CompareAndSwap {
+			kind = writeKind
+		}
+	}
+	return &q[kind]
+}
+
+func (m *kindMeter) addLatency(latency, now time.Duration) {
+	m.AddSample(m.base.MeasureDelay(latency, now), now)
+}
+
+func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {
+	return max(q[loadKind].GetDelay(now), q[checkKind].GetDelay(now), q[writeKind].GetDelay(now))
+}
+
+// GetQueueing returns the highest queueing that a shard of h reports.
+func (h *Host) GetQueueing() time.Duration {
+	var highestMs uint32
+	for shard := range h.supervisors {
+		if started := h.supervisors[shard].Load(); started != nil {
+			highestMs = max(highestMs, started.queueingMs.Load())
+		}
+	}
+	return time.Duration(highestMs) * time.Millisecond
+}
