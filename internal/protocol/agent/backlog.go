@@ -1,24 +1,31 @@
 package agent
 
-// MaxSmallItemBytes separates the two size classes of a Backlog.
-const MaxSmallItemBytes = 64 << 10
+const (
+	// MaxSmallItemBytes separates the two size classes of a Backlog.
+	MaxSmallItemBytes = 64 << 10
+	// ItemOverheadBytes is the cost of the state and the work of an item, in addition to its size.
+	ItemOverheadBytes = 1 << 10
+)
 
-// Backlog sums the sizes of small and of large items separately. One item may exceed the bound on a
+// Backlog sums the costs of items by size class. One large item may exceed the bound on a
 // backlog, and must not cause the refusal of small ones.
-type Backlog struct{ smallBytes, largeBytes int }
+type Backlog [2]int
 
-func (b *Backlog) selectSum(itemBytes int) *int {
+// GetSizeClass returns the index of an item in a Backlog.
+func GetSizeClass(itemBytes int) int {
 	if itemBytes > MaxSmallItemBytes {
-		return &b.largeBytes
+		return 1
 	}
-	return &b.smallBytes
+	return 0
 }
 
 // AddItem counts an item.
-func (b *Backlog) AddItem(itemBytes int) { *b.selectSum(itemBytes) += itemBytes }
+func (b *Backlog) AddItem(itemBytes int) { b[GetSizeClass(itemBytes)] += itemBytes + ItemOverheadBytes }
 
 // RemoveItem undoes AddItem.
-func (b *Backlog) RemoveItem(itemBytes int) { *b.selectSum(itemBytes) -= itemBytes }
+func (b *Backlog) RemoveItem(itemBytes int) {
+	b[GetSizeClass(itemBytes)] -= itemBytes + ItemOverheadBytes
+}
 
-// GetClassBytes returns the sum of the items in the size class of itemBytes.
-func (b *Backlog) GetClassBytes(itemBytes int) int { return *b.selectSum(itemBytes) }
+// GetBacklog returns the requests in progress. The host bounds their bytes.
+func (a *Agent) GetBacklog() Backlog { return a.pendingBytes }

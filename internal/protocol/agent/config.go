@@ -51,9 +51,9 @@ type Config struct {
 	ScanPageInterval time.Duration
 	ScanPageSize     int
 
-	// MaxPendingRequests and MaxPendingBytes bound the Read, Prepare and Begin requests in progress.
-	// Further ones fail as OVERLOADED. MaxPendingBytes applies to each size class of a Backlog.
-	MaxPendingRequests, MaxPendingBytes int
+	// MaxPendingRequests bounds the Read, Prepare and Begin requests in progress.
+	// Further ones fail as OVERLOADED.
+	MaxPendingRequests int
 	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
 	MaxKeyVersions int
 	// MaxUnresolvedVersions bounds the unresolved versions of G5. At the bound, resolvedTs stops advancing.
@@ -95,7 +95,6 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ScanPageInterval:         10 * time.Millisecond,
 		ScanPageSize:             256,
 		MaxPendingRequests:       16384,
-		MaxPendingBytes:          128 << 20,
 		MaxKeyVersions:           1024,
 		MaxUnresolvedVersions:    1024,
 		CacheBytes:               64 << 20,

@@ -75,7 +75,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		return
 	}
 	sizeBytes := m.SizeVT()
-	if failure := a.checkCapacity(m, sizeBytes); failure != nil {
+	if failure := a.checkCapacity(m); failure != nil {
 		a.countPath(pathOverloaded)
 		a.sendFailure(key, failure)
 		return
@@ -93,21 +93,17 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	a.wakeTask(&r.task)
 }
 
-// checkCapacity refuses new work at the configured bounds. Commit and Status requests complete
+// checkCapacity refuses new work at MaxPendingRequests. Commit and Status requests complete
 // work that was admitted, so they have twice the capacity.
-func (a *Agent) checkCapacity(m *message.Message, sizeBytes int) *message.Failure {
-	maxRequests, maxBytes := a.config.MaxPendingRequests, a.config.MaxPendingBytes
+func (a *Agent) checkCapacity(m *message.Message) *message.Failure {
+	maxRequests := a.config.MaxPendingRequests
 	if m.GetCommit() != nil || m.GetStatus() != nil {
-		maxRequests, maxBytes = 2*maxRequests, 2*maxBytes
+		maxRequests *= 2
 	}
-	pendingBytes := a.pendingBytes.GetClassBytes(sizeBytes)
-	if len(a.requests) < maxRequests && pendingBytes < maxBytes {
+	if len(a.requests) < maxRequests {
 		return nil
 	}
-	return &message.Failure{
-		Reason: message.Failure_OVERLOADED,
-		Detail: fmt.Sprintf("shard %d has %d requests of %d bytes in progress", a.config.Shard, len(a.requests), pendingBytes),
-	}
+	return &message.Failure{Reason: message.Failure_OVERLOADED, Detail: fmt.Sprintf("shard %d has %d requests in progress", a.config.Shard, len(a.requests))}
 }
 
 func (a *Agent) createRequest(m *message.Message) *request {

@@ -29,6 +29,7 @@ type StateMachine interface {
 	StopServing()
 	Err() error
 	GetResolvedState() *record.ResolvedState
+	GetBacklog() agent.Backlog
 	GetStatistics() agent.Statistics
 }
 
@@ -45,10 +46,10 @@ type Config struct {
 	ExpectedAgentCount int
 	// CacheBytes bounds the key caches of ExpectedAgentCount agents together. The default is 384 MiB.
 	CacheBytes int
-	// MaxInboxMessages and MaxInboxBytes bound the queue of one agent; the defaults are 16384 and
-	// 128 MiB, or less under a small memory limit. At the bound, requests that start new work fail as OVERLOADED. Messages that finish
+	// BudgetBytes bounds each size class of the messages that all agents have queued or in progress. The default is 256 MiB,
+	// or less under a small memory limit. At the bound, requests that start new work fail as OVERLOADED. Messages that finish
 	// work are accepted up to twice the bound. Store completions are always accepted.
-	MaxInboxMessages, MaxInboxBytes int
+	BudgetBytes int
 	// MaxBulkBytes bounds the large Prepares that wait for admission. The default is 256 MiB, or less under a small memory limit.
 	MaxBulkBytes int
 	// HoldTimeout bounds the effect of Host.HoldRequests. The default is 250 ms.
@@ -71,9 +72,8 @@ const defaultCacheBytes = 384 << 20
 func (c *Config) applyDefaults() {
 	c.ExpectedAgentCount = cmp.Or(c.ExpectedAgentCount, c.ShardCount)
 	c.CacheBytes = cmp.Or(c.CacheBytes, defaultCacheBytes)
-	c.MaxInboxMessages = cmp.Or(c.MaxInboxMessages, 16384)
-	c.MaxInboxBytes = cmp.Or(c.MaxInboxBytes, min(128<<20, getBacklogLimitBytes(c.ExpectedAgentCount)))
-	c.MaxBulkBytes = cmp.Or(c.MaxBulkBytes, min(256<<20, 2*getBacklogLimitBytes(1)))
+	c.BudgetBytes = cmp.Or(c.BudgetBytes, min(256<<20, getMemoryShareBytes()))
+	c.MaxBulkBytes = cmp.Or(c.MaxBulkBytes, min(256<<20, 2*getMemoryShareBytes()))
 	c.HoldTimeout = cmp.Or(c.HoldTimeout, 250*time.Millisecond)
 	if c.GetClusterTimeMs == nil {
 		c.GetClusterTimeMs = func() int64 { return time.Now().UnixMilli() }

@@ -18,7 +18,7 @@ type holdQueue struct {
 }
 
 // HoldRequests queues the requests for shard until an agent of it becomes ready, until ReleaseRequests, or for
-// Config.HoldTimeout. It has no effect if they are held already. Requests beyond the bounds of an inbox are not held.
+// Config.HoldTimeout. It has no effect if they are held already. Requests beyond the shard's share of the budget are not held.
 func (h *Host) HoldRequests(shard int) {
 	if queue := new(holdQueue); h.holds[shard].CompareAndSwap(nil, queue) {
 		time.AfterFunc(h.config.HoldTimeout, func() { h.releaseQueue(shard, queue) })
@@ -36,10 +36,10 @@ func (h *Host) holdMessage(address agent.Address, m *message.Message) bool {
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.isReleased || len(queue.events) >= h.config.MaxInboxMessages || queue.sizeBytes >= h.config.MaxInboxBytes {
+	if queue.isReleased || queue.sizeBytes >= h.config.BudgetBytes/h.config.ExpectedAgentCount {
 		return false
 	}
-	queue.events, queue.sizeBytes = append(queue.events, event{from: address, message: m}), queue.sizeBytes+m.SizeVT()
+	queue.events, queue.sizeBytes = append(queue.events, event{from: address, message: m}), queue.sizeBytes+m.SizeVT()+agent.ItemOverheadBytes
 	return true
 }
 

@@ -28,7 +28,7 @@ func runWithRealAgent(t *testing.T, script func(*testing.T, *hostFixture)) {
 		f := &hostFixture{t: t, replies: make(chan *message.Message, 64)}
 		f.Host = New(Config{
 			Store: delayedStore{memory.NewStore(1)}, ShardCount: 1, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), Outbox: f,
-			MaxInboxMessages: 10, MaxInboxBytes: 1000, GetLeaderHint: func(int) uint32 { return leaderHint },
+			BudgetBytes: testBudgetBytes, ExpectedAgentCount: 1, GetLeaderHint: func(int) uint32 { return leaderHint },
 		})
 		defer f.config.Loop.Close()
 		script(t, f)
@@ -81,7 +81,7 @@ func TestOldLeaderRedirectsEachRequestOnceToItsSuccessor(t *testing.T) {
 
 func TestHoldIsBoundedInCountSizeAndTime(t *testing.T) {
 	runWithRealAgent(t, func(t *testing.T, f *hostFixture) {
-		for expectedCount, key := range map[int]string{f.config.MaxInboxMessages: "k", 1: string(make([]byte, f.config.MaxInboxBytes))} {
+		for expectedCount, key := range map[int]string{10: "k", 1: string(make([]byte, testBudgetBytes))} {
 			f.HoldRequests(0)
 			for range expectedCount {
 				require.Zero(t, f.deliverOne(newRead(0, 1, key)))

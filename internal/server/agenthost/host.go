@@ -26,6 +26,7 @@ type Host struct {
 	resolvedState *record.ResolvedStateTable
 	requesters    requesterTable
 	bulk          bulkQueue
+	budget        budget
 
 	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent.
 }
@@ -122,7 +123,7 @@ func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeByt
 		return h.newNotOwnerRefusal(request)
 	}
 	if !target.postMessage(from, request, sizeBytes) {
-		return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: "agent inbox is full"})
+		return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: "the requests of the node exceed its budget"})
 	}
 	return nil
 }

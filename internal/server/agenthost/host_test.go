@@ -22,6 +22,8 @@ const (
 	clientAddress = agent.Address(42)
 	leaderHint    = 7
 	fakeEpoch     = 5
+	// testBudgetBytes is exhausted by 10 small messages.
+	testBudgetBytes = 10 * agent.ItemOverheadBytes
 )
 
 // fakeAgent answers each request at its next Flush. The clock of a reply is the number of that Flush.
@@ -56,6 +58,10 @@ func (a *fakeAgent) Flush() time.Duration {
 	}
 	a.pending = nil
 	return noDeadline
+}
+
+func (a *fakeAgent) GetBacklog() agent.Backlog {
+	return agent.Backlog{len(a.pending) * agent.ItemOverheadBytes}
 }
 
 func (a *fakeAgent) IsReady() bool                           { return true }
@@ -106,7 +112,7 @@ func newHostFixture(t *testing.T) *hostFixture {
 		requests: make(chan *message.Message, 64), replies: make(chan *message.Message, 64),
 	}
 	f.Host = New(Config{
-		Store: f, ShardCount: 4, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), MaxInboxMessages: 10, MaxInboxBytes: 1000,
+		Store: f, ShardCount: 4, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), BudgetBytes: testBudgetBytes,
 		Outbox:        f,
 		GetLeaderHint: func(int) uint32 { return leaderHint },
 		IsShardCutOff: func(shard int) bool { return shard == 0 && f.isShard0CutOff.Load() },
@@ -173,7 +179,7 @@ func TestShardWithoutAgentIsRefused(t *testing.T) {
 	require.Empty(t, f.createdAgents)
 }
 
-func TestFullInboxRefusesNewWorkOnly(t *testing.T) {
+func TestExhaustedBudgetRefusesNewWorkOnly(t *testing.T) {
 	f := newHostFixture(t)
 	a := f.startFakeAgent(0)
 	isCompleted := make(chan struct{})
@@ -195,8 +201,25 @@ func TestFullInboxRefusesNewWorkOnly(t *testing.T) {
 	}
 
 	a.blockLoop(t)
-	require.Zero(t, f.deliverOne(newRead(0, 2, string(make([]byte, 1000)))))
+	require.Zero(t, f.deliverOne(newRead(0, 2, string(make([]byte, testBudgetBytes)))))
 	require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newRead(0, 3, "k")))
+}
+
+func TestBudgetCoversRequestsInProgressAndSparesOtherShards(t *testing.T) {
+	f := newHostFixture(t)
+	busy, other := f.startFakeAgent(0), f.startFakeAgent(1)
+	busy.runOnLoop(t, func() { busy.deadline = time.Hour })
+	for range 10 {
+		require.Zero(t, f.deliverOne(newRead(0, 1, "k")))
+	}
+	busy.runOnLoop(t, func() {})
+	require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newRead(0, 2, "k")))
+	other.runOnLoop(t, func() { other.deadline = time.Hour })
+	require.Zero(t, f.deliverOne(newRead(1, 3, "k")), "another shard")
+	require.Zero(t, f.deliverOne(newRead(0, 4, string(make([]byte, agent.MaxSmallItemBytes)))), "another size class")
+	f.StopAgent(0)
+	f.StopAgent(1)
+	require.Eventually(t, func() bool { return f.budget[0].Load() == 0 && f.budget[1].Load() == 0 }, time.Minute, time.Millisecond)
 }
 
 func TestAgentsAreFlushedAtTheirDeadlines(t *testing.T) {

@@ -25,9 +25,10 @@ type event struct {
 
 // inbox holds the events of one supervisor until its task runs.
 type inbox struct {
-	mutex   sync.Mutex
-	events  []event
-	backlog agent.Backlog
+	mutex  sync.Mutex
+	events []event
+	// queued is the cost of events, and taken that of the earlier messages that are still charged to the budget.
+	queued, taken agent.Backlog
 	// isScheduled means that the task will check events again.
 	isScheduled bool
 }
@@ -40,7 +41,7 @@ func (s *supervisor) postEvent(posted event) {
 	}
 }
 
-// postCall queues call regardless of the bounds of the inbox. The number of calls is bounded by
+// postCall queues call regardless of the budget. The number of calls is bounded by
 // the store requests in flight.
 func (s *supervisor) postCall(call func()) {
 	s.inbox.mutex.Lock()
@@ -48,23 +49,16 @@ func (s *supervisor) postCall(call func()) {
 	s.postEvent(event{call: call})
 }
 
-// postMessage queues m unless the inbox is full.
+// postMessage queues m if the budget allows it.
 func (s *supervisor) postMessage(from agent.Address, m *message.Message, size int) bool {
-	limitFactor := 2
-	switch m.Body.(type) {
-	case *message.Message_Read, *message.Message_Prepare, *message.Message_Begin:
-		limitFactor = 1
-	}
-	config := &s.host.config
 	if size > longEventBytes {
 		s.task.MarkLong()
 	}
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
-	if len(s.inbox.events) >= limitFactor*config.MaxInboxMessages || s.inbox.backlog.GetClassBytes(size) >= limitFactor*config.MaxInboxBytes {
+	if !s.tryCharge(m, size) {
 		return false
 	}
-	s.inbox.backlog.AddItem(size)
 	s.postEvent(event{from: from, message: m})
 	return true
 }
@@ -73,7 +67,10 @@ func (s *supervisor) postMessage(from agent.Address, m *message.Message, size in
 func (s *supervisor) takeEvents(isLast bool) {
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
-	s.events, s.inbox.events, s.inbox.backlog = s.inbox.events, s.events[:0], agent.Backlog{}
+	for class, costBytes := range s.inbox.queued {
+		s.inbox.taken[class] += costBytes
+	}
+	s.events, s.inbox.events, s.inbox.queued = s.inbox.events, s.events[:0], agent.Backlog{}
 	s.inbox.isScheduled = len(s.events) > 0 && !isLast
 }
 
@@ -94,6 +91,7 @@ func (s *supervisor) handleEvents() {
 		clear(s.events)
 		s.flushAgent()
 	}
+	s.releaseBudget()
 	if s.deadline != noDeadline {
 		s.task.ScheduleWithin(s.deadline - s.elapsed)
 	}

@@ -56,7 +56,6 @@ func (s *supervisor) createAgent() {
 	s.createdAt, s.publishedVersion = s.elapsed, record.ResolvedStateVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
-	agentConfig.MaxPendingBytes = min(agentConfig.MaxPendingBytes, getBacklogLimitBytes(config.ExpectedAgentCount))
 	s.agent = config.NewAgent(agentConfig, s)
 }
 

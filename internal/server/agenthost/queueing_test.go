@@ -1,0 +1,30 @@
+package agenthost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/kv"
+)
+
+func TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest(t *testing.T) {
+	write := kv.Batch{Operations: []kv.Operation{{Kind: kv.CompareAndSwap}, {Kind: kv.Get}}, HasFinalGet: true}
+	check := kv.Batch{Operations: write.Operations[1:], HasFinalGet: true}
+	var meter queueingMeter
+	now := time.Hour
+	addLatencies := func(writeLatency time.Duration) time.Duration {
+		for range 10 {
+			now += 50 * time.Millisecond
+			meter.findMeter(write).addLatency(writeLatency, now)
+			meter.findMeter(check).addLatency(time.Millisecond, now)
+		}
+		return meter.getQueueing(now)
+	}
+	require.Zero(t, addLatencies(100*time.Millisecond), "a slow disk")
+	require.Equal(t, 300*time.Millisecond, addLatencies(500*time.Millisecond))
+	write.Operations[0].Value = make([]byte, agent.MaxSmallItemBytes+1)
+	require.Nil(t, meter.findMeter(write))
+}
