@@ -9,14 +9,15 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// entryLocation describes an entry whose payload is in a segment.
+// entryLocation describes an entry whose payload is in a segment. It has no pointer, because a log holds
+// hundreds of thousands, which the garbage collector would scan.
 type entryLocation struct {
-	segment   *segment
-	offset    int64
-	term      uint64
-	length    uint32
-	checksum  uint32
-	entryType raftpb.EntryType
+	segmentNumber uint64
+	offset        int64
+	term          uint64
+	length        uint32
+	checksum      uint32
+	entryType     raftpb.EntryType
 }
 
 // group is the in-memory state of one Raft group.
@@ -87,12 +88,12 @@ func (g *group) applyUpdate(update *Update, target *segment, payloadOffset int64
 	for index, entry := range update.Entries {
 		g.lastIndex = entry.GetIndex()
 		g.locations = append(g.locations, entryLocation{
-			segment:   target,
-			offset:    payloadOffset + int64(dataOffsets[index]),
-			term:      entry.GetTerm(),
-			length:    uint32(len(entry.GetData())),
-			checksum:  crc32.Checksum(entry.GetData(), castagnoli),
-			entryType: entry.GetType(),
+			segmentNumber: target.number,
+			offset:        payloadOffset + int64(dataOffsets[index]),
+			term:          entry.GetTerm(),
+			length:        uint32(len(entry.GetData())),
+			checksum:      crc32.Checksum(entry.GetData(), castagnoli),
+			entryType:     entry.GetType(),
 		})
 	}
 	if truncate := update.Truncate; truncate != nil && truncate.Index > g.truncated.Index {

@@ -167,6 +167,13 @@ func (l *Log) getActiveSegment() *segment {
 	return l.segments[len(l.segments)-1]
 }
 
+// getFile returns the file of a live segment. The caller holds fileMutex.
+func (l *Log) getFile(segmentNumber uint64) vfs.File {
+	l.stateMutex.RLock()
+	defer l.stateMutex.RUnlock()
+	return l.segments[segmentNumber-l.segments[0].number].file
+}
+
 // startSegment syncs the active segment, if there is one, and makes a new segment active.
 func (l *Log) startSegment() error {
 	var previousLength int64
@@ -198,7 +205,7 @@ func (l *Log) reclaimSegments() error {
 	first := l.directory.last
 	for _, state := range l.groups {
 		if len(state.locations) > 0 {
-			first = min(first, state.locations[0].segment.number)
+			first = min(first, state.locations[0].segmentNumber)
 		}
 	}
 	if first == l.directory.first {

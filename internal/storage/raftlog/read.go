@@ -85,7 +85,7 @@ func (l *Log) ReadEntries(groupID, low, high, maxBytes uint64) ([]*raftpb.Entry,
 	entries := make([]*raftpb.Entry, len(locations))
 	for offset, location := range locations {
 		index := low + uint64(offset)
-		if entries[offset], err = location.readEntry(index); err != nil {
+		if entries[offset], err = l.readEntry(location, index); err != nil {
 			return nil, fmt.Errorf("read entry %d of group %d from raft log %q: %w", index, groupID, l.options.Directory, err)
 		}
 	}
@@ -121,7 +121,7 @@ func (l *Log) CountLaterSegments(groupID, index uint64) int64 {
 	if index <= state.truncated.Index || index > state.lastIndex || len(l.segments) == 0 {
 		return 0
 	}
-	return int64(l.getActiveSegment().number - state.locations[index-state.truncated.Index-1].segment.number)
+	return int64(l.getActiveSegment().number - state.locations[index-state.truncated.Index-1].segmentNumber)
 }
 
 // Pin is a group that has entries in the oldest segment.
@@ -154,7 +154,7 @@ func (l *Log) GetUsage() Usage {
 		return usage
 	}
 	for id, state := range l.groups {
-		count := sort.Search(len(state.locations), func(index int) bool { return state.locations[index].segment != l.segments[0] })
+		count := sort.Search(len(state.locations), func(index int) bool { return state.locations[index].segmentNumber != usage.FirstSegment })
 		if count > 0 {
 			usage.Pins = append(usage.Pins, Pin{Group: id, Index: state.truncated.Index + uint64(count)})
 		}

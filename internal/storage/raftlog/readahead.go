@@ -78,10 +78,10 @@ func (l *Log) readNextEntries(groupID, low uint64) {
 	ahead.mutex.Unlock()
 	for _, offset := range missing { // The reads overlap. A length of 0 would select the rest of the file.
 		location := locations[offset]
-		_ = location.segment.file.Prefetch(location.offset, max(int64(location.length), 1))
+		_ = l.getFile(location.segmentNumber).Prefetch(location.offset, max(int64(location.length), 1))
 	}
 	for _, offset := range missing {
-		entry, err := locations[offset].readEntry(low + uint64(offset))
+		entry, err := l.readEntry(locations[offset], low+uint64(offset))
 		ahead.addEntry(locations[offset], entry, err)
 	}
 }

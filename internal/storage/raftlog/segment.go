@@ -86,18 +86,18 @@ func (s *segment) syncFrames() error {
 	return nil
 }
 
-// readEntry reads and verifies the payload of the entry with this index.
-func (l entryLocation) readEntry(index uint64) (*raftpb.Entry, error) {
-	entry := &raftpb.Entry{Index: &index, Term: new(l.term), Type: new(l.entryType)}
-	if l.length == 0 {
+// readEntry reads and verifies the payload of the entry with this index. The caller holds fileMutex.
+func (l *Log) readEntry(location entryLocation, index uint64) (*raftpb.Entry, error) {
+	entry := &raftpb.Entry{Index: &index, Term: new(location.term), Type: new(location.entryType)}
+	if location.length == 0 {
 		return entry, nil
 	}
-	entry.Data = make([]byte, l.length)
-	if err := readFully(l.segment.file, entry.Data, l.offset); err != nil {
-		return nil, fmt.Errorf("segment %d, offset %d: %w", l.segment.number, l.offset, err)
+	entry.Data = make([]byte, location.length)
+	if err := readFully(l.getFile(location.segmentNumber), entry.Data, location.offset); err != nil {
+		return nil, fmt.Errorf("segment %d, offset %d: %w", location.segmentNumber, location.offset, err)
 	}
-	if crc32.Checksum(entry.Data, castagnoli) != l.checksum {
-		return nil, fmt.Errorf("%w: segment %d, offset %d: entry checksum mismatch", ErrCorrupt, l.segment.number, l.offset)
+	if crc32.Checksum(entry.Data, castagnoli) != location.checksum {
+		return nil, fmt.Errorf("%w: segment %d, offset %d: entry checksum mismatch", ErrCorrupt, location.segmentNumber, location.offset)
 	}
 	return entry, nil
 }
