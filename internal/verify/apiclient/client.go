@@ -21,6 +21,8 @@ type ClientOptions struct {
 	APIToken string
 	// UseJSON selects JSON over HTTP/1.1 instead of gRPC.
 	UseJSON bool
+	// UseHTTP2 makes UseJSON use HTTP/2.
+	UseHTTP2 bool
 	// UseStream sends gRPC calls through the method Execute.
 	UseStream bool
 	// RootCAs verifies the coordinator of an https URL.
@@ -74,9 +76,10 @@ func NewClient(options ClientOptions, connectOptions ...connect.ClientOption) *C
 		// A typical JSON request or reply then takes one system call.
 		ReadBufferSize: 16 << 10, WriteBufferSize: 16 << 10,
 	}
-	transport.Protocols.SetHTTP1(options.UseJSON)
-	transport.Protocols.SetHTTP2(!options.UseJSON)
-	transport.Protocols.SetUnencryptedHTTP2(!options.UseJSON)
+	isHTTP2 := options.UseHTTP2 || !options.UseJSON
+	transport.Protocols.SetHTTP1(!isHTTP2)
+	transport.Protocols.SetHTTP2(isHTTP2)
+	transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
 	protocol := connect.WithGRPC()
 	if options.UseJSON {
 		protocol = connect.WithCodec(apiwire.JSON)

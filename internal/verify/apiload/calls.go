@@ -2,11 +2,15 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 const (
@@ -15,33 +19,21 @@ const (
 	keysPerCall   = 4
 )
 
-var smallValue, heavyValue = bytes.Repeat([]byte("s"), 300), bytes.Repeat([]byte("h"), 1<<20)
+var (
+	smallValue = bytes.Repeat([]byte("s"), 300)
+	smallKeys  = listKeys("apiload/small/", 0, smallKeyCount+keysPerCall)
+)
 
-var smallKeys = listKeys("apiload/small/", 0, smallKeyCount+keysPerCall)
-
-// sendSmallCall reads or writes keysPerCall random keys, with equal probability.
-func sendSmallCall(client client) error {
-	keys := smallKeys[rand.IntN(smallKeyCount):][:keysPerCall]
-	if rand.IntN(2) == 0 {
-		return readKeys(client, keys, smallValue)
-	}
-	return writeKeys(client, keys, smallValue)
+// call writes value to all keys, or expects it in each key that exists.
+type call struct {
+	keys   []string
+	value  []byte
+	isRead bool
 }
 
-func prepareHeavyCall(client client) (func() error, error) {
-	const prefix, keySetCount = "apiload/heavy/", 8
-	if !*isHeavyRead {
-		return func() error {
-			return writeKeys(client, listKeys(prefix, rand.IntN(keySetCount)**heavyMebibytes, *heavyMebibytes), heavyValue)
-		}, nil
-	}
-	keys := listKeys(prefix, 0, *heavyMebibytes)
-	for index := range keys {
-		if err := writeKeys(client, keys[index:index+1], heavyValue); err != nil {
-			return nil, err
-		}
-	}
-	return func() error { return readKeys(client, keys, heavyValue) }, nil
+// newSmallCall reads or writes keysPerCall random keys, with equal probability.
+func newSmallCall() call {
+	return call{keys: smallKeys[rand.IntN(smallKeyCount):][:keysPerCall], value: smallValue, isRead: rand.IntN(2) == 0}
 }
 
 func listKeys(prefix string, first, count int) (keys []string) {
@@ -51,22 +43,30 @@ func listKeys(prefix string, first, count int) (keys []string) {
 	return keys
 }
 
-func writeKeys(client client, keys []string, value []byte) error {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	return client.putValues(ctx, keys, value)
+// newRequest returns a *jubileev1.ReadRequest or a *jubileev1.CommitRequest.
+func (c call) newRequest() proto.Message {
+	if c.isRead {
+		request := &jubileev1.ReadRequest{}
+		for _, key := range c.keys {
+			request.Keys = append(request.Keys, &jubileev1.KeySelector{Key: key})
+		}
+		return request
+	}
+	request := &jubileev1.CommitRequest{TransactionId: record.NewID(time.Now().UnixMilli(), rand.Uint64(), rand.Uint64()).String()}
+	for _, key := range c.keys {
+		request.Writes = append(request.Writes, &jubileev1.Write{Key: key, Kind: &jubileev1.Write_Put{Put: &jubileev1.Put{Value: c.value}}})
+	}
+	return request
 }
 
-func readKeys(client client, keys []string, expected []byte) error {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	itemCount, err := client.readItems(ctx, keys, func(index int, key string, value []byte) {
-		if key != keys[index] || len(value) > 0 && !bytes.Equal(value, expected) {
-			log.Panicf("the read of key %q returned key %q with %d bytes", keys[index], key, len(value))
-		}
-	})
-	if err == nil && itemCount != len(keys) {
-		log.Panicf("the read of %d keys returned %d items", len(keys), itemCount)
+// checkItems ends the process unless items are the correct result of the read c.
+func (c call) checkItems(items []*jubileev1.Item) {
+	if len(items) != len(c.keys) {
+		log.Panicf("the read of %d keys returned %d items", len(c.keys), len(items))
 	}
-	return err
+	for index, item := range items {
+		if item.Key != c.keys[index] || len(item.Value) > 0 && !bytes.Equal(item.Value, c.value) {
+			log.Panicf("the read of key %q returned key %q with %d bytes", c.keys[index], item.Key, len(item.Value))
+		}
+	}
 }

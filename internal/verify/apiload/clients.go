@@ -2,24 +2,36 @@ package main
 
 import (
 	"context"
-	"math/rand/v2"
-	"time"
+	"strings"
 
 	"connectrpc.com/connect"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
-	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 // client is one interface of a cluster.
 type client interface {
-	putValues(ctx context.Context, keys []string, value []byte) error
-	// readItems passes each item to checkItem, with its index in the reply.
-	readItems(ctx context.Context, keys []string, checkItem func(index int, key string, value []byte)) (itemCount int, err error)
+	executeCall(call) error
+}
+
+// callQueue is a client that needs no goroutine for a call in progress. At ten times the peak of a coordinator, the
+// backlog of such goroutines would saturate this process first.
+type callQueue chan *queuedCall
+
+type queuedCall struct {
+	call
+	finish func(error)
+	// reply collects the DATA frames of a frameClient.
+	reply []byte
+}
+
+func (q callQueue) executeCall(c call) error {
+	result := make(chan error, 1)
+	q <- &queuedCall{call: c, finish: func(err error) { result <- err }}
+	return <-result
 }
 
 func newClient() (client, error) {
@@ -35,13 +47,17 @@ func newClient() (client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if *via == "grpc-frames" {
-		options, err := apiclient.LoadClientOptions(config, node)
-		if err != nil {
-			return nil, err
-		}
-		connected, err := newFrameClient(node.Address, options.APIToken)
-		return coordinatorClient{connected}, err
+	options, err := apiclient.LoadClientOptions(config, node)
+	switch {
+	case err != nil:
+		return nil, err
+	case *via == "grpc-frames":
+		return startFrameClient(node.Address, options.APIToken)
+	case *via == "grpc-batches":
+		return startBatchClient(apiclient.NewClient(options)), nil
+	case strings.HasPrefix(*via, "json"):
+		options.UseJSON, options.UseHTTP2 = true, *via == "json-http2"
+		return coordinatorClient{apiclient.NewClient(options)}, nil
 	}
 	connected, err := apiclient.Connect(config, node, *via)
 	return coordinatorClient{connected}, err
@@ -49,51 +65,44 @@ func newClient() (client, error) {
 
 type libraryClient struct{ *jubilee.Client }
 
-func (c libraryClient) putValues(ctx context.Context, keys []string, value []byte) error {
-	var request jubilee.CommitRequest
-	for _, key := range keys {
-		request.Writes = append(request.Writes, jubilee.PutValue(key, value))
+func (l libraryClient) executeCall(c call) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	if !c.isRead {
+		var request jubilee.CommitRequest
+		for _, key := range c.keys {
+			request.Writes = append(request.Writes, jubilee.PutValue(key, c.value))
+		}
+		_, err := l.NewSession().Commit(ctx, request)
+		return err
 	}
-	_, err := c.NewSession().Commit(ctx, request)
-	return err
-}
-
-func (c libraryClient) readItems(ctx context.Context, keys []string, checkItem func(int, string, []byte)) (int, error) {
 	var request jubilee.ReadRequest
-	for _, key := range keys {
+	for _, key := range c.keys {
 		request.Keys = append(request.Keys, jubilee.KeyRead{Key: key})
 	}
-	result, err := c.NewSession().Read(ctx, request)
-	for index, item := range result.Items {
-		checkItem(index, item.Key, item.Value)
+	result, err := l.NewSession().Read(ctx, request)
+	if err == nil {
+		items := make([]*jubileev1.Item, len(result.Items))
+		for index, item := range result.Items {
+			items[index] = &jubileev1.Item{Key: item.Key, Value: item.Value}
+		}
+		c.checkItems(items)
 	}
-	return len(result.Items), err
-}
-
-type coordinatorClient struct {
-	jubileev1connect.TransactionServiceClient
-}
-
-func (c coordinatorClient) putValues(ctx context.Context, keys []string, value []byte) error {
-	request := &jubileev1.CommitRequest{TransactionId: record.NewID(time.Now().UnixMilli(), rand.Uint64(), rand.Uint64()).String()}
-	for _, key := range keys {
-		request.Writes = append(request.Writes, &jubileev1.Write{Key: key, Kind: &jubileev1.Write_Put{Put: &jubileev1.Put{Value: value}}})
-	}
-	_, err := c.Commit(ctx, connect.NewRequest(request))
 	return err
 }
 
-func (c coordinatorClient) readItems(ctx context.Context, keys []string, checkItem func(int, string, []byte)) (int, error) {
-	request := &jubileev1.ReadRequest{}
-	for _, key := range keys {
-		request.Keys = append(request.Keys, &jubileev1.KeySelector{Key: key})
+type coordinatorClient struct{ *apiclient.Client }
+
+func (a coordinatorClient) executeCall(c call) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	if !c.isRead {
+		_, err := a.Commit(ctx, connect.NewRequest(c.newRequest().(*jubileev1.CommitRequest)))
+		return err
 	}
-	response, err := c.Read(ctx, connect.NewRequest(request))
-	if err != nil {
-		return 0, err
+	response, err := a.Read(ctx, connect.NewRequest(c.newRequest().(*jubileev1.ReadRequest)))
+	if err == nil {
+		c.checkItems(response.Msg.GetItems())
 	}
-	for index, item := range response.Msg.Items {
-		checkItem(index, item.Key, item.Value)
-	}
-	return len(response.Msg.Items), nil
+	return err
 }

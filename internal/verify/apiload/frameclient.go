@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,28 +28,21 @@ const grpcPrefixBytes, maxFrameBytes, defaultWindowBytes = 5, 16384, 65535
 // frameClient makes small unary gRPC calls by writing HTTP/2 frames, without TLS. A call of grpc-go takes as much CPU time
 // as the coordinator needs to execute it, so ten times one core's peak would saturate the load generator first.
 type frameClient struct {
-	jubileev1connect.TransactionServiceClient
-	requests   chan *frameCall
+	requests   callQueue
 	calls      sync.Map // By stream ID.
 	sendWindow atomic.Int64
 }
 
-type frameCall struct {
-	procedure      string
-	request, reply []byte
-	done           chan error
-}
-
-func newFrameClient(address, apiToken string) (*frameClient, error) {
+func startFrameClient(address, apiToken string) (callQueue, error) {
 	socket, err := net.Dial("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	c := &frameClient{requests: make(chan *frameCall, maxOpenLoopCallCount)}
+	c := &frameClient{requests: make(callQueue, maxOpenLoopCallCount)}
 	c.sendWindow.Store(defaultWindowBytes)
 	go func() { log.Fatal(c.writeRequests(bufio.NewWriterSize(socket, 64<<10), apiToken)) }()
 	go func() { log.Fatal(c.readReplies(bufio.NewReaderSize(socket, 64<<10))) }()
-	return c, nil
+	return c.requests, nil
 }
 
 // writeRequests leaves the errors of output to Flush. The receive window suffices for the replies of a run.
@@ -64,20 +56,27 @@ func (c *frameClient) writeRequests(output *bufio.Writer, apiToken string) (err 
 		{Name: "content-type", Value: "application/grpc"}, {Name: "authorization", Value: "Bearer " + apiToken},
 		{Name: "grpc-timeout", Value: fmt.Sprint(callTimeout.Milliseconds(), "m")},
 	}
+	data := make([]byte, grpcPrefixBytes)
 	err = output.Flush()
 	for id := uint32(1); err == nil; id += 2 {
 		call := <-c.requests
 		c.calls.Store(id, call)
 		block.Reset()
-		fields[0].Value = call.procedure
+		if fields[0].Value = jubileev1connect.TransactionServiceCommitProcedure; call.isRead {
+			fields[0].Value = jubileev1connect.TransactionServiceReadProcedure
+		}
+		if data, err = (proto.MarshalOptions{}).MarshalAppend(data[:grpcPrefixBytes], call.newRequest()); err != nil || len(data) > maxFrameBytes {
+			return errors.Join(err, fmt.Errorf("request of %d bytes must be valid and fit a frame of %d bytes", len(data), maxFrameBytes))
+		}
+		binary.BigEndian.PutUint32(data[1:], uint32(len(data)-grpcPrefixBytes))
 		for _, field := range fields {
 			_ = encoder.WriteField(field)
 		}
-		for c.sendWindow.Add(-int64(len(call.request))); c.sendWindow.Load() < 0 && output.Flush() == nil; {
+		for c.sendWindow.Add(-int64(len(data))); c.sendWindow.Load() < 0 && output.Flush() == nil; {
 			time.Sleep(time.Millisecond)
 		}
 		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
-		if _ = framer.WriteData(id, true, call.request); len(c.requests) == 0 {
+		if _ = framer.WriteData(id, true, data); len(c.requests) == 0 {
 			err = output.Flush()
 		}
 	}
@@ -94,7 +93,7 @@ func (c *frameClient) readReplies(input *bufio.Reader) error {
 		}
 		id := frame.Header().StreamID
 		found, isFound := c.calls.Load(id)
-		call, _ := found.(*frameCall)
+		call, _ := found.(*queuedCall)
 		switch frame := frame.(type) {
 		case *http2.WindowUpdateFrame:
 			if id == 0 {
@@ -105,12 +104,12 @@ func (c *frameClient) readReplies(input *bufio.Reader) error {
 		case *http2.MetaHeadersFrame:
 			if frame.StreamEnded() {
 				c.calls.Delete(id)
-				call.done <- convertTrailer(frame)
+				call.finish(checkReply(call, convertTrailer(frame)))
 			}
 		case *http2.RSTStreamFrame:
 			if isFound {
 				c.calls.Delete(id)
-				call.done <- fmt.Errorf("stream reset with %s", frame.ErrCode)
+				call.finish(fmt.Errorf("stream reset with %s", frame.ErrCode))
 			}
 		}
 	}
@@ -127,30 +126,15 @@ func convertTrailer(frame *http2.MetaHeadersFrame) error {
 	return errors.New("reply has no grpc-status")
 }
 
-func invokeProcedure[Response any](ctx context.Context, c *frameClient, procedure string, request proto.Message) (*connect.Response[Response], error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, grpcPrefixBytes), request)
-	if err != nil || len(data) > maxFrameBytes {
-		return nil, errors.Join(err, fmt.Errorf("request of %d bytes must be valid and fit a frame of %d bytes", len(data), maxFrameBytes))
+// checkReply returns statusErr, or the error of decoding the reply of a read.
+func checkReply(call *queuedCall, statusErr error) error {
+	if statusErr != nil || !call.isRead {
+		return statusErr
 	}
-	binary.BigEndian.PutUint32(data[1:], uint32(len(data)-grpcPrefixBytes))
-	call := &frameCall{procedure: procedure, request: data, done: make(chan error, 1)}
-	c.requests <- call
-	select {
-	case err = <-call.done:
-	case <-ctx.Done():
-		err = ctx.Err()
+	response := &jubileev1.ReadResponse{}
+	err := proto.Unmarshal(call.reply[grpcPrefixBytes:], response)
+	if err == nil {
+		call.checkItems(response.GetItems())
 	}
-	if err != nil {
-		return nil, err
-	}
-	response := new(Response)
-	return connect.NewResponse(response), proto.Unmarshal(call.reply[grpcPrefixBytes:], any(response).(proto.Message))
-}
-
-func (c *frameClient) Read(ctx context.Context, request *connect.Request[jubileev1.ReadRequest]) (*connect.Response[jubileev1.ReadResponse], error) {
-	return invokeProcedure[jubileev1.ReadResponse](ctx, c, jubileev1connect.TransactionServiceReadProcedure, request.Msg)
-}
-
-func (c *frameClient) Commit(ctx context.Context, request *connect.Request[jubileev1.CommitRequest]) (*connect.Response[jubileev1.CommitResponse], error) {
-	return invokeProcedure[jubileev1.CommitResponse](ctx, c, jubileev1connect.TransactionServiceCommitProcedure, request.Msg)
+	return err
 }

@@ -19,7 +19,7 @@ import (
 
 var (
 	configPath     = flag.String("config", "", "cluster.yaml of a scratch cluster, whose first coordinator receives the calls")
-	via            = flag.String("via", "json", "library, json, grpc (Execute), grpc-unary, or grpc-frames (the same from a cheaper client)")
+	via            = flag.String("via", "json", "library, json, json-http2, grpc (Execute) or grpc-unary; or the last two from cheaper clients: grpc-batches, grpc-frames")
 	clientCount    = flag.Int("clients", 1, "clients that share the small calls, each with its own connections")
 	rates          = flag.String("rates", "0", "small calls per second of each phase. 0 is a closed loop, and 2x is twice the goodput of the latest one")
 	callerCount    = flag.Int("callers", 512, "callers of a closed loop")
@@ -27,6 +27,7 @@ var (
 	heavyCounts    = flag.String("heavy-callers", "0", "callers that repeat a large call in each phase; the last number applies to the remaining phases")
 	heavyMebibytes = flag.Int("heavy-mib", 15, "size of a large call")
 	isHeavyRead    = flag.Bool("heavy-reads", false, "make the large calls reads instead of commits")
+	isHeavyOnly    = flag.Bool("heavy-only", false, "make only the large calls; apiload starts itself with this flag")
 )
 
 // ballastBytes makes garbage collections as rare as in an application with some data.
@@ -44,22 +45,25 @@ func main() {
 	}
 }
 
-func runPhases() error {
+func runPhases() (err error) {
 	defer memlimit.AllocateBallast(ballastBytes)()
-	clients := make([]client, *clientCount+1) // The first makes the large calls.
+	rateTexts := strings.Split(*rates, ",")
+	if *isHeavyOnly {
+		return runHeavyPhases(len(rateTexts))
+	}
+	clients := make([]client, *clientCount)
 	for index := range clients {
-		var err error
 		if clients[index], err = newClient(); err != nil {
 			return err
 		}
 	}
-	heavyCall, err := prepareHeavyCall(clients[0])
-	if err != nil {
-		return err
+	waitForHeavyReport := func() ([]string, error) { return make([]string, len(rateTexts)), nil }
+	if *heavyCounts != "0" {
+		if waitForHeavyReport, err = startHeavyProcess(); err != nil {
+			return err
+		}
 	}
-	smallCall := func() error { return sendSmallCall(clients[1+rand.IntN(*clientCount)]) }
-	rateTexts, heavyTexts := strings.Split(*rates, ","), strings.Split(*heavyCounts, ",")
-	small, heavy := newResults(len(rateTexts)), newResults(len(rateTexts))
+	small := newResults(len(rateTexts))
 	var calls sync.WaitGroup
 	var peakRate float64
 	for index, text := range rateTexts {
@@ -70,28 +74,27 @@ func runPhases() error {
 		if err != nil {
 			return fmt.Errorf("-rates: %w", err)
 		}
-		heavyCount, err := strconv.Atoi(heavyTexts[min(index, len(heavyTexts)-1)])
-		if err != nil {
-			return fmt.Errorf("-heavy-callers: %w", err)
-		}
-		startClosedLoop(&calls, heavyCount, endTime, heavy, heavyCall)
 		if isFactor {
 			rate *= peakRate
 		}
 		if rate == 0 {
-			startClosedLoop(&calls, *callerCount, endTime, small, smallCall)
+			startClosedLoop(&calls, *callerCount, endTime, small, func() error { return clients[rand.IntN(len(clients))].executeCall(newSmallCall()) })
 		} else {
-			startOpenLoop(&calls, rate, startTime, small, smallCall)
+			startOpenLoop(&calls, rate, startTime, small, clients)
 		}
 		if time.Sleep(time.Until(endTime)); rate == 0 {
 			peakRate = small.getGoodput(index)
 		}
 	}
 	calls.Wait()
+	heavyLines, err := waitForHeavyReport()
+	if err != nil {
+		return err
+	}
 	for index, text := range rateTexts {
 		fmt.Printf("%5s: %s\n", text, small.formatPhase(index))
-		if heavy.getCallCount(index) > 0 {
-			fmt.Printf("heavy: %s\n", heavy.formatPhase(index))
+		if heavyLines[index] != "" {
+			fmt.Printf("heavy: %s\n", heavyLines[index])
 		}
 	}
 	return nil
@@ -101,14 +104,14 @@ func startClosedLoop(calls *sync.WaitGroup, callerCount int, endTime time.Time, 
 	for range callerCount {
 		calls.Go(func() {
 			for now := time.Now(); now.Before(endTime); now = time.Now() {
-				output.recordCall(now, call)
+				output.recordCall(now, 0, call())
 			}
 		})
 	}
 }
 
 // startOpenLoop starts rate calls per second for one phase. Several goroutines share them, so that none falls behind.
-func startOpenLoop(calls *sync.WaitGroup, rate float64, startTime time.Time, output *results, call func() error) {
+func startOpenLoop(calls *sync.WaitGroup, rate float64, startTime time.Time, output *results, clients []client) {
 	const starterCount = 8
 	for firstIndex := range starterCount {
 		workers := workerpool.New(nil)
@@ -122,10 +125,19 @@ func startOpenLoop(calls *sync.WaitGroup, rate float64, startTime time.Time, out
 				}
 				openLoopCallCount.Add(1)
 				calls.Add(1)
+				lag, selected := time.Since(dueTime), clients[rand.IntN(len(clients))]
+				finish := func(err error) {
+					output.recordCall(dueTime, lag, err)
+					openLoopCallCount.Add(-1)
+					calls.Done()
+				}
+				if queue, isQueue := selected.(callQueue); isQueue {
+					queue <- &queuedCall{call: newSmallCall(), finish: finish}
+					continue
+				}
 				workers.StartTask(func() {
-					defer calls.Done()
-					defer openLoopCallCount.Add(-1)
-					output.recordCall(dueTime, call)
+					lag = time.Since(dueTime)
+					finish(selected.executeCall(newSmallCall()))
 				})
 			}
 		})

@@ -76,9 +76,7 @@ func (r *results) findPhase(at time.Time) *phaseResults {
 	return &r.phases[min(int(at.Sub(r.startTime) / *phaseDuration), len(r.phases)-1)]
 }
 
-func (r *results) recordCall(dueTime time.Time, call func() error) {
-	lag := time.Since(dueTime)
-	err := call()
+func (r *results) recordCall(dueTime time.Time, lag time.Duration, err error) {
 	now, phase := time.Now(), r.findPhase(dueTime)
 	phase.lags.addSample(lag)
 	switch {
