@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -20,13 +21,9 @@ const (
 )
 
 var (
-	errShed = fmt.Errorf("%w: calls arrive faster than they complete", writer.ErrOverloaded)
-	// errQueueTimeout leaves the caller time for a retry elsewhere, and starts no call that is unlikely to finish.
+	errShed         = fmt.Errorf("%w: calls arrive faster than they complete", writer.ErrOverloaded)
 	errQueueTimeout = fmt.Errorf("%w: the call waited for admission for three quarters of its timeout", writer.ErrOverloaded)
 )
-
-// getQueueTimeout returns the wait that ends with errQueueTimeout.
-func getQueueTimeout(timeout time.Duration) time.Duration { return timeout / 4 * 3 }
 
 // getWaitError returns the error of a wait that ended without admission. ctx is the caller's context.
 func getWaitError(ctx context.Context) error {
@@ -83,7 +80,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 		err, cost := errShed, int64(requestCount)*requestCost
 		if !h.shedder.tryShed(longestWait, timeout, full.IsCongested(now), now) {
 			h.shedder.waitingCount.Add(1)
-			err = full.waitForRoom(ctx, cost, arrivedAt+getQueueTimeout(timeout)-now)
+			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now)
 			h.shedder.waitingCount.Add(-1)
 		}
 		if err != nil && fullIndex >= 0 {

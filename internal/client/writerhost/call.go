@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -59,10 +60,12 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
 	w.reservedNodes = w.reservedNodes[:0]
-	if bulkBytes := int64(min(writer.GetWriteBytes(operation), maxBulkBytes)); bulkBytes >= minBulkBytes {
-		if call.Refusal = c.acquireBulkBytes(ctx, bulkBytes); call.Refusal == nil {
-			defer s.host.bulkBytes.Release(bulkBytes)
+	if writeBytes := writer.GetWriteBytes(operation); writeBytes >= bulk.MinBytes {
+		share, isAcquired := s.host.largeCommits.Acquire(ctx, int64(writeBytes), c.deadline-c.readyAt)
+		if !isAcquired {
+			call.Refusal = getWaitError(ctx)
 		}
+		defer share.ReduceTo(0)
 	}
 	if call.Refusal == nil {
 		w.reservedNodes, call.Refusal = s.host.reserveRoom(ctx, w.reservedNodes, w.shards, c.readyAt, c.deadline)

@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
-	"golang.org/x/sync/semaphore"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -33,6 +33,8 @@ const (
 	defaultMaxInFlight = 65536
 	// maxStripeCount is a trade-off: each stripe learns latencies, hot keys and down shards alone.
 	maxStripeCount = 32
+	// maxLargeCommitBytes bounds the large commits in progress. Further ones would hold versions while their Prepares wait.
+	maxLargeCommitBytes = 32 << 20
 )
 
 // ErrClosed is the cause in the error of a call during or after Close.
@@ -67,7 +69,7 @@ type Host struct {
 	nodes         nodeTable
 	gate          clientGate
 	shedder       shedder
-	bulkBytes     *semaphore.Weighted
+	largeCommits  *bulk.Limiter
 	tracer        trace.Tracer // nil without a TracerProvider.
 	stopWatcher   context.CancelFunc
 	watcher       sync.WaitGroup
@@ -91,7 +93,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 		options.MaxInFlight = defaultMaxInFlight
 	}
 	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
-	h.bulkBytes = semaphore.NewWeighted(maxBulkBytes)
+	h.largeCommits = bulk.NewLimiter(maxLargeCommitBytes)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))

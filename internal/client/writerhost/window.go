@@ -3,6 +3,8 @@ package writerhost
 import (
 	"sync/atomic"
 	"time"
+
+	"jubilee.example/jubilee/internal/base/bulk"
 )
 
 // journal/flow-control.md has the measurements behind these values.
@@ -27,8 +29,8 @@ type window struct {
 	congestedUntil atomic.Int64
 }
 
-// getCost does not count the bytes that acquireBulkBytes limits.
-func getCost(byteCount int) int64 { return requestCost + int64(min(byteCount, minBulkBytes)) }
+// getCost does not count the bytes that maxLargeCommitBytes limits.
+func getCost(byteCount int) int64 { return requestCost + int64(min(byteCount, bulk.MinBytes)) }
 
 func (w *window) IsCongested(now time.Duration) bool { return int64(now) < w.congestedUntil.Load() }
 

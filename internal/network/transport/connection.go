@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/config/credentials"
 )
@@ -46,7 +47,7 @@ type Connection struct {
 	// sendTask writes the queue. queueDelay is the least delay with which it has been scheduled for that.
 	sendTask   *eventloop.Task
 	queueDelay time.Duration
-	queueTaken sync.Cond
+	large      largeQueue
 	writeTime  time.Time
 	// announcedPeriod is the last cycle period that this process has sent, and peerPeriod the last that it has received.
 	announcedPeriod cyclePeriod
@@ -76,7 +77,8 @@ func (c *Connection) Refuse(reason error) {
 
 // Send queues a frame without blocking. The queue is written at the end of a cycle of the event loop, once the
 // maxDelay of any frame in it has passed, and the peer is due to read again. Send returns false if it dropped the frame, because the
-// connection is closed, the queue is full, or the payload exceeds MaxPayloadBytes.
+// connection is closed, the queue is full, or the payload exceeds MaxPayloadBytes. A large ProtocolMessage is encoded later, and
+// other frames may pass it.
 func (c *Connection) Send(channel Channel, payload Payload, maxDelay time.Duration) bool {
 	if faults := c.transport.faults.Load(); faults != nil && channel != ChannelAdmin {
 		return faults.sendFrame(c, channel, payload, maxDelay)
@@ -86,6 +88,12 @@ func (c *Connection) Send(channel Channel, payload Payload, maxDelay time.Durati
 
 func (c *Connection) enqueueFrame(channel Channel, payload Payload, maxDelay time.Duration) bool {
 	size := payload.SizeVT()
+	if size >= bulk.MinBytes && size <= MaxPayloadBytes && channel == ChannelProtocol {
+		if message, isMessage := payload.(ProtocolMessage); isMessage {
+			err := c.enqueueLarge(largeMessage{message, size})
+			return err == nil || errors.Is(err, ErrAlreadyQueued)
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	queuedBytes := 0
@@ -104,7 +112,9 @@ func (c *Connection) enqueueFrame(channel Channel, payload Payload, maxDelay tim
 		c.transport.config.Logger.Error("message cannot be encoded", "error", err)
 	}
 	c.transport.accountQueue(queuedBytes, len(*c.queue))
-	c.hasMessage = c.hasMessage || err == nil && channel != channelKeepalive
+	if err == nil && channel != channelKeepalive {
+		c.hasMessage, c.large.isShared = true, true
+	}
 	switch {
 	case c.isWriting:
 	case len(*c.queue) > writeChunkBytes:
@@ -115,16 +125,6 @@ func (c *Connection) enqueueFrame(channel Channel, payload Payload, maxDelay tim
 		c.sendTask.ScheduleWithin(max(maxDelay, c.getWriteDelay()))
 	}
 	return err == nil
-}
-
-// WaitForCapacity blocks while the queue is long, and reports whether the connection is open.
-func (c *Connection) WaitForCapacity() (isOpen bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for c.queue != nil && len(*c.queue) > writeChunkBytes {
-		c.queueTaken.Wait()
-	}
-	return !c.isClosed
 }
 
 // takeQueue removes and returns the queued frames, or gives up the right to write if there are none.
@@ -138,7 +138,6 @@ func (c *Connection) takeQueue() *[]byte {
 		}
 		c.transport.writeCount.Add(1)
 		c.announcePeriod()
-		c.queueTaken.Broadcast()
 	}
 	c.queue, c.hasMessage, c.isWriting, c.queueDelay = nil, false, queue != nil, math.MaxInt64
 	return queue
@@ -159,7 +158,7 @@ func (c *Connection) flushQueue() {
 	c.transport.releaseQueue(queue)
 	isFlushed := session.socket.tryFlush()
 	c.mutex.Lock()
-	if c.isWriting = !isFlushed || c.queue != nil && len(*c.queue) > writeChunkBytes; c.isWriting {
+	if c.isWriting = !isFlushed || c.large.frame != nil || c.queue != nil && len(*c.queue) > writeChunkBytes; c.isWriting {
 		c.wakeups <- struct{}{}
 	} else if c.queue != nil {
 		c.sendTask.Schedule()
@@ -182,6 +181,16 @@ func (c *Connection) runWriter(session *tlsSession) error {
 			return err
 		}
 		c.mutex.Lock()
+		if frame := c.large.frame; frame != nil {
+			c.large.frame = nil
+			c.mutex.Unlock()
+			c.unansweredTicks.startCount()
+			err := c.writeFrames(session, *frame)
+			if c.large.written <- struct{}{}; err != nil {
+				return err
+			}
+			continue
+		}
 		queue := c.takeQueue()
 		c.mutex.Unlock()
 		if queue == nil {
@@ -192,15 +201,15 @@ func (c *Connection) runWriter(session *tlsSession) error {
 				return nil
 			}
 		}
-		if err := c.writeQueue(session, queue); err != nil {
+		err := c.writeFrames(session, *queue)
+		if c.transport.releaseQueue(queue); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *Connection) writeQueue(session *tlsSession, queue *[]byte) error {
-	defer c.transport.releaseQueue(queue)
-	for chunk := range slices.Chunk(*queue, writeChunkBytes) {
+func (c *Connection) writeFrames(session *tlsSession, frames []byte) error {
+	for chunk := range slices.Chunk(frames, writeChunkBytes) {
 		if _, err := session.stream.Write(chunk); err != nil {
 			return err
 		}
@@ -240,7 +249,6 @@ func (c *Connection) releaseResources(err error) {
 		c.transport.releaseQueue(c.queue)
 	}
 	c.isClosed, c.queue = true, nil
-	c.queueTaken.Broadcast()
 	c.mutex.Unlock()
 	c.sendTask.Close()
 	c.transport.connections.Delete(c.id)

@@ -57,6 +57,8 @@ type Config struct {
 	// bound, a frame is dropped unless it is for ChannelRaft or its queue stays within 64 KiB. The
 	// default is 256 MiB.
 	MaxTotalQueueBytes int
+	// MaxLargeQueueBytes bounds the large messages that wait to be encoded, except the first of each connection. The default is 512 MiB.
+	MaxLargeQueueBytes int
 	// DeadPeerTimeout is how long a peer may fail to accept a connection, accept bytes, or send
 	// anything after a message to it. The default is 3 s.
 	DeadPeerTimeout time.Duration
@@ -77,6 +79,7 @@ type Transport struct {
 	connectionCount      atomic.Int64
 	lastConnectionID     atomic.Uint64
 	loop                 *eventloop.Loop
+	encoderPermits       chan struct{}
 	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
 
 	ctx        context.Context
@@ -85,7 +88,7 @@ type Transport struct {
 	goroutines sync.WaitGroup
 
 	lastRefusalLogTime                                atomic.Int64
-	delayedBytes, meteredQueueBytes                   atomic.Int64
+	delayedBytes, meteredQueueBytes, largeQueueBytes  atomic.Int64
 	receivedFrameCount, droppedFrameCount, writeCount atomic.Uint64
 }
 
@@ -93,6 +96,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	config.MaxQueueBytes = cmp.Or(config.MaxQueueBytes, 64<<20)
 	config.MaxTotalQueueBytes = cmp.Or(config.MaxTotalQueueBytes, 256<<20)
+	config.MaxLargeQueueBytes = cmp.Or(config.MaxLargeQueueBytes, 512<<20)
 	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -101,7 +105,7 @@ func New(config Config) *Transport {
 	}
 	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint(), identity: newIdentity()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	t.loop = eventloop.New(config.Cluster.Tuning)
+	t.loop, t.encoderPermits = eventloop.New(config.Cluster.Tuning), make(chan struct{}, encoderCount)
 	t.SetNodes(config.Placement)
 	t.goroutines.Go(t.monitorLiveness)
 	t.goroutines.Go(t.monitorCredentials)
@@ -137,9 +141,8 @@ func (t *Transport) startGoroutine(function func()) bool {
 func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *Connection {
 	connection := &Connection{
 		transport: t, id: t.lastConnectionID.Add(1), peer: peer, handler: handler,
-		isWriting: true, isClosed: t.ctx.Err() != nil, wakeups: make(chan struct{}, 1),
+		isWriting: true, isClosed: t.ctx.Err() != nil, wakeups: make(chan struct{}, 1), large: largeQueue{written: make(chan struct{}, 1)},
 	}
-	connection.queueTaken.L = &connection.mutex
 	connection.sendTask = t.loop.NewTask(eventloop.Send, connection.flushQueue)
 	connection.ctx, connection.cancel = context.WithCancelCause(t.ctx)
 	t.connections.Store(connection.id, connection)

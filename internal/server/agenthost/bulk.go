@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -14,28 +15,35 @@ import (
 
 const (
 	// maxActiveBulkBytes is how much bulk data a small request may find ahead of it in the log and on the Raft links.
+	// It is halved while small requests arrive, and until sharingTimeout after the last one.
 	maxActiveBulkBytes = 2 << 20
+	sharingTimeout     = 100 * time.Millisecond
 	// bulkLease is how long an unanswered request counts as active. It may be waiting for a lock or another shard.
 	bulkLease = 250 * time.Millisecond
 )
 
 // bulkQueue admits the large Prepares of all shards of a Host, a few at a time. Every node takes the oldest
 // transaction first, so the Prepares of one transaction run together, and finish before its versions time out.
+// While the node also has small requests, an answered Prepare stays active for a pause, in which the log is theirs.
 // Its methods are safe for concurrent use.
 type bulkQueue struct {
 	host *Host
 	task *eventloop.Task
 	// activeCount is the length of active.
 	activeCount atomic.Int32
+	// hasSmallRequest is set by a small Read or Prepare, and cleared when it has extended sharedUntil.
+	hasSmallRequest atomic.Bool
 
 	mutex sync.Mutex
-	// waiting is ordered by transaction ID, and active by the end of the lease.
+	// waiting is ordered by transaction ID.
 	waiting, active           []*bulkRequest
 	waitingBytes, activeBytes int
+	sharedUntil               time.Time
 }
 
 type bulkRequest struct {
-	from        agent.Address
+	from agent.Address
+	// message is nil after the reply.
 	message     *message.Message
 	sizeBytes   int
 	leaseEndsAt time.Time
@@ -46,7 +54,9 @@ func compareBulkRequests(a, b *bulkRequest) int {
 }
 
 func findBulkRequest(requests []*bulkRequest, from agent.Address, requestID uint64) int {
-	return slices.IndexFunc(requests, func(r *bulkRequest) bool { return r.from == from && r.message.RequestId == requestID })
+	return slices.IndexFunc(requests, func(r *bulkRequest) bool {
+		return r.from == from && r.message != nil && r.message.RequestId == requestID
+	})
 }
 
 // addRequest queues prepare, or returns the reply that says why not.
@@ -68,6 +78,20 @@ func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, siz
 	return nil
 }
 
+// observeSmallRequest rarely writes, since all receivers call it.
+func (q *bulkQueue) observeSmallRequest() {
+	if !q.hasSmallRequest.Load() {
+		q.hasSmallRequest.Store(true)
+	}
+}
+
+func (q *bulkQueue) isShared(now time.Time) bool {
+	if q.hasSmallRequest.Swap(false) {
+		q.sharedUntil = now.Add(sharingTimeout)
+	}
+	return now.Before(q.sharedUntil)
+}
+
 // admitRequests is the task of the queue.
 func (q *bulkQueue) admitRequests() {
 	for _, r := range q.takeAdmissible() {
@@ -78,30 +102,30 @@ func (q *bulkQueue) admitRequests() {
 	}
 }
 
-func (q *bulkQueue) takeAdmissible() (admitted []*bulkRequest) {
+func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := time.Now()
-	for len(q.active) > 0 && !q.active[0].leaseEndsAt.After(now) {
-		q.removeActive(0)
+	now, limitBytes := time.Now(), maxActiveBulkBytes
+	if q.isShared(now) {
+		limitBytes /= 2
 	}
-	for len(q.waiting) > 0 && q.activeBytes < maxActiveBulkBytes {
+	q.active = slices.DeleteFunc(q.active, func(r *bulkRequest) (hasEnded bool) {
+		if hasEnded = !r.leaseEndsAt.After(now); hasEnded {
+			q.activeBytes -= r.sizeBytes
+		}
+		return hasEnded
+	})
+	for len(q.waiting) > 0 && q.activeBytes < limitBytes {
 		r := q.waiting[0]
 		r.leaseEndsAt = now.Add(bulkLease)
-		q.waiting, q.active, admitted = slices.Delete(q.waiting, 0, 1), append(q.active, r), append(admitted, r)
+		q.waiting, q.active, admitted = slices.Delete(q.waiting, 0, 1), append(q.active, r), append(admitted, *r)
 		q.waitingBytes, q.activeBytes = q.waitingBytes-r.sizeBytes, q.activeBytes+r.sizeBytes
-		q.activeCount.Add(1)
 	}
-	if len(q.active) > 0 {
-		q.task.ScheduleWithin(q.active[0].leaseEndsAt.Sub(now))
+	q.activeCount.Store(int32(len(q.active)))
+	for _, r := range q.active {
+		q.task.ScheduleWithin(r.leaseEndsAt.Sub(now))
 	}
 	return admitted
-}
-
-func (q *bulkQueue) removeActive(index int) {
-	q.activeBytes -= q.active[index].sizeBytes
-	q.active = slices.Delete(q.active, index, index+1)
-	q.activeCount.Add(-1)
 }
 
 // observeReply must see each reply before it is sent. The latency of a bulk request is no reason for its
@@ -120,7 +144,11 @@ func (q *bulkQueue) endRequest(from agent.Address, requestID uint64) (wasActive 
 	defer q.mutex.Unlock()
 	index := findBulkRequest(q.active, from, requestID)
 	if index >= 0 {
-		q.removeActive(index)
+		r, now, pause := q.active[index], time.Now(), time.Duration(0)
+		if q.isShared(now) {
+			pause = bulk.GetPause(bulkLease - r.leaseEndsAt.Sub(now))
+		}
+		r.message, r.leaseEndsAt = nil, now.Add(pause)
 		q.task.Schedule()
 	}
 	return index >= 0

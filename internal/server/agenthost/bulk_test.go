@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -54,4 +55,23 @@ func TestUnansweredLargePrepareDelaysOthersOnlyForItsLease(t *testing.T) {
 		require.Equal(t, other.RequestId, (<-f.replies).RequestId)
 		require.Equal(t, bulkLease, time.Since(f.startTime))
 	})
+}
+
+func TestLargePreparesPauseOnlyBesideSmallRequests(t *testing.T) {
+	const duration = time.Millisecond
+	for hasSmallRequest, expected := range map[bool]time.Duration{false: duration, true: duration + bulk.GetPause(duration)} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newHostFixture(t)
+			a := f.startFakeAgent(0)
+			if hasSmallRequest {
+				require.Zero(t, f.deliverOne(newPrepare(1, 1)))
+				<-f.replies
+			}
+			a.runOnLoop(t, func() { a.deadline = duration })
+			require.Empty(t, f.Deliver(clientAddress, []*message.Message{newPrepare(2, maxActiveBulkBytes), newPrepare(3, maxActiveBulkBytes)}))
+			<-f.replies
+			<-f.replies
+			require.Equal(t, expected, time.Since(f.startTime))
+		})
+	}
 }

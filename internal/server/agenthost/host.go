@@ -114,6 +114,9 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 	if sizeBytes > agent.MaxSmallItemBytes && request.GetPrepare() != nil && h.supervisors[shard].Load() != nil {
 		return h.bulk.addRequest(from, request, sizeBytes)
 	}
+	if request.GetRead() != nil || request.GetPrepare() != nil {
+		h.bulk.observeSmallRequest()
+	}
 	return h.postToAgent(from, request, sizeBytes)
 }
 

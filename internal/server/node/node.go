@@ -72,7 +72,6 @@ type Node struct {
 	clusterTime *clustertime.Estimator
 	gossiper    *gossip.Gossiper
 	adminServer *admin.Server
-	encoder     *replyEncoder
 	membership  membership
 	candidates  []shardCandidate // Of an agent node.
 
@@ -155,7 +154,6 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	cluster := config.Cluster
 	n := &Node{
 		config:       config,
-		encoder:      newReplyEncoder(memlimit.GetBudgetBytes()),
 		startTime:    time.Now(),
 		clusterTime:  clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
 		leaders:      make([]atomic.Uint32, cluster.ShardCount),
@@ -165,6 +163,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	n.transport = transport.New(transport.Config{
 		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
 		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, OnDuplicate: n.handleDuplicate, Logger: config.Logger,
+		MaxLargeQueueBytes: int(min(maxQueuedReplyBytes, memlimit.GetBudgetBytes()/8)),
 	})
 	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
 	n.routes = router.NewTable(placement, n.relays)

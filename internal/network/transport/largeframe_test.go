@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+)
+
+// testMessage repeats the byte that is its request ID.
+type testMessage struct{ Bytes }
+
+func newTestMessage(requestID byte, sizeBytes int) testMessage {
+	return testMessage{bytes.Repeat([]byte{requestID}, sizeBytes)}
+}
+
+func (m testMessage) GetRequestId() uint64 { return uint64(m.Bytes[0]) } //nolint:revive // The generated messages fix the name.
+
+func TestLargeMessagesAreBoundedSentOnceAndPassedBySmallOnes(t *testing.T) {
+	const sizeBytes = 2 * writeChunkBytes
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1), startClient(t, cluster, func(config *Config) { config.MaxLargeQueueBytes = 2 * sizeBytes })
+	for range encoderCount {
+		client.encoderPermits <- struct{}{}
+	}
+	for _, requestID := range []byte{1, 1, 2, 3} {
+		require.Equal(t, requestID != 3, client.Send(1, ChannelProtocol, newTestMessage(requestID, sizeBytes), 0))
+	}
+	require.True(t, client.Send(1, ChannelProtocol, newTestMessage(4, bulk.MinBytes-1), 0))
+	node.expectPayload(t, string(newTestMessage(4, bulk.MinBytes-1).Bytes))
+	<-client.encoderPermits
+	node.expectPayload(t, string(newTestMessage(1, sizeBytes).Bytes))
+	node.expectPayload(t, string(newTestMessage(2, sizeBytes).Bytes))
+	require.True(t, client.Send(1, ChannelProtocol, newTestMessage(3, sizeBytes), 0))
+	node.expectPayload(t, string(newTestMessage(3, sizeBytes).Bytes))
+}
+
+func TestLargeAndSmallMessagesShareAConnectionIntact(t *testing.T) {
+	const messageCount = 200
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1), startClient(t, cluster)
+	getSize := func(requestID byte) int { return []int{1, bulk.MinBytes, 1000, writeChunkBytes + 1}[requestID%4] }
+	for requestID := range byte(messageCount) {
+		require.True(t, client.Send(1, ChannelProtocol, newTestMessage(requestID, getSize(requestID)), 0))
+	}
+	isReceived := map[byte]bool{}
+	for range messageCount {
+		actual := transporttest.Receive(t, node.frames).payload
+		require.True(t, bytes.Equal(newTestMessage(actual[0], getSize(actual[0])).Bytes, actual), "message %d", actual[0])
+		isReceived[actual[0]] = true
+	}
+	require.Len(t, isReceived, messageCount)
+}
+
+func TestClosedConnectionReleasesItsLargeMessages(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1, withBlockedHandler), startClient(t, cluster)
+	for requestID := range byte(8) {
+		require.True(t, client.Send(1, ChannelProtocol, newTestMessage(requestID, 8<<20), 0))
+	}
+	transporttest.Receive(t, node.frames)
+	connection := client.GetNodeConnection(1)
+	client.Close()
+	require.Zero(t, client.largeQueueBytes.Load())
+	require.ErrorIs(t, connection.SendLarge(newTestMessage(9, bulk.MinBytes), bulk.MinBytes), ErrClosed)
+}
