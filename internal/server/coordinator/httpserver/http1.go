@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,9 +21,49 @@ import (
 
 var http1Writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 2*maxBufferedReplyBytes) }}
 
-// serveHTTP1 runs each handler on the calling goroutine. It does not read meanwhile, so a request continues
-// if its client closes the connection.
-func serveHTTP1(c *connection) {
+// disconnectCheckDelay is the age from which a request is canceled if its client closes the connection. Most end
+// earlier, and need no second goroutine.
+const disconnectCheckDelay = 100 * time.Millisecond
+
+// http1Connection runs each handler on the goroutine that reads it.
+type http1Connection struct {
+	*connection
+	// requestContext ends when the client has closed its side.
+	requestContext context.Context
+	// checkTimer starts a read beside the handler, which signals checkEnded.
+	checkTimer     *time.Timer
+	checkEnded     chan struct{}
+	isCheckStarted bool
+}
+
+func (c *http1Connection) startDisconnectCheck() {
+	if !c.isCheckStarted {
+		c.isCheckStarted = true
+		c.checkTimer.Reset(disconnectCheckDelay)
+	}
+}
+
+// waitForRequest first waits for a read that the disconnect check has started.
+func (c *http1Connection) waitForRequest() error {
+	if c.isCheckStarted && !c.checkTimer.Stop() {
+		<-c.checkEnded
+	}
+	c.isCheckStarted = false
+	_, err := c.input.Peek(1)
+	return err
+}
+
+func serveHTTP1(base *connection) {
+	ctx, cancel := context.WithCancel(base.lifetime)
+	defer cancel()
+	c := &http1Connection{connection: base, requestContext: ctx, checkEnded: make(chan struct{}, 1)}
+	c.checkTimer = time.AfterFunc(math.MaxInt64, func() {
+		if _, err := c.input.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			cancel()
+		}
+		c.checkEnded <- struct{}{}
+	})
+	defer c.checkTimer.Stop()
 	var isIdle atomic.Bool // Whoever clears it decides whether the connection gets another request.
 	defer context.AfterFunc(c.shutdown, func() {
 		if isIdle.Swap(false) {
@@ -34,7 +75,7 @@ func serveHTTP1(c *connection) {
 		if isIdle.Store(true); c.shutdown.Err() != nil {
 			break
 		}
-		if _, err := c.input.Peek(1); !isIdle.Swap(false) || err != nil {
+		if err := c.waitForRequest(); !isIdle.Swap(false) || err != nil {
 			return
 		}
 	}
@@ -43,10 +84,10 @@ func serveHTTP1(c *connection) {
 }
 
 // serveHTTP1Request reports whether another request may follow.
-func serveHTTP1Request(c *connection) bool {
+func serveHTTP1Request(c *http1Connection) bool {
 	now := time.Now()
 	_ = c.socket.SetReadDeadline(now.Add(headerTimeout))
-	request, err := readHTTP1Request(c)
+	request, err := readHTTP1Request(c.connection)
 	if err != nil {
 		if _, isNetworkError := errors.AsType[*net.OpError](err); !isNetworkError {
 			_ = c.socket.SetWriteDeadline(now.Add(headerTimeout))
@@ -56,11 +97,13 @@ func serveHTTP1Request(c *connection) bool {
 		return false
 	}
 	_ = c.socket.SetReadDeadline(now.Add(c.server.TransferTimeout))
-	exchange := &http1Exchange{connection: c, request: request, body: request.Body}
+	exchange := &http1Exchange{http1Connection: c, request: request, body: request.Body}
 	exchange.awaitsContinue = request.ContentLength != 0 && request.ProtoMinor > 0 && strings.EqualFold(request.Header.Get("Expect"), "100-continue")
-	request.Body = exchange
+	if request.Body = exchange; request.ContentLength == 0 {
+		c.startDisconnectCheck()
+	}
 	handler := c.server.SelectHandler(request.URL.EscapedPath(), request.Header.Get("Content-Type"))
-	return c.runHandler(handler, request.WithContext(c.lifetime), exchange) && !exchange.isLast
+	return c.runHandler(handler, request.WithContext(c.requestContext), exchange) && !exchange.isLast
 }
 
 func readHTTP1Request(c *connection) (*http.Request, error) {
@@ -82,7 +125,7 @@ func readHTTP1Request(c *connection) (*http.Request, error) {
 
 // http1Exchange is the body of one request, and the replySender of its reply.
 type http1Exchange struct {
-	*connection
+	*http1Connection
 	request *http.Request
 	body    io.Reader
 	output  *bufio.Writer
@@ -101,7 +144,11 @@ func (e *http1Exchange) Read(buffer []byte) (int, error) {
 		}
 	}
 	count, err := e.body.Read(buffer)
-	e.isLast = e.isLast || err != nil && err != io.EOF
+	if err == io.EOF {
+		e.startDisconnectCheck()
+	} else if err != nil {
+		e.isLast = true
+	}
 	return count, err
 }
 

@@ -61,3 +61,21 @@ func TestHTTP1IdleTimeoutClosesTheConnection(t *testing.T) {
 	s := startServer(t, func(s *Server) { s.IdleTimeout = time.Millisecond })
 	require.Equal(t, []string{"200"}, s.exchangeText("GET /echo HTTP/1.1\r\n\r\n"))
 }
+
+func TestHTTP1ConnectionContinuesAfterADisconnectCheck(t *testing.T) {
+	s := startServer(t)
+	socket := s.dialServer()
+	reader := bufio.NewReader(socket)
+	for index := range 2 {
+		_, err := io.WriteString(socket, "GET /wait HTTP/1.1\r\nHost: a\r\n\r\n")
+		require.NoError(t, err)
+		started := <-s.started
+		time.Sleep(2 * disconnectCheckDelay)
+		require.NoError(t, started.Err(), "request %d", index)
+		s.released <- struct{}{}
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
+}

@@ -53,6 +53,9 @@ func (s *testServer) newHandlers() map[string]http.Handler {
 			writer.Header().Set(http.TrailerPrefix+"Result", "ok")
 		}),
 		"/wait": http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if request.URL.RawQuery == "read" {
+				_, _ = io.Copy(io.Discard, request.Body)
+			}
 			s.started <- request.Context()
 			select {
 			case <-s.released:
@@ -245,4 +248,23 @@ func TestShutdownCompletesRequestsInProgress(t *testing.T) {
 func TestShutdownTimeoutCancelsRequests(t *testing.T) {
 	runOnBothProtocols(t, func(c testClient) { _ = c.shutDownDuringRequest(func() {}) }, // Serve returns only after the handler.
 		func(s *Server) { s.ShutdownTimeout = time.Millisecond })
+}
+
+func TestClosedConnectionCancelsItsRequest(t *testing.T) {
+	runOnBothProtocols(t, func(c testClient) {
+		for _, body := range []string{"", "a"} {
+			ctx, closeConnection := context.WithCancel(c.Context())
+			request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.address+"/wait?read", strings.NewReader(body))
+			require.NoError(c, err)
+			var call errgroup.Group
+			call.Go(func() error {
+				_, err := c.client.Do(request) //nolint:bodyclose // It gets no reply.
+				return err
+			})
+			started := <-c.started
+			closeConnection()
+			require.ErrorIs(c, call.Wait(), context.Canceled)
+			require.Eventually(c, func() bool { return started.Err() != nil }, testTimeout, time.Millisecond)
+		}
+	})
 }
