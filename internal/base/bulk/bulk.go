@@ -61,6 +61,13 @@ func (l *Limiter) Acquire(ctx context.Context, byteCount int64, timeout time.Dur
 // IsEmpty reports whether s holds nothing.
 func (s *Share) IsEmpty() bool { return s.byteCount == 0 }
 
+// Split moves up to byteCount bytes of s to the result.
+func (s *Share) Split(byteCount int64) Share {
+	byteCount = min(byteCount, s.byteCount)
+	s.byteCount -= byteCount
+	return Share{s.limiter, byteCount}
+}
+
 // ReduceTo releases what s holds above maxBytes.
 func (s *Share) ReduceTo(maxBytes int64) {
 	if s.byteCount > maxBytes {

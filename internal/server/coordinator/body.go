@@ -19,8 +19,8 @@ func getAdmittedBody(ctx context.Context) *admittedBody {
 	return ctx.Value(admittedBodyKey{}).(*admittedBody)
 }
 
-// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read. A large one waits, unless
-// it is a stream, whose small calls would wait too.
+// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read. A large one waits, and so
+// does a large message of a stream.
 type admittedBody struct {
 	io.ReadCloser
 	admittedCall
@@ -33,12 +33,12 @@ type admittedBody struct {
 }
 
 func (b *admittedBody) Read(buffer []byte) (count int, err error) {
-	if b.largeBytes == 0 && b.controller == nil && b.callContext != nil {
+	if b.largeShare.IsEmpty() && b.callContext != nil {
 		switch smallBytes := minLargeBytes - b.reader.readBytes; {
-		case b.contentLength >= minLargeBytes && b.reader.readBytes == 0:
-			err = b.waitForLargeBytes(b.callContext, b.contentLength)
+		case b.contentLength >= minLargeBytes && b.reader.readBytes == 0 && b.controller == nil:
+			err = b.waitForLargeShare(b.callContext, b.contentLength)
 		case smallBytes == 0: // gRPC sends no Content-Length.
-			err = b.waitForLargeBytes(b.callContext, record.MaxRequestBytes)
+			err = b.waitForLargeShare(b.callContext, record.MaxRequestBytes)
 		case smallBytes > 0:
 			buffer = buffer[:min(int64(len(buffer)), smallBytes)]
 		}
@@ -47,7 +47,7 @@ func (b *admittedBody) Read(buffer []byte) (count int, err error) {
 		count, err = b.reader.Read(buffer)
 	}
 	if errors.Is(err, io.EOF) {
-		b.limitLargeBytes(b.reader.readBytes)
+		b.largeShare.ReduceTo(b.reader.readBytes)
 	} else if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
 		b.releaseCapacity() // The reply may wait for the rest of the body.
 	}
@@ -56,6 +56,7 @@ func (b *admittedBody) Read(buffer []byte) (count int, err error) {
 
 // takeReservation moves the reservation to the caller. The next message of the stream costs only its bytes.
 func (b *admittedBody) takeReservation() (taken reservation) {
+	b.largeShare.ReduceTo(b.reader.readBytes)
 	taken, b.reservation, b.reader.readBytes = b.reservation, reservation{handler: b.handler, isMessage: true}, 0
 	return taken
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
+	"jubilee.example/jubilee/internal/base/bulk"
 )
 
 // budget is the one limit on the calls in progress. A call costs its size in bytes, but at least an
@@ -12,14 +12,14 @@ import (
 type budget struct {
 	capacity, minCost int64
 	used              atomic.Int64
-	// largeBytes is the half of capacity for which large calls wait in arrival order. See largecalls.go.
-	largeBytes *semaphore.Weighted
+	// largeCalls is the half of capacity for which large calls wait. See largecalls.go.
+	largeCalls *bulk.Limiter
 }
 
 func newBudget(maxCalls int, maxBytes int64) *budget {
 	minCost := max(maxBytes/int64(maxCalls), 1)
 	capacity := minCost * int64(maxCalls)
-	return &budget{capacity: capacity, minCost: minCost, largeBytes: semaphore.NewWeighted(capacity / 2)}
+	return &budget{capacity: capacity, minCost: minCost, largeCalls: bulk.NewLimiter(capacity / 2)}
 }
 
 // getLimit returns how much of the budget may be used after a reservation has grown to cost. The larger
@@ -50,8 +50,7 @@ func (b *budget) changeCost(previousCost, cost int64, isMessage bool) bool {
 type reservation struct {
 	handler             *admissionHandler
 	reservedBytes, cost int64
-	// largeBytes is the share in budget.largeBytes.
-	largeBytes int64
+	largeShare          bulk.Share
 	// isMessage means that it is for a message of a stream, which is not a call.
 	isMessage bool
 }
@@ -79,5 +78,5 @@ func (r *reservation) tryReserve(byteCount int64) bool {
 func (r *reservation) releaseCapacity() {
 	r.handler.budget.changeCost(r.cost, 0, r.isMessage)
 	r.reservedBytes, r.cost = 0, 0
-	r.limitLargeBytes(0)
+	r.largeShare.ReduceTo(0)
 }

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"hash/maphash"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,55 +15,89 @@ import (
 // the budget would refuse most of them after their transfer or their execution, and goodput would fall as callers are added.
 const minLargeBytes = 512 << 10
 
-// tryAcquireLargeBytes replaces the share of r in budget.largeBytes. If it fails, r has none.
-func (r *reservation) tryAcquireLargeBytes(byteCount int64) bool {
-	r.limitLargeBytes(0)
-	if byteCount = min(byteCount, r.handler.budget.capacity/2); !r.handler.budget.largeBytes.TryAcquire(byteCount) {
-		return false
-	}
-	r.largeBytes = byteCount
-	return true
-}
-
-// waitForLargeBytes is tryAcquireLargeBytes with a wait of up to three quarters of the call's timeout.
-func (r *reservation) waitForLargeBytes(ctx context.Context, byteCount int64) error {
-	r.limitLargeBytes(0)
-	timeout := r.handler.options.DefaultTimeout
+// waitForLargeShare replaces r.largeShare. If it fails, r has none.
+func (r *reservation) waitForLargeShare(ctx context.Context, byteCount int64) error {
+	r.largeShare.ReduceTo(0)
+	timeout, isAcquired := r.handler.options.DefaultTimeout, false
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout/4*3)
-	defer cancel()
-	if byteCount = min(byteCount, r.handler.budget.capacity/2); r.handler.budget.largeBytes.Acquire(ctx, byteCount) != nil {
+	if r.largeShare, isAcquired = r.handler.budget.largeCalls.Acquire(ctx, byteCount, timeout); !isAcquired {
 		return r.handler.byteRefusal.countError()
 	}
-	r.largeBytes = byteCount
 	return nil
 }
 
-func (r *reservation) limitLargeBytes(maxBytes int64) {
-	if r.largeBytes > maxBytes {
-		r.handler.budget.largeBytes.Release(r.largeBytes - maxBytes)
-		r.largeBytes = maxBytes
+// tryAcquireLargeShare is waitForLargeShare without the wait.
+func (r *reservation) tryAcquireLargeShare(byteCount int64) (isAcquired bool) {
+	r.largeShare.ReduceTo(0)
+	r.largeShare, isAcquired = r.handler.budget.largeCalls.TryAcquire(byteCount)
+	return isAcquired
+}
+
+// executeChargedRead adds the size of the reply to admitted. A read whose items were large before waits first. If a reply
+// is a quarter larger than expected and has to wait, it is dropped to free its memory, and the read is repeated.
+func (s *service) executeChargedRead(ctx context.Context, request *jubileev1.ReadRequest, header *tokenHeader, admitted *reservation) (*jubileev1.ReadResponse, error) {
+	for expectedBytes, isRepeated := s.itemSizes.estimateReplyBytes(request), false; ; isRepeated = true {
+		if expectedBytes >= minLargeBytes {
+			if err := admitted.waitForLargeShare(ctx, expectedBytes); err != nil {
+				return nil, err
+			}
+		}
+		reply, err := s.executeRead(ctx, request, header)
+		if err != nil {
+			return nil, err
+		}
+		byteCount := int64(proto.Size(reply))
+		if max(byteCount, expectedBytes) >= minLargeBytes {
+			s.itemSizes.recordItems(request, reply)
+		}
+		if byteCount >= max(minLargeBytes, expectedBytes/4*5) && !isRepeated && !admitted.tryAcquireLargeShare(byteCount) {
+			expectedBytes = byteCount
+			continue
+		}
+		if err := admitted.setReservedBytes(admitted.reservedBytes + byteCount); err != nil {
+			return nil, err
+		}
+		return reply, nil
 	}
 }
 
-// executeChargedRead adds the size of the reply to admitted. That size is known only afterwards, so a large reply that has
-// to wait is dropped to free its memory, and the read is then repeated. Refusing a read has no effect.
-func (s *service) executeChargedRead(ctx context.Context, request *jubileev1.ReadRequest, header *tokenHeader, admitted *reservation) (*jubileev1.ReadResponse, error) {
-	reply, err := s.executeRead(ctx, request, header)
-	byteCount := int64(proto.Size(reply))
-	if byteCount >= minLargeBytes && !admitted.tryAcquireLargeBytes(byteCount) {
-		if err = admitted.waitForLargeBytes(ctx, byteCount); err == nil {
-			reply, err = s.executeRead(ctx, request, header)
-			byteCount = int64(proto.Size(reply))
+// itemSizeTable remembers the sizes of the whole items of large replies. It is safe for concurrent use.
+// Each element has the high bits of a key's hash, and the size in its low sizeBitCount bits.
+type itemSizeTable [16 << 10]atomic.Uint64
+
+const (
+	sizeBitCount = 25
+	sizeMask     = 1<<sizeBitCount - 1
+)
+
+var keySeed = maphash.MakeSeed()
+
+// findElement returns nil if selector reads only a part of its item.
+func (t *itemSizeTable) findElement(selector *jubileev1.KeySelector) (element *atomic.Uint64, tag uint64) {
+	if len(selector.GetFields()) > 0 || selector.GetFieldRange() != nil {
+		return nil, 0
+	}
+	hash := maphash.String(keySeed, selector.GetKey())
+	return &t[hash%uint64(len(t))], hash &^ sizeMask
+}
+
+func (t *itemSizeTable) estimateReplyBytes(request *jubileev1.ReadRequest) (byteCount int64) {
+	for _, selector := range request.GetKeys() {
+		if element, tag := t.findElement(selector); element != nil {
+			if sizeBytes := element.Load() ^ tag; sizeBytes <= sizeMask {
+				byteCount += int64(sizeBytes)
+			}
 		}
 	}
-	if err == nil {
-		err = admitted.setReservedBytes(admitted.reservedBytes + byteCount)
+	return byteCount
+}
+
+func (t *itemSizeTable) recordItems(request *jubileev1.ReadRequest, reply *jubileev1.ReadResponse) {
+	for index, selector := range request.GetKeys() {
+		if element, tag := t.findElement(selector); element != nil {
+			element.Store(tag | uint64(min(proto.Size(reply.GetItems()[index]), sizeMask)))
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return reply, nil
 }

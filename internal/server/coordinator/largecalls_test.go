@@ -5,15 +5,24 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/base/bulk"
 )
+
+func (s *testServer) acquireAllLargeBytes() bulk.Share {
+	limit := s.server.admission.budget
+	share, isAcquired := limit.largeCalls.Acquire(s.Context(), limit.capacity, time.Minute)
+	require.True(s, isAcquired)
+	return share
+}
 
 func TestLargeCallsWaitInsteadOfExceedingTheBudget(t *testing.T) {
 	const callCount, valueBytes, maxBytes = 12, 1 << 20, 16 << 20
-	runOnBothProtocols(t, Options{MaxBufferedBytes: maxBytes}, func(s *testServer) {
+	runOnAllProtocols(t, Options{MaxBufferedBytes: maxBytes}, func(s *testServer) {
 		request := parseMessage[jubileev1.ReadRequest](s, `{"keys": [{"key": "large0"}, {"key": "large1"}]}`)
 		var calls errgroup.Group
 		for range callCount {
@@ -29,15 +38,37 @@ func TestLargeCallsWaitInsteadOfExceedingTheBudget(t *testing.T) {
 			})
 		}
 		require.NoError(s, calls.Wait())
-		require.NoError(s, s.server.admission.budget.largeBytes.Acquire(s.Context(), maxBytes/2), "every call releases its share")
+		s.acquireAllLargeBytes() // Every call has released its share.
 	})
 }
 
 func TestLargeCallIsRefusedAfterItsWaitWhileSmallOnesPass(t *testing.T) {
-	runOnBothProtocols(t, Options{DefaultTimeout: 4 * time.Second}, func(s *testServer) {
-		limit := s.server.admission.budget
-		require.True(s, limit.largeBytes.TryAcquire(limit.capacity/2))
+	runOnAllProtocols(t, Options{DefaultTimeout: 4 * time.Second}, func(s *testServer) {
+		s.acquireAllLargeBytes()
 		s.requireError(commitWrites(s, s.client, newPuts("large", 1, 2*minLargeBytes)...), connect.CodeResourceExhausted)
 		require.False(s, s.readItem("large0").GetExists())
+	})
+}
+
+func TestReadOfKnownLargeItemsWaitsBeforeItRuns(t *testing.T) {
+	runOnAllProtocols(t, Options{DefaultTimeout: 4 * time.Second}, func(s *testServer) {
+		require.NoError(s, commitWrites(s, s.client, newPuts("large", 1, 2*minLargeBytes)...))
+		require.Len(s, s.readItem("large0").GetValue(), 2*minLargeBytes)
+		share := s.acquireAllLargeBytes()
+		_, err := s.callRead(`{"keys": [{"key": "large0"}]}`)
+		s.requireError(err, connect.CodeResourceExhausted)
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(s.server.service.metrics.read.calls[0])
+		families, err := registry.Gather()
+		require.NoError(s, err)
+		require.Equal(s, 1.0, families[0].GetMetric()[0].GetCounter().GetValue(), "executed reads")
+		_, err = s.callRead(`{"keys": [{"key": "large0", "fields": ["a"]}]}`)
+		require.NoError(s, err)
+
+		share.ReduceTo(0)
+		s.mustCommit(`{"writes": [{"key": "large0", "delete": {}}]}`)
+		require.False(s, s.readItem("large0").GetExists())
+		s.acquireAllLargeBytes()
+		require.False(s, s.readItem("large0").GetExists(), "the item is now known to be small")
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
@@ -17,13 +18,15 @@ type refusal struct {
 	message string
 	counter prometheus.Counter
 	// replies has the unary reply for each common Content-Type, and result the reply in a stream.
-	replies map[string]*httpserver.FixedReply
-	result  *jubileev1.CallResult_Error
+	replies       map[string]*httpserver.FixedReply
+	result        *jubileev1.CallResult_Error
+	encodedResult []byte
 }
 
 func newRefusal(counter prometheus.Counter, message string) *refusal {
 	r := &refusal{message: message, counter: counter, replies: map[string]*httpserver.FixedReply{}}
 	r.result = &jubileev1.CallResult_Error{Error: newErrorResult(r.newError(), "").GetError()}
+	r.encodedResult, _ = proto.Marshal(&jubileev1.CallResult{Response: r.result}) // Its strings are valid UTF-8.
 	for _, contentType := range []string{"application/json", "application/proto", "application/grpc", "application/grpc+proto"} {
 		r.replies[contentType] = httpserver.RecordReply(func(writer http.ResponseWriter) {
 			r.writeReply(writer, &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {contentType}}})

@@ -21,6 +21,8 @@ type encodedRequest struct {
 	data []byte
 	// format is nil for an empty gRPC message.
 	format apiwire.Format
+	// buffer is reused for the small messages of a stream. Decoding retains no input.
+	buffer []byte
 }
 
 // deferringCodec unmarshals only to an encodedRequest.
@@ -32,7 +34,8 @@ type deferringCodec struct {
 func (c deferringCodec) Name() string { return c.name }
 
 func (c deferringCodec) Unmarshal(data []byte, message any) error {
-	*message.(*encodedRequest) = encodedRequest{bytes.Clone(data), c.Format}
+	request := message.(*encodedRequest)
+	request.data, request.format = append(request.buffer[:0], data...), c.Format
 	return nil
 }
 

@@ -20,7 +20,8 @@ type service struct {
 	metrics  *metrics
 	gate     *cpuGate
 	// workers runs the calls of HTTP/2 connections.
-	workers *workerpool.Pool
+	workers   *workerpool.Pool
+	itemSizes itemSizeTable
 }
 
 // tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.

@@ -23,6 +23,9 @@ type serverStream struct {
 	body      *admittedBody
 	results   chan apiwire.StreamElement[jubileev1.CallResult]
 	calls     sync.WaitGroup
+	sendMutex sync.Mutex
+	// refusals is the buffer of filterCalls.
+	refusals []byte
 }
 
 // executeStream sends the result of every call that it started before it returns, unless it cannot send.
@@ -73,7 +76,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 
 func (s *serverStream) sendResults(first apiwire.StreamElement[jubileev1.CallResult]) error {
 	batch, results := apiwire.CollectBatch(first, s.results)
-	err := s.stream.Send(&jubileev1.ExecuteResponse{Results: results})
+	err := s.sendResponse(&jubileev1.ExecuteResponse{Results: results})
 	for _, element := range batch {
 		if element.Release != nil {
 			element.Release()
@@ -83,8 +86,11 @@ func (s *serverStream) sendResults(first apiwire.StreamElement[jubileev1.CallRes
 }
 
 func (s *serverStream) receiveCalls(ctx context.Context) error {
-	for {
-		message, err := s.stream.Receive()
+	for message := new(encodedRequest); ; *message = (encodedRequest{buffer: message.buffer}) {
+		err := s.stream.Conn().Receive(message)
+		if len(message.data) < minLargeBytes && message.data != nil {
+			message.buffer = message.data
+		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -108,19 +114,10 @@ func (s *serverStream) startCalls(ctx context.Context, message *encodedRequest) 
 		return err
 	}
 	var admitted []admittedCall // Of the first calls that remain in message.
-	admitCall := func(callID int64) bool {
-		call, cause := s.admission.admitCall()
-		if cause != nil {
-			s.queueRefusal(callID, cause)
-		} else {
-			admitted = append(admitted, call)
-		}
-		return cause == nil
-	}
 	// Decoding would be most of the cost of a refusal. The calls of a large message could leave no budget to decode it.
 	if message.format == apiwire.Binary && !message.isCompressed() && len(message.data) < minLargeBytes {
 		messageBytes.releaseCapacity()
-		message.data = apiwire.FilterCalls(message.data, admitCall)
+		admitted = s.filterCalls(message)
 	}
 	request := &jubileev1.ExecuteRequest{}
 	if err := message.decodeInto(request, &messageBytes); err != nil {
@@ -129,18 +126,59 @@ func (s *serverStream) startCalls(ctx context.Context, message *encodedRequest) 
 		}
 		return err
 	}
-	messageBytes.releaseCapacity() // The calls take over the bytes of their message.
+	// The calls take over the bytes of their message.
+	largeShare := messageBytes.largeShare.Split(MaxBodyBytes)
+	defer largeShare.ReduceTo(0)
+	messageBytes.releaseCapacity()
 	for _, call := range request.GetCalls() {
-		if len(admitted) > 0 || admitCall(call.GetCallId()) {
-			s.startCall(ctx, call, admitted[0])
-			admitted = admitted[1:]
+		if len(admitted) == 0 {
+			next, cause := s.admission.admitCall()
+			if cause != nil {
+				s.queueRefusal(call.GetCallId(), cause)
+				continue
+			}
+			admitted = append(admitted, next)
 		}
+		byteCount := int64(proto.Size(call))
+		admitted[0].largeShare = largeShare.Split(byteCount)
+		s.startCall(ctx, call, byteCount, admitted[0])
+		admitted = admitted[1:]
 	}
 	return nil
 }
 
-func (s *serverStream) startCall(ctx context.Context, call *jubileev1.Call, admitted admittedCall) {
-	if elementCount := countElements(call.GetRead()) + countElements(call.GetCommit()); !admitted.tryReserve(int64(proto.Size(call) + elementBytes*elementCount)) {
+// filterCalls removes the refused calls from a binary message, and sends their results.
+func (s *serverStream) filterCalls(message *encodedRequest) (admitted []admittedCall) {
+	message.data = apiwire.FilterCalls(message.data, func(callID int64) bool {
+		call, cause := s.admission.admitCall()
+		if cause == nil {
+			admitted = append(admitted, call)
+		} else if s.refusals = apiwire.AppendResult(s.refusals, callID, cause.encodedResult); len(s.refusals) >= apiwire.StreamBatchBytes {
+			s.sendRefusals()
+		}
+		return cause == nil
+	})
+	s.sendRefusals()
+	return admitted
+}
+
+func (s *serverStream) sendRefusals() {
+	if len(s.refusals) > 0 {
+		response := &jubileev1.ExecuteResponse{}
+		response.ProtoReflect().SetUnknown(s.refusals) // The codec copies these bytes into the message.
+		_ = s.sendResponse(response)                   // The next Receive fails too.
+		s.refusals = s.refusals[:0]
+	}
+}
+
+func (s *serverStream) sendResponse(response *jubileev1.ExecuteResponse) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	return s.stream.Send(response)
+}
+
+func (s *serverStream) startCall(ctx context.Context, call *jubileev1.Call, byteCount int64, admitted admittedCall) {
+	if elementCount := countElements(call.GetRead()) + countElements(call.GetCommit()); !admitted.tryReserve(byteCount + int64(elementBytes*elementCount)) {
 		admitted.releaseCapacity()
 		s.admission.byteRefusal.counter.Inc()
 		s.queueRefusal(call.GetCallId(), s.admission.byteRefusal)

@@ -2,7 +2,7 @@ package apiwire
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-// The numbers of ExecuteRequest.calls and Call.call_id.
+// The numbers of ExecuteRequest.calls and Call.call_id, and of ExecuteResponse.results and CallResult.call_id.
 const callsField, callIDField = 1, 1
 
 // FilterCalls removes from a binary ExecuteRequest the calls for which shouldKeep returns false, without
@@ -25,6 +25,14 @@ func FilterCalls(data []byte, shouldKeep func(callID int64) bool) []byte {
 		data = data[tagLength+valueLength:]
 	}
 	return append(kept, data...)
+}
+
+// AppendResult adds a result to a binary ExecuteResponse. encodedResult is a binary CallResult without a call_id.
+func AppendResult(response []byte, callID int64, encodedResult []byte) []byte {
+	length := protowire.SizeTag(callIDField) + protowire.SizeVarint(uint64(callID)) + len(encodedResult)
+	response = protowire.AppendVarint(protowire.AppendTag(response, callsField, protowire.BytesType), uint64(length))
+	response = protowire.AppendVarint(protowire.AppendTag(response, callIDField, protowire.VarintType), uint64(callID))
+	return append(response, encodedResult...)
 }
 
 func findCallID(call []byte) (callID int64, isValid bool) {

@@ -3,6 +3,7 @@ package apiwire
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,18 @@ func FuzzFilterCallsAgreesWithDecoding(f *testing.F) {
 		require.NoError(t, Binary.Unmarshal(FilterCalls(bytes.Clone(data), func(callID int64) bool { return callID%2 == 0 }), actual))
 		require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
 	})
+}
+
+func TestAppendResultAgreesWithEncoding(t *testing.T) {
+	failure := &jubileev1.CallResult_Error{Error: &jubileev1.CallError{Code: "resource_exhausted", Message: strings.Repeat("m", 100)}}
+	encoded, err := proto.Marshal(&jubileev1.CallResult{Response: failure})
+	require.NoError(t, err)
+	var data []byte
+	expected, actual := &jubileev1.ExecuteResponse{}, &jubileev1.ExecuteResponse{}
+	for _, callID := range []int64{0, 1, 1 << 40, -1} {
+		data = AppendResult(data, callID, encoded)
+		expected.Results = append(expected.Results, &jubileev1.CallResult{CallId: callID, Response: failure})
+	}
+	require.NoError(t, proto.Unmarshal(data, actual))
+	require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
 }
