@@ -108,7 +108,7 @@ linters:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
-            - "**/internal/{base/atomicfile,base/cores,base/delay,base/eventloop,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/{base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
             - "**/internal/protocol/{hlc,message,record,token,writer}/*"
             - "!$test"
           list-mode: strict
@@ -126,6 +126,7 @@ linters:
             - golang.org/x/sys
             - google.golang.org/protobuf
             - jubilee.example/jubilee/internal/base/atomicfile$
+            - jubilee.example/jubilee/internal/base/bulk$
             - jubilee.example/jubilee/internal/base/delay$
             - jubilee.example/jubilee/internal/base/cores$
             - jubilee.example/jubilee/internal/base/eventloop$

@@ -21,8 +21,6 @@ type encodedRequest struct {
 	data []byte
 	// format is nil for an empty gRPC message.
 	format apiwire.Format
-	// buffer is reused for the small messages of a stream. Decoding retains no input.
-	buffer []byte
 }
 
 // deferringCodec unmarshals only to an encodedRequest.
@@ -35,7 +33,8 @@ func (c deferringCodec) Name() string { return c.name }
 
 func (c deferringCodec) Unmarshal(data []byte, message any) error {
 	request := message.(*encodedRequest)
-	request.data, request.format = append(request.buffer[:0], data...), c.Format
+	request.data = append(request.data[:0], data...)
+	request.format = c.Format
 	return nil
 }
 

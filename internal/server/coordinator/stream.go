@@ -86,10 +86,11 @@ func (s *serverStream) sendResults(first apiwire.StreamElement[jubileev1.CallRes
 }
 
 func (s *serverStream) receiveCalls(ctx context.Context) error {
-	for message := new(encodedRequest); ; *message = (encodedRequest{buffer: message.buffer}) {
+	for buffer := []byte(nil); ; {
+		message := &encodedRequest{data: buffer[:0]} // Decoding retains no input.
 		err := s.stream.Conn().Receive(message)
-		if len(message.data) < minLargeBytes && message.data != nil {
-			message.buffer = message.data
+		if len(message.data) < minLargeBytes {
+			buffer = message.data
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
