@@ -36,6 +36,7 @@ linters:
           list-mode: lax
           allow:
             - jubilee.example/jubilee/internal/protocol/
+            - jubilee.example/jubilee/internal/base/prefetch$
             - jubilee.example/jubilee/kv$
           deny:
             - pkg: jubilee.example/jubilee

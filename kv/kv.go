@@ -103,8 +103,8 @@ type ScanResult struct {
 // Store is a sharded key-value store. Its methods are safe for concurrent use and do not block.
 //
 // Each method calls done exactly once, within a bounded time, from any goroutine, possibly before
-// the method returns. done must not block. The store may retain the request's slices, so the caller
-// must not modify them.
+// the method returns. done must not block. The store may retain the request's slices, so neither
+// side may modify them.
 type Store interface {
 	// Submit executes batch on shard. On success done receives one Result per operation, in order.
 	Submit(shard int, batch Batch, done func([]Result, error))

@@ -57,11 +57,7 @@ func New(config Config, environment Environment) *Agent {
 		environment:  environment,
 		now:          now,
 		clock:        hlc.NewClock(now),
-		requestTable: requestTable{requests: map[requestKey]*request{}},
-		keyCache:     keyCache{keys: map[string]*keyState{}},
-		attemptTable: attemptTable{attempts: map[record.Attempt]*attemptState{}},
 		queryTable:   queryTable{queries: map[uint64]*query{}, queryQueues: map[int]*queryQueue{}, lastQueryID: config.Owner},
-		statusCache:  statusCache{statuses: map[record.ID]*statusState{}},
 		reservations: map[record.ID][]*reservation{},
 	}
 	a.scheduleAfter(0, a.readShardForTakeover)

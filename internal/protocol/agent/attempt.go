@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -25,6 +26,8 @@ type attemptState struct {
 	guards        []*guard
 	prepares      []*prepareRequest
 	inlineVersion [1]*version
+	// firstVersion is the memory of the first version that a Prepare adds.
+	firstVersion  addedVersion
 	inlinePrepare [1]*prepareRequest
 	isEnded       bool
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
@@ -49,21 +52,27 @@ type attemptState struct {
 }
 
 type attemptTable struct {
-	attempts    map[record.Attempt]*attemptState
-	reviewQueue delayQueue[*attemptState]
+	attempts    hashTable[attemptState]
+	reviewQueue delayQueue[attemptState]
 	// lastSequence numbers the Prepares in the order in which they request locks (Q1), and the delegated Commits.
 	lastSequence uint64
 	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.
 	commitLatency time.Duration
 }
 
+func hashAttempt(attempt record.Attempt) uint64 { return hashPair(hashID(attempt.ID), attempt.Nonce) }
+
+func (a *Agent) findAttempt(target record.Attempt) *attemptState {
+	return a.attempts.findValue(hashAttempt(target), func(attempt *attemptState) bool { return attempt.Attempt == target })
+}
+
 func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 	decoded := encoded.Decode()
-	attempt := a.attempts[decoded]
+	attempt := a.findAttempt(decoded)
 	if attempt == nil {
 		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
 		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
-		a.attempts[decoded] = attempt
+		a.attempts.addValue(hashAttempt(decoded), attempt)
 		a.reviewQueue.pushValue(attempt, a.now)
 	}
 	return attempt
@@ -91,7 +100,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	if commitTs != 0 {
 		a.releaseReservations(target.ID)
 	}
-	attempt := a.attempts[target]
+	attempt := a.findAttempt(target)
 	if attempt == nil {
 		return
 	}
@@ -99,6 +108,8 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 		addLatencySample(&a.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout)
 	}
 	for _, v := range attempt.versions {
+		prefetch.LoadObject(v.key)
+		prefetchElement(v.Operations, 0)
 		a.resolveVersion(v, commitTs)
 	}
 	a.endAttempt(attempt)
@@ -124,7 +135,7 @@ func (a *Agent) endAttempt(attempt *attemptState) {
 		a.wakeTask(&r.task)
 	}
 	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
-	delete(a.attempts, attempt.Attempt)
+	a.attempts.removeValue(hashAttempt(attempt.Attempt), attempt)
 }
 
 // reviewAttempts aborts orphans (G1), which also learns the outcomes that no Resolve has brought (C7).

@@ -58,7 +58,7 @@ func TestStatusAgentCommitsOnVotesOfAllShards(t *testing.T) {
 			for _, vote := range c.votes {
 				t1.sendMessage(&message.Message{Body: &message.Message_Vote{Vote: vote}}).run(h)
 			}
-			stored := h.agent.statuses[attempt.ID].record
+			stored := h.agent.findStatus(attempt.ID).record
 			require.Equal(t, c.expected, stored.State)
 			require.Equal(t, c.expected == record.Status_COMMITTED, stored.CommitTs > highTs)
 			require.Equal(t, map[record.Status_State][]string{record.Status_COMMITTED: {"T1 resolved on shard 1"}}[c.expected], h.events)

@@ -27,7 +27,7 @@ type KeyBlocker struct {
 
 // DescribeKey changes nothing. A key with a blocker is in memory once the first scan has ended.
 func (a *Agent) DescribeKey(key string) (description KeyDescription) {
-	k := a.keys[key]
+	k := a.findKey(key)
 	if k == nil {
 		return description
 	}

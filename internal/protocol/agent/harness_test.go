@@ -185,8 +185,8 @@ func runScripts(t *testing.T, cases []scriptCase) {
 func (h *harness) requireCleanup(t *testing.T) {
 	h.advanceTime(time.Minute)
 	require.NoError(t, h.agent.Err())
-	require.Empty(t, h.agent.requests)
-	require.Empty(t, h.agent.attempts)
+	require.Zero(t, h.agent.requests.length)
+	require.Zero(t, h.agent.attempts.length)
 	require.Empty(t, h.agent.reservations)
 }
 

@@ -19,7 +19,7 @@ func (a *Agent) passPriority(l *lock, holder *attemptState) {
 }
 
 func (a *Agent) handleInheritance(inheritance *message.Inheritance) {
-	attempt := a.attempts[inheritance.GetAttempt().Decode()]
+	attempt := a.findAttempt(inheritance.GetAttempt().Decode())
 	if attempt == nil || attempt.hasPriorityOver(priority{startTimeUs: inheritance.GetStartTimeUs()}) {
 		return
 	}

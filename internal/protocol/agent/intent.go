@@ -151,7 +151,7 @@ func (a *Agent) visitIntent(s *scan, entry kv.Entry) bool {
 	}
 	isReplaced := true
 	for _, key := range listed.Keys {
-		if epoch == a.getEpoch() && a.keys[key] == nil {
+		if epoch == a.getEpoch() && a.findKey(key) == nil {
 			continue // This agent has evicted it, so it was idle.
 		}
 		isReplaced = s.waitUntilListed(key) && isReplaced

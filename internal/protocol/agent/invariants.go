@@ -13,17 +13,17 @@ func (a *Agent) assertInvariants() {
 	if a.err != nil {
 		return
 	}
-	a.assertTrue(len(a.requests) == a.requestsByAge.length, "requests and requestsByAge have equal lengths", len(a.requests))
-	for _, k := range a.keys {
+	a.assertTrue(a.requests.length == a.requestsByAge.length, "requests and requestsByAge have equal lengths", a.requests.length)
+	for k := range a.keys.iterateValues() {
 		a.assertVersionInvariants(k)
 		a.assertLockInvariants(k)
 	}
-	for _, attempt := range a.attempts {
+	for attempt := range a.attempts.iterateValues() {
 		for _, v := range attempt.versions {
 			a.assertTrue(v.attempt == attempt && slices.Contains(v.key.undecided, v), "an attempt's version is undecided on its key", attempt)
 		}
 		for _, g := range attempt.guards {
-			a.assertTrue(slices.Contains(g.key.guards, g) && a.keys[g.key.key] == g.key, "an attempt's guard is on a cached key", attempt)
+			a.assertTrue(slices.Contains(g.key.guards, g) && a.findKey(g.key.key) == g.key, "an attempt's guard is on a cached key", attempt)
 		}
 	}
 	for id, reservations := range a.reservations {

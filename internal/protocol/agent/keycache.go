@@ -45,15 +45,14 @@ type keyState struct {
 	storedRuns, writingRuns []*record.ChunkRun
 	// startedWrites and completedWrites count CASes. They differ while one is in flight.
 	startedWrites, completedWrites uint64
-	isDirty, isWriteRequested      bool
-	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
-	isCollected bool
+	// writingVersionCount is the number of unsettled versions that the CAS in flight covers. isDeleting reports that it deletes the record.
+	writingVersionCount       int
+	isDeleting                bool
+	isDirty, isWriteRequested bool
 	// isPreserving reports that a pre-image is being stored, and preservedTs is that of the last one (S3).
 	isPreserving bool
 	preservedTs  hlc.Timestamp
 
-	// validUntilTs is at least that of every read reply. No Prepare of a write replies before the clock has reached it (R3).
-	validUntilTs hlc.Timestamp
 	// writeDelayEndsAt is the time before which no Prepare that adds a version replies (V5).
 	writeDelayEndsAt time.Duration
 	// writeDelayRefilledAt is when the token bucket of such delays is full again.
@@ -74,15 +73,24 @@ type keyState struct {
 	inlineVersions [3]*version
 	inlineMask     [1]item.Mask
 	inlineWatchers [2]*task
-	pinCount       int
 	writeRate      rateMeter
+	residency
+}
 
+// residency is the part of a keyState that eviction examines.
+type residency struct {
+	hash uint64
+	// validUntilTs is at least that of every read reply. No Prepare of a write replies before the clock has reached it (R3).
+	validUntilTs hlc.Timestamp
+	pinCount     int
+	position     listPosition // In idleList, or in activeKeys if that is nil.
+	idleList     *idleList
+	idleBytes    int
 	// wasReused gives the key a second chance before eviction.
-	wasReused                                bool
+	wasReused bool
+	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
+	isCollected                              bool
 	isChanged, isRewriteQueued, isTrimQueued bool
-	node                                     listNode[keyState] // In idleList, or in activeKeys if that is nil.
-	idleList                                 *idleList
-	idleBytes                                int
 }
 
 // A plain key has no chunks, and at most maxPlainEntryCount entries. plainKeyCacheDivisor is the ratio of CacheBytes to
@@ -94,36 +102,41 @@ const (
 
 // idleList holds idle keys, starting with the next to evict.
 type idleList struct {
-	linkedList[keyState]
+	ringList[keyState]
 	sizeBytes int
 }
 
 // keyCache holds the keys in memory. A key is active while it has work that must not be forgotten,
 // and otherwise idle. Only idle keys are evicted.
 type keyCache struct {
-	keys       map[string]*keyState
-	activeKeys linkedList[keyState]
+	keys       hashTable[keyState]
+	activeKeys ringList[keyState]
 	// An idle plain key is cheap to load again, and the store has its own cache. Keeping few
 	// of them keeps the heap that the garbage collector traverses small.
 	idlePlainKeys, idleMapKeys                idleList
 	changedKeys                               []*keyState
 	keysToWrite                               []*keyState
-	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[*keyState]
+	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[keyState]
 	scratchData                               record.Data
 	spareLoad                                 *keyLoad
 	// evictedValidUntilTs is the largest validUntilTs of the evicted keys.
 	evictedValidUntilTs hlc.Timestamp
 }
 
+func (a *Agent) findKey(key string) *keyState {
+	return a.keys.findValue(hashString(key), func(k *keyState) bool { return k.key == key })
+}
+
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.
 func (a *Agent) pinKey(key string) *keyState {
-	k := a.keys[key]
+	k := a.findKey(key)
 	if k == nil {
 		storeKey := record.GetDataKey(key)
-		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey, validUntilTs: a.evictedValidUntilTs}
+		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey}
+		k.hash, k.validUntilTs = hashString(key), a.evictedValidUntilTs
 		k.resetSlices()
-		a.activeKeys.pushBack(&k.node, k)
-		a.keys[k.key] = k
+		a.activeKeys.pushBack(&k.position, k)
+		a.keys.addValue(k.hash, k)
 		a.loadKey(k)
 	} else {
 		k.wasReused = true
@@ -179,12 +192,12 @@ func (k *keyState) hasWork() bool {
 func (a *Agent) updateResidency(k *keyState) {
 	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.isTombstonePinned(k)); {
 	case isIdle && k.idleList == nil:
-		a.activeKeys.removeNode(&k.node)
+		a.activeKeys.removeValue(k.position)
 		a.unlistKey(k)
 		a.addIdleKey(k)
 	case !isIdle && k.idleList != nil:
 		k.leaveIdleList()
-		a.activeKeys.pushBack(&k.node, k)
+		a.activeKeys.pushBack(&k.position, k)
 	}
 }
 
@@ -196,9 +209,9 @@ func (a *Agent) addIdleKey(k *keyState) {
 	k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
 	k.idleList.sizeBytes += k.idleBytes
 	if k.isCollected {
-		k.idleList.insertAfter(nil, &k.node, k)
+		k.idleList.pushFront(&k.position, k)
 	} else {
-		k.idleList.pushBack(&k.node, k)
+		k.idleList.pushBack(&k.position, k)
 	}
 	if len(k.watchers)+len(k.writeWatchers) == 0 {
 		k.resetSlices()
@@ -206,7 +219,7 @@ func (a *Agent) addIdleKey(k *keyState) {
 }
 
 func (k *keyState) leaveIdleList() {
-	k.idleList.removeNode(&k.node)
+	k.idleList.removeValue(k.position)
 	k.idleList.sizeBytes -= k.idleBytes
 	k.idleList = nil
 }
@@ -220,19 +233,20 @@ func (a *Agent) evictKeys() {
 // so that a cache smaller than one list does not load that list for each read.
 func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 	for remaining := keys.length; remaining > 0; remaining-- {
-		k := keys.first.value
+		k := keys.getFirst()
 		if fits := keys.sizeBytes <= maxBytes || keys.length == 1 && maxBytes > 0; fits && !k.isCollected {
 			return
 		}
+		a.prefetchEvictions(keys)
 		if k.pinCount > 0 || k.isChanged || k.wasReused && !k.isCollected {
 			k.wasReused = false
-			keys.removeNode(&k.node)
-			keys.pushBack(&k.node, k)
+			keys.removeValue(k.position)
+			keys.pushBack(&k.position, k)
 			continue
 		}
 		a.countPath(pathKeyEvicted)
 		k.leaveIdleList()
-		delete(a.keys, k.key)
+		a.keys.removeValue(k.hash, k)
 		a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)
 		k.base = item.Base{} // trimQueue may still refer to k.
 	}

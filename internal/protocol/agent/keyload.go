@@ -21,21 +21,23 @@ type keyLoad struct {
 }
 
 func (a *Agent) loadKey(k *keyState) {
-	a.readRecord(k.storeKey, func(result kv.Result) {
-		load := a.spareLoad
-		if a.spareLoad = nil; load == nil {
-			load = &keyLoad{}
-		}
-		load.agent, load.key, load.storeVersion = a, k, result.Version
-		load.runner = load
-		if result.Version != 0 && (!a.decodeRecord(k.storeKey, result.Value, &load.data) || !a.verifyEpoch(load.data.Epoch)) {
-			return
-		}
-		load.readChunks()
-		if load.makeProgress(); k.isLoaded { // It has waited for nothing, so nothing refers to it.
-			*load, a.spareLoad = keyLoad{}, load
-		}
-	})
+	a.queuedReads.addOperation(newRelaxedGet(k.storeKey), completion{key: k, handleKey: (*Agent).handleGetResult})
+}
+
+func (a *Agent) handleGetResult(k *keyState, result kv.Result) {
+	load := a.spareLoad
+	if a.spareLoad = nil; load == nil {
+		load = &keyLoad{}
+	}
+	load.agent, load.key, load.storeVersion = a, k, result.Version
+	load.runner = load
+	if result.Version != 0 && (!a.decodeRecord(k.storeKey, result.Value, &load.data) || !a.verifyEpoch(load.data.Epoch)) {
+		return
+	}
+	load.readChunks()
+	if load.makeProgress(); k.isLoaded { // It has waited for nothing, so nothing refers to it.
+		*load, a.spareLoad = keyLoad{}, load
+	}
 }
 
 // reloadKey discards the state of k, which no longer matches the store (O4). Guards and waiters

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -36,7 +37,7 @@ func (a *Agent) deferWrite(k *keyState) {
 
 // selectRewriteQueue predicts from the age of the previous write whether the next one will come within
 // RewriteDelay. If not, waiting would only let the key leave the caches of the processor and the store.
-func (a *Agent) selectRewriteQueue(k *keyState) *delayQueue[*keyState] {
+func (a *Agent) selectRewriteQueue(k *keyState) *delayQueue[keyState] {
 	if k.base.GetTs()+hlc.ConvertDuration(coldKeyRewriteDelays*a.config.RewriteDelay) < a.clock.Read() {
 		return &a.coldRewriteQueue
 	}
@@ -48,11 +49,12 @@ func (a *Agent) selectRewriteQueue(k *keyState) *delayQueue[*keyState] {
 func (a *Agent) queueRewrites() time.Duration {
 	delay := a.config.RewriteDelay
 	deadline := min(a.rewriteQueue.getDeadline(delay), a.coldRewriteQueue.getDeadline(delay))
-	if deadline > a.now && len(a.keysToWrite)+len(a.queuedWrites) == 0 {
+	if deadline > a.now && len(a.keysToWrite)+len(a.queuedWrites.operations) == 0 {
 		return deadline
 	}
 	rewrite := func(k *keyState) {
 		if k.isRewriteQueued = false; k.isDirty {
+			prefetch.LoadObject(k.base.GetItem())
 			a.requestWrite(k)
 		}
 	}
@@ -62,7 +64,8 @@ func (a *Agent) queueRewrites() time.Duration {
 
 // writeKeys starts one CAS for each key that needs one and has none in flight (O4).
 func (a *Agent) writeKeys() {
-	for _, k := range a.keysToWrite {
+	for index, k := range a.keysToWrite {
+		a.prefetchWrites(index)
 		if k.isWriteRequested && !k.isWriting() {
 			a.writeKey(k)
 		}
@@ -83,29 +86,29 @@ func (a *Agent) writeKey(k *keyState) {
 		a.listKey(k) // G10
 	}
 	k.startedWrites++
-	k.writingRuns = data.ChunkRuns
-	versionCount := k.markWrittenVersions()
-	done := func(result kv.Result) {
-		runs := k.writingRuns
-		k.completedWrites, k.writingRuns = k.startedWrites, nil
-		if result.Mismatch {
-			a.reloadKey(k)
-			return
-		}
-		a.collectReplacedRuns(k, runs)
-		k.storeVersion, k.storedEpoch, k.storedRuns = result.Version, a.getEpoch(), runs
-		if k.isCollected = isDeletion; k.isCollected {
-			a.countPath(pathTombstoneDeleted)
-			a.hasDeletedKey = true
-			k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetResolvedState().GetResolvedTs())
-		}
-		a.completeWrite(k, versionCount)
+	k.writingRuns, k.writingVersionCount, k.isDeleting = data.ChunkRuns, k.markWrittenVersions(), isDeletion
+	operation := newCAS(k.storeKey, k.storeVersion, nil)
+	if !isDeletion {
+		operation = encodeCAS(k.storeKey, k.storeVersion, data)
 	}
-	if isDeletion {
-		a.writeRecord(k.storeKey, k.storeVersion, nil, done)
-	} else {
-		a.encodeAndWriteRecord(k.storeKey, k.storeVersion, data, done)
+	a.queuedWrites.addOperation(operation, completion{key: k, handleKey: (*Agent).handleCASResult})
+}
+
+func (a *Agent) handleCASResult(k *keyState, result kv.Result) {
+	runs := k.writingRuns
+	k.completedWrites, k.writingRuns = k.startedWrites, nil
+	if result.Mismatch {
+		a.reloadKey(k)
+		return
 	}
+	a.collectReplacedRuns(k, runs)
+	k.storeVersion, k.storedEpoch, k.storedRuns = result.Version, a.getEpoch(), runs
+	if k.isCollected = k.isDeleting; k.isCollected {
+		a.countPath(pathTombstoneDeleted)
+		a.hasDeletedKey = true
+		k.storeVersion, k.base = 0, item.NewBase(nil, 0, a.GetResolvedState().GetResolvedTs())
+	}
+	a.completeWrite(k, k.writingVersionCount)
 }
 
 // buildDataRecord returns the record for the state of k. It is valid until the next call.

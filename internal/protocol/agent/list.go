@@ -1,57 +1,96 @@
 package agent
 
-import "iter"
+import (
+	"iter"
+	"math/bits"
 
-// linkedList is a doubly linked list whose nodes are embedded in their values. Unlike container/list,
-// it does not allocate when a value is added. The zero value is empty.
-type linkedList[T any] struct {
-	first, last *listNode[T]
-	length      int
+	"jubilee.example/jubilee/internal/base/prefetch"
+)
+
+// ringList is a list in a ring buffer, from which any value can be removed. Unlike a linked list, it does not touch the
+// neighbors of a value, and can prefetch the next values. The zero value is empty.
+type ringList[T any] struct {
+	// ring has the entries at the positions from start to before end, modulo its length, which is 0 or a power of two.
+	// A removed entry is zero. The first and the last are not.
+	ring       []listEntry[T]
+	start, end listPosition
+	length     int
 }
 
-// listNode is the position of value in at most one linkedList.
-type listNode[T any] struct {
-	previous, next *listNode[T]
-	value          *T
+// listPosition is a field of each value, which the list updates.
+type listPosition int
+
+type listEntry[T any] struct {
+	position *listPosition
+	value    *T
 }
 
-func (l *linkedList[T]) pushBack(node *listNode[T], value *T) { l.insertAfter(l.last, node, value) }
-
-// insertAfter adds node after previous, or at the front if previous is nil.
-func (l *linkedList[T]) insertAfter(previous, node *listNode[T], value *T) {
-	link := &l.first
-	if previous != nil {
-		link = &previous.next
-	}
-	*node = listNode[T]{previous: previous, next: *link, value: value}
-	if *link = node; node.next == nil {
-		l.last = node
-	} else {
-		node.next.previous = node
-	}
-	l.length++
+func (l *ringList[T]) getEntry(position listPosition) *listEntry[T] {
+	return &l.ring[int(position)&(len(l.ring)-1)]
 }
 
-func (l *linkedList[T]) removeNode(node *listNode[T]) {
-	if node.previous == nil {
-		l.first = node.next
-	} else {
-		node.previous.next = node.next
+// getFirst requires a list that is not empty.
+func (l *ringList[T]) getFirst() *T { return l.getEntry(l.start).value }
+
+// getValue returns the value at offset positions after the first, or nil.
+func (l *ringList[T]) getValue(offset int) *T {
+	if position := l.start + listPosition(offset); position < l.end {
+		return l.getEntry(position).value
 	}
-	if node.next == nil {
-		l.last = node.previous
-	} else {
-		node.next.previous = node.previous
+	return nil
+}
+
+func (l *ringList[T]) pushBack(position *listPosition, value *T) {
+	l.reserveEntry()
+	*position, *l.getEntry(l.end) = l.end, listEntry[T]{position, value}
+	l.end++
+}
+
+func (l *ringList[T]) pushFront(position *listPosition, value *T) {
+	l.reserveEntry()
+	l.start--
+	*position, *l.getEntry(l.start) = l.start, listEntry[T]{position, value}
+}
+
+// reserveEntry counts one more value. It moves the entries of a full ring to one that is at most half full.
+func (l *ringList[T]) reserveEntry() {
+	if l.length++; int(l.end-l.start) < len(l.ring) {
+		return
 	}
-	node.previous, node.next = nil, nil
-	l.length--
+	previous := *l
+	l.ring, l.end = make([]listEntry[T], 2<<bits.Len(uint(l.length))), l.start
+	for position := previous.start; position < previous.end; position++ {
+		if entry := *previous.getEntry(position); entry.value != nil {
+			*entry.position, *l.getEntry(l.end) = l.end, entry
+			l.end++
+		}
+	}
+}
+
+func (l *ringList[T]) removeValue(position listPosition) {
+	*l.getEntry(position) = listEntry[T]{}
+	if l.length--; l.length == 0 {
+		l.start, l.end = 0, 0
+		return
+	}
+	for position == l.start && l.getEntry(position).value == nil {
+		position++
+		l.start++
+	}
+	for position == l.end-1 && l.getEntry(position).value == nil {
+		position--
+		l.end--
+	}
 }
 
 // iterateValues yields the values in order. The list must not change meanwhile.
-func (l *linkedList[T]) iterateValues() iter.Seq[*T] {
+func (l *ringList[T]) iterateValues() iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		for node := l.first; node != nil && yield(node.value); {
-			node = node.next
+		for offset := range int(l.end - l.start) {
+			prefetch.LoadObject(l.getValue(offset + prefetchDistance))
+			if value := l.getValue(offset); value != nil && !yield(value) {
+				return
+			}
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (a *Agent) visitDataRecord(s *scan, entry kv.Entry) bool {
 			return true
 		}
 		// A key with work finds a delayed CAS when its own CAS fails. One without must be told.
-		if k := a.keys[key]; k != nil && !k.hasWork() && k.storeVersion != entry.Version {
+		if k := a.findKey(key); k != nil && !k.hasWork() && k.storeVersion != entry.Version {
 			a.countPath(pathScanFoundDelayedCAS)
 			a.reloadKey(k)
 		}

@@ -91,7 +91,7 @@ func (w *preImageWrite) makeProgress() {
 	w.isEnded = true
 	a.writeRecord(record.GetPreImageKey(w.snapshotTs, k.key), 0, w.value, func(kv.Result) {
 		a.countPath(pathPreImageStored)
-		if k.isPreserving, k.preservedTs = false, w.snapshotTs; a.keys[k.key] == k {
+		if k.isPreserving, k.preservedTs = false, w.snapshotTs; a.findKey(k.key) == k {
 			a.markChanged(k)
 		}
 		if !hasPin(a.storedShard, w.snapshotTs) {

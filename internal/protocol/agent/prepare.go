@@ -64,6 +64,9 @@ func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 }
 
 func (r *prepareRequest) makeProgress() {
+	if r.phase == prepareWriting {
+		r.prefetchReply()
+	}
 	if r.attempt.isEnded {
 		r.agent.countPath(pathPrepareOfDecidedAttempt)
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})

@@ -42,6 +42,16 @@ type readRequest struct {
 	// isCheckOutdated reports that the reply depends on something that the started ownership check does not cover.
 	isCheckOutdated bool
 	reply           *message.Message
+	parts           *readReplyParts
+}
+
+// readReplyParts allocates the reply for one key at once.
+type readReplyParts struct {
+	message message.Message
+	body    message.Message_ReadReply
+	reply   message.ReadReply
+	pointer [1]*message.KeyState
+	state   [1]message.KeyState
 }
 
 // newReadRequest adds the reservation at once, so that a release before the next Flush ends it.
@@ -64,6 +74,8 @@ func (r *readRequest) releaseResources() {
 func (r *readRequest) makeProgress() {
 	if r.pins == nil {
 		r.pinKeys()
+	} else if r.reply != nil {
+		r.prefetchReply()
 	}
 	if (r.phase == readRefreshing || r.phase == readRaising) && r.wasReloaded() {
 		r.phase = readLoading
@@ -254,13 +266,8 @@ func (r *readRequest) checkHistory() bool {
 }
 
 func (r *readRequest) buildReply() *message.Message {
-	parts := &struct { // One allocation.
-		message message.Message
-		body    message.Message_ReadReply
-		reply   message.ReadReply
-		pointer [1]*message.KeyState
-		state   [1]message.KeyState
-	}{}
+	parts := &readReplyParts{}
+	r.parts = parts
 	reply, states := &parts.reply, makeSlice(&parts.state, len(r.pins))
 	parts.message.Body, parts.body.ReadReply = &parts.body, reply
 	reply.ValidUntilTs, reply.States = r.refreshTs, makeSlice(&parts.pointer, len(r.pins))

@@ -15,9 +15,11 @@ type requestKey struct {
 	isDelegated bool
 }
 
+func (k requestKey) getHash() uint64 { return hashPair(uint64(k.from), k.id) }
+
 // requestHandler is the part of a request that depends on its type.
 type requestHandler interface {
-	makeProgress()
+	runner
 	// releaseResources frees what the request holds. It runs once, however the request ends.
 	releaseResources()
 }
@@ -30,7 +32,7 @@ type request struct {
 	handler   requestHandler
 	arrivedAt time.Duration
 	sizeBytes int
-	node      listNode[request]
+	position  listPosition
 	// blockingKey and blockingShard say what the request last waited for.
 	blockingKey   string
 	blockingShard int
@@ -47,8 +49,8 @@ type request struct {
 const foregroundWindow = time.Second
 
 type requestTable struct {
-	requests      map[requestKey]*request
-	requestsByAge linkedList[request]
+	requests      hashTable[request]
+	requestsByAge ringList[request]
 	pendingBytes  Backlog
 	lastRequestAt time.Duration
 	// foregroundEndsAt is foregroundWindow after the last foreground Read or Prepare.
@@ -61,7 +63,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_NOT_OWNER})
 		return
 	}
-	if pending := a.requests[key]; pending != nil {
+	if pending := a.requests.findValue(key.getHash(), func(r *request) bool { return r.requestKey == key }); pending != nil {
 		a.sendFailure(key, pending.describeWait(message.Failure_IN_PROGRESS))
 		return
 	}
@@ -86,8 +88,8 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	if r.isBackground = m.TrafficClass != message.TrafficClass_FOREGROUND; isDataAccess && !r.isBackground {
 		a.foregroundEndsAt = a.now + foregroundWindow
 	}
-	a.requestsByAge.pushBack(&r.node, r)
-	a.requests[key] = r
+	a.requestsByAge.pushBack(&r.position, r)
+	a.requests.addValue(key.getHash(), r)
 	a.pendingBytes.AddItem(sizeBytes)
 	a.lastRequestAt = a.now
 	a.wakeTask(&r.task)
@@ -100,10 +102,10 @@ func (a *Agent) checkCapacity(m *message.Message) *message.Failure {
 	if m.GetCommit() != nil || m.GetStatus() != nil {
 		maxRequests *= 2
 	}
-	if len(a.requests) < maxRequests {
+	if a.requests.length < maxRequests {
 		return nil
 	}
-	return &message.Failure{Reason: message.Failure_OVERLOADED, Detail: fmt.Sprintf("shard %d has %d requests in progress", a.config.Shard, len(a.requests))}
+	return &message.Failure{Reason: message.Failure_OVERLOADED, Detail: fmt.Sprintf("shard %d has %d requests in progress", a.config.Shard, a.requests.length)}
 }
 
 func (a *Agent) createRequest(m *message.Message) *request {
@@ -127,14 +129,14 @@ func (a *Agent) createRequest(m *message.Message) *request {
 // which the next one is.
 func (a *Agent) expireRequests() time.Duration {
 	for a.requestsByAge.length > 0 {
-		oldest := a.requestsByAge.first.value
+		oldest := a.requestsByAge.getFirst()
 		if dueAt := oldest.arrivedAt + a.config.RequestTimeout; dueAt > a.now {
 			return dueAt
 		}
 		if oldest.isLockWait && a.now < oldest.lockDeadline {
 			oldest.arrivedAt = a.now
-			a.requestsByAge.removeNode(&oldest.node)
-			a.requestsByAge.pushBack(&oldest.node, oldest)
+			a.requestsByAge.removeValue(oldest.position)
+			a.requestsByAge.pushBack(&oldest.position, oldest)
 			continue
 		}
 		a.countPath(pathRequestTimeout)
@@ -153,12 +155,13 @@ func (r *request) describeWait(reason message.Failure_Reason) *message.Failure {
 // finishWithReply sends reply, which has only its body set, and ends the request.
 func (r *request) finishWithReply(reply *message.Message) {
 	a := r.agent
+	a.requests.prefetchSlot(r.getHash())
 	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
 	reply.OriginAgeUs = a.getOriginAgeUs(reply)
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true
-	delete(a.requests, r.requestKey)
-	a.requestsByAge.removeNode(&r.node)
+	a.requests.removeValue(r.getHash(), r)
+	a.requestsByAge.removeValue(r.position)
 	a.pendingBytes.RemoveItem(r.sizeBytes)
 	r.handler.releaseResources()
 }

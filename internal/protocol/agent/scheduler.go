@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"math"
 	"time"
+
+	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -11,10 +13,16 @@ const never = time.Duration(math.MaxInt64)
 // task is a resumable piece of work, such as a request. A task may be woken spuriously: makeProgress
 // examines the current state, makes what progress it can, and registers for the next wake-up.
 type task struct {
-	runner               interface{ makeProgress() }
+	runner               runner
 	isRunnable, isEnded  bool
 	isChecking, isPassed bool          // The progress of the task's ownership check (O3).
 	timerAt              time.Duration // The time of a scheduled wake-up, if above now.
+}
+
+type runner interface {
+	makeProgress()
+	// prefetchState is called when the task is woken. Its memory has usually left the processor's cache by then.
+	prefetchState()
 }
 
 type timer struct {
@@ -44,6 +52,7 @@ type scheduler struct {
 func (a *Agent) wakeTask(t *task) {
 	if !t.isRunnable && !t.isEnded {
 		t.isRunnable = true
+		t.runner.prefetchState()
 		a.runnableTasks = append(a.runnableTasks, t)
 	}
 }
@@ -100,20 +109,22 @@ type delayQueue[T any] struct{ entries []delayEntry[T] }
 
 type delayEntry[T any] struct {
 	pushedAt time.Duration
-	value    T
+	value    *T
 }
 
-func (q *delayQueue[T]) pushValue(value T, now time.Duration) {
+func (q *delayQueue[T]) pushValue(value *T, now time.Duration) {
 	q.entries = append(q.entries, delayEntry[T]{now, value})
 }
 
 // popDue removes and visits the values that have waited for delay. visit may push. popDue returns
 // the queue's next deadline.
-func (q *delayQueue[T]) popDue(now, delay time.Duration, visit func(T)) time.Duration {
+func (q *delayQueue[T]) popDue(now, delay time.Duration, visit func(*T)) time.Duration {
 	for remaining := len(q.entries); remaining > 0 && q.entries[0].pushedAt+delay <= now; remaining-- {
 		value := q.entries[0].value
 		q.entries[0] = delayEntry[T]{}
-		q.entries = q.entries[1:]
+		if q.entries = q.entries[1:]; len(q.entries) > prefetchDistance {
+			prefetch.LoadObject(q.entries[prefetchDistance].value)
+		}
 		visit(value)
 	}
 	return q.getDeadline(delay)

@@ -41,9 +41,9 @@ func (a *Agent) GetStatistics() Statistics {
 	statistics := Statistics{
 		Epoch:           a.getEpoch(),
 		IsScanned:       a.isScanned(),
-		PendingRequests: len(a.requests),
-		CachedKeys:      len(a.keys),
-		CachedStatuses:  len(a.statuses),
+		PendingRequests: a.requests.length,
+		CachedKeys:      a.keys.length,
+		CachedStatuses:  a.statuses.length,
 		PathCounts:      make(map[string]uint64, pathCount),
 	}
 	for _, pin := range a.storedShard.GetSnapshotPins() {

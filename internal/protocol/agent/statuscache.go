@@ -29,18 +29,24 @@ type statusState struct {
 }
 
 type statusCache struct {
-	statuses      map[record.ID]*statusState
-	evictionQueue delayQueue[*statusState]
+	statuses      hashTable[statusState]
+	evictionQueue delayQueue[statusState]
 	// unverifiedStatusCount counts the answers and the loaded PENDING records that a delayed CAS may have
 	// caused after collection. Only a later ownership check excludes that (O6).
 	unverifiedStatusCount uint64
 }
 
+func hashID(id record.ID) uint64 { return hashPair(id.High, id.Low) }
+
+func (a *Agent) findStatus(id record.ID) *statusState {
+	return a.statuses.findValue(hashID(id), func(status *statusState) bool { return status.id == id })
+}
+
 func (a *Agent) getStatus(id record.ID) *statusState {
-	status := a.statuses[id]
+	status := a.findStatus(id)
 	if status == nil {
 		status = &statusState{id: id}
-		a.statuses[id] = status
+		a.statuses.addValue(hashID(id), status)
 		a.evictionQueue.pushValue(status, a.now)
 	}
 	return status
@@ -52,7 +58,7 @@ func (a *Agent) evictStatuses() time.Duration {
 		if status.isBusy {
 			a.evictionQueue.pushValue(status, a.now)
 		} else {
-			delete(a.statuses, status.id)
+			a.statuses.removeValue(hashID(status.id), status)
 		}
 	})
 }
@@ -169,6 +175,6 @@ func (a *Agent) canGuaranteeUndecided(status *statusState, timestamp hlc.Timesta
 // isLocallyUndecided answers Status for a status key of this shard from memory. The request that
 // needs the answer passes its own ownership check afterwards.
 func (a *Agent) isLocallyUndecided(attempt record.Attempt, timestamp hlc.Timestamp) bool {
-	status := a.statuses[attempt.ID]
+	status := a.findStatus(attempt.ID)
 	return status != nil && status.isPending(attempt) && a.canGuaranteeUndecided(status, timestamp) && timestamp <= a.storedShard.CeilingTs
 }

@@ -19,19 +19,30 @@ const (
 	maxSharedRecordBytes = 4 << 10
 )
 
-// storeOperation is an operation that is repeated unchanged until the store gives a result.
-// So a CAS that timed out stays in flight until it succeeds or the key's version changes (O4).
-type storeOperation struct {
-	kv.Operation
+// completion receives the result of a store operation.
+type completion struct {
 	done func(kv.Result)
+	// handleKey and key replace done for the Get or CAS of a data record. That needs no closure, and allows a prefetch.
+	handleKey func(*Agent, *keyState, kv.Result)
+	key       *keyState
+}
+
+// operationList holds operations that are repeated unchanged until the store gives a result.
+// So a CAS that timed out stays in flight until it succeeds or the key's version changes (O4).
+type operationList struct {
+	operations  []kv.Operation
+	completions []completion
+}
+
+func (l *operationList) addOperation(operation kv.Operation, done completion) {
+	l.operations, l.completions = append(l.operations, operation), append(l.completions, done)
 }
 
 // storeQueue collects the store operations of one Flush. Reads, writes and ownership checks go in
 // separate batches, so that a read never waits for a replicated write.
 type storeQueue struct {
-	queuedReads, queuedWrites []storeOperation
+	queuedReads, queuedWrites operationList
 	queuedChecks              []*task
-	operationPool             slicePool[storeOperation]
 	// writeLatency is a moving average of the duration of a batch of writes.
 	writeLatency      time.Duration
 	startedCheckCount uint64
@@ -49,24 +60,37 @@ type checkStart struct {
 // readRecord queues a relaxed Get. That suffices: it reflects the takeover and every completed
 // write of this agent, a CAS validates it, and every reply passes an ownership check.
 func (a *Agent) readRecord(storeKey string, done func(kv.Result)) {
-	a.queuedReads = append(a.queuedReads, storeOperation{kv.Operation{Kind: kv.GetRelaxed, Key: storeKey}, done})
+	a.queuedReads.addOperation(newRelaxedGet(storeKey), completion{done: done})
 }
 
 // writeRecord queues a CAS, which deletes the key if value is nil. done runs only after an
 // ownership check that took effect after the CAS (O3, O5, C6).
 func (a *Agent) writeRecord(storeKey string, expected kv.Version, value []byte, done func(kv.Result)) {
-	operation := kv.Operation{Kind: kv.CompareAndSwap, Key: storeKey, ExpectedVersion: expected, Value: value}
-	if value == nil {
-		operation.Kind = kv.CompareAndDelete
-	}
-	a.queuedWrites = append(a.queuedWrites, storeOperation{operation, done})
+	a.queuedWrites.addOperation(newCAS(storeKey, expected, value), completion{done: done})
 }
 
 // encodeAndWriteRecord is writeRecord for a value that the store may keep without a copy.
 func (a *Agent) encodeAndWriteRecord(storeKey string, expected kv.Version, next record.Record, done func(kv.Result)) {
-	operation := kv.Operation{Kind: kv.CompareAndSwap, Key: storeKey, ExpectedVersion: expected}
-	operation.Headroom, operation.Value = record.EncodeWithHeadroom(next, len(storeKey)+kv.HeaderBytes)
-	a.queuedWrites = append(a.queuedWrites, storeOperation{operation, done})
+	a.queuedWrites.addOperation(encodeCAS(storeKey, expected, next), completion{done: done})
+}
+
+func newRelaxedGet(storeKey string) kv.Operation {
+	return kv.Operation{Kind: kv.GetRelaxed, Key: storeKey}
+}
+
+func newCAS(storeKey string, expected kv.Version, value []byte) kv.Operation {
+	operation := kv.Operation{Kind: kv.CompareAndSwap, Key: storeKey, ExpectedVersion: expected, Value: value}
+	if value == nil {
+		operation.Kind = kv.CompareAndDelete
+	}
+	return operation
+}
+
+func encodeCAS(storeKey string, expected kv.Version, next record.Record) kv.Operation {
+	headroom, value := record.EncodeWithHeadroom(next, len(storeKey)+kv.HeaderBytes)
+	operation := newCAS(storeKey, expected, value)
+	operation.Headroom = headroom
+	return operation
 }
 
 // waitForOwnershipCheck reports whether a check that began after the first call for t has passed (O3).
@@ -88,33 +112,48 @@ func (a *Agent) submitBatches() {
 	}
 }
 
-func (a *Agent) submitOperations(queue *[]storeOperation, isChecked bool) {
-	for operations := *queue; len(operations) > 0; {
-		count, sizeBytes := 0, 0
-		for count < min(len(operations), maxBatchOperations) && sizeBytes < targetBatchBytes {
-			sizeBytes += len(operations[count].Key) + len(operations[count].Value)
-			count++
+func (a *Agent) submitOperations(queue *operationList, isChecked bool) {
+	for start, end := 0, 0; start < len(queue.operations); start = end {
+		for sizeBytes := 0; end < min(len(queue.operations), start+maxBatchOperations) && sizeBytes < targetBatchBytes; end++ {
+			sizeBytes += len(queue.operations[end].Key) + len(queue.operations[end].Value)
 		}
-		submitted, submittedAt := a.operationPool.cloneSlice(operations[:count]), a.now
-		operations = operations[count:]
-		a.submitBatch(submitted, isChecked, func(results []kv.Result) {
+		operations := append(make([]kv.Operation, 0, end-start+1), queue.operations[start:end]...)
+		completions, submittedAt := slices.Clone(queue.completions[start:end]), a.now
+		a.submitBatch(operations, isChecked, func(results []kv.Result) {
 			if isChecked {
 				addLatencySample(&a.writeLatency, a.now-submittedAt, time.Millisecond)
 			}
-			for index, operation := range submitted {
-				if a.err == nil {
-					operation.done(results[index])
-				}
+			a.completeOperations(completions, results)
+		}, func() {
+			for index, operation := range operations {
+				operation.Headroom = nil // The store may still be using it.
+				queue.addOperation(operation, completions[index])
 			}
-			a.operationPool.releaseSlice(submitted)
-		}, func() { *queue = append(*queue, submitted...) })
+		})
 	}
-	*queue = resetSlice(*queue)
+	queue.operations, queue.completions = resetSlice(queue.operations), resetSlice(queue.completions)
+}
+
+func (a *Agent) completeOperations(completions []completion, results []kv.Result) {
+	for chunk := range slices.Chunk(completions, maxPrefetchCount) {
+		prefetchCompletions(chunk)
+		for index, c := range chunk {
+			switch {
+			case a.err != nil:
+			case c.key != nil:
+				c.handleKey(a, c.key, results[index])
+			default:
+				c.done(results[index])
+			}
+		}
+		results = results[len(chunk):]
+	}
 }
 
 func (a *Agent) submitCheck(tasks []*task) {
 	a.submitBatch(nil, true, func([]kv.Result) {
-		for _, t := range tasks {
+		for index, t := range tasks {
+			prefetchElement(tasks, index+prefetchDistance)
 			t.isPassed = true
 			a.wakeTask(t)
 		}
@@ -129,12 +168,8 @@ func (a *Agent) submitCheck(tasks []*task) {
 
 // submitBatch submits operations, followed by an ownership check if isChecked is set. It calls
 // done with the results, or retry some time after an error.
-func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done func([]kv.Result), retry func()) {
-	batch := kv.Batch{Operations: make([]kv.Operation, len(operations), len(operations)+1), HasFinalGet: isChecked}
-	for index := range operations {
-		batch.Operations[index] = operations[index].Operation
-		operations[index].Headroom = nil // The store may be using it when the operation is repeated.
-	}
+func (a *Agent) submitBatch(operations []kv.Operation, isChecked bool, done func([]kv.Result), retry func()) {
+	batch := kv.Batch{Operations: operations, HasFinalGet: isChecked}
 	var check checkStart
 	if isChecked {
 		batch.Operations = append(batch.Operations, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
@@ -142,7 +177,7 @@ func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done fu
 		check = checkStart{a.startedCheckCount, a.unverifiedStatusCount, a.clock.Read()}
 	}
 	a.environment.Submit(batch, func(results []kv.Result, err error) {
-		if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(operations)])) {
+		if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(results)-1])) {
 			if check.number > a.passedCheck.number {
 				a.passedCheck = check
 			}
@@ -153,7 +188,7 @@ func (a *Agent) submitBatch(operations []storeOperation, isChecked bool, done fu
 
 // executeOperation submits one operation by itself, with no ownership check.
 func (a *Agent) executeOperation(operation kv.Operation, done func(kv.Result)) {
-	a.submitBatch([]storeOperation{{Operation: operation}}, false,
+	a.submitBatch([]kv.Operation{operation}, false,
 		func(results []kv.Result) { done(results[0]) },
 		func() { a.executeOperation(operation, done) })
 }

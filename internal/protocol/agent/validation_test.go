@@ -96,6 +96,7 @@ func FuzzReceive(f *testing.F) {
 		h := newHarness(nil)
 		for index, encoded := range [][]byte{first, second, third, second, first} {
 			if m, err := message.Decode(encoded); err == nil {
+				h.agent.PrefetchLookups(0, m)
 				h.agent.Receive(Address(index%4), m)
 				h.advanceTime(time.Millisecond)
 			}

@@ -46,6 +46,12 @@ type version struct {
 	isResolvedByWrite bool
 }
 
+// addedVersion allocates a version with its stored form.
+type addedVersion struct {
+	version version
+	stored  record.Version
+}
+
 // getLowerBound returns a timestamp below which the version cannot commit.
 func (v *version) getLowerBound() hlc.Timestamp {
 	switch v.state {
@@ -65,9 +71,14 @@ func (v *version) isAcknowledgedHere() bool {
 
 // addVersion adds the tentative version of a Prepare (C4).
 func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write, sizeBytes int) *version {
-	stored := &record.Version{Attempt: attempt.encoded, PrepareTs: a.clock.Tick(), Operations: write.Operations}
+	added := &attempt.firstVersion
+	if added.version.key != nil {
+		added = &addedVersion{}
+	}
+	v, stored := &added.version, &added.stored
+	stored.Attempt, stored.PrepareTs, stored.Operations = attempt.encoded, a.clock.Tick(), write.Operations
 	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow))
-	v := &version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
+	*v = version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
 	v.OriginTs = stored.PrepareTs
 	v.attachAttempt(attempt)
 	return v

@@ -22,6 +22,7 @@ type Outbox interface {
 
 // StateMachine is the part of agent.Agent that a Host uses.
 type StateMachine interface {
+	PrefetchLookups(from agent.Address, m *message.Message)
 	Receive(from agent.Address, m *message.Message)
 	Flush() time.Duration
 	IsReady() bool

@@ -64,12 +64,13 @@ func (a *fakeAgent) GetBacklog() agent.Backlog {
 	return agent.Backlog{len(a.pending) * agent.ItemOverheadBytes}
 }
 
-func (a *fakeAgent) IsReady() bool                           { return true }
-func (a *fakeAgent) StopServing()                            {}
-func (a *fakeAgent) ExpectHandover()                         {}
-func (a *fakeAgent) Err() error                              { return a.err }
-func (a *fakeAgent) GetResolvedState() *record.ResolvedState { return a.resolvedState }
-func (a *fakeAgent) GetStatistics() agent.Statistics         { return agent.Statistics{Epoch: fakeEpoch} }
+func (a *fakeAgent) IsReady() bool                                   { return true }
+func (a *fakeAgent) StopServing()                                    {}
+func (a *fakeAgent) ExpectHandover()                                 {}
+func (a *fakeAgent) PrefetchLookups(agent.Address, *message.Message) {}
+func (a *fakeAgent) Err() error                                      { return a.err }
+func (a *fakeAgent) GetResolvedState() *record.ResolvedState         { return a.resolvedState }
+func (a *fakeAgent) GetStatistics() agent.Statistics                 { return agent.Statistics{Epoch: fakeEpoch} }
 
 // runOnLoop runs action as an event of the agent, and waits for it.
 func (a *fakeAgent) runOnLoop(t *testing.T, action func()) {

@@ -81,7 +81,8 @@ func (s *supervisor) handleEvents() {
 			break
 		}
 		s.elapsed = time.Since(s.host.startTime) // V7 requires a time after the arrival of the events.
-		for _, event := range s.events {
+		for index, event := range s.events {
+			s.prefetchEvents(index)
 			if event.call != nil {
 				event.call()
 			} else {
