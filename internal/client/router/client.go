@@ -60,10 +60,12 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 		OnNodeUnreachable: client.handleUnreachableNode,
 		Logger:            logger,
 	})
-	client.relays = relay.NewSender(relay.Config{Tuning: cluster.Tuning, Transport: client.transport, Placement: initial, OnDetour: client.handleDetour})
+	client.relays = relay.NewSender(relay.Config{
+		Tuning: cluster.Tuning, Transport: client.transport, Placement: initial, OnDetour: client.handleDetour, OnRelayLoss: client.retransmitRequests,
+	})
 	client.table = NewTable(initial, client.relays)
 	client.follower = placement.NewFollower(placement.FollowerConfig{
-		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, Logger: logger,
+		Cluster: cluster, Initial: initial, Transport: client.transport, OnChange: client.handlePlacementChange, DrawNode: client.relays.DrawRelay, Logger: logger,
 	})
 	if initial.GetVersion() == 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), seedTimeout)
@@ -152,9 +154,13 @@ func (c *Client) handlePlacementChange(next *topology.Placement) {
 
 func (c *Client) handleUnreachableNode(node topology.NodeID) {
 	c.follower.RequestRefresh()
-	shards := c.table.GetRoutedShards(node)
-	for _, relayed := range c.relays.ListRelayedNodes(node) {
-		shards = append(shards, c.table.GetRoutedShards(relayed)...)
+	c.retransmitRequests([]topology.NodeID{node})
+}
+
+func (c *Client) retransmitRequests(nodes []topology.NodeID) {
+	var shards []int
+	for _, node := range nodes {
+		shards = append(shards, c.table.GetRoutedShards(node)...)
 	}
 	if len(shards) > 0 {
 		c.receiver.HandleConnectionLoss(shards)

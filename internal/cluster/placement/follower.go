@@ -46,7 +46,9 @@ type FollowerConfig struct {
 	OnChange func(*topology.Placement)
 	// GetNeighbors returns the nodes to which a storage node announces each new version, and which it polls.
 	GetNeighbors func() []topology.NodeID
-	Logger       *slog.Logger
+	// DrawNode, if set, returns the node that a client polls, or zero for a random one.
+	DrawNode func() topology.NodeID
+	Logger   *slog.Logger
 }
 
 // Follower holds the newest placement table that its process has seen. A process that hears of a
@@ -78,6 +80,9 @@ func NewFollower(config FollowerConfig) *Follower {
 	isClient := config.GetNeighbors == nil
 	if isClient {
 		config.GetNeighbors = func() []topology.NodeID { return nil }
+	}
+	if config.DrawNode == nil {
+		config.DrawNode = func() topology.NodeID { return 0 }
 	}
 	f := &Follower{
 		config: config, isClient: isClient, cancel: func() {},
@@ -255,7 +260,7 @@ func (f *Follower) runPoller(ctx context.Context) {
 		if neighbors := f.config.GetNeighbors(); len(neighbors) > 0 {
 			f.config.Transport.Send(neighbors[rand.N(len(neighbors))], transport.ChannelPlacement, f.NewRequest(), 0)
 		} else if len(nodes) > 0 {
-			f.config.Transport.Send(nodes[rand.N(len(nodes))].ID, transport.ChannelPlacement, f.newPoll(), 0)
+			f.config.Transport.Send(cmp.Or(f.config.DrawNode(), nodes[rand.N(len(nodes))].ID), transport.ChannelPlacement, f.newPoll(), 0)
 		}
 		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
 			f.unansweredPollCount.Store(0)

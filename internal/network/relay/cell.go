@@ -11,14 +11,21 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
+// journal/relay-failover.md has the measurements behind these values.
 const (
-	// These are how long requests may stay without any reply before their path is avoided. A silent destination
-	// is more often busy than unreachable, and direct requests would cost it more packets.
-	relayTimeout, destinationTimeout = 250 * time.Millisecond, time.Second
+	// A relay is replaced when requests get no reply for minRelayTimeout plus relayWaitCount mean waits, at most
+	// maxRelayTimeout. The mean covers waitSmoothing waits.
+	minRelayTimeout, maxRelayTimeout = 40 * time.Millisecond, 250 * time.Millisecond
+	relayWaitCount, waitSmoothing    = 4, 16
+	// destinationTimeout is longer. A silent destination is more often busy than unreachable, and direct requests
+	// would cost it more packets.
+	destinationTimeout = time.Second
 	// bypassDuration is how long requests then go directly, unless a relayed reply arrives.
 	bypassDuration = 2 * time.Second
-	// An origin compares its relay with another member about once per meanReviewInterval, and changes if
-	// the other's cost is lower by minCostGain.
+	// directDialInterval separates an origin's first direct dials to the members of one cell.
+	directDialInterval = time.Second
+	// An origin compares its relay, its standby and another member about once per meanReviewInterval, and
+	// prefers the later one if its cost is lower by minCostGain.
 	meanReviewInterval = 2 * time.Second
 	minCostGain        = 5
 	// loadLifetime is how long a reported load is used.
@@ -55,11 +62,14 @@ type cell struct {
 	// mutex also guards the members.
 	mutex sync.Mutex
 	relay *member
-	// successor is nil, or replaces relay once it is connected.
-	successor *member
-	// waitingSince is the time of the first request since the last envelope from relay, or zero.
-	waitingSince time.Duration
-	reviewAt     time.Duration
+	// standby is nil, or the next relay. It is dialled in advance.
+	standby *member
+	// waitingSince is the time of the first request since the last envelope from relay, or zero. requestedAt is that
+	// of the latest request.
+	waitingSince, requestedAt time.Duration
+	// meanWait is the mean time from waitingSince to an envelope.
+	meanWait               time.Duration
+	reviewAt, directDialAt time.Duration
 }
 
 // member is an origin's record of one storage node.
@@ -71,56 +81,127 @@ type member struct {
 	loadExpiresAt time.Duration
 	// waitingSince is the time of the first relayed request to the node since its last relayed reply, or zero.
 	waitingSince time.Duration
+	isDialled    bool
 }
 
-// choosePath returns the relay for a request to m, and whether that path has recently failed.
-func (m *member) choosePath(now time.Duration, expectsReply bool, network links) (relay topology.NodeID, shouldBypass bool) {
+// path is the route of one request.
+type path struct {
+	// relay is zero if the request goes directly.
+	relay     topology.NodeID
+	relayLoad load
+	// failedRelay is zero, or the relay that has just been replaced, and has probably lost the requests in flight.
+	failedRelay topology.NodeID
+	// isDestinationSilent means that relayed requests to the destination have timed out.
+	isDestinationSilent bool
+}
+
+// newCell returns a cell with a random relay, or with the members that belong to selfIndex, which is the index of
+// a storage node in its own cell or -1. Two nodes then are each other's relay or standby, and share one connection.
+func newCell(nodes []topology.NodeID, selfIndex int) *cell {
+	c := &cell{isSticky: selfIndex >= 0, meanWait: maxRelayTimeout / relayWaitCount}
+	for _, node := range nodes {
+		c.members = append(c.members, &member{id: node, cell: c})
+	}
+	if c.relay = c.members[rand.IntN(len(nodes))]; c.isSticky {
+		c.relay = c.members[selfIndex%len(nodes)]
+		if other := c.members[(selfIndex^1)%len(nodes)]; other != c.relay {
+			c.standby = other
+		}
+	}
+	return c
+}
+
+// choosePath returns the path for a request to m. It is direct only over an established connection.
+func (m *member) choosePath(now time.Duration, prefersDirect, expectsReply bool, network links) (chosen path) {
 	c := m.cell
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasFailed := c.updateRelay(now, network)
 	if m.waitingSince != 0 && now-m.waitingSince > destinationTimeout+bypassDuration {
 		m.waitingSince = 0
 	}
-	if shouldBypass = hasFailed || isSilent(m.waitingSince, now, destinationTimeout); !shouldBypass && expectsReply {
+	chosen.isDestinationSilent = isSilent(m.waitingSince, now, destinationTimeout)
+	if prefersDirect && !m.isDialled && now >= c.directDialAt {
+		m.isDialled, c.directDialAt = true, now+directDialInterval
+	}
+	if (prefersDirect && m.isDialled || chosen.isDestinationSilent) && network.Connect(m.id) {
+		return chosen
+	}
+	chosen.failedRelay = c.updateRelay(now, network)
+	if expectsReply {
 		m.waitingSince, c.waitingSince = cmp.Or(m.waitingSince, now), cmp.Or(c.waitingSince, now)
 	}
-	return c.relay.id, shouldBypass
+	chosen.relay, chosen.relayLoad = c.relay.id, c.relay.load
+	return chosen
 }
 
 func isSilent(waitingSince, now, timeout time.Duration) bool {
 	return waitingSince != 0 && now-waitingSince >= timeout
 }
 
-// updateRelay reports whether the relay is unreachable or silent, and has no connected successor yet.
-func (c *cell) updateRelay(now time.Duration, network links) (hasFailed bool) {
-	if c.waitingSince != 0 && now-c.waitingSince > relayTimeout+bypassDuration {
-		c.waitingSince, c.successor = 0, nil
+// checkRelaySilence counts at most half of the timeout between two requests. After a stall of this process, the
+// replies are still in its sockets.
+func (c *cell) checkRelaySilence(now time.Duration) bool {
+	timeout := min(minRelayTimeout+relayWaitCount*c.meanWait, maxRelayTimeout)
+	if c.waitingSince != 0 {
+		c.waitingSince += max(now-c.requestedAt-timeout/2, 0)
 	}
-	hasFailed = isSilent(c.waitingSince, now, relayTimeout) || network.GetFailure(c.relay.id) != nil
-	switch {
-	case c.successor != nil:
-	case hasFailed:
-		c.successor = c.drawMember(now)
-	case now >= c.reviewAt:
-		c.reviewAt = now + meanReviewInterval/2 + rand.N(meanReviewInterval)
-		other := c.drawMember(now)
-		if other.getCost(now)+minCostGain <= c.relay.getCost(now) && (!c.isSticky || c.relay.load.isSlow()) {
-			c.successor = other
+	c.requestedAt = now
+	return isSilent(c.waitingSince, now, timeout)
+}
+
+// updateRelay runs before each relayed request. It returns the ID of a relay that it has replaced after a failure, or zero.
+func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topology.NodeID) {
+	if c.reviewAt == 0 {
+		c.scheduleReview(now)
+	}
+	hasFailed, isReviewDue := c.checkRelaySilence(now) || network.GetFailure(c.relay.id) != nil, now >= c.reviewAt
+	if !hasFailed && !isReviewDue && !c.relay.load.isSlow() {
+		return 0
+	}
+	if c.standby != nil && network.GetFailure(c.standby.id) != nil {
+		c.standby = nil
+	}
+	if c.standby != nil && network.Connect(c.standby.id) && (hasFailed || c.shouldReplace(c.relay, c.standby, now)) {
+		c.relay, c.standby, c.waitingSince = c.standby, c.relay, 0
+		if hasFailed {
+			failedRelay, c.meanWait = c.standby.id, maxRelayTimeout/relayWaitCount
+			c.standby.load, c.standby.loadExpiresAt = c.standby.load|slowFlag, now+loadLifetime
+			c.scheduleReview(now)
+		}
+	} else if isReviewDue || c.standby == nil {
+		if other := c.drawMember(now); other != c.relay && (c.standby == nil || hasFailed || c.shouldReplace(c.standby, other, now)) {
+			c.standby = other
+			network.Connect(other.id)
 		}
 	}
-	switch {
-	case c.successor == nil:
-	case c.successor != c.relay && network.Connect(c.successor.id):
-		c.relay, c.successor, c.waitingSince = c.successor, nil, 0
-		for _, m := range c.members {
-			m.waitingSince = 0
-		}
-		return false
-	case c.successor == c.relay || network.GetFailure(c.successor.id) != nil:
-		c.successor = nil
+	if isReviewDue {
+		c.scheduleReview(now)
 	}
-	return hasFailed
+	return failedRelay
+}
+
+func (c *cell) scheduleReview(now time.Duration) {
+	c.reviewAt = now + meanReviewInterval/2 + rand.N(meanReviewInterval)
+}
+
+func (c *cell) shouldReplace(current, other *member, now time.Duration) bool {
+	return other.getCost(now)+minCostGain <= current.getCost(now) && (!c.isSticky || current.load.isSlow())
+}
+
+// getRelay returns the ID of the relay.
+func (c *cell) getRelay() topology.NodeID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.relay.id
+}
+
+func (c *cell) listOtherNodes(excluded topology.NodeID) (nodes []topology.NodeID) {
+	for _, m := range c.members {
+		if m.id != excluded {
+			nodes = append(nodes, m.id)
+		}
+	}
+	return nodes
 }
 
 // drawMember returns the better of two random members other than the relay, unless there is none.
@@ -144,6 +225,9 @@ func (m *member) observeEnvelope(now time.Duration, relay topology.NodeID, recei
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.relay.id == relay {
+		if c.waitingSince != 0 {
+			c.meanWait += (min(now-c.waitingSince, maxRelayTimeout) - c.meanWait) / waitSmoothing
+		}
 		c.relay.load, c.relay.loadExpiresAt, c.waitingSince = received.relayLoad, now+loadLifetime, 0
 	}
 	if received.hop == hopRefusal {

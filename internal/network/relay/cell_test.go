@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -25,49 +26,146 @@ func TestCellsCoverEveryNodeOnceAndStayWithinZones(t *testing.T) {
 	require.Len(t, seen, len(nodes))
 }
 
-type fakeLinks struct{ isConnected bool }
+// fakeLinks connects to a node at the second call of Connect.
+type fakeLinks struct {
+	dialled    map[topology.NodeID]bool
+	failedNode topology.NodeID
+}
 
-func (fakeLinks) GetFailure(topology.NodeID) error { return nil }
+func (l *fakeLinks) GetFailure(node topology.NodeID) error {
+	if node == l.failedNode {
+		return net.ErrClosed
+	}
+	return nil
+}
 
-func (l fakeLinks) Connect(topology.NodeID) bool { return l.isConnected }
+func (l *fakeLinks) Connect(node topology.NodeID) (isConnected bool) {
+	isConnected, l.dialled[node] = l.dialled[node], true
+	return isConnected && node != l.failedNode
+}
 
-func TestOriginLeavesABusierOrSlowRelayOnceTheSuccessorIsConnected(t *testing.T) {
-	for name, test := range map[string]struct {
-		relayLoad             load
-		isSticky, isConnected bool
-		expected              topology.NodeID
-	}{
-		"similar":            {10 + minCostGain - 1, false, true, 1},
-		"busier":             {10 + minCostGain, false, true, 2},
-		"slow":               {slowFlag, false, true, 2},
-		"slow, unconnected":  {slowFlag, false, false, 1},
-		"busier, for a node": {100, true, true, 1},
-		"slow, for a node":   {slowFlag, true, true, 2},
-	} {
-		c := &cell{isSticky: test.isSticky}
-		c.members = []*member{{id: 1, cell: c}, {id: 2, cell: c}}
-		c.relay = c.members[0]
-		c.members[1].observeEnvelope(time.Hour, 1, &envelope{hop: hopReply, relayLoad: test.relayLoad, destinationLoad: 10})
-		actual, shouldBypass := c.members[1].choosePath(time.Hour, true, fakeLinks{test.isConnected})
-		require.Equal(t, test.expected, actual, name)
-		require.False(t, shouldBypass, name)
+// testCell is a cell of the nodes 1 to memberCount, whose relay is node 1. Its requests are for node 2.
+type testCell struct {
+	*cell
+	links fakeLinks
+	now   time.Duration
+}
+
+func newTestCell(memberCount int) *testCell {
+	var nodes []topology.NodeID
+	for index := range topology.NodeID(memberCount) {
+		nodes = append(nodes, index+1)
+	}
+	c := &testCell{cell: newCell(nodes, -1), links: fakeLinks{dialled: map[topology.NodeID]bool{}}, now: time.Hour}
+	c.relay = c.members[0]
+	return c
+}
+
+func (c *testCell) sendRequest(delay time.Duration) path {
+	c.now += delay
+	return c.members[1].choosePath(c.now, false, true, &c.links)
+}
+
+// exchangeMessages sends one request per 2 ms for duration. Each is answered after 1 ms. Node 1 reports firstLoad, and the others 10.
+func (c *testCell) exchangeMessages(duration time.Duration, firstLoad load) {
+	for end := c.now + duration; c.now < end; {
+		reply := &envelope{hop: hopReply, relayLoad: 10, destinationLoad: 10}
+		relay := c.sendRequest(time.Millisecond).relay
+		if c.now += time.Millisecond; relay == 1 {
+			reply.relayLoad = firstLoad
+		}
+		c.members[1].observeEnvelope(c.now, relay, reply)
 	}
 }
 
-func TestLoadFollowsThePeriodOfTheLoop(t *testing.T) {
-	isSlow, now := false, time.Unix(1, 0)
-	meter := loadMeter{isSlow: func() bool { return isSlow }, sampleTime: now}
-	measureCost := func(period time.Duration) int {
-		for range 1000 {
-			now = now.Add(5 * time.Millisecond)
-			meter.addPeriod(now, period)
-		}
-		return meter.getLoad().getCost()
+func TestOriginLeavesABusierOrSlowRelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		relayLoad load
+		isSticky  bool
+		duration  time.Duration
+		expected  topology.NodeID
+	}{
+		"similar":            {10 + minCostGain - 1, false, time.Minute, 1},
+		"busier":             {10 + minCostGain, false, 3 * meanReviewInterval, 2},
+		"slow":               {slowFlag, false, 10 * time.Millisecond, 2},
+		"busier, for a node": {100, true, time.Minute, 1},
+		"slow, for a node":   {slowFlag, true, 10 * time.Millisecond, 2},
+	} {
+		c := newTestCell(2)
+		c.isSticky = test.isSticky
+		c.exchangeMessages(test.duration, test.relayLoad)
+		require.Equal(t, test.expected, c.getRelay(), name)
 	}
-	require.Zero(t, measureCost(0))
-	cost := measureCost(2 * time.Millisecond)
-	require.Less(t, measureCost(2500*time.Microsecond), cost+minCostGain)
-	require.GreaterOrEqual(t, measureCost(4*time.Millisecond), cost+minCostGain)
-	isSlow = true
-	require.Equal(t, int(slowFlag-1)+slowPenalty, measureCost(time.Hour))
+}
+
+func TestStandbyReplacesASilentRelayWithoutADial(t *testing.T) {
+	c := newTestCell(10)
+	c.exchangeMessages(2*meanReviewInterval, 10)
+	standby, silentSince, dialCount := c.standby.id, c.now, len(c.links.dialled)
+	chosen := c.sendRequest(0)
+	for chosen.relay == 1 {
+		c.reviewAt = c.now + time.Second
+		chosen = c.sendRequest(time.Millisecond)
+	}
+	require.Equal(t, path{relay: standby, relayLoad: chosen.relayLoad, failedRelay: 1}, chosen)
+	require.InDelta(t, minRelayTimeout+relayWaitCount*time.Millisecond, c.now-silentSince, float64(time.Millisecond))
+	require.Len(t, c.links.dialled, dialCount)
+}
+
+func TestStallOfTheOriginKeepsTheRelay(t *testing.T) {
+	c := newTestCell(10)
+	c.exchangeMessages(2*meanReviewInterval, 10)
+	for _, delay := range []time.Duration{0, destinationTimeout / 2, time.Millisecond} {
+		require.EqualValues(t, 1, c.sendRequest(delay).relay)
+	}
+}
+
+func TestUnreachableRelayIsReplacedOnceAnotherMemberIsConnected(t *testing.T) {
+	c := newTestCell(2)
+	c.links.failedNode = 1
+	require.Equal(t, path{relay: 1}, c.sendRequest(0))
+	require.Equal(t, path{relay: 2, failedRelay: 1}, c.sendRequest(0))
+	require.Equal(t, path{relay: 2}, c.sendRequest(0))
+}
+
+func TestDirectConnectionsAreDialledOneAtATime(t *testing.T) {
+	c := newTestCell(10)
+	c.reviewAt = 2 * time.Hour
+	for step := range len(c.members) {
+		directCount := 0
+		for _, m := range c.members {
+			if m.choosePath(c.now, true, false, &c.links).relay == 0 {
+				directCount++
+			}
+		}
+		require.Equal(t, step, directCount)
+		require.Len(t, c.links.dialled, step+1)
+		c.now += directDialInterval
+	}
+}
+
+// measureLoad returns the load of a node whose loop has had period, while clientCount clients have relayed through it.
+func measureLoad(period time.Duration, clientCount int, isSlow bool) load {
+	now := time.Unix(1, 0)
+	meter := loadMeter{isSlow: func() bool { return isSlow }, sampleTime: now, clients: map[uint64]struct{}{}}
+	for index := range 5000 {
+		now = now.Add(time.Millisecond)
+		meter.addRequests(now, period, uint64(index%(clientCount+1)))
+	}
+	return meter.getLoad()
+}
+
+func TestLoadFollowsThePeriodOfTheLoop(t *testing.T) {
+	require.Zero(t, measureLoad(0, 1, false))
+	cost := measureLoad(2*time.Millisecond, 1, false).getCost()
+	require.Less(t, measureLoad(2500*time.Microsecond, 1, false).getCost(), cost+minCostGain)
+	require.GreaterOrEqual(t, measureLoad(4*time.Millisecond, 1, false).getCost(), cost+minCostGain)
+	require.Equal(t, int(slowFlag-1)+slowPenalty, measureLoad(time.Hour, 1, true).getCost())
+}
+
+func TestBatchDelayNeedsABusyRelayWithManyClients(t *testing.T) {
+	require.Zero(t, measureLoad(0, 200, false).getBatchDelay())
+	require.Zero(t, measureLoad(undelayedPeriod, clientsPerCycle, false).getBatchDelay())
+	require.InEpsilon(t, 3*undelayedPeriod, measureLoad(undelayedPeriod, 4*clientsPerCycle, false).getBatchDelay(), 0.15)
+	require.Equal(t, maxBatchDelay, measureLoad(undelayedPeriod, 200, true).getBatchDelay())
 }

@@ -18,6 +18,9 @@ const (
 	// Without a request for a node, the search for a relay stops after maxSearchRounds, and all pings after maxIdleRounds.
 	maxSearchRounds = 15
 	maxIdleRounds   = 150
+	// In a large cluster, the search needs a request after largeClusterDelayRounds, which exceeds a failover. Otherwise
+	// every process would dial the peers of a dead node while those take over its shards.
+	largeClusterDelayRounds = 8
 	// relayCandidateCount is the number of nodes that one round tries as the relay.
 	relayCandidateCount = 2
 )
@@ -28,8 +31,8 @@ type pathState struct {
 	relay      atomic.Uint32
 	idleRounds atomic.Int32
 	// The remaining fields are guarded by detourTable.mutex. The first two are the result of the direct pings.
-	isDirect, hasTimedOut bool
-	missedRounds          int
+	isDirect, hasTimedOut    bool
+	roundCount, missedRounds int
 }
 
 // detourTable routes around a partial partition. It pings a node that may be unreachable: directly, and after
@@ -38,9 +41,10 @@ type pathState struct {
 type detourTable struct {
 	self topology.NodeID
 	// sendPing asks relay, which may be destination itself, for an answer of destination. It must not block.
-	sendPing  func(relay, destination topology.NodeID)
-	isClosed  func() bool
-	placement atomic.Pointer[topology.Placement]
+	sendPing       func(relay, destination topology.NodeID)
+	isClosed       func() bool
+	placement      atomic.Pointer[topology.Placement]
+	isLargeCluster atomic.Bool
 
 	// pathCount is the size of paths, which maps a topology.NodeID to its *pathState. Both change under mutex.
 	pathCount atomic.Int32
@@ -102,7 +106,7 @@ func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 		return
 	}
 	time.AfterFunc(pingInterval, func() { d.runRound(node, path) })
-	path.hasTimedOut = true
+	path.hasTimedOut, path.roundCount = true, path.roundCount+1
 	d.sendPing(node, node)
 	if path.missedRounds++; path.missedRounds > maxMissedRounds {
 		path.relay.Store(0)
@@ -112,7 +116,9 @@ func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 		d.sendPing(relay, node)
 	}
 	// A search starts the pings of other nodes. Those that no request needs do not search in turn.
-	if (relay == 0 || path.missedRounds > 1) && path.idleRounds.Load() <= maxSearchRounds {
+	idleRounds := int(path.idleRounds.Load())
+	isNeeded := idleRounds <= maxSearchRounds && (!d.isLargeCluster.Load() || path.roundCount-idleRounds >= largeClusterDelayRounds)
+	if (relay == 0 || path.missedRounds > 1) && isNeeded {
 		for _, candidate := range d.drawRelayCandidates(node) {
 			d.sendPing(candidate, node)
 		}
@@ -157,7 +163,12 @@ func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isNewDetour boo
 }
 
 // CheckPath makes the Sender look for a detour to node, unless that answers directly. It does not block.
-func (s *Sender) CheckPath(node topology.NodeID) { s.detours.checkPath(node) }
+// A relayed node is checked only after destinationTimeout, or every origin would dial a node that has stalled.
+func (s *Sender) CheckPath(node topology.NodeID) {
+	if s.grid.Load().members[node] == nil || !s.isActive.Load() {
+		s.detours.checkPath(node)
+	}
+}
 
 func (s *Sender) sendPing(relay, destination topology.NodeID) {
 	s.config.Transport.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: destination}, 0)

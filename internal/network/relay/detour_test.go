@@ -67,3 +67,16 @@ func TestPingsToADeadNodeInvolveOnlyItsPeersAndEnd(t *testing.T) {
 		require.Zero(t, n.pathCount.Load())
 	})
 }
+
+func TestLargeClusterSearchesOnlyForANodeThatIsStillNeededAfterAFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newPingNetwork(t)
+		n.isLargeCluster.Store(true)
+		isRelayed := func(relay, _ topology.NodeID) bool { return relay != 1 }
+		n.requestNode(1500*time.Millisecond, isRelayed)
+		time.Sleep(maxSearchRounds * pingInterval)
+		synctest.Wait()
+		require.Len(t, n.contactedNodes, 1)
+		require.NotZero(t, n.requestNode(time.Second, isRelayed))
+	})
+}

@@ -30,11 +30,13 @@ type endpoint struct {
 	*Server
 	transport  *transport.Transport
 	deliveries chan delivery
-	elapsed    atomic.Int64
+	// relayLosses receives the arguments of Config.OnRelayLoss.
+	relayLosses chan []topology.NodeID
+	elapsed     atomic.Int64
 }
 
 func startEndpoint(t *testing.T, cluster *transporttest.Cluster, id topology.NodeID) *endpoint {
-	e, role := &endpoint{deliveries: make(chan delivery, 1024)}, credentials.RoleStorage
+	e, role := &endpoint{deliveries: make(chan delivery, 1024), relayLosses: make(chan []topology.NodeID, 16)}, credentials.RoleStorage
 	if id == 0 {
 		role = credentials.RoleClient
 	}
@@ -43,7 +45,10 @@ func startEndpoint(t *testing.T, cluster *transporttest.Cluster, id topology.Nod
 		HandshakeTimeout: time.Hour,
 	})
 	t.Cleanup(e.transport.Close)
-	e.Server = NewServer(Config{Transport: e.transport, Placement: topology.NewPlacement(cluster.Config), Self: id, Tuning: tuning.Values{RelayMinNodes: 1}}, func() bool { return false })
+	e.Server = NewServer(Config{
+		Transport: e.transport, Placement: topology.NewPlacement(cluster.Config), Self: id, Tuning: tuning.Values{RelayMinNodes: 1},
+		OnRelayLoss: func(nodes []topology.NodeID) { e.relayLosses <- nodes },
+	}, func() bool { return false })
 	e.getElapsed = func() time.Duration { return time.Hour + time.Duration(e.elapsed.Load()) }
 	if id != 0 {
 		e.transport.Serve(cluster.TakeListener(t, id))
@@ -76,10 +81,9 @@ func (e *endpoint) sendRead(node topology.NodeID, requestID uint64) {
 	e.Send(node, transport.ChannelProtocol, &message.Message{RequestId: requestID, Body: &message.Message_Read{Read: &message.ReadRequest{}}}, 0)
 }
 
-// startClient returns an active client whose relay for the first cell is node 1, and that is connected to nodes.
+// startClient returns a new client whose relay for the first cell is node 1, and that is connected to nodes.
 func startClient(t *testing.T, cluster *transporttest.Cluster, nodes ...topology.NodeID) *endpoint {
 	client := startEndpoint(t, cluster, 0)
-	client.isActive.Store(true)
 	client.sampledAt.Store(int64(2 * time.Hour))
 	first := client.grid.Load().members[1]
 	first.cell.relay, first.cell.reviewAt = first, 2*time.Hour
@@ -112,8 +116,8 @@ func TestRepliesReturnToTheirOriginsThroughOneConnection(t *testing.T) {
 	}
 	for _, client := range clients {
 		require.Equal(t, 1, client.transport.GetStatistics().ConnectionCount)
-		require.Equal(t, []topology.NodeID{2, 3}, client.ListRelayedNodes(1))
-		require.Empty(t, client.ListRelayedNodes(2))
+		client.CheckPath(2)
+		require.Equal(t, 1, client.transport.GetStatistics().ConnectionCount)
 	}
 }
 
@@ -122,9 +126,14 @@ func TestRequestsAvoidASilentRelay(t *testing.T) {
 	destination := startEndpoint(t, cluster, 2)
 	startEndpoint(t, cluster, 3)
 	client := startClient(t, cluster, 2, 3) // Node 1 never answers.
-	client.sendRead(2, 1)
-	client.elapsed.Add(int64(relayTimeout))
+	first := client.grid.Load().members[1].cell
+	first.standby = first.members[2]
+	for range 2 {
+		client.sendRead(2, 1)
+		client.elapsed.Add(int64(maxRelayTimeout / 2))
+	}
 	expectRoundTrip(t, client, destination, 2)
+	require.Equal(t, []topology.NodeID{2, 3}, transporttest.Receive(t, client.relayLosses))
 }
 
 func TestRequestsGoDirectlyWhileTheRelayLosesThem(t *testing.T) {
@@ -172,14 +181,16 @@ func TestDestinationDropsWhatMayNotBeRelayed(t *testing.T) {
 
 func TestClientUsesRelaysOnlyWhileItSendsManyRequestsOrNodesAreBusy(t *testing.T) {
 	client := startEndpoint(t, transporttest.NewCluster(t, 3, 3), 0)
+	client.countRequest(0)
+	require.True(t, client.isActive.Load(), "a new client")
 	for index, step := range []struct {
 		rateShare, periodShare float64
 		expected               bool
 	}{
-		{0.9, 0, false}, {1, 0, true}, {0.8, 0, true}, {0.6, 0, false}, {0.8, 0, false},
+		{0.6, 0, false}, {0.9, 0, false}, {1, 0, true}, {0.8, 0, true}, {0.6, 0, false}, {0.8, 0, false},
 		{0.3, 0.9, false}, {0.05, 2, false}, {0.3, 1.1, true}, {0.3, 0.6, true}, {0.3, 0.4, false},
 	} {
-		now := time.Duration(index+1) * time.Second
+		now := time.Hour + time.Duration(index+1)*time.Second
 		client.getElapsed = func() time.Duration { return now }
 		client.requestCount.Store(int64(step.rateShare * float64(client.tuning.RelayStartRate)))
 		client.periodSum.Store(client.requestCount.Load() * int64(step.periodShare*float64(busyPeriod)))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,7 +36,9 @@ type Config struct {
 	Self topology.NodeID
 	// OnDetour, if set, is called when requests to node start to use a detour. It must not block.
 	OnDetour func(node topology.NodeID)
-	Tuning   tuning.Values
+	// OnRelayLoss, if set, is called on a new goroutine when the relayed requests in flight to nodes are probably lost.
+	OnRelayLoss func(nodes []topology.NodeID)
+	Tuning      tuning.Values
 }
 
 // Sender is the origin of relayed requests. A storage node of a large cluster always uses relays, and
@@ -54,6 +57,7 @@ type Sender struct {
 // grid is the part of a Sender that the set of nodes determines. It is empty in a small cluster.
 type grid struct {
 	division [][]topology.NodeID
+	cells    []*cell
 	members  map[topology.NodeID]*member
 	// neighbors are the first relays of a storage node, and the other nodes of its cell.
 	neighbors   []topology.NodeID
@@ -65,7 +69,7 @@ func NewSender(config Config) *Sender {
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	s := &Sender{config: config, tuning: config.Tuning.FillDefaults(), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
-	s.isActive.Store(config.Self != 0)
+	s.isActive.Store(true) // A new client of a busy cluster must not dial every node.
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)
 	return s
@@ -81,7 +85,7 @@ func (s *Sender) SetPlacement(placement *topology.Placement) {
 	if slices.EqualFunc(next.division, s.grid.Load().division, slices.Equal) {
 		return
 	}
-	// Two nodes with the same index in their cells are each other's relays, and share one connection.
+	s.detours.isLargeCluster.Store(len(next.division) > 0)
 	selfIndex := -1
 	for _, nodes := range next.division {
 		selfIndex = max(selfIndex, slices.Index(nodes, s.config.Self))
@@ -91,13 +95,11 @@ func (s *Sender) SetPlacement(placement *topology.Placement) {
 			next.neighbors = append(next.neighbors, nodes...)
 			continue
 		}
-		c := &cell{isSticky: selfIndex >= 0}
-		for _, node := range nodes {
-			next.members[node] = &member{id: node, cell: c}
-			c.members = append(c.members, next.members[node])
+		c := newCell(nodes, selfIndex)
+		for _, m := range c.members {
+			next.members[m.id] = m
 		}
-		if c.relay = c.members[rand.IntN(len(nodes))]; c.isSticky {
-			c.relay = c.members[selfIndex%len(nodes)]
+		if next.cells = append(next.cells, c); c.isSticky {
 			next.neighbors = append(next.neighbors, c.relay.id)
 		}
 	}
@@ -121,6 +123,9 @@ func (s *Sender) countRequest(period time.Duration) {
 	s.periodSum.Add(int64(period))
 	now, sampledAt := s.getElapsed(), s.sampledAt.Load()
 	if elapsed := now - time.Duration(sampledAt); elapsed >= rateSamplePeriod && s.sampledAt.CompareAndSwap(sampledAt, int64(now)) {
+		if sampledAt == 0 {
+			return
+		}
 		requestCount := max(s.requestCount.Swap(0), 1)
 		share, meanPeriod := float64(requestCount)/elapsed.Seconds()/float64(s.tuning.RelayStartRate), time.Duration(s.periodSum.Swap(0)/requestCount)
 		if s.isActive.Load() {
@@ -137,51 +142,46 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	if relay := s.detours.getRelay(node); relay != 0 && isRelayable(request) {
 		return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 	}
-	if g.members[node] == nil {
-		return network.Send(node, channel, payload, maxDelay)
-	}
-	relay := node
-	if s.config.Self == 0 {
-		defer func() { s.countRequest(network.GetPeerPeriod(relay)) }()
-	}
-	if !s.isActive.Load() || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
+	m := g.members[node]
+	if m == nil || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
-	relay, shouldBypass := g.members[node].choosePath(s.getElapsed(), request.GetResolve() == nil, network)
-	if shouldBypass && network.Connect(node) {
+	chosen := m.choosePath(s.getElapsed(), !s.isActive.Load(), request.GetResolve() == nil, network)
+	if chosen.isDestinationSilent {
+		s.detours.checkPath(node)
+	}
+	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil {
+		go s.config.OnRelayLoss(m.cell.listOtherNodes(chosen.failedRelay))
+	}
+	if s.config.Self == 0 {
+		s.countRequest(network.GetPeerPeriod(cmp.Or(chosen.relay, node)))
+		maxDelay = max(maxDelay, chosen.relayLoad.getBatchDelay())
+	}
+	if chosen.relay == 0 {
 		return network.Send(node, channel, payload, maxDelay)
 	}
-	// While the direct connection is being dialled, either path may be the faster one.
-	isSent := shouldBypass && network.Send(node, channel, payload, maxDelay)
-	return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay) || isSent
+	return network.Send(chosen.relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 }
 
 // GetFailure is transport.Transport.GetFailure, except that it returns nil for a node with a detour.
 func (s *Sender) GetFailure(node topology.NodeID) error {
 	err := s.config.Transport.GetFailure(node)
 	if err != nil {
-		if s.CheckPath(node); s.detours.getRelay(node) != 0 {
+		if s.detours.checkPath(node); s.detours.getRelay(node) != 0 {
 			return nil
 		}
 	}
 	return err
 }
 
-// ListRelayedNodes returns the other nodes whose requests pass through relay.
-func (s *Sender) ListRelayedNodes(relay topology.NodeID) (nodes []topology.NodeID) {
-	m := s.grid.Load().members[relay]
-	if m == nil || !s.isActive.Load() {
-		return nil
+// DrawRelay returns the relay of a random cell, or zero in a small cluster. A message to it rarely needs a new connection.
+func (s *Sender) DrawRelay() topology.NodeID {
+	cells := s.grid.Load().cells
+	if len(cells) == 0 {
+		return 0
 	}
-	m.cell.mutex.Lock()
-	defer m.cell.mutex.Unlock()
-	for _, other := range m.cell.members {
-		if m.cell.relay == m && other != m {
-			nodes = append(nodes, other.id)
-		}
-	}
-	return nodes
+	return cells[rand.IntN(len(cells))].getRelay()
 }
 
 // ReceiveReplies passes each relayed reply among frames to consume, with the node that has answered.

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -34,7 +35,7 @@ type Server struct {
 
 // NewServer returns the Server of the node config.Self. While isSlow returns true, origins prefer other relays.
 func NewServer(config Config, isSlow func() bool) *Server {
-	return &Server{Sender: NewSender(config), meter: loadMeter{isSlow: isSlow}}
+	return &Server{Sender: NewSender(config), meter: loadMeter{isSlow: isSlow, clients: map[uint64]struct{}{}}}
 }
 
 // Receive forwards the envelopes among frames, or passes their messages to handler.
@@ -61,7 +62,11 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 	})
 	if hasRequest {
 		s.connectNeighbors(s.grid.Load())
-		s.meter.addPeriod(time.Now(), s.config.Transport.GetLoop().GetPeriod())
+		var clientID uint64
+		if isClient(connection) {
+			clientID = connection.GetID()
+		}
+		s.meter.addRequests(time.Now(), s.config.Transport.GetLoop().GetPeriod(), clientID)
 	}
 }
 
@@ -88,8 +93,20 @@ func (s *Server) forwardRequest(origin *transport.Connection, received *envelope
 func (s *Server) returnReply(destination *transport.Connection, received *envelope) {
 	if origin := s.config.Transport.GetConnection(uint64(received.address)); origin != nil {
 		received.hop, received.address, received.relayLoad = hopReply, destination.GetPeer().NodeID, s.meter.getLoad()
-		origin.Send(transport.ChannelRelay, received, 0)
+		sendToOrigin(origin, received)
 	}
+}
+
+func isClient(connection *transport.Connection) bool {
+	return connection.GetPeer().Role != credentials.RoleStorage
+}
+
+func sendToOrigin(origin *transport.Connection, reply *envelope) {
+	var maxDelay time.Duration
+	if isClient(origin) {
+		maxDelay = reply.relayLoad.getBatchDelay()
+	}
+	origin.Send(transport.ChannelRelay, reply, maxDelay)
 }
 
 // SendReply answers a request that Handler.HandleRequest has received.
@@ -101,6 +118,8 @@ func (s *Server) SendReply(returnAddress uint64, reply *message.Message) {
 	sent := &envelope{hop: hopReturn, address: uint32(returnAddress & maxConnectionID), destinationLoad: s.meter.getLoad(), decoded: reply}
 	if sent.address == 0 {
 		sent.hop, sent.address, sent.relayLoad = hopReply, s.config.Self, sent.destinationLoad
+		sendToOrigin(connection, sent)
+	} else {
+		connection.Send(transport.ChannelRelay, sent, 0)
 	}
-	connection.Send(transport.ChannelRelay, sent, 0)
 }
