@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	nodeSampleInterval = 2 * time.Second
+	// A sample costs a TLS handshake and a status per node, so their interval is at least sampleIntervalPerNode for each.
+	// That does not apply while the samples must track the leaders of faulted nodes.
+	minSampleInterval, sampleIntervalPerNode = 2 * time.Second, 50 * time.Millisecond
 	// briefLogInterval separates the seconds that are logged without Options.ShowProgress.
 	briefLogInterval = 10 * time.Second
 )
@@ -46,8 +48,12 @@ func (r *runner) reportProgress(ctx context.Context, meter *meter, hooks progres
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sampler.Go(func() {
-		for previous := (cpuSample{}); ctx.Err() == nil; _ = wait.ForDuration(ctx, time.Until(previous.time.Add(nodeSampleInterval))) {
+		interval := minSampleInterval
+		for previous := (cpuSample{}); ctx.Err() == nil; _ = wait.ForDuration(ctx, time.Until(previous.time.Add(interval))) {
 			sample := r.sampleCPU(ctx)
+			if meter.affected == nil {
+				interval = max(minSampleInterval, time.Duration(len(sample.storageNodes))*sampleIntervalPerNode)
+			}
 			if hooks.onSample != nil {
 				hooks.onSample(&sample)
 			}
