@@ -121,6 +121,7 @@ func (r *runner) runDistributed(ctx context.Context) (*Result, error) {
 	r.cluster = &cluster{configPath: options.ConfigPath, config: config}
 	m := &member{runner: r, peers: peers, generators: map[string]*workload.Generator{}}
 	if plan != nil {
+		plan.onExit = peers.StopListening
 		return plan.runWithMember(ctx, m)
 	}
 	report, err := m.runSteps(ctx)

@@ -32,6 +32,8 @@ type leader struct {
 	results io.Writer
 	// onPreloaded, if set, asks for a preload, and is called after it.
 	onPreloaded func() error
+	// onExit precedes the last step, after which a process may start again for the next run.
+	onExit func()
 }
 
 // runPlan returns the result of each phase.
@@ -78,6 +80,7 @@ func (l *leader) finishRun(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	l.onExit()
 	return errors.Join(err, l.hub.runStep(ctx, &stepState{Step: Step{Kind: lastStep}}))
 }
 

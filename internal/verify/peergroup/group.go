@@ -172,6 +172,12 @@ func (g *Group) Exchange(ctx context.Context, outgoing [][]byte) ([][]byte, erro
 	return incoming, nil
 }
 
+// StopListening refuses new connections, which may be those of the next group at the same addresses.
+func (g *Group) StopListening() {
+	_ = g.listener.Close() // It fails only if it is closed.
+	g.accepting.Wait()
+}
+
 // Close disconnects from the peers, and lets them finish their calls for up to closeTimeout.
 func (g *Group) Close() {
 	for index := range g.links {
@@ -182,8 +188,7 @@ func (g *Group) Close() {
 	if g.round == 0 { // No peer waits for a message, and one that starts now belongs to the next group.
 		g.cancel()
 	}
-	_ = g.listener.Close()
-	g.accepting.Wait()
+	g.StopListening()
 	defer time.AfterFunc(closeTimeout, g.cancel).Stop()
 	g.serving.Wait()
 	g.cancel()
