@@ -63,9 +63,13 @@ func (r *runner) reportProgress(ctx context.Context, meter *meter, hooks progres
 	})
 	meter.startIntervals()
 	var previous time.Duration
+	windowLength := windowDuration
+	if meter.affected != nil {
+		windowLength = faultWindowDuration
+	}
 	for elapsed := range meter.waitForSeconds(ctx, hooks.delay) {
 		interval := meter.takeInterval()
-		meter.windows.addInterval(interval, elapsed)
+		meter.windows.addInterval(interval, elapsed, windowLength)
 		second := Second{ElapsedSeconds: elapsed.Seconds(), Summary: interval.summarize(elapsed - previous), Nodes: nodeLoad.Load()}
 		if meter.affected != nil {
 			second.Affected = new(meter.affected.takeInterval().summarize(elapsed - previous))

@@ -208,7 +208,8 @@ func (r *Result) formatPhase() string {
 	addRow("reads", "p50 %.1f ms, p99 %.1f ms, max %.1f ms; %.1f%% in one round",
 		r.ReadP50Ms, r.ReadP99Ms, r.ReadMaxMs, 100*r.OneRoundReadFraction)
 	if worst := r.WorstWindow; worst != nil {
-		addRow("worst 10 s", "commits p50 %.1f ms, p99 %.1f ms; reads p99 %.1f ms", worst.CommitP50Ms, worst.CommitP99Ms, worst.ReadP99Ms)
+		addRow(fmt.Sprintf("worst %.0f s", worst.Seconds), "commits p50 %.1f ms, p99 %.1f ms; reads p99 %.1f ms; failed %.3f%%",
+			worst.CommitP50Ms, worst.CommitP99Ms, worst.ReadP99Ms, 100*worst.FailedFraction)
 	}
 	addRow("failed", "%d (%.3f%%), besides %d false conditions and %d commits abandoned on purpose",
 		r.FailedCount, 100*r.FailedFraction, r.FalseConditionCount, r.AbandonedCount)

@@ -14,7 +14,10 @@ func TestWorstWindowCoversOnlyWholeWindows(t *testing.T) {
 			interval := newTally()
 			require.NoError(t, interval.commitLatencies.RecordValues(commitMicroseconds, 100))
 			require.NoError(t, interval.readLatencies.RecordValues(readMicroseconds, 100))
-			tracker.addInterval(interval, time.Duration(second)*time.Second)
+			if second == 20 {
+				interval.failureCounts[failureShed] = 500
+			}
+			tracker.addInterval(interval, time.Duration(second)*time.Second, windowDuration)
 		}
 	}
 	addSeconds(1, 9, 100, 900)
@@ -24,5 +27,5 @@ func TestWorstWindowCoversOnlyWholeWindows(t *testing.T) {
 	addSeconds(11, 19, 200, 300)
 	addSeconds(20, 20, 800, 300)
 	addSeconds(21, 29, 2000, 2000)
-	require.Equal(t, &WorstWindow{CommitP50Ms: 0.2, CommitP99Ms: 0.8, ReadP99Ms: 0.9}, tracker.worst)
+	require.Equal(t, &WorstWindow{Seconds: 10, FailedFraction: 0.2, CommitP50Ms: 0.2, CommitP99Ms: 0.8, ReadP99Ms: 0.9}, tracker.worst)
 }
