@@ -11,7 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// journal/relay-failover.md has the measurements behind these values.
+// journal/small-clients.md has the measurements behind these values.
 const (
 	// A relay is replaced when requests get no reply for minRelayTimeout plus relayWaitCount mean waits, at most
 	// maxRelayTimeout. The mean covers waitSmoothing waits.
