@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -26,6 +28,10 @@ const (
 	smallClientShare = 0.1
 	busyPeriod       = 2 * time.Millisecond
 	rateSamplePeriod = 250 * time.Millisecond
+
+	// OnRelayLoss is called at most lossReportBurst times in succession, and then once per lossReportInterval. All relays
+	// seem silent to a process that lacks CPU time, and retransmissions would add to its work.
+	lossReportBurst, lossReportInterval = 2, 5 * time.Second
 )
 
 // Config configures a Sender.
@@ -50,6 +56,7 @@ type Sender struct {
 	isActive atomic.Bool
 	// requestCount and periodSum cover the time since sampledAt. The last two are time.Durations.
 	requestCount, periodSum, sampledAt atomic.Int64
+	lossReports                        *rate.Limiter
 	detours                            detourTable
 	getElapsed                         func() time.Duration
 }
@@ -69,6 +76,7 @@ func NewSender(config Config) *Sender {
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	s := &Sender{config: config, tuning: config.Tuning.FillDefaults(), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
+	s.lossReports = rate.NewLimiter(rate.Every(lossReportInterval), lossReportBurst)
 	s.isActive.Store(true) // A new client of a busy cluster must not dial every node.
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)
@@ -151,7 +159,7 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	if chosen.isDestinationSilent {
 		s.detours.checkPath(node)
 	}
-	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil {
+	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil && s.lossReports.Allow() {
 		go s.config.OnRelayLoss(m.cell.listOtherNodes(chosen.failedRelay))
 	}
 	if s.config.Self == 0 {
