@@ -16,12 +16,13 @@ type Base struct {
 }
 
 // MeasureDelay adds latency, and returns its excess over twice the least recent one.
-// A slow disk or a distant peer thus does not count as a queue.
-func (b *Base) MeasureDelay(latency, now time.Duration) time.Duration {
+// A slow disk or a distant peer thus does not count as a queue. A queue that lasts would raise the least latency
+// without end, so that counts only up to maxBase.
+func (b *Base) MeasureDelay(latency, maxBase, now time.Duration) time.Duration {
 	if now-b.windowStartedAt >= baseWindow {
 		*b = Base{previous: b.current, windowStartedAt: now}
 	}
 	latency = max(latency, 1)
 	b.current = min(cmp.Or(b.current, latency), latency)
-	return max(latency-2*min(b.current, cmp.Or(b.previous, latency)), 0)
+	return max(latency-2*min(b.current, cmp.Or(b.previous, latency), maxBase), 0)
 }

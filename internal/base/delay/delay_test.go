@@ -25,9 +25,13 @@ func TestMeterRisesWithTimeAndFallsAtOnce(t *testing.T) {
 	require.Zero(t, m.GetDelay(now+2*idleTimeout))
 }
 
-func TestBaseLearnsAHigherLatencyAfterTwoWindows(t *testing.T) {
+func TestBaseLearnsAHigherLatencyUpToItsBound(t *testing.T) {
+	const maxBase = 100 * time.Millisecond
 	var b Base
-	require.Zero(t, b.MeasureDelay(10*time.Millisecond, 0))
-	require.Equal(t, 80*time.Millisecond, b.MeasureDelay(100*time.Millisecond, baseWindow))
-	require.Zero(t, b.MeasureDelay(100*time.Millisecond, 2*baseWindow))
+	require.Zero(t, b.MeasureDelay(10*time.Millisecond, maxBase, 0))
+	require.Equal(t, 80*time.Millisecond, b.MeasureDelay(maxBase, maxBase, baseWindow))
+	require.Zero(t, b.MeasureDelay(maxBase, maxBase, 2*baseWindow))
+	for _, now := range []time.Duration{3 * baseWindow, 4 * baseWindow} {
+		require.Equal(t, 800*time.Millisecond, b.MeasureDelay(time.Second, maxBase, now))
+	}
 }

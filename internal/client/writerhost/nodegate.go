@@ -10,13 +10,15 @@ import (
 )
 
 const (
-	// denseTarget is the queueing at which a window of initialLimit settles. The target doubles for each sixteenth of that
-	// size, so all clients that want more than their share get the same window. At minLimit it is sparseTarget.
-	denseTarget, sparseTarget = 20 * time.Millisecond, 80 * time.Millisecond
+	// A window of initialLimit settles at the queueing denseTarget, and one of minLimit at sparseTarget. Each doubling in between
+	// lowers the target by the same step, so all clients that want more than their share get the same window.
+	denseTarget, sparseTarget = 40 * time.Millisecond, 112 * time.Millisecond
 	// Above sparseTarget, each halvingDelay of queueing halves the share of the calls that start, up to maxHalvings times.
 	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
 	reportLifetime = 500 * time.Millisecond
+	// maxBaseLatency is the longest normal latency of a request.
+	maxBaseLatency = 250 * time.Millisecond
 	// keyLoadDuration is how long the report of a nearly full key applies to all replies, which would otherwise outvote it.
 	keyLoadDuration = 100 * time.Millisecond
 )
@@ -49,9 +51,9 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 	n.countReply(sample.RequestBytes, n.computeLoad(sample, now), now)
 	var replyDelay time.Duration
 	if sample.Latency > 0 && sample.IsWrite {
-		replyDelay = n.writeBase.MeasureDelay(sample.Latency, now)
+		replyDelay = n.writeBase.MeasureDelay(sample.Latency, maxBaseLatency, now)
 	} else if sample.Latency > 0 {
-		replyDelay = n.readBase.MeasureDelay(sample.Latency, now)
+		replyDelay = n.readBase.MeasureDelay(sample.Latency, maxBaseLatency, now)
 	}
 	n.mutex.Unlock()
 	n.client.observeReply(sample, replyDelay, now)
@@ -66,8 +68,8 @@ func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) f
 	}
 	n.queueing.Store(int64(sample.Queueing))
 	n.reportedAt.Store(int64(now))
-	size := float64(min(max(n.usedCost.Load(), minLimit), initialLimit)) / initialLimit
-	return max(n.keyLoad, float64(sample.Queueing)/float64(denseTarget)*math.Sqrt(math.Sqrt(size)))
+	size := math.Log2(float64(min(max(n.usedCost.Load(), minLimit), initialLimit))/minLimit) / math.Log2(initialLimit/minLimit)
+	return max(n.keyLoad, float64(sample.Queueing)/(float64(sparseTarget)-size*float64(sparseTarget-denseTarget)))
 }
 
 // getAdmittedShare returns the share of the calls with timeout that may start. It is below 1 if the node has so many

@@ -25,10 +25,10 @@ func TestReplyChangesTheLimitByItsCostAndLoad(t *testing.T) {
 		"no queue":               {64, writer.LatencySample{}, 1},
 		"no queue, with 24 KiB":  {64, writer.LatencySample{RequestBytes: 24 << 10}, 4},
 		"late without a queue":   {64, writer.LatencySample{Latency: time.Hour}, 1},
-		"30 ms, 64 requests":     {64, writer.LatencySample{Queueing: 30 * time.Millisecond}, 0.25},
-		"30 ms, 2000 requests":   {2000, writer.LatencySample{Queueing: 30 * time.Millisecond}, -0.5},
+		"54 ms, 64 requests":     {64, writer.LatencySample{Queueing: 54 * time.Millisecond}, 0.25},
+		"60 ms, 2000 requests":   {2000, writer.LatencySample{Queueing: 60 * time.Millisecond}, -0.5},
 		"long queue":             {64, writer.LatencySample{Queueing: time.Hour}, -0.9},
-		"long queue, 4 requests": {4, writer.LatencySample{Queueing: time.Hour}, 0},
+		"long queue, 2 requests": {2, writer.LatencySample{Queueing: time.Hour}, 0},
 		"refused":                {64, writer.LatencySample{IsRefused: true}, -0.9},
 		"full key":               {64, writer.LatencySample{KeyLoadPercent: 125}, -0.25},
 	} {

@@ -11,7 +11,7 @@ import (
 const (
 	// requestCost is the cost of a request, in addition to its bytes.
 	requestCost            = 8 << 10
-	minLimit, initialLimit = 4 * requestCost, 1024 * requestCost
+	minLimit, initialLimit = 2 * requestCost, 1024 * requestCost
 	// maxLoad bounds the decrease in one round trip.
 	maxLoad = 1.9
 	// congestionDuration is how long a window counts as congested after a load above 1.

@@ -8,6 +8,9 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
+// maxBaseLatency is the longest normal latency of a store request.
+const maxBaseLatency = 50 * time.Millisecond
+
 // The kinds of store requests, each with its own normal latency.
 const (
 	loadKind = iota
@@ -42,7 +45,7 @@ func (q *queueingMeter) findMeter(batch kv.Batch) *kindMeter {
 }
 
 func (m *kindMeter) addLatency(latency, now time.Duration) {
-	m.AddSample(m.base.MeasureDelay(latency, now), now)
+	m.AddSample(m.base.MeasureDelay(latency, maxBaseLatency, now), now)
 }
 
 func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {
