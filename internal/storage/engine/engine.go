@@ -73,6 +73,7 @@ type Engine struct {
 	// isFlushUrgent means that a table has been nearly full since the last flush.
 	isFlushUrgent  atomic.Bool
 	flushedBytes   atomic.Int64
+	writtenBytes   atomic.Int64
 	lastFileNumber atomic.Uint64
 	// Each channel has room for one element.
 	mergePermit, mergeSignal, removalSignal chan struct{}
@@ -93,7 +94,7 @@ func (e *Engine) listShards() []*Shard {
 // GetDiskBytes returns the size of the files in use.
 func (e *Engine) GetDiskBytes() (sizeBytes int64) {
 	for _, shard := range e.listShards() {
-		sizeBytes += sumRunBytes(shard.getManifest().runs)
+		sizeBytes += shard.getManifest().getSizeBytes()
 	}
 	return sizeBytes
 }

@@ -129,6 +129,7 @@ type mergingIterator struct {
 	record Record
 	err    error
 
+	values      valueReader
 	inputs      iteratorHeap
 	end         string
 	previousKey []byte

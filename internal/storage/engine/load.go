@@ -19,6 +19,7 @@ type probe struct {
 	block  int
 	// olderRuns follow the run of reader.
 	olderRuns []*sortedRun
+	values    valueFiles
 	// A DirectBatch sets record if it has found it, and err if it could not read an index.
 	record Record
 	err    error
@@ -44,7 +45,7 @@ func (s *Shard) StartLoad(set *LookupSet, direct *DirectBatch) Load {
 		if lookup.Record != nil {
 			continue
 		}
-		p := probe{lookup: lookup, hash: hashForFilter(lookup.Key), olderRuns: load.files.runs}
+		p := probe{lookup: lookup, hash: hashForFilter(lookup.Key), olderRuns: load.files.runs, values: load.files.values}
 		if prefetchFilters(p.olderRuns, p.hash); p.locateNextBlock() != nil {
 			break // Finish returns the engine's failure.
 		}
@@ -121,6 +122,8 @@ func (p *probe) readRecord(buffer *blockBuffer) (Record, error) {
 		}
 		if record, err := findRecord(payload, p.lookup.Key); err != nil {
 			return nil, p.reader.recordCorruption(buffer.offset, err)
+		} else if record != nil && record.isPointer() {
+			p.followPointer(record)
 		} else if record != nil {
 			return bytes.Clone(record), nil
 		}
