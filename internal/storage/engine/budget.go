@@ -65,8 +65,6 @@ type backgroundJob struct {
 	readBytes int64
 	// isDirect keeps the files that the job reads and writes out of the page cache.
 	isDirect bool
-	// keepsGarbage lets a merge of all runs keep the value files that are mostly in use.
-	keepsGarbage bool
 }
 
 func (e *Engine) startJob(ctx context.Context, isLate func(*backgroundJob) bool) *backgroundJob {

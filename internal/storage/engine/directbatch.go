@@ -92,10 +92,6 @@ func (b *DirectBatch) readProbes(probes []*probe, buffer *blockBuffer) (unresolv
 		if blockErr != nil || recordErr != nil {
 			continue
 		}
-		if record != nil && record.isPointer() {
-			p.followPointer(record)
-			record = nil
-		}
 		if p.record = slices.Clone(record); record == nil {
 			unresolved = append(unresolved, p)
 		}

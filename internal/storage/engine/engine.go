@@ -73,7 +73,6 @@ type Engine struct {
 	// isFlushUrgent means that a table has been nearly full since the last flush.
 	isFlushUrgent  atomic.Bool
 	flushedBytes   atomic.Int64
-	writtenBytes   atomic.Int64
 	lastFileNumber atomic.Uint64
 	// Each channel has room for one element.
 	mergePermit, mergeSignal, removalSignal chan struct{}
@@ -94,7 +93,7 @@ func (e *Engine) listShards() []*Shard {
 // GetDiskBytes returns the size of the files in use.
 func (e *Engine) GetDiskBytes() (sizeBytes int64) {
 	for _, shard := range e.listShards() {
-		sizeBytes += shard.getManifest().getSizeBytes()
+		sizeBytes += sumRunBytes(shard.getManifest().runs)
 	}
 	return sizeBytes
 }

@@ -55,9 +55,8 @@ func sumRunBytes(runs []*sortedRun) (sizeBytes int64) {
 // manifest is the durable contents of a shard.
 type manifest struct {
 	// runs starts with the newest. The first run that has a key decides its state.
-	runs   []*sortedRun
-	values valueFiles
-	state  []byte
+	runs  []*sortedRun
+	state []byte
 	// The runs hold no value that was deleted or replaced before purgeTime.
 	purgeTime time.Time
 }
@@ -70,16 +69,11 @@ func (m *manifest) iterateFiles(yield func(*tableFile) bool) {
 			}
 		}
 	}
-	for _, run := range m.values {
-		if !yield(run.onlyFile) {
-			return
-		}
-	}
 }
 
 // mayHaveObsoleteRecords reports whether a merge of all runs could drop any record.
 func (m *manifest) mayHaveObsoleteRecords() bool {
-	return len(m.runs) > 1 || len(m.values) > 0 || (len(m.runs) == 1 && slices.ContainsFunc(m.runs[0].files, (*tableFile).GetHasDeletions))
+	return len(m.runs) > 1 || (len(m.runs) == 1 && slices.ContainsFunc(m.runs[0].files, (*tableFile).GetHasDeletions))
 }
 
 // fileSet is an immutable manifest whose files exist until its last reference is released.

@@ -43,20 +43,13 @@ func (s *Shard) flushRecords(pacedDuration time.Duration) error {
 	flush := tableFlush{previous: previous, writer: runWriter{shard: s, baseState: previous.state, job: e.startJob(context.Background(), func(job *backgroundJob) bool {
 		return e.isFlushUrgent.Load() || time.Since(job.startTime) >= pacedDuration
 	})}}
-	flush.writer.values = &runWriter{shard: s, job: flush.writer.job}
 	defer flush.writer.discardFiles()
 	if err := flush.writeRecords(sortRecords(listRecords(), flush.writer.job)); err != nil {
 		return e.recordFailure(err)
 	}
-	values, err := flush.writer.takeValueFiles()
-	if err != nil {
-		return err
-	}
 	runs := flush.writer.takeRuns()
-	next := manifest{values: previous.values.withFiles(values), runs: slices.Concat(runs, previous.runs), state: state, purgeTime: previous.purgeTime}
-	if err := s.commitManifest(next, func() {
-		s.finishFlush(manifest{runs: runs, values: valueFiles{}.withFiles(values), state: state}, flush.firstKeys)
-	}); err != nil {
+	next := manifest{runs: slices.Concat(runs, previous.runs), state: state, purgeTime: previous.purgeTime}
+	if err := s.commitManifest(next, func() { s.finishFlush(manifest{runs: runs, state: state}, flush.firstKeys) }); err != nil {
 		return err
 	}
 	e.flushedBytes.Add(sumRunBytes(runs))
@@ -127,7 +120,7 @@ func (f *tableFlush) writeRecords(records []Record) error {
 // completePatch reads the base of patch. The flush has locked the files, so previous is current.
 func (f *tableFlush) completePatch(patch Record) (Record, error) {
 	key := patch.GetKey()
-	p := probe{lookup: &Lookup{Key: key}, hash: hashForFilter(key), olderRuns: f.previous.runs, values: f.previous.values}
+	p := probe{lookup: &Lookup{Key: key}, hash: hashForFilter(key), olderRuns: f.previous.runs}
 	if err := p.locateNextBlock(); err != nil {
 		return nil, err
 	}

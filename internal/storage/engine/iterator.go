@@ -129,7 +129,6 @@ type mergingIterator struct {
 	record Record
 	err    error
 
-	values      valueReader
 	inputs      iteratorHeap
 	end         string
 	previousKey []byte

@@ -19,7 +19,6 @@ type probe struct {
 	block  int
 	// olderRuns follow the run of reader.
 	olderRuns []*sortedRun
-	values    valueFiles
 	// A DirectBatch sets record if it has found it, and err if it could not read an index.
 	record Record
 	err    error
@@ -45,7 +44,7 @@ func (s *Shard) StartLoad(set *LookupSet, direct *DirectBatch) Load {
 		if lookup.Record != nil {
 			continue
 		}
-		p := probe{lookup: lookup, hash: hashForFilter(lookup.Key), olderRuns: load.files.runs, values: load.files.values}
+		p := probe{lookup: lookup, hash: hashForFilter(lookup.Key), olderRuns: load.files.runs}
 		if prefetchFilters(p.olderRuns, p.hash); p.locateNextBlock() != nil {
 			break // Finish returns the engine's failure.
 		}
@@ -122,8 +121,6 @@ func (p *probe) readRecord(buffer *blockBuffer) (Record, error) {
 		}
 		if record, err := findRecord(payload, p.lookup.Key); err != nil {
 			return nil, p.reader.recordCorruption(buffer.offset, err)
-		} else if record != nil && record.isPointer() {
-			p.followPointer(record)
 		} else if record != nil {
 			return bytes.Clone(record), nil
 		}

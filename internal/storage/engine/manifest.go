@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"time"
 
@@ -72,7 +71,7 @@ func (e *Engine) writeFile(path string, data []byte) error {
 
 func (s *Shard) encodeManifest(contents *manifest) []byte {
 	stored := &storagepb.Manifest{State: contents.state, PurgeTimeMs: contents.purgeTime.UnixMilli()}
-	for _, run := range slices.AppendSeq(slices.Clone(contents.runs), maps.Values(contents.values)) {
+	for _, run := range contents.runs {
 		storedRun := &storagepb.SortedRun{Level: run.level, BaseState: run.baseState}
 		for _, file := range run.files {
 			storedRun.Files = append(storedRun.Files, file.TableFile)
@@ -127,10 +126,6 @@ func (s *Shard) decodeManifest(data []byte) (manifest, error) {
 		}
 		if len(files) == 0 {
 			return manifest{}, errMalformedManifest
-		}
-		if run.Level == valueLevel {
-			contents.values = contents.values.withFiles(files)
-			continue
 		}
 		contents.runs = append(contents.runs, newSortedRun(run.Level, run.BaseState, files))
 	}

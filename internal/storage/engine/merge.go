@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 )
@@ -49,12 +48,7 @@ func (s *Shard) mergeFlushedRuns(job *backgroundJob, purgeTime time.Time) (isCom
 	if !contents.mayHaveObsoleteRecords() {
 		return s.commitMerge(nil, &runWriter{job: job}, purgeTime)
 	}
-	files := s.acquireFiles()
-	merge := fullMerge{Shard: s, job: job, runs: slices.Clone(files.runs), purgeTime: purgeTime}
-	merge.sparse, err = selectSparseFiles(files.manifest, job, !job.keepsGarbage)
-	if files.releaseFiles(); job.keepsGarbage {
-		merge.purgeTime = time.Time{}
-	}
+	merge := fullMerge{Shard: s, job: job, runs: slices.Clone(contents.runs), purgeTime: purgeTime}
 	for isCommitted = true; isCommitted && err == nil && merge.runs != nil; {
 		isCommitted, err = merge.mergeNextFiles()
 	}
@@ -73,7 +67,6 @@ type fullMerge struct {
 	runs            []*sortedRun
 	mergedFileCount int
 	nextKey         string
-	sparse          valueFiles
 }
 
 func (m *fullMerge) mergeNextFiles() (isCommitted bool, err error) {
@@ -84,7 +77,6 @@ func (m *fullMerge) mergeNextFiles() (isCommitted bool, err error) {
 		return false, nil
 	}
 	m.job.startSlice()
-	writer.values, writer.relocated = &runWriter{shard: m.Shard, job: m.job, isOldest: true}, valueReader{files: m.sparse, minReadBytes: maxReadBytes}
 	newer := newMergingIterator(m.runs[:last], m.nextKey, "", m.job)
 	defer newer.closeFiles()
 	remaining := m.runs[last].files[m.mergedFileCount:]
@@ -100,7 +92,6 @@ func (m *fullMerge) mergeNextFiles() (isCommitted bool, err error) {
 		if err := writer.finishBefore(newer, ""); err != nil {
 			return false, err
 		}
-		writer.isLastStep = true
 		return m.commitMerge(m.runs, writer, m.purgeTime)
 	}
 	if err := writer.finishBefore(newer, m.nextKey); err != nil {
@@ -119,7 +110,7 @@ func (w *runWriter) mergeFile(file *tableFile, newer *mergingIterator) error {
 		return err
 	}
 	hasOverlap := newer.record != nil && newer.record.GetKey() <= file.lastKey
-	if !hasOverlap && len(w.relocated.files) == 0 && !file.HasDeletions && file.BlockBytes >= w.shard.engine.options.fileBytes/2 {
+	if !hasOverlap && !file.HasDeletions && file.BlockBytes >= w.shard.engine.options.fileBytes/2 {
 		return w.keepFile(file)
 	}
 	oldest := &runIterator{files: []*tableFile{file}, job: w.job, consumedBytes: maxReadBytes}
@@ -198,13 +189,6 @@ func (s *Shard) commitMerge(inputs []*sortedRun, writer *runWriter, purgeTime ti
 		start := slices.Index(next.runs, inputs[0])
 		if start < 0 {
 			return false, nil
-		}
-		values, err := writer.takeValueFiles()
-		if err != nil {
-			return false, err
-		}
-		if next.values = next.values.withFiles(values); writer.isLastStep {
-			maps.DeleteFunc(next.values, func(number uint64, _ *sortedRun) bool { return writer.relocated.files[number] != nil })
 		}
 		next.runs = slices.Concat(next.runs[:start], writer.takeRuns(), next.runs[start+len(inputs):])
 	}

@@ -40,7 +40,7 @@ func (e *Engine) runMerger() {
 		purged, delay := e.planPurge()
 		selected := e.selectMerge()
 		if delay <= 0 {
-			selected.shard, selected.isFull, selected.isPurge = purged, true, true
+			selected.shard, selected.isFull = purged, true
 		} else if selected.score <= 1 {
 			select {
 			case <-e.lifetime.Done():
@@ -67,9 +67,9 @@ func (e *Engine) waitForRecovery() {
 
 // mergeCandidate is a merge that is due if its score exceeds 1.
 type mergeCandidate struct {
-	shard           *Shard
-	isFull, isPurge bool
-	score           float64
+	shard  *Shard
+	isFull bool
+	score  float64
 }
 
 // mergeRuns is no faster than the purges and the flushes require, unless the node is idle.
@@ -83,7 +83,7 @@ func (c mergeCandidate) mergeRuns(job *backgroundJob) error {
 	if !c.isFull {
 		return c.shard.mergeLargestLevel(job)
 	}
-	c.shard.mergeRatio, job.keepsGarbage = drawMergeRatio(), !c.isPurge
+	c.shard.mergeRatio = drawMergeRatio()
 	return c.shard.mergeAllRuns(job)
 }
 
@@ -98,14 +98,14 @@ func (e *Engine) planPurge() (first *Shard, delay time.Duration) {
 	var totalBytes, mergedBytes int64
 	for _, shard := range e.listShards() {
 		if contents := shard.getManifest(); len(contents.runs) > 0 {
-			candidates, totalBytes = append(candidates, candidate{shard, contents}), totalBytes+contents.getSizeBytes()
+			candidates, totalBytes = append(candidates, candidate{shard, contents}), totalBytes+sumRunBytes(contents.runs)
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return a.purgeTime.Compare(b.purgeTime) })
 	interval := e.options.PurgeInterval
 	delay = interval
 	for _, next := range candidates {
-		mergedBytes += next.getSizeBytes()
+		mergedBytes += sumRunBytes(next.runs)
 		mergeDuration := time.Duration(float64(interval/2) * float64(mergedBytes) / float64(totalBytes))
 		first, delay = candidates[0].shard, min(delay, time.Until(next.purgeTime.Add(interval-interval/16-mergeDuration)))
 	}

@@ -40,9 +40,7 @@ func startRecord[K string | []byte](buffer []byte, key K, version kv.Version) Re
 	return binary.LittleEndian.AppendUint64(buffer, uint64(version))
 }
 
-func (r Record) getKeyLength() int {
-	return int(binary.LittleEndian.Uint16(r) &^ (patchFlag | pointerFlag))
-}
+func (r Record) getKeyLength() int { return int(binary.LittleEndian.Uint16(r) &^ patchFlag) }
 
 // GetKey returns a string that keeps the whole record in memory.
 func (r Record) GetKey() string { return unsafe.String(&r[keyLengthBytes], r.getKeyLength()) }

@@ -34,12 +34,6 @@ type runWriter struct {
 	level     uint32
 	baseState []byte
 
-	// values receives the large records, and relocated reads those that move to it.
-	values     *runWriter
-	relocated  valueReader
-	pointer    Record
-	isLastStep bool
-
 	files []*tableFile
 	// run is set by takeRuns.
 	run *sortedRun
@@ -58,10 +52,6 @@ type runWriter struct {
 
 // addRecord copies record. Keys must be added in ascending order.
 func (w *runWriter) addRecord(record Record) error {
-	record, err := w.separateValue(record)
-	if err != nil {
-		return err
-	}
 	key := record.GetKey()
 	if key <= string(w.lastKey) {
 		return fmt.Errorf("keys of a run of shard %d are empty or not in ascending order", w.shard.number)
@@ -148,7 +138,6 @@ func (w *runWriter) writeBuffer() error {
 	if _, err := w.handle.Write(w.buffer); err != nil {
 		return w.shard.engine.recordFailure(err)
 	}
-	w.shard.engine.writtenBytes.Add(int64(len(w.buffer)))
 	w.buffer, w.blockStart = w.buffer[:0], 0
 	return w.job.yieldToRequests()
 }
@@ -196,9 +185,6 @@ func (w *runWriter) takeRuns() []*sortedRun {
 // discardFiles deletes the files that takeRuns has not taken. StartWriting deletes any that remain.
 func (w *runWriter) discardFiles() {
 	e := w.shard.engine
-	if w.values != nil {
-		w.values.discardFiles()
-	}
 	if w.handle != nil {
 		_ = w.handle.Close()
 	}

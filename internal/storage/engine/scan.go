@@ -86,7 +86,6 @@ func (s *Shard) Scan(request kv.ScanRequest) (kv.ScanResult, error) {
 	if iterator == nil {
 		iterator = s.seekFirstPresentKey(files, request.Start, request.End)
 	}
-	iterator.values.files = files.values
 	page := s.mergePage(iterator, request)
 	err := iterator.err
 	hasLargeBuffer := slices.ContainsFunc(iterator.inputs, func(input *runIterator) bool { return input.buffer.isLarge() })
@@ -152,9 +151,6 @@ func (s *Shard) mergePage(iterator *mergingIterator, request kv.ScanRequest) (pa
 			record = NewRecord(newKeys[0], 0, 0)
 		}
 		key := strings.Clone(record.GetKey())
-		if record, iterator.err = iterator.values.resolveRecord(record); iterator.err != nil {
-			break
-		}
 		current, err := s.copyCurrentRecord(record)
 		if iterator.err = err; err != nil {
 			break

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -112,16 +111,7 @@ func (r *SnapshotReader) ReadPage(maxBytes int) (page kv.ScanResult, err error) 
 		if version := r.iterator.record.GetVersion(); version != 0 && version <= r.knownVersion {
 			continue
 		}
-		if r.iterator.values.files == nil {
-			r.iterator.values = valueReader{files: valueFiles{}, minReadBytes: maxScanReadBytes}
-			for _, files := range r.files {
-				maps.Copy(r.iterator.values.files, files.values)
-			}
-		}
-		record, err := r.iterator.values.resolveRecord(bytes.Clone(r.iterator.record))
-		if err != nil {
-			return page, err
-		}
+		record := Record(bytes.Clone(r.iterator.record))
 		page.Entries = append(page.Entries, kv.Entry{Key: record.GetKey(), Value: record.GetResult().Value, Version: record.GetVersion()})
 		pageBytes += len(record)
 	}
@@ -199,7 +189,7 @@ func (s *Shard) InstallSnapshot(writer *SnapshotWriter) error {
 	}
 	if writer.isIncremental {
 		current := s.getManifest()
-		next.runs, next.values, next.purgeTime = append(next.runs, current.runs...), current.values, current.purgeTime
+		next.runs, next.purgeTime = append(next.runs, current.runs...), current.purgeTime
 	}
 	return s.commitManifest(next, s.resetMemory)
 }
