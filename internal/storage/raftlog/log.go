@@ -222,7 +222,6 @@ func (l *Log) closeOldestSegments(count int) error {
 	defer l.fileMutex.Unlock()
 	var errs []error
 	for _, obsolete := range l.segments[:count] {
-		_ = obsolete.direct.Close()
 		errs = append(errs, obsolete.file.Close())
 	}
 	l.stateMutex.Lock()

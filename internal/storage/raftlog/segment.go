@@ -6,8 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
-	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,10 +19,6 @@ const zeroFillBytes = 256 << 10
 // pageBytes is the block size of common file systems.
 const pageBytes = 4 << 10
 
-const sectorBytes = 512
-
-var directBuffer, _ = syscall.Mmap(-1, 0, 1<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
-
 var zeroFill [zeroFillBytes]byte
 
 // segment is one live segment file.
@@ -34,9 +28,6 @@ type segment struct {
 	// length is the length of the valid prefix, of which syncedLength bytes are durable.
 	length, syncedLength int64
 	fileSize             int64
-	direct               *os.File
-	// tail is the written part of the last sector.
-	tail []byte
 }
 
 // initializeSegment writes and syncs the header and the checkpoint frame of a new segment in file.
@@ -48,7 +39,7 @@ func initializeSegment(file vfs.File, number uint64, previousLength int64, check
 	// The top-level generator is ChaCha8 with a seed from the operating system, so a client cannot
 	// predict the salt and embed a frame in a value.
 	header := segmentHeader{number: number, salt: rand.Uint64(), previousLength: previousLength}
-	s := &segment{segmentHeader: header, file: file, length: segmentHeaderBytes, fileSize: info.Size(), tail: header.encodeHeader()}
+	s := &segment{segmentHeader: header, file: file, length: segmentHeaderBytes, fileSize: info.Size()}
 	if _, err := file.WriteAt(header.encodeHeader(), 0); err != nil {
 		return nil, err
 	}
@@ -67,18 +58,9 @@ func (s *segment) appendFrame(frame []byte, fillLimit int64) error {
 	if s.length+int64(len(frame))+paddingLength > min(s.fileSize, fillLimit) {
 		paddingLength = 0
 	}
-	sectors := append(append(directBuffer[:0], s.tail...), frame...)
-	start, tailLength := s.length-int64(len(s.tail)), len(sectors)%sectorBytes
-	sectors = append(sectors, zeroFill[:-len(sectors)&(sectorBytes-1)]...)
-	if len(sectors) <= len(directBuffer) && start+int64(len(sectors)) <= s.fileSize && s.file.Fd() != vfs.InvalidFd {
-		if err := s.writeSectors(sectors, start); err != nil {
-			return err
-		}
-	} else if _, err := s.file.WriteAt(append(frame, zeroFill[:paddingLength]...), s.length); err != nil {
+	if _, err := s.file.WriteAt(append(frame, zeroFill[:paddingLength]...), s.length); err != nil {
 		return err
 	}
-	end := len(s.tail) + len(frame)
-	s.tail = append(s.tail[:0], sectors[end-tailLength:end]...)
 	s.length += int64(len(frame))
 	if s.length <= s.fileSize {
 		return nil
@@ -129,15 +111,5 @@ func readFully(file vfs.File, buffer []byte, offset int64) error {
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: file ends before offset %d", ErrCorrupt, offset+int64(len(buffer)))
 	}
-	return err
-}
-
-func (s *segment) writeSectors(sectors []byte, offset int64) (err error) {
-	if s.direct == nil {
-		if s.direct, err = os.OpenFile(fmt.Sprint("/proc/self/fd/", s.file.Fd()), os.O_WRONLY|syscall.O_DIRECT, 0); err != nil {
-			return err
-		}
-	}
-	_, err = s.direct.WriteAt(sectors, offset)
 	return err
 }
