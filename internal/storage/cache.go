@@ -13,8 +13,13 @@ type tableUsage struct{ count, usedBytes int }
 // their unflushed records and recent writes. journal/data-beyond-cache.md has the measurements.
 func divideKeyCache(totalBytes int, leaders, followers tableUsage) (leader, follower engine.TableLimits) {
 	shareBytes := totalBytes / (leaders.count + followers.count)
-	follower = engine.TableLimits{ShareBytes: shareBytes, CapacityBytes: shareBytes, FollowerCapacityBytes: shareBytes}
+	// The extra eighth lets a full leader grow.
+	spareBytes := (totalBytes - leaders.usedBytes - leaders.usedBytes/8) / max(followers.count, 1)
+	followerBytes := min(max(spareBytes, shareBytes*3/8), shareBytes)
+	leaderBytes := (totalBytes - max(followers.usedBytes, followers.count*followerBytes)) / max(leaders.count, 1)
+	follower = engine.TableLimits{ShareBytes: shareBytes, CapacityBytes: followerBytes, FollowerCapacityBytes: followerBytes}
 	leader = follower
+	leader.CapacityBytes = max(leaderBytes, shareBytes)
 	return leader, follower
 }
 
