@@ -51,7 +51,6 @@ func (a *Agent) collectGarbage() {
 			a.requestWrite(k)
 		}
 	}
-	a.collectStatusRecords()
 	a.startPeriodicScans()
 }
 
