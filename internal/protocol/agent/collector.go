@@ -51,6 +51,7 @@ func (a *Agent) collectGarbage() {
 			a.requestWrite(k)
 		}
 	}
+	a.collectStatusRecords()
 	a.startPeriodicScans()
 }
 

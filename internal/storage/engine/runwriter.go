@@ -53,9 +53,6 @@ type runWriter struct {
 // addRecord copies record. Keys must be added in ascending order.
 func (w *runWriter) addRecord(record Record) error {
 	key := record.GetKey()
-	if w.isOldest && isExpiredStatusKey(key) {
-		return nil
-	}
 	if key <= string(w.lastKey) {
 		return fmt.Errorf("keys of a run of shard %d are empty or not in ascending order", w.shard.number)
 	}
@@ -195,10 +192,4 @@ func (w *runWriter) discardFiles() {
 		_ = e.recordFailure(e.fs.Remove(e.getPath(name)))
 	}
 	w.current, w.handle, w.createdNames = nil, nil, nil
-}
-
-// isExpiredStatusKey reads the time in the UUID of a status key. The retention is twice the default.
-func isExpiredStatusKey(key string) bool {
-	const keyBytes, retention = 17, 20 * time.Minute
-	return len(key) == keyBytes && key[0] == 't' && time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64([]byte(key[1:]))>>16))) > retention
 }
