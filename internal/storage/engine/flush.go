@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 // maxPacedFlushDuration is the time after which a flush stops yielding to requests.
@@ -14,6 +16,12 @@ const maxPacedFlushDuration = time.Second
 
 // smallRecordBytes bounds the appended records that a flush evicts.
 const smallRecordBytes = 160
+
+// A flush prefetches whole records, and its sort only their keys, this many records ahead.
+const (
+	recordPrefetchDistance = 4
+	keyPrefetchDistance    = 16
+)
 
 // drawFlushFraction keeps shards and nodes with equal write rates from flushing at the same times.
 func drawFlushFraction() float64 { return 0.35 + 0.15*rand.Float64() }
@@ -94,9 +102,7 @@ type tableFlush struct {
 // writeRecords writes and syncs records, which are sorted.
 func (f *tableFlush) writeRecords(records []Record) error {
 	for index, record := range records {
-		if index%prefetchCount == 0 {
-			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
-		}
+		prefetch.LoadBytes(records[min(index+recordPrefetchDistance, len(records)-1)])
 		if record.IsPatch() {
 			var err error
 			if record, err = f.completePatch(record); err != nil {
@@ -145,9 +151,7 @@ func sortRecords(records []Record, job *backgroundJob) []Record {
 	buffer := make([]byte, 0, expectedKeyBytes*len(records))
 	keys := make([]sortKey, len(records))
 	for index, record := range records {
-		if index%prefetchCount == 0 {
-			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
-		}
+		prefetch.LoadRange(&records[min(index+keyPrefetchDistance, len(records)-1)][0], expectedKeyBytes)
 		countStep()
 		start := len(buffer)
 		buffer = append(buffer, record.GetKey()...)

@@ -1,6 +1,10 @@
 package engine
 
-import "bytes"
+import (
+	"bytes"
+
+	"jubilee.example/jubilee/internal/base/prefetch"
+)
 
 // Load is the search of the files for the keys of a LookupSet that are not in memory.
 type Load struct {
@@ -68,17 +72,14 @@ func (s *Shard) findCachedOrAcquireFiles(set *LookupSet) *fileSet {
 	return s.files
 }
 
-// prefetchFilters loads the filter lines of hash in one short loop, so that the processor waits for them together.
-//
-//go:noinline
-func prefetchFilters(runs []*sortedRun, hash uint64) (sum byte) {
+// prefetchFilters starts to load the filter lines of hash, so that the processor waits for them together.
+func prefetchFilters(runs []*sortedRun, hash uint64) {
 	for _, run := range runs {
 		if filter := run.getCachedFilter(); filter != nil {
 			line, _ := filter.selectLine(hash)
-			sum += line[0] + line[filterLineBytes-1]
+			prefetch.LoadObject(line)
 		}
 	}
-	return sum
 }
 
 func (p *probe) locateNextBlock() (err error) {

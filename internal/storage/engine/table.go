@@ -3,6 +3,8 @@ package engine
 import (
 	"bytes"
 	"hash/maphash"
+
+	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 const (
@@ -66,9 +68,6 @@ type recordTable struct {
 	replacedCells                   []cell
 	flushingSequence, cleanSequence uint64
 	dirtyBytes, flushingBytes       int
-
-	// prefetchSum keeps the compiler from removing the loads of prefetchRecords.
-	prefetchSum byte
 }
 
 func newRecordTable(limits TableLimits) recordTable {
@@ -96,14 +95,12 @@ func (t *recordTable) evictIfClean(key string) {
 	}
 }
 
-// prefetchRecords loads the first slot of each lookup and then its record. The loads of one loop
-// are independent, so the processor waits for them together. There are at most prefetchCount lookups.
+// prefetchRecords starts to load the first slot of each lookup and then its record, so that the processor waits for them together.
 func (t *recordTable) prefetchRecords(lookups []Lookup) {
-	mask, sum := t.getMask(), byte(0)
+	mask := t.getMask()
 	for index := range lookups {
-		sum += byte(t.slots[lookups[index].hash&mask].hash)
+		prefetch.LoadObject(&t.slots[lookups[index].hash&mask])
 	}
-	var records [prefetchCount]Record
 	for index := range lookups {
 		hash := lookups[index].hash
 		probe := hash
@@ -111,22 +108,9 @@ func (t *recordTable) prefetchRecords(lookups []Lookup) {
 			probe++
 		}
 		if s := &t.slots[probe&mask]; s.isUsed() {
-			records[index] = t.arena.getRecord(s.cell)
+			prefetch.LoadBytes(t.arena.getRecord(s.cell))
 		}
 	}
-	t.prefetchSum = sum + loadFirstBytes(records[:len(lookups)])
-}
-
-// loadFirstBytes brings the start of each record into the processor's cache. Loading more gained nothing.
-//
-//go:noinline
-func loadFirstBytes(records []Record) (sum byte) {
-	for _, record := range records {
-		if len(record) > 0 {
-			sum += record[0]
-		}
-	}
-	return sum
 }
 
 // isRecentWrite reports whether the table of a follower probably still has the record of s.
