@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 // maxPacedFlushDuration is the time after which a flush stops yielding to requests.
@@ -16,12 +14,6 @@ const maxPacedFlushDuration = time.Second
 
 // smallRecordBytes bounds the appended records that a flush evicts.
 const smallRecordBytes = 160
-
-// A flush prefetches whole records, and its sort only their keys, this many records ahead.
-const (
-	recordPrefetchDistance = 4
-	keyPrefetchDistance    = 16
-)
 
 // drawFlushFraction keeps shards and nodes with equal write rates from flushing at the same times.
 func drawFlushFraction() float64 { return 0.35 + 0.15*rand.Float64() }
@@ -102,7 +94,9 @@ type tableFlush struct {
 // writeRecords writes and syncs records, which are sorted.
 func (f *tableFlush) writeRecords(records []Record) error {
 	for index, record := range records {
-		prefetch.LoadBytes(records[min(index+recordPrefetchDistance, len(records)-1)])
+		if index%prefetchCount == 0 {
+			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
+		}
 		if record.IsPatch() {
 			var err error
 			if record, err = f.completePatch(record); err != nil {
@@ -151,7 +145,9 @@ func sortRecords(records []Record, job *backgroundJob) []Record {
 	buffer := make([]byte, 0, expectedKeyBytes*len(records))
 	keys := make([]sortKey, len(records))
 	for index, record := range records {
-		prefetch.LoadRange(&records[min(index+keyPrefetchDistance, len(records)-1)][0], expectedKeyBytes)
+		if index%prefetchCount == 0 {
+			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
+		}
 		countStep()
 		start := len(buffer)
 		buffer = append(buffer, record.GetKey()...)

@@ -1,10 +1,6 @@
 package engine
 
-import (
-	"bytes"
-
-	"jubilee.example/jubilee/internal/base/prefetch"
-)
+import "bytes"
 
 // Load is the search of the files for the keys of a LookupSet that are not in memory.
 type Load struct {
@@ -72,14 +68,17 @@ func (s *Shard) findCachedOrAcquireFiles(set *LookupSet) *fileSet {
 	return s.files
 }
 
-// prefetchFilters starts to load the filter lines of hash, so that the processor waits for them together.
-func prefetchFilters(runs []*sortedRun, hash uint64) {
+// prefetchFilters loads the filter lines of hash in one short loop, so that the processor waits for them together.
+//
+//go:noinline
+func prefetchFilters(runs []*sortedRun, hash uint64) (sum byte) {
 	for _, run := range runs {
 		if filter := run.getCachedFilter(); filter != nil {
 			line, _ := filter.selectLine(hash)
-			prefetch.LoadObject(line)
+			sum += line[0] + line[filterLineBytes-1]
 		}
 	}
+	return sum
 }
 
 func (p *probe) locateNextBlock() (err error) {

@@ -3,8 +3,6 @@ package engine
 import (
 	"bytes"
 	"hash/maphash"
-
-	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 const (
@@ -68,6 +66,9 @@ type recordTable struct {
 	replacedCells                   []cell
 	flushingSequence, cleanSequence uint64
 	dirtyBytes, flushingBytes       int
+
+	// prefetchSum keeps the compiler from removing the loads of prefetchRecords.
+	prefetchSum byte
 }
 
 func newRecordTable(limits TableLimits) recordTable {
@@ -95,12 +96,14 @@ func (t *recordTable) evictIfClean(key string) {
 	}
 }
 
-// prefetchRecords starts to load the first slot of each lookup and then its record, so that the processor waits for them together.
+// prefetchRecords loads the first slot of each lookup and then its record. The loads of one loop
+// are independent, so the processor waits for them together. There are at most prefetchCount lookups.
 func (t *recordTable) prefetchRecords(lookups []Lookup) {
-	mask := t.getMask()
+	mask, sum := t.getMask(), byte(0)
 	for index := range lookups {
-		prefetch.LoadObject(&t.slots[lookups[index].hash&mask])
+		sum += byte(t.slots[lookups[index].hash&mask].hash)
 	}
+	var records [prefetchCount]Record
 	for index := range lookups {
 		hash := lookups[index].hash
 		probe := hash
@@ -108,9 +111,22 @@ func (t *recordTable) prefetchRecords(lookups []Lookup) {
 			probe++
 		}
 		if s := &t.slots[probe&mask]; s.isUsed() {
-			prefetch.LoadBytes(t.arena.getRecord(s.cell))
+			records[index] = t.arena.getRecord(s.cell)
 		}
 	}
+	t.prefetchSum = sum + loadFirstBytes(records[:len(lookups)])
+}
+
+// loadFirstBytes brings the start of each record into the processor's cache. Loading more gained nothing.
+//
+//go:noinline
+func loadFirstBytes(records []Record) (sum byte) {
+	for _, record := range records {
+		if len(record) > 0 {
+			sum += record[0]
+		}
+	}
+	return sum
 }
 
 // isRecentWrite reports whether the table of a follower probably still has the record of s.
