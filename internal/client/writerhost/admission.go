@@ -16,7 +16,9 @@ const (
 	minQueueBound = 6144
 	// minSheddingWait is the least expected wait that starts shedding below that bound.
 	minSheddingWait = time.Second
-	// For sheddingDuration after a refusal, a call waits only if it is expected to start within sheddingWait.
+	// maxBriefCongestion is the time in which a node that has become slow gives up its leaders.
+	maxBriefCongestion = 2 * time.Second
+	// For sheddingDuration after a refusal, a call waits at an overloaded gate only if it is expected to start within sheddingWait.
 	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
 )
 
@@ -48,27 +50,38 @@ func (s *shedder) extendShedding(now time.Duration) {
 	s.sheddingUntil.Store(int64(now + sheddingDuration))
 }
 
-// tryShed reports whether a call with timeout is refused instead of waiting for expectedWait.
-func (s *shedder) tryShed(expectedWait, timeout time.Duration, isCongested bool, now time.Duration) bool {
-	isShed := expectedWait > sheddingWait && s.isShedding(now) ||
-		expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound ||
-		expectedWait > max(minSheddingWait, timeout/4) && isCongested
+// tryShed reports whether a call with timeout is refused instead of waiting at a gate for expectedWait.
+func (s *shedder) tryShed(expectedWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
+	maxWait := max(minSheddingWait, timeout/4)
+	if s.isShedding(now) {
+		maxWait = sheddingWait
+	}
+	isShed := isOverloaded && expectedWait > maxWait || expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound
 	if isShed {
 		s.extendShedding(now)
 	}
 	return isShed
 }
 
+// isOverloaded reports whether the calls at target may be refused. Those for one slow node among fast ones wait at first.
+func (h *Host) isOverloaded(target *gate, now time.Duration) bool {
+	return target.IsCongested(now) &&
+		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.isClusterCongested(now))
+}
+
 // reserveRoom adds an empty request for each of shards to the windows, so that operations that wait for a CPU or a stripe
 // count too. If gates are full, it first waits at the one with the longest queue: waiting at several would leave the room in
 // the first unused. It appends the nodes to the empty buffer reserved, and the caller passes the result to releaseRoom.
 func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, arrivedAt, deadline time.Duration) ([]*node, error) {
+	if len(shards) == 0 { // It ends work that others wait for.
+		return reserved, nil
+	}
 	// One rank serves all nodes, so they refuse the same calls.
 	rank, now, timeout := rand.Float64(), h.getElapsed(), deadline-arrivedAt
 	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateWait(len(shards))
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
-		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(now), now) {
+		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(now), now) && h.isOverloaded(&found.gate, now) {
 			h.shedder.extendShedding(now)
 			return reserved[:0], found.wrapError(shard, errShed)
 		}
@@ -78,7 +91,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	}
 	if longestWait >= 0 {
 		err, cost := errShed, int64(requestCount)*requestCost
-		if !h.shedder.tryShed(longestWait, timeout, full.IsCongested(now), now) {
+		if !h.shedder.tryShed(longestWait, timeout, h.isOverloaded(full, now), now) {
 			h.shedder.waitingCount.Add(1)
 			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now)
 			h.shedder.waitingCount.Add(-1)

@@ -155,6 +155,23 @@ func TestStallingNodeCausesNoFailure(t *testing.T) {
 	result.others.requireUnaffected(t)
 }
 
+// The node has a third of the capacity that its load needs, until its leaders would have moved.
+func TestBriefSaturationOfANodeDelaysItsCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 2000
+		m := newModel(t, 6, 30)
+		m.offerLoad(rate, baselineDuration, nil)
+		target := m.nodes[0]
+		target.messageCost.Store(int64(3*baselineDuration) / int64(sumCounts(target.takeMessageCounts())))
+		_, during := m.offerLoad(rate, 1500*time.Millisecond, nil)
+		target.messageCost.Store(0)
+		_, after := m.offerLoad(rate, time.Second, nil)
+		m.group.Wait()
+		assert.Greater(t, during.getDoneShare(), 0.98, during)
+		assert.Greater(t, after.getDoneShare(), 0.98, after)
+	})
+}
+
 func TestStallingClientCausesNoFailure(t *testing.T) {
 	result := runFault(t, 0, func(m *model, _ map[*process]time.Duration) *process {
 		m.clients[0].stallTime.Store(int64(modelStallTime))

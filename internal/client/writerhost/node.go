@@ -12,6 +12,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
+// countLifetime is how long a count of the congested nodes is reused.
+const countLifetime = 50 * time.Millisecond
+
 // node is the client's state of one storage node.
 type node struct {
 	id   topology.NodeID
@@ -22,6 +25,9 @@ type node struct {
 // nodeTable holds the node that last served each shard. It is safe for concurrent use.
 type nodeTable struct {
 	byShard []atomic.Pointer[node]
+	// isCongested is the result of isClusterCongested until the time.Duration countExpiresAt.
+	isCongested    atomic.Bool
+	countExpiresAt atomic.Int64
 	// mutex serializes all changes. byID holds every node that has served a shard.
 	mutex sync.Mutex
 	byID  map[topology.NodeID]*node
@@ -48,6 +54,16 @@ func (t *nodeTable) listNodes() []*node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.Collect(maps.Values(t.byID))
+}
+
+// isClusterCongested reports whether more than a third of the nodes are.
+func (t *nodeTable) isClusterCongested(now time.Duration) bool {
+	if expiresAt := t.countExpiresAt.Load(); int64(now) >= expiresAt && t.countExpiresAt.CompareAndSwap(expiresAt, int64(now+countLifetime)) {
+		nodes := t.listNodes()
+		congested := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.IsCongested(now) })
+		t.isCongested.Store(3*len(congested) > len(nodes))
+	}
+	return t.isCongested.Load()
 }
 
 func (n *node) wrapError(shard int, err error) error {

@@ -60,3 +60,15 @@ func TestOperationsThatHaveNotStartedFillTheWindow(t *testing.T) {
 		require.Zero(t, target.usedCost.Load())
 	})
 }
+
+func TestOperationThatEndsWorkPassesAFullClientWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newModel(t, 3, 1).clients[0].host
+		host.gate.usedCost.Add(100 * initialLimit)
+		now := host.getElapsed()
+		_, err := host.reserveRoom(t.Context(), nil, nil, now, now+time.Second)
+		require.NoError(t, err)
+		_, err = host.reserveRoom(t.Context(), nil, []int{0}, now, now+time.Second)
+		require.ErrorIs(t, err, errQueueTimeout)
+	})
+}

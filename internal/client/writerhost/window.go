@@ -25,8 +25,8 @@ const (
 // Only addReply needs a lock.
 type window struct {
 	usedCost, limit atomic.Int64
-	// congestedUntil is a time.Duration.
-	congestedUntil atomic.Int64
+	// These are time.Durations.
+	congestedSince, congestedUntil atomic.Int64
 }
 
 // getCost does not count the bytes that maxLargeCommitBytes limits.
@@ -43,7 +43,9 @@ func (w *window) addReply(byteCount int, load float64, now time.Duration) {
 	// The unused part of a limit says nothing about the load. It only lets a burst start at once.
 	if load > 1 {
 		w.limit.Store(max(min(limit, usedCost)+change, minLimit))
-		w.congestedUntil.Store(int64(now + congestionDuration))
+		if w.congestedUntil.Swap(int64(now+congestionDuration)) <= int64(now) {
+			w.congestedSince.Store(int64(now))
+		}
 	} else if limit < 2*usedCost+initialLimit {
 		w.limit.Store(limit + change)
 	}
