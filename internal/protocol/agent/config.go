@@ -65,6 +65,8 @@ type Config struct {
 	MaxInlineBytes int
 	// ChunkBytes is the target size of a chunk.
 	ChunkBytes int
+	// MinLargeRecordBytes is the size from which the CAS of a data record waits for the shard's previous batch of such records.
+	MinLargeRecordBytes int
 }
 
 // NewConfig returns the default configuration of the agent of shard.
@@ -100,5 +102,6 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		CacheBytes:               64 << 20,
 		MaxInlineBytes:           4 << 10,
 		ChunkBytes:               256 << 10,
+		MinLargeRecordBytes:      256 << 10,
 	}
 }

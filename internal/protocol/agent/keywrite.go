@@ -91,7 +91,11 @@ func (a *Agent) writeKey(k *keyState) {
 	if !isDeletion {
 		operation = encodeCAS(k.storeKey, k.storeVersion, data)
 	}
-	a.queuedWrites.addOperation(operation, completion{key: k, handleKey: (*Agent).handleCASResult})
+	queue := &a.queuedWrites
+	if len(operation.Value) >= a.config.MinLargeRecordBytes {
+		queue = &a.queuedLargeWrites
+	}
+	queue.addOperation(operation, completion{key: k, handleKey: (*Agent).handleCASResult})
 }
 
 func (a *Agent) handleCASResult(k *keyState, result kv.Result) {

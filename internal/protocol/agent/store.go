@@ -43,6 +43,9 @@ func (l *operationList) addOperation(operation kv.Operation, done completion) {
 type storeQueue struct {
 	queuedReads, queuedWrites operationList
 	queuedChecks              []*task
+	// queuedLargeWrites are submitted one batch at a time, so a small write finds at most one ahead of it in the shard's log.
+	queuedLargeWrites operationList
+	hasLargeBatch     bool
 	// writeLatency is a moving average of the duration of a batch of writes.
 	writeLatency      time.Duration
 	startedCheckCount uint64
@@ -106,6 +109,11 @@ func (a *Agent) waitForOwnershipCheck(t *task) bool {
 func (a *Agent) submitBatches() {
 	a.submitOperations(&a.queuedReads, false)
 	a.submitOperations(&a.queuedWrites, true)
+	if large := &a.queuedLargeWrites; len(large.operations) > 0 && !a.hasLargeBatch {
+		a.hasLargeBatch = true
+		end := a.submitNextBatch(large, 0, true)
+		large.operations, large.completions = slices.Delete(large.operations, 0, end), slices.Delete(large.completions, 0, end)
+	}
 	if len(a.queuedChecks) > 0 {
 		a.submitCheck(slices.Clone(a.queuedChecks))
 		a.queuedChecks = resetSlice(a.queuedChecks)
@@ -113,25 +121,39 @@ func (a *Agent) submitBatches() {
 }
 
 func (a *Agent) submitOperations(queue *operationList, isChecked bool) {
-	for start, end := 0, 0; start < len(queue.operations); start = end {
-		for sizeBytes := 0; end < min(len(queue.operations), start+maxBatchOperations) && sizeBytes < targetBatchBytes; end++ {
-			sizeBytes += len(queue.operations[end].Key) + len(queue.operations[end].Value)
-		}
-		operations := append(make([]kv.Operation, 0, end-start+1), queue.operations[start:end]...)
-		completions, submittedAt := slices.Clone(queue.completions[start:end]), a.now
-		a.submitBatch(operations, isChecked, func(results []kv.Result) {
-			if isChecked {
-				addLatencySample(&a.writeLatency, a.now-submittedAt, time.Millisecond)
-			}
-			a.completeOperations(completions, results)
-		}, func() {
-			for index, operation := range operations {
-				operation.Headroom = nil // The store may still be using it.
-				queue.addOperation(operation, completions[index])
-			}
-		})
+	for start := 0; start < len(queue.operations); {
+		start = a.submitNextBatch(queue, start, isChecked)
 	}
 	queue.operations, queue.completions = resetSlice(queue.operations), resetSlice(queue.completions)
+}
+
+// submitNextBatch submits the operations of queue from the index start to the index end.
+func (a *Agent) submitNextBatch(queue *operationList, start int, isChecked bool) (end int) {
+	end = start
+	for sizeBytes := 0; end < min(len(queue.operations), start+maxBatchOperations) && sizeBytes < targetBatchBytes; end++ {
+		sizeBytes += len(queue.operations[end].Key) + len(queue.operations[end].Value)
+	}
+	operations := append(make([]kv.Operation, 0, end-start+1), queue.operations[start:end]...)
+	completions, submittedAt := slices.Clone(queue.completions[start:end]), a.now
+	a.submitBatch(operations, isChecked, func(results []kv.Result) {
+		if a.endBatch(queue); isChecked {
+			addLatencySample(&a.writeLatency, a.now-submittedAt, time.Millisecond)
+		}
+		a.completeOperations(completions, results)
+	}, func() {
+		a.endBatch(queue)
+		for index, operation := range operations {
+			operation.Headroom = nil // The store may still be using it.
+			queue.addOperation(operation, completions[index])
+		}
+	})
+	return end
+}
+
+func (a *Agent) endBatch(queue *operationList) {
+	if queue == &a.queuedLargeWrites {
+		a.hasLargeBatch = false
+	}
 }
 
 func (a *Agent) completeOperations(completions []completion, results []kv.Result) {

@@ -136,5 +136,6 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.CacheBytes = choose(s, 0, 0, 1000, 1<<20)
 	config.MaxInlineBytes = choose(s, 1, 12, 40, 4096)
 	config.ChunkBytes = choose(s, 1, 20, 4096)
+	config.MinLargeRecordBytes = choose(s, 60, unlimited, unlimited, unlimited)
 	return config
 }
