@@ -47,7 +47,7 @@ type applier struct {
 
 	// These buffers are reused for each entry.
 	writes  []commandWrite
-	bases   []engine.Lookup
+	bases   engine.LookupSet
 	records []engine.Record
 }
 
@@ -213,7 +213,8 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 	if a.writes, err = decodeCommand(a.writes, entry.Data); err != nil {
 		return err
 	}
-	bases := engine.LookupSet{Lookups: a.bases, IsBorrowed: true, AcceptsPatches: true}
+	bases := &a.bases
+	*bases = engine.LookupSet{Lookups: bases.Lookups, IsBorrowed: true, AcceptsPatches: true}
 	var targetBytes uint64
 	for index := range a.writes {
 		if a.writes[index].kind == writeDelta {
@@ -221,17 +222,17 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 			targetBytes += a.writes[index].valueBytes
 		}
 	}
-	if a.bases = bases.Lookups; !canBlock && targetBytes > uint64(a.replica.incarnation.config.LargeValueBytes) {
+	if !canBlock && targetBytes > uint64(a.replica.incarnation.config.LargeValueBytes) {
 		return errWouldBlock
 	}
-	a.store.FindCached(&bases) // A write to a key that it lacks becomes a patch.
+	a.store.FindCached(bases) // A write to a key that it lacks becomes a patch.
 	if a.buildFromBases(entry.GetIndex()) == nil {
 		return nil
 	} else if !canBlock {
 		return errWouldBlock
 	}
 	bases.AcceptsPatches = false
-	if err := a.store.Load(&bases); err != nil {
+	if err := a.store.Load(bases); err != nil {
 		return err
 	}
 	return a.buildFromBases(entry.GetIndex())
@@ -240,7 +241,7 @@ func (a *applier) buildRecords(entry *raftpb.Entry, canBlock bool) (err error) {
 // buildFromBases fails if a write needs more than the lookups in bases have found.
 func (a *applier) buildFromBases(entryIndex uint64) (err error) {
 	a.records = a.records[:0]
-	for index, bases := 0, a.bases; index < len(a.writes) && err == nil; index++ {
+	for index, bases := 0, a.bases.Lookups; index < len(a.writes) && err == nil; index++ {
 		var base, record engine.Record
 		write, version := &a.writes[index], getWriteVersion(entryIndex, index)
 		if write.kind == writeDelta {
@@ -261,7 +262,7 @@ func (a *applier) buildFromBases(entryIndex uint64) (err error) {
 
 func (a *applier) clearBuffers() {
 	clear(a.writes)
-	clear(a.bases)
+	clear(a.bases.Lookups)
 	clear(a.records)
-	a.writes, a.bases, a.records = a.writes[:0], a.bases[:0], a.records[:0]
+	a.writes, a.bases.Lookups, a.records = a.writes[:0], a.bases.Lookups[:0], a.records[:0]
 }

@@ -22,8 +22,8 @@ func (inc *incarnation) createTasks(loop *eventloop.Loop) {
 	t.control = loop.NewTask(eventloop.Apply, inc.guardTask(inc.runControl))
 	t.flush = t.control.NewChild(eventloop.Acknowledge, inc.guardTask(inc.flushFrames))
 	t.sync = loop.NewTask(eventloop.Sync, func() {
-		if batches := inc.logWrites.takeAll(); len(batches) > 0 && inc.lifetime.Err() == nil {
-			if err := inc.writeLog(batches); err != nil {
+		if writes := inc.logWrites.takeAll(); len(writes) > 0 && inc.lifetime.Err() == nil {
+			if err := inc.writeLog(writes); err != nil {
 				inc.stop(err)
 			}
 		}

@@ -56,18 +56,13 @@ func (inc *incarnation) enqueueFrame(from NodeID, decoded *storagepb.Frame, enco
 		inc.controlFrameCount.Add(1)
 		inc.events.pushItem(func() { inc.handleControlFrame(frame) })
 	}
-	var targets [maxPartitionCount]*partition
+	var targets partitionSet
 	for index, message := range messages {
 		// A replica that has just been deleted has no partition, and any can drop its message.
-		p := cmp.Or(inc.findPartition(message), inc.partitions[0])
+		p := targets.addPartition(cmp.Or(inc.findPartition(message), inc.partitions[0]))
 		p.messages.pushLazily(receivedMessage{message: message, frame: frame, handlesHeader: index == 0 && !needsControl})
-		targets[p.index] = p
 	}
-	for _, p := range targets {
-		if p != nil {
-			p.apply.Schedule()
-		}
-	}
+	targets.scheduleAll()
 }
 
 func hasPayload(frame *storagepb.Frame) bool {

@@ -34,7 +34,7 @@ type incarnation struct {
 	log        *raftlog.Log
 	engine     *engine.Engine
 	events     *mailbox[func()]
-	logWrites  *mailbox[[]logWrite]
+	logWrites  *mailbox[logWrite]
 	flushes    *mailbox[func() error]
 	diskReads  readQueues
 	inboxBytes atomic.Int64
@@ -44,8 +44,9 @@ type incarnation struct {
 	// controlFrameCount is the number of frames in events.
 	controlFrameCount atomic.Int64
 	unsyncedBytes     atomic.Int64
-	// syncRecords belongs to the log writer.
+	// syncRecords and logUpdates belong to the log writer.
 	syncRecords *syncRecordFile
+	logUpdates  []raftlog.Update
 	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -92,7 +93,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 	inc := &incarnation{
 		node: node, config: &node.config, id: rand.Uint64() | 1,
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
-		events: newMailbox[func()](), logWrites: newMailbox[[]logWrite](),
+		events: newMailbox[func()](), logWrites: newMailbox[logWrite](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
 	}
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())

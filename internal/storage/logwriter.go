@@ -33,22 +33,17 @@ type unsyncedWrite struct {
 }
 
 // writeLog is the log writer, which runs in the stage Sync. One sync serves all updates that queued during the previous one.
-func (inc *incarnation) writeLog(batches [][]logWrite) error {
-	var updates []raftlog.Update
-	replicas := make([][]*replica, len(inc.partitions))
-	hasTruncation := false
-	for _, batch := range batches {
-		for _, write := range batch {
-			var err error
-			if write.update.Entries, err = write.replica.loadEntries(write.update.Entries); err != nil {
-				return err
-			}
-			updates = append(updates, write.update)
-			index := write.replica.partition.index
-			replicas[index] = append(replicas[index], write.replica)
-			inc.syncRecords.setRecord(write.replica.shard, write.record)
-			hasTruncation = hasTruncation || write.update.Truncate != nil
+func (inc *incarnation) writeLog(writes []logWrite) error {
+	updates, hasTruncation := inc.logUpdates[:0], false
+	defer func() { inc.logUpdates = slices.Delete(updates, 0, len(updates)) }()
+	for _, write := range writes {
+		var err error
+		if write.update.Entries, err = write.replica.loadEntries(write.update.Entries); err != nil {
+			return err
 		}
+		updates = append(updates, write.update)
+		inc.syncRecords.setRecord(write.replica.shard, write.record)
+		hasTruncation = hasTruncation || write.update.Truncate != nil
 	}
 	if err := inc.log.Write(updates, true); err != nil {
 		return err
@@ -56,15 +51,11 @@ func (inc *incarnation) writeLog(batches [][]logWrite) error {
 	if err := inc.syncRecords.saveRecords(); err != nil {
 		return err
 	}
-	for index, synced := range replicas {
-		if len(synced) > 0 {
-			inc.partitions[index].events.pushItem(func() {
-				for _, r := range synced {
-					r.handleSyncedWrite()
-				}
-			})
-		}
+	var targets partitionSet
+	for _, write := range writes {
+		targets.addPartition(write.replica.partition).syncedReplicas.pushLazily(write.replica)
 	}
+	targets.scheduleAll()
 	if hasTruncation {
 		inc.events.pushItem(inc.truncateLog)
 	}

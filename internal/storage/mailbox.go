@@ -26,18 +26,18 @@ func newMailbox[T any]() *mailbox[T] {
 	}}
 }
 
-// pushItem adds item and wakes the consumer.
-func (m *mailbox[T]) pushItem(item T) {
-	m.pushLazily(item)
+// pushItem adds items together, and wakes the consumer.
+func (m *mailbox[T]) pushItem(items ...T) {
+	m.pushLazily(items...)
 	m.wakeConsumer()
 }
 
-// pushLazily adds item for the next time that the consumer wakes, and reports whether it is the only one.
-func (m *mailbox[T]) pushLazily(item T) bool {
+// pushLazily adds items for the next time that the consumer wakes, and reports whether there are no others.
+func (m *mailbox[T]) pushLazily(items ...T) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.items = append(m.items, item)
-	return len(m.items) == 1
+	m.items = append(m.items, items...)
+	return len(m.items) == len(items)
 }
 
 // takeAll returns the queued items in order. The slice is valid until the next call.

@@ -221,7 +221,7 @@ func (n *Node) expireRequests() {
 // Submit implements kv.Store.
 func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
 	r := &request{operations: batch.Operations, onBatchDone: done, sizeBytes: operationOverheadBytes}
-	r.keys.Lookups = make([]engine.Lookup, 0, len(batch.Operations))
+	r.keys.Lookups = slices.Grow(r.inlineLookups[:0], len(batch.Operations))
 	isRelaxed := true
 	for _, operation := range batch.Operations {
 		r.keys.AddKey(operation.Key)
@@ -243,7 +243,7 @@ func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) 
 
 // Scan implements kv.Store.
 func (n *Node) Scan(shard int, scan kv.ScanRequest, done func(kv.ScanResult, error)) {
-	r := &request{scan: scan, onScanDone: done, sizeBytes: operationOverheadBytes + len(scan.Start) + len(scan.End)}
+	r := &request{scan: &scan, onScanDone: done, sizeBytes: operationOverheadBytes + len(scan.Start) + len(scan.End)}
 	if target := n.admitRequest(shard, r, scan.Validate()); target != nil {
 		target.submitRequest(r)
 	}

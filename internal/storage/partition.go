@@ -25,6 +25,8 @@ type partition struct {
 	events         *mailbox[func()]
 	messages       *mailbox[receivedMessage]
 	requests       *mailbox[routedRequest]
+	// syncedReplicas has an element for each synced write.
+	syncedReplicas *mailbox[*replica]
 
 	replicaCount int
 	// dirty lists the replicas that may have work.
@@ -57,12 +59,31 @@ type routedRequest struct {
 	request *request
 }
 
+// partitionSet collects the partitions that have new input, so that each is scheduled once.
+type partitionSet [maxPartitionCount]*partition
+
+func (s *partitionSet) addPartition(p *partition) *partition {
+	s[p.index] = p
+	return p
+}
+
+func (s *partitionSet) scheduleAll() {
+	for _, p := range s {
+		if p != nil {
+			p.apply.Schedule()
+		}
+	}
+}
+
 func getPartitionCount(coreCount int) int {
 	return min((coreCount+coresPerPartition-1)/coresPerPartition, maxPartitionCount)
 }
 
 func newPartition(inc *incarnation, index int) *partition {
-	p := &partition{incarnation: inc, index: index, events: newMailbox[func()](), messages: newMailbox[receivedMessage](), requests: newMailbox[routedRequest]()}
+	p := &partition{
+		incarnation: inc, index: index, events: newMailbox[func()](), messages: newMailbox[receivedMessage](),
+		requests: newMailbox[routedRequest](), syncedReplicas: newMailbox[*replica](),
+	}
 	p.apply = inc.tasks.control.NewChild(eventloop.Apply, inc.guardTask(func() { p.runStage(eventloop.Apply) }))
 	p.propose = p.apply.NewSibling(eventloop.Propose, inc.guardTask(func() { p.runStage(eventloop.Propose) }))
 	p.events.wakeConsumer = p.apply.Schedule
@@ -86,6 +107,9 @@ func (p *partition) runStage(stage eventloop.Stage) {
 func (p *partition) handleInput() {
 	for _, event := range p.events.takeAll() {
 		event()
+	}
+	for _, r := range p.syncedReplicas.takeAll() {
+		r.handleSyncedWrite()
 	}
 	// A message must not overtake the configuration that precedes it in its frame. The control task runs this afterwards.
 	if inc := p.incarnation; inc.isExclusive || inc.controlFrameCount.Load() == 0 {
@@ -116,7 +140,7 @@ func (p *partition) finishRun() {
 		p.propose.Schedule()
 	}
 	if len(p.queuedWrites) > 0 {
-		p.incarnation.logWrites.pushItem(p.queuedWrites)
-		p.queuedWrites = nil
+		p.incarnation.logWrites.pushItem(p.queuedWrites...)
+		p.queuedWrites = slices.Delete(p.queuedWrites, 0, len(p.queuedWrites))
 	}
 }

@@ -21,8 +21,8 @@ const (
 type pipeline struct {
 	waitingWrites, waitingReads []*request
 	// proposals is in log order.
-	proposals     []*proposal
-	spareProposal *proposal
+	proposals      []*proposal
+	spareProposals []*proposal
 	// patchOffsets has the versions that the followers may hold as patches, with the offset from which they know the value.
 	patchOffsets map[kv.Version]int
 	// isEvaluating means that a worker has the next proposal.

@@ -88,10 +88,11 @@ func (p *pipeline) newProposal(lastIndex uint64) *proposal {
 	if count := len(p.proposals); count > 0 {
 		lastIndex = p.proposals[count-1].index
 	}
-	next := p.spareProposal
-	if p.spareProposal = nil; next == nil {
-		next = &proposal{latest: map[string]engine.Record{}}
+	if len(p.spareProposals) == 0 {
+		return &proposal{index: lastIndex + 1, latest: map[string]engine.Record{}}
 	}
+	next := p.spareProposals[len(p.spareProposals)-1]
+	p.spareProposals = p.spareProposals[:len(p.spareProposals)-1]
 	next.index = lastIndex + 1
 	return next
 }
@@ -184,7 +185,7 @@ func (r *replica) listProposals(entries []*raftpb.Entry) []*proposal {
 	return proposals
 }
 
-// removeAppliedProposals keeps the memory of one proposal for reuse, unless it is large.
+// removeAppliedProposals keeps their memory for reuse, unless they are large.
 func (p *pipeline) removeAppliedProposals(appliedIndex uint64) {
 	const maxSpareRecords = 512
 	for len(p.proposals) > 0 && p.proposals[0].index <= appliedIndex {
@@ -192,7 +193,7 @@ func (p *pipeline) removeAppliedProposals(appliedIndex uint64) {
 			clear(applied.requests)
 			clear(applied.records)
 			clear(applied.latest)
-			applied.requests, applied.records, p.spareProposal = applied.requests[:0], applied.records[:0], applied
+			applied.requests, applied.records, p.spareProposals = applied.requests[:0], applied.records[:0], append(p.spareProposals, applied)
 		}
 		p.proposals = slices.Delete(p.proposals, 0, 1)
 	}

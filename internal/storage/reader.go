@@ -115,7 +115,7 @@ func (inc *incarnation) consumeReads(queue chan diskRead, maxCount int, serve fu
 
 func scanKeys(reads []diskRead) error {
 	for _, read := range reads {
-		page, err := read.replica.applier.store.Scan(read.request.scan)
+		page, err := read.replica.applier.store.Scan(*read.request.scan)
 		if err != nil {
 			return err
 		}

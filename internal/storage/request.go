@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"container/list"
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -26,13 +26,15 @@ type request struct {
 	results     []kv.Result
 	onBatchDone func([]kv.Result, error)
 
-	scan       kv.ScanRequest
+	scan       *kv.ScanRequest
 	onScanDone func(kv.ScanResult, error) // Nil for a batch.
 
 	sizeBytes int
 	deadline  time.Time
-	// element is the request's position in its requestTable, and nil once it has completed.
-	element *list.Element
+	// older and newer link the requests of a requestTable. They are nil once the request has completed.
+	older, newer *request
+	// inlineLookups saves a small batch one allocation.
+	inlineLookups [2]engine.Lookup
 }
 
 func (r *request) reportError(err error) {
@@ -52,10 +54,11 @@ func newUnavailableError(shard int, reason string) error {
 type requestTable struct {
 	shard int
 
-	mutex        sync.Mutex
-	isAccepting  bool
-	pending      list.List
-	pendingBytes int
+	mutex       sync.Mutex
+	isAccepting bool
+	// ring is the sentinel of a circular list, so its newer is the oldest request.
+	ring                       request
+	pendingCount, pendingBytes int
 }
 
 // addRequest registers r, or fails it and returns false.
@@ -68,8 +71,9 @@ func (t *requestTable) addRequest(r *request) bool {
 	case t.pendingBytes+r.sizeBytes > maxPendingBytes:
 		reason = fmt.Sprintf("pending requests of %d bytes leave no capacity for %d bytes, limit %d", t.pendingBytes, r.sizeBytes, maxPendingBytes)
 	default:
-		r.element = t.pending.PushBack(r)
-		t.pendingBytes += r.sizeBytes
+		r.older, r.newer = cmp.Or(t.ring.older, &t.ring), &t.ring
+		r.older.newer, t.ring.older = r, r
+		t.pendingCount, t.pendingBytes = t.pendingCount+1, t.pendingBytes+r.sizeBytes
 	}
 	t.mutex.Unlock()
 	if reason != "" {
@@ -84,17 +88,13 @@ const reasonNotLeader = "this node is not the ready leader"
 func (t *requestTable) removeRequest(r *request) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if r.element == nil {
+	if r.newer == nil {
 		return false
 	}
-	t.removeLocked(r)
+	r.older.newer, r.newer.older = r.newer, r.older
+	r.older, r.newer = nil, nil
+	t.pendingCount, t.pendingBytes = t.pendingCount-1, t.pendingBytes-r.sizeBytes
 	return true
-}
-
-func (t *requestTable) removeLocked(r *request) {
-	t.pending.Remove(r.element)
-	t.pendingBytes -= r.sizeBytes
-	r.element = nil
 }
 
 func (t *requestTable) completeBatch(r *request) {
@@ -115,8 +115,8 @@ func (t *requestTable) failRequests(requests []*request, reason string) {
 func (t *requestTable) failOldest(reason string, shouldFail func(*request) bool) {
 	var selected []*request
 	t.mutex.Lock()
-	for element := t.pending.Front(); element != nil && shouldFail(element.Value.(*request)); element = element.Next() {
-		selected = append(selected, element.Value.(*request))
+	for r := t.ring.newer; len(selected) < t.pendingCount && shouldFail(r); r = r.newer {
+		selected = append(selected, r)
 	}
 	t.mutex.Unlock()
 	t.failRequests(selected, reason)
@@ -129,13 +129,13 @@ func (t *requestTable) failAll(reason string) {
 func (t *requestTable) isPending(r *request) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return r.element != nil
+	return r.newer != nil
 }
 
 func (t *requestTable) getPendingCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.pending.Len()
+	return t.pendingCount
 }
 
 func (t *requestTable) setAccepting(isAccepting bool) {

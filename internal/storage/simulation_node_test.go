@@ -27,7 +27,7 @@ type simulatedNode struct {
 	incarnation *incarnation
 	// applier is that of the latest replica. It outlives the replica, which it deletes.
 	applier   *applier
-	logWrites *mailbox[[]logWrite]
+	logWrites *mailbox[logWrite]
 	// resumeTime is the end of a pause.
 	resumeTime  time.Time
 	syncLatency time.Duration
@@ -69,7 +69,7 @@ func (n *simulatedNode) startProcess() {
 	}
 	node.current.Store(n.incarnation)
 	n.resumeTime, n.isTaskScheduled, n.outbox = time.Time{}, map[any]bool{}, map[NodeID][][]byte{}
-	n.isPlacementCurrent, n.logWrites = s.placement.Version == 0, newMailbox[[]logWrite]()
+	n.isPlacementCurrent, n.logWrites = s.placement.Version == 0, newMailbox[logWrite]()
 	n.adoptApplier()
 	n.runStep(func() { n.incarnation.reconcileReplica(node.shards[0]) })
 	n.scheduleTick(s.drawDuration(simulatedTick))
@@ -151,7 +151,7 @@ func (n *simulatedNode) scheduleDiskOperations() {
 	inc := n.incarnation
 	for _, p := range inc.partitions {
 		if len(p.queuedWrites) > 0 {
-			n.logWrites.pushLazily(p.queuedWrites)
+			n.logWrites.pushLazily(p.queuedWrites...)
 			p.queuedWrites = nil
 		}
 	}
