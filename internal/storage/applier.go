@@ -19,9 +19,6 @@ const (
 	maxInlineBytes   = 1 << 20
 )
 
-// A deferred batch of entries waits for the next tick, or until maxDeferredApplies are queued.
-const maxDeferredApplies = 8
-
 // errWouldBlock means that an entry cannot be applied without I/O or a long copy.
 var errWouldBlock = errors.New("entry needs disk I/O or has large values")
 
@@ -75,14 +72,12 @@ func runTasks(tasks []func() error) error {
 
 // dispatchEntries applies the committed entries of a MsgStorageApply, now or on the applier's goroutine.
 func (r *replica) dispatchEntries(message *raftpb.Message) {
-	inc, a, entries := r.incarnation, r.applier, message.Entries
+	a, entries := r.applier, message.Entries
 	r.dispatchedIndex = entries[len(entries)-1].GetIndex()
 	proposals := r.listProposals(entries)
 	isApplierIdle := r.queuedApplyCount == 0 && !r.hasQueuedChunk && a.incoming.writer == nil
 	isSmall := len(entries) <= maxInlineEntries && getEntriesBytes(entries) <= maxInlineBytes
-	// No request waits for a follower's state. On a busy node it is updated in larger steps, beside the loop.
-	isDeferred := isSmall && r.leadership == nil && inc.meter.operationRate > float64(inc.config.Tuning.DeferredApplyRate)
-	if isApplierIdle && isSmall && !isDeferred {
+	if isApplierIdle && isSmall {
 		// Any other error recurs on the goroutine, which ends the incarnation.
 		if a.applyEntries(entries, proposals, false) == nil {
 			r.finishApply(message)
@@ -90,25 +85,19 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 		}
 	}
 	r.queuedApplyCount++
-	a.tasks.pushLazily(func() error {
+	a.tasks.pushItem(func() error {
 		if err := a.applyEntries(entries, proposals, true); err != nil {
 			return err
 		}
 		if a.appliedIndex.Load() >= a.incoming.index {
 			a.incoming.discardFiles()
 		}
-		r.partition.events.pushLazily(func() {
+		r.partition.events.pushItem(func() {
 			r.queuedApplyCount--
 			r.finishApply(message)
 		})
-		if !isDeferred {
-			r.partition.events.wakeConsumer()
-		}
 		return nil
 	})
-	if !isDeferred || r.queuedApplyCount%maxDeferredApplies == 0 {
-		a.tasks.wakeConsumer()
-	}
 }
 
 func (r *replica) finishApply(message *raftpb.Message) {

@@ -22,8 +22,6 @@ const (
 	commandVersion = 2
 	// A frame starts with FormatVersion and the CRC-32C of the rest.
 	frameHeaderBytes = 5
-	// readContextBytes is the size of the context that Raft puts in a heartbeat to confirm reads.
-	readContextBytes = 8
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -125,16 +123,31 @@ func encodeRaftMessage(shard uint32, message *raftpb.Message) *storagepb.RaftMes
 	return encoded
 }
 
+// A raftpb type has a pointer for each field. These hold it together with their targets, in one allocation.
+type (
+	decodedMessage struct {
+		raftpb.Message
+		from, to    NodeID
+		messageType raftpb.MessageType
+		entries     [1]*raftpb.Entry
+	}
+	decodedEntry struct {
+		raftpb.Entry
+		position
+		entryType raftpb.EntryType
+	}
+)
+
 func decodeRaftMessage(from, to NodeID, encoded *storagepb.RaftMessage) *raftpb.Message {
-	message := &raftpb.Message{
-		From: &from, To: &to, Type: raftpb.MessageType(encoded.Type).Enum(), Term: &encoded.Term,
-		LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
-		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
-	}
+	m := &decodedMessage{from: from, to: to, messageType: raftpb.MessageType(encoded.Type)}
+	m.From, m.To, m.Type, m.Term = &m.from, &m.to, &m.messageType, &encoded.Term
+	m.LogTerm, m.Index, m.Commit = &encoded.LogTerm, &encoded.Index, &encoded.Commit
+	m.Reject, m.RejectHint, m.Context = &encoded.Reject, &encoded.RejectHint, encoded.Context
+	m.Entries = slices.Grow(m.entries[:0], len(encoded.Entries))
 	for offset, entry := range encoded.Entries {
-		message.Entries = append(message.Entries, &raftpb.Entry{
-			Index: new(encoded.Index + 1 + uint64(offset)), Term: &entry.Term, Type: raftpb.EntryType(entry.Type).Enum(), Data: entry.Data,
-		})
+		e := &decodedEntry{position: position{Index: encoded.Index + 1 + uint64(offset), Term: entry.Term}, entryType: raftpb.EntryType(entry.Type)}
+		e.Entry.Index, e.Entry.Term, e.Type, e.Data = &e.position.Index, &e.position.Term, &e.entryType, entry.Data
+		m.Entries = append(m.Entries, &e.Entry)
 	}
-	return message
+	return &m.Message
 }

@@ -74,7 +74,7 @@ func (r *replica) sendLargeAppend(peer *replicaPeer, message *raftpb.Message) {
 	if last == peer.deliveredPosition {
 		// A probing leader repeats its append at each heartbeat, also while the follower syncs it.
 		encoded.Index, encoded.LogTerm, encoded.Entries = last.Index, last.Term, nil
-		peer.session.addMessage(encoded, 0, true)
+		peer.session.addMessage(encoded, true)
 		return
 	}
 	peer.hasLargeAppend = true

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // A quorum needs only one follower. On a busy node, the messages between a leader and its other
@@ -30,7 +32,7 @@ func isLazyFollower(leader, follower, other NodeID, isFollowerHealthy, isOtherHe
 
 // canDelay reports whether no request is likely to wait for message. Both ends of a link decide alone, and
 // a wrong decision costs only time.
-func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
+func (r *replica) canDelay(peer *replicaPeer, message *storagepb.RaftMessage) bool {
 	inc := r.incarnation
 	if !r.partition.isBusy || len(r.peers) != 2 {
 		return false
@@ -40,7 +42,7 @@ func (r *replica) canDelay(peer *replicaPeer, message *raftpb.Message) bool {
 		other = r.peers[1]
 	}
 	self, isOtherHealthy := inc.config.NodeID, other.isVoter && other.session.isHealthy
-	switch message.GetType() {
+	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		return isLazyFollower(self, peer.session.peer, other.session.peer, peer.session.isHealthy, isOtherHealthy) ||
 			len(message.Entries) == 0 && len(message.Context) == 0

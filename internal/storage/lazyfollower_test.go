@@ -42,8 +42,8 @@ func TestLeaderAndFollowersAgreeOnAtMostOneLazyFollower(t *testing.T) {
 			next, last := leader.peers[0].session.peer, leader.peers[1].session.peer
 			for index, expected := range []bool{!isHealthy(next) && isHealthy(last), isHealthy(next)} {
 				peer := leader.peers[index]
-				follower, response := replicas[peer.session.peer], &raftpb.Message{Type: raftpb.MsgAppResp.Enum()}
-				require.Equal(t, expected, leader.canDelay(peer, newAppend()), "mask %d, leader %d, peer %d", unhealthyMask, leaderID, index)
+				follower, response := replicas[peer.session.peer], encodeRaftMessage(0, &raftpb.Message{Type: raftpb.MsgAppResp.Enum()})
+				require.Equal(t, expected, leader.canDelay(peer, encodeRaftMessage(0, newAppend())), "mask %d, leader %d, peer %d", unhealthyMask, leaderID, index)
 				require.Equal(t, expected, follower.canDelay(follower.findPeer(NodeID(leaderID)), response), "mask %d, leader %d, peer %d", unhealthyMask, leaderID, index)
 			}
 		}

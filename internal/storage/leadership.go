@@ -52,6 +52,7 @@ func (r *replica) isReadyLeader() bool {
 // updateLeadership follows Raft's changes of leader, and advances a handover.
 func (r *replica) updateLeadership() {
 	status, tick := r.raft.BasicStatus(), r.incarnation.tickCount
+	r.commitIndex = status.GetCommit()
 	isLeader := status.RaftState == raft.StateLeader
 	r.isAwaitingSuccessor = status.Lead == 0 && r.isHandingOver()
 	if r.leader != status.Lead {

@@ -1,11 +1,7 @@
 package storage
 
 import (
-	"encoding/binary"
 	"slices"
-	"time"
-
-	"go.etcd.io/raft/v3"
 
 	"jubilee.example/jubilee/kv"
 )
@@ -19,7 +15,7 @@ const (
 
 // pipeline holds a leader's requests until they are applied or confirmed.
 type pipeline struct {
-	waitingWrites, waitingReads []*request
+	waitingWrites, waitingReads, spareReads []*request
 	// proposals is in log order.
 	proposals      []*proposal
 	spareProposals []*proposal
@@ -27,22 +23,13 @@ type pipeline struct {
 	patchOffsets map[kv.Version]int
 	// isEvaluating means that a worker has the next proposal.
 	isEvaluating bool
-	// readRounds is in the order of the ReadIndex calls, which is also the order of confirmation.
+	// readRounds is in the order of their numbers.
 	readRounds     []readRound
 	readRoundCount uint64
 	// The rounds through revokedRoundCount start no lease.
 	revokedRoundCount uint64
 	// pruneTick is the tick at which expired requests were last removed from the waiting lists.
 	pruneTick uint64
-}
-
-// readRound is the reads that share one ReadIndex call.
-type readRound struct {
-	number    uint64
-	startTime time.Time
-	requests  []*request
-	// index is the commit index that the reads must observe. It is zero until a quorum has confirmed it.
-	index uint64
 }
 
 // submitRequest is safe for concurrent use.
@@ -66,11 +53,7 @@ func (r *replica) queueRequest(submitted *request) {
 }
 
 func (r *replica) canStartRequests() bool {
-	return r.leadership != nil && (r.canProposeWrites() || r.leadership.canStartReads())
-}
-
-func (p *pipeline) canStartReads() bool {
-	return len(p.waitingReads) > 0 && len(p.readRounds) < maxReadsInFlight
+	return r.leadership != nil && (r.canProposeWrites() || r.canStartReads())
 }
 
 func (r *replica) startWaitingRequests() {
@@ -88,45 +71,12 @@ func (r *replica) startWaitingRequests() {
 	for r.canProposeWrites() {
 		r.proposeWrites()
 	}
-	if l.canStartReads() {
-		l.readRoundCount++
-		l.readRounds = append(l.readRounds, readRound{number: l.readRoundCount, startTime: time.Now(), requests: l.waitingReads})
-		l.waitingReads = nil
-		if len(l.proposals) > proposalCount && r.partition.canShareRounds {
-			// The quorum that commits the new entry also confirms the leadership after the arrival of the reads.
-			l.readRounds[len(l.readRounds)-1].index = l.proposals[proposalCount].index
-		} else {
-			r.raft.ReadIndex(encodeReadContext(l.term, l.readRoundCount))
-		}
-	}
-}
-
-func encodeReadContext(term, roundNumber uint64) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(nil, term), roundNumber)
-}
-
-func (r *replica) recordConfirmedReads(states []raft.ReadState) {
-	l := r.leadership
-	if l == nil {
-		return
-	}
-	for _, state := range states {
-		for index := range l.readRounds {
-			if round := &l.readRounds[index]; slices.Equal(state.RequestCtx, encodeReadContext(l.term, round.number)) {
-				round.index = state.Index
-			}
-		}
-	}
-}
-
-// startConfirmedReads serves each confirmed round once the entries that it must observe are applied.
-func (r *replica) startConfirmedReads() {
-	l := r.leadership
-	for l != nil && len(l.readRounds) > 0 && l.readRounds[0].index != 0 && l.readRounds[0].index <= r.log.applied.Index {
-		r.renewLease(&l.readRounds[0])
-		for _, confirmed := range l.readRounds[0].requests {
-			r.startRead(confirmed)
-		}
-		l.readRounds = slices.Delete(l.readRounds, 0, 1)
+	switch {
+	case !r.canStartReads():
+	case len(l.proposals) > proposalCount && r.partition.canShareRounds:
+		r.startReadRound(l.proposals[proposalCount].index)
+	default:
+		r.startReadRound(0)
+		r.startConfirmedReads() // A single voter needs no response.
 	}
 }

@@ -125,11 +125,31 @@ func checkWritesOfUncachedKeys(t *testing.T) {
 	require.LessOrEqual(t, addedCount.Load(), int64(2*len(finalValues)))
 }
 
-func TestNewLeaderEvaluatesAgainstItsDeferredEntries(t *testing.T) {
-	c := startCluster(t, 1, func(config *Config) { config.Tuning.DeferredApplyRate = -1 })
-	c.createKeys(0, "key", 3*maxDeferredApplies+1)
+func TestNewLeaderEvaluatesAgainstItsUnappliedEntries(t *testing.T) {
+	const keyCount = 25
+	c := startCluster(t, 1)
+	release := make(chan struct{})
+	for _, id := range []NodeID{2, 3} { // Each follower queues its committed entries behind a blocked task.
+		r := c.getNode(id).shards[0].replica.Load()
+		r.partition.events.pushItem(func() {
+			r.queuedApplyCount++
+			r.applier.tasks.pushItem(func() error {
+				<-release
+				r.partition.events.pushItem(func() { r.queuedApplyCount-- })
+				return nil
+			})
+		})
+	}
+	c.createKeys(0, "key", keyCount)
 	c.isolateNode(1)
-	for index := range 3*maxDeferredApplies + 1 {
+	go func() {
+		defer close(release)
+		for t.Context().Err() == nil && c.getNode(2).GetLeader(0) < 2 {
+			time.Sleep(testTick)
+		}
+		time.Sleep(testTick)
+	}()
+	for index := range keyCount {
 		require.True(t, c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("key", index)}).Mismatch)
 	}
 	c.reconnectNode(1)

@@ -71,7 +71,9 @@ type replica struct {
 	hasQueuedChunk   bool
 	isFlushQueued    bool
 
-	leader NodeID
+	// leader and commitIndex are copies of the state of Raft.
+	leader      NodeID
+	commitIndex uint64
 	// appendTick is the tick at which an append last arrived.
 	appendTick uint64
 	// isLagging means that an append since the last tick has shown the replica far behind its leader.
@@ -106,6 +108,8 @@ type replicaPeer struct {
 	// acceptedTerm is the term of its last append response, or zero if that was a rejection. In any other
 	// term Raft is probing its log, and probeTick is the tick of the last heartbeat response that was used.
 	acceptedTerm, probeTick uint64
+	// confirmedRound is the last read round of confirmedTerm that it has answered.
+	confirmedTerm, confirmedRound uint64
 	// deferredAppend is an append without entries, which waits for the next tick.
 	deferredAppend *raftpb.Message
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
@@ -176,9 +180,6 @@ func (r *replica) handleTick() {
 	if r.raft == nil {
 		return
 	}
-	if r.queuedApplyCount > 0 {
-		r.applier.tasks.wakeConsumer()
-	}
 	isHeartbeatTick := r.incarnation.tickCount%heartbeatTicks == 0
 	if r.leadership == nil {
 		r.raft.Tick()
@@ -207,6 +208,9 @@ func (r *replica) handleTick() {
 		if isHeartbeatTick {
 			r.updateProgress()
 		}
+		if rounds := r.leadership.readRounds; len(rounds) > 0 && time.Since(rounds[0].startTime) > r.incarnation.config.TickInterval {
+			r.sendReadHeartbeats() // The earlier ones may have been lost.
+		}
 	}
 	r.balanceLeadership()
 }
@@ -216,7 +220,9 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 	if r.raft == nil {
 		return
 	}
-	peer.receiveTick = inc.tickCount
+	if peer.receiveTick = inc.tickCount; r.handleReadMessage(peer, encoded) {
+		return
+	}
 	message := decodeRaftMessage(peer.session.peer, inc.config.NodeID, encoded)
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -238,8 +244,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 			peer.acceptedTerm, peer.deliveredPosition = 0, position{}
 		}
 	case raftpb.MsgHeartbeatResp:
-		// While probing, Raft answers each with up to maxAppendBytes. Every round of reads causes one, so a
-		// follower that resumes after a pause sends thousands at once.
+		// While probing, Raft answers each with up to maxAppendBytes. A follower that resumes after a pause sends many at once.
 		if peer.acceptedTerm != encoded.Term && peer.probeTick == inc.tickCount {
 			return
 		}
@@ -267,7 +272,6 @@ func (r *replica) processReady() {
 		for _, message := range ready.Messages {
 			r.routeMessage(message)
 		}
-		r.recordConfirmedReads(ready.ReadStates)
 	}
 	if r.isDeleted {
 		return
@@ -333,19 +337,19 @@ func (r *replica) sendDeferred(peer *replicaPeer, deferred **raftpb.Message) {
 }
 
 func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
-	encoded := encodeRaftMessage(r.shard, message)
-	encoded.Generation = r.configuration.Generation
-	peer.session.addMessage(encoded, getEntriesBytes(message.Entries), !r.canDelay(peer, message))
+	r.sendEncoded(peer, encodeRaftMessage(r.shard, message))
+}
+
+func (r *replica) sendEncoded(peer *replicaPeer, message *storagepb.RaftMessage) {
+	message.Generation = r.configuration.Generation
+	peer.session.addMessage(message, !r.canDelay(peer, message))
 }
 
 func (r *replica) publishStatus() {
 	status := ShardStatus{
 		Shard: int(r.shard), Role: r.getRole(), Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
-		CommitIndex: r.dispatchedIndex, AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
+		CommitIndex: max(r.commitIndex, r.dispatchedIndex), AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
 		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.isIncomplete(),
-	}
-	if r.raft != nil {
-		status.CommitIndex = r.raft.BasicStatus().GetCommit()
 	}
 	if r.leadership != nil {
 		status.Progress = r.leadership.progress

@@ -68,10 +68,14 @@ func (s *peerSession) getFrame(payloadBytes int) *storagepb.Frame {
 }
 
 // addMessage is safe for concurrent use by partitions.
-func (s *peerSession) addMessage(message *storagepb.RaftMessage, entriesBytes int, isUrgent bool) {
+func (s *peerSession) addMessage(message *storagepb.RaftMessage, isUrgent bool) {
+	sizeBytes := messageOverheadBytes
+	for _, entry := range message.Entries {
+		sizeBytes += entryOverheadBytes + len(entry.Data)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	frame := s.growFrame(messageOverheadBytes+entriesBytes, isUrgent)
+	frame := s.growFrame(sizeBytes, isUrgent)
 	frame.RaftMessages = append(frame.RaftMessages, message)
 }
 

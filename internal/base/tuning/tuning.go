@@ -27,10 +27,8 @@ type Values struct {
 	RelayStartRate int `yaml:"relay_start_rate,omitempty"`
 	// RelayCellSize is the number of nodes that share a relay. The default depends on the size of the cluster.
 	RelayCellSize int `yaml:"relay_cell_size,omitempty"`
-	// From DeferredApplyRate store operations per second, followers apply entries beside the cycle. From
-	// CatchUpLimitRate, a node limits the rate at which it sends its log to lagging followers.
-	DeferredApplyRate int `yaml:"deferred_apply_rate,omitempty"`
-	CatchUpLimitRate  int `yaml:"catch_up_limit_rate,omitempty"`
+	// From CatchUpLimitRate store operations per second, a node limits the rate at which it sends its log to lagging followers.
+	CatchUpLimitRate int `yaml:"catch_up_limit_rate,omitempty"`
 }
 
 // FillDefaults returns a copy of v in which the zero fields have their defaults.
@@ -43,7 +41,6 @@ func (v Values) FillDefaults() *Values {
 	v.LazyFollowerDelay = cmp.Or(v.LazyFollowerDelay, 10*time.Millisecond)
 	v.RelayMinNodes = cmp.Or(v.RelayMinNodes, 64)
 	v.RelayStartRate = cmp.Or(v.RelayStartRate, 15_000)
-	v.DeferredApplyRate = cmp.Or(v.DeferredApplyRate, 32_000)
 	v.CatchUpLimitRate = cmp.Or(v.CatchUpLimitRate, 2000)
 	return &v
 }
@@ -60,7 +57,7 @@ func (v Values) Validate() error {
 	}
 	for name, value := range map[string]int{
 		"relay_min_nodes": v.RelayMinNodes, "relay_start_rate": v.RelayStartRate, "relay_cell_size": v.RelayCellSize,
-		"deferred_apply_rate": v.DeferredApplyRate, "catch_up_limit_rate": v.CatchUpLimitRate,
+		"catch_up_limit_rate": v.CatchUpLimitRate,
 	} {
 		if value < 0 {
 			return fmt.Errorf("tuning.%s %d is negative", name, value)

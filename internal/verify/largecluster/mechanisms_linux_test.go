@@ -17,7 +17,7 @@ const modulePath = "jubilee.example/jubilee"
 
 // lowThresholds start every mechanism in a cluster of six nodes under a light load.
 const lowThresholds = "relay_min_nodes: 1, relay_start_rate: 1, relay_cell_size: 3, slack_percent: 1, max_cycle_interval: 20ms, " +
-	"max_task_duration: 60us, max_sync_duration: 50ms, deferred_apply_rate: 100, catch_up_limit_rate: 1"
+	"max_task_duration: 60us, max_sync_duration: 50ms, catch_up_limit_rate: 1"
 
 // mechanism is a statement that runs only while the mechanism is in effect. file is relative to the directory internal.
 type mechanism struct{ name, file, statement string }
@@ -29,7 +29,7 @@ var mechanisms = []mechanism{
 	{"cycleInterval", "base/eventloop/loop.go", "l.waitForEvent(remaining, false)"},
 	{"detachedTask", "base/eventloop/loop.go", "l.runStages(stages[index+1:])"},
 	{"announcedPeriod", "network/transport/period.go", "queuedBytes := len(*c.queue)"},
-	{"sharedReadRound", "storage/pipeline.go", "l.readRounds[len(l.readRounds)-1].index ="},
+	{"sharedReadRound", "storage/pipeline.go", "r.startReadRound(l.proposals[proposalCount].index)"},
 	{"missedKey", "storage/engine/load.go", "defer l.files.releaseFiles()"},
 	{"delayedRaftFrame", "storage/lazyfollower.go", "s.delayedSince = time.Now()"},
 }
