@@ -3,7 +3,6 @@ package httpserver
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"math"
@@ -35,10 +34,7 @@ type receiveWindow struct {
 
 // http2Connection reads frames on one goroutine, and writes them on another.
 type http2Connection struct {
-	server *Server
-	// input reads socket.
-	socket   net.Conn
-	input    io.Reader
+	*connection
 	header   *headerDecoder
 	handlers sync.WaitGroup
 
@@ -54,14 +50,9 @@ type http2Connection struct {
 	isClosing bool
 }
 
-// serveHTTP2 closes socket. input starts with the preface.
-func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
-	defer socket.Close()
-	defer context.AfterFunc(s.lifetime, func() { socket.Close() })()
-	s.markConnectionUsed(socket)
-	_ = socket.SetDeadline(time.Now().Add(headerTimeout)) // If a deadline cannot be set, reads and writes fail too.
+func serveHTTP2(base *connection) {
 	c := &http2Connection{
-		server: s, socket: socket, input: input, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{},
+		connection: base, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{},
 		receiveWindow: receiveWindow{sizeBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes,
 	}
 	preface := make([]byte, len(http2.ClientPreface))
@@ -71,7 +62,7 @@ func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
 	c.initializeOutput()
 	var writer sync.WaitGroup
 	writer.Go(c.writeOutput)
-	defer context.AfterFunc(s.shutdown, func() { c.sendGoAway(http2.ErrCodeNo) })()
+	defer context.AfterFunc(c.shutdown, func() { c.sendGoAway(http2.ErrCodeNo) })()
 
 	code, _ := errors.AsType[http2.ConnectionError](c.readFrames())
 	c.sendGoAway(http2.ErrCode(code))
@@ -82,20 +73,7 @@ func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
 	c.mutex.Unlock()
 	c.handlers.Wait()
 	writer.Wait()
-	_, _ = io.Copy(io.Discard, c.getTCPSocket())
-}
-
-func (c *http2Connection) getTCPSocket() net.Conn {
-	if secured, isTLS := c.socket.(*tls.Conn); isTLS {
-		return secured.NetConn()
-	}
-	return c.socket
-}
-
-// closeOutput makes reads fail after lingerTimeout.
-func (c *http2Connection) closeOutput() {
-	_ = c.socket.(interface{ CloseWrite() error }).CloseWrite() // The peer may have closed the connection.
-	time.AfterFunc(lingerTimeout, func() { c.getTCPSocket().Close() })
+	_, _ = io.Copy(io.Discard, c.tcpSocket)
 }
 
 // Read implements IdleTimeout.
@@ -136,12 +114,6 @@ func (c *http2Connection) readFrames() error {
 func (c *http2Connection) handleFrame(frame http2.Frame) error {
 	id := frame.Header().StreamID
 	stream := c.streams[id]
-	switch frame.(type) {
-	case *http2.DataFrame, *http2.RSTStreamFrame, *http2.WindowUpdateFrame:
-		if id > c.lastStreamID {
-			return http2.ConnectionError(http2.ErrCodeProtocol)
-		}
-	}
 	switch frame := frame.(type) {
 	case *http2.HeadersFrame, *http2.ContinuationFrame:
 		switch {
@@ -150,8 +122,6 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		case id > c.lastStreamID:
 			return c.openStream(id)
-		case c.header.fields.findValue(":method") != "": // It is a request, and its ID is not new.
-			return http2.ConnectionError(http2.ErrCodeProtocol)
 		case stream != nil && !c.header.endsStream:
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 		case stream != nil: // The fields of a request's trailer are ignored.
@@ -164,7 +134,11 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 			stream.abortStream(context.Canceled)
 		}
 	case *http2.WindowUpdateFrame:
-		return c.raiseSendWindow(id, stream, int(frame.Increment))
+		if id == 0 {
+			return c.raiseSendWindow(&c.sendWindow, int(frame.Increment))
+		} else if stream != nil {
+			return c.raiseSendWindow(&stream.sendWindow, int(frame.Increment))
+		}
 	case *http2.SettingsFrame:
 		if !frame.IsAck() {
 			return c.applySettings(frame)
@@ -186,7 +160,7 @@ func (c *http2Connection) receiveData(stream *http2Stream, frame *http2.DataFram
 		return stream.receiveData(frame.Data(), length-len(frame.Data()), frame.StreamEnded())
 	}
 	// The reply is complete. Most requests end with this frame, and then need no reset.
-	if !frame.StreamEnded() && frame.StreamID != c.lastResetID {
+	if !frame.StreamEnded() && frame.StreamID != c.lastResetID && frame.StreamID <= c.lastStreamID {
 		c.resetStream(frame.StreamID, http2.ErrCodeNo)
 	}
 	return nil
@@ -201,16 +175,9 @@ func (c *http2Connection) releaseInput(streamID uint32, window *receiveWindow, b
 	}
 }
 
-func (c *http2Connection) raiseSendWindow(id uint32, stream *http2Stream, byteCount int) error {
-	if id == 0 {
-		if c.sendWindow += byteCount; c.sendWindow > math.MaxInt32 {
-			return http2.ConnectionError(http2.ErrCodeFlowControl)
-		}
-	} else if stream != nil {
-		if stream.sendWindow += byteCount; stream.sendWindow > math.MaxInt32 {
-			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
-		}
-		c.queueSender(stream)
+func (c *http2Connection) raiseSendWindow(window *int, byteCount int) error {
+	if *window += byteCount; *window > math.MaxInt32 {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
 	c.encodePendingData()
 	return nil
@@ -233,7 +200,6 @@ func (c *http2Connection) applySettings(frame *http2.SettingsFrame) error {
 	_ = c.encoder.WriteSettingsAck()
 	for _, stream := range c.streams {
 		stream.sendWindow += c.initialSendWindow - previousWindow
-		c.queueSender(stream)
 	}
 	c.encodePendingData()
 	return nil
