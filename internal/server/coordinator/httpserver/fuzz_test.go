@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 // A panic outside a handler would end the process, and a lost wake-up would keep the connection and Serve from ending.
@@ -33,7 +35,29 @@ func FuzzConnectionEndsAfterItsInput(f *testing.F) {
 		socket := s.dialServer().(*net.TCPConn)
 		_, _ = socket.Write(input) // The server may have closed the connection.
 		_ = socket.CloseWrite()
-		_, err := io.Copy(io.Discard, socket)
+		output, err := io.ReadAll(socket)
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		if err == nil && bytes.HasPrefix(input, []byte(http2.ClientPreface)) {
+			requireValidOutput(t, output)
+		}
 	})
+}
+
+// requireValidOutput checks that output consists of whole frames, and that no stream continues after its end.
+func requireValidOutput(t *testing.T, output []byte) {
+	framer, isEnded := http2.NewFramer(nil, bytes.NewReader(output)), map[uint32]bool{}
+	framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	framer.SetMaxReadFrameSize(maxFrameBytes)
+	for {
+		frame, err := framer.ReadFrame()
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		require.NoError(t, err)
+		id := frame.Header().StreamID
+		if content, hasContent := frame.(interface{ StreamEnded() bool }); hasContent {
+			require.False(t, isEnded[id], "%v follows the end of its stream", frame)
+			isEnded[id] = content.StreamEnded()
+		}
+	}
 }

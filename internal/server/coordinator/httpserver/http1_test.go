@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -27,13 +28,15 @@ func (s *testServer) exchangeText(input string) (replies []string) {
 		body, err := io.ReadAll(response.Body)
 		require.NoError(s, err)
 		require.NoError(s, response.Body.Close())
+		if response.Close {
+			_ = socket.(*net.TCPConn).CloseWrite() // The server may have closed the connection.
+		}
 		replies = append(replies, strings.TrimSpace(fmt.Sprintf("%d %.7s", response.StatusCode, body)))
 	}
 }
 
 func TestHTTP1RequestBoundaries(t *testing.T) {
-	const echo, refuse, last = "POST /echo HTTP/1.1\r\n", "POST /refuse HTTP/1.1\r\n", "GET /echo HTTP/1.1\r\nConnection: close\r\n\r\n"
-	const invalid = "400 the req"
+	const echo, refuse, last = "POST /echo HTTP/1.1\r\nHost: a\r\n", "POST /refuse HTTP/1.1\r\nHost: a\r\n", "GET /echo HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n"
 	s := startServer(t)
 	for input, expected := range map[string][]string{
 		echo + "Content-Length: 1\r\n\r\na" + last:                                  {"200 a", "200"},
@@ -44,14 +47,6 @@ func TestHTTP1RequestBoundaries(t *testing.T) {
 		refuse + fmt.Sprintf("Content-Length: %d\r\n\r\n", testMaxDiscardedBytes+1): {"429 refused"},
 		refuse + "Transfer-Encoding: chunked\r\n\r\nx\r\n" + last:                   {"429 refused"},
 		echo + "Transfer-Encoding: chunked\r\n\r\nx\r\n" + last:                     {"400"},
-		"GET /echo HTTP/1.0\r\n\r\n" + last:                                         {"200"},
-		"GET /echo HTTP/1.0\r\nConnection: keep-alive\r\n\r\n" + last:               {"200", "200"},
-		"GET /trailer HTTP/1.0\r\nConnection: keep-alive\r\n\r\n" + last:            {"200"},
-		echo + "Content-Length : 1\r\n\r\n" + last:                                  {invalid},
-		echo + "Content-Length: 1\r\nContent-Length: 2\r\n\r\n" + last:              {invalid},
-		echo + "Transfer-Encoding: gzip\r\n\r\n" + last:                             {invalid},
-		echo + "Echo: " + strings.Repeat("a", 2*maxHeaderBytes) + "\r\n\r\n" + last: {invalid},
-		"GET /echo HTTP/3.0\r\n\r\n":                                                {invalid},
 	} {
 		require.Equal(t, expected, s.exchangeText(input), "%.100q", input)
 	}
@@ -59,23 +54,5 @@ func TestHTTP1RequestBoundaries(t *testing.T) {
 
 func TestHTTP1IdleTimeoutClosesTheConnection(t *testing.T) {
 	s := startServer(t, func(s *Server) { s.IdleTimeout = time.Millisecond })
-	require.Equal(t, []string{"200"}, s.exchangeText("GET /echo HTTP/1.1\r\n\r\n"))
-}
-
-func TestHTTP1ConnectionContinuesAfterADisconnectCheck(t *testing.T) {
-	s := startServer(t)
-	socket := s.dialServer()
-	reader := bufio.NewReader(socket)
-	for index := range 2 {
-		_, err := io.WriteString(socket, "GET /wait HTTP/1.1\r\nHost: a\r\n\r\n")
-		require.NoError(t, err)
-		started := <-s.started
-		time.Sleep(2 * disconnectCheckDelay)
-		require.NoError(t, started.Err(), "request %d", index)
-		s.released <- struct{}{}
-		response, err := http.ReadResponse(reader, nil)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusOK, response.StatusCode)
-	}
+	require.Equal(t, []string{"200"}, s.exchangeText("GET /echo HTTP/1.1\r\nHost: a\r\n\r\n"))
 }

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math"
@@ -34,7 +35,10 @@ type receiveWindow struct {
 
 // http2Connection reads frames on one goroutine, and writes them on another.
 type http2Connection struct {
-	*connection
+	server *Server
+	// input reads socket.
+	socket   net.Conn
+	input    io.Reader
 	header   *headerDecoder
 	handlers sync.WaitGroup
 
@@ -50,9 +54,14 @@ type http2Connection struct {
 	isClosing bool
 }
 
-func serveHTTP2(base *connection) {
+// serveHTTP2 closes socket. input starts with the preface.
+func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
+	defer socket.Close()
+	defer context.AfterFunc(s.lifetime, func() { socket.Close() })()
+	s.markConnectionUsed(socket)
+	_ = socket.SetDeadline(time.Now().Add(headerTimeout)) // If a deadline cannot be set, reads and writes fail too.
 	c := &http2Connection{
-		connection: base, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{},
+		server: s, socket: socket, input: input, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{},
 		receiveWindow: receiveWindow{sizeBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes,
 	}
 	preface := make([]byte, len(http2.ClientPreface))
@@ -62,7 +71,7 @@ func serveHTTP2(base *connection) {
 	c.initializeOutput()
 	var writer sync.WaitGroup
 	writer.Go(c.writeOutput)
-	defer context.AfterFunc(c.shutdown, func() { c.sendGoAway(http2.ErrCodeNo) })()
+	defer context.AfterFunc(s.shutdown, func() { c.sendGoAway(http2.ErrCodeNo) })()
 
 	code, _ := errors.AsType[http2.ConnectionError](c.readFrames())
 	c.sendGoAway(http2.ErrCode(code))
@@ -73,7 +82,20 @@ func serveHTTP2(base *connection) {
 	c.mutex.Unlock()
 	c.handlers.Wait()
 	writer.Wait()
-	_, _ = io.Copy(io.Discard, c.tcpSocket)
+	_, _ = io.Copy(io.Discard, c.getTCPSocket())
+}
+
+func (c *http2Connection) getTCPSocket() net.Conn {
+	if secured, isTLS := c.socket.(*tls.Conn); isTLS {
+		return secured.NetConn()
+	}
+	return c.socket
+}
+
+// closeOutput makes reads fail after lingerTimeout.
+func (c *http2Connection) closeOutput() {
+	_ = c.socket.(interface{ CloseWrite() error }).CloseWrite() // The peer may have closed the connection.
+	time.AfterFunc(lingerTimeout, func() { c.getTCPSocket().Close() })
 }
 
 // Read implements IdleTimeout.
@@ -114,6 +136,12 @@ func (c *http2Connection) readFrames() error {
 func (c *http2Connection) handleFrame(frame http2.Frame) error {
 	id := frame.Header().StreamID
 	stream := c.streams[id]
+	switch frame.(type) {
+	case *http2.DataFrame, *http2.RSTStreamFrame, *http2.WindowUpdateFrame:
+		if id > c.lastStreamID {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
+	}
 	switch frame := frame.(type) {
 	case *http2.HeadersFrame, *http2.ContinuationFrame:
 		switch {
@@ -122,6 +150,8 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		case id > c.lastStreamID:
 			return c.openStream(id)
+		case c.header.fields.findValue(":method") != "": // It is a request, and its ID is not new.
+			return http2.ConnectionError(http2.ErrCodeProtocol)
 		case stream != nil && !c.header.endsStream:
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 		case stream != nil: // The fields of a request's trailer are ignored.
@@ -134,11 +164,7 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 			stream.abortStream(context.Canceled)
 		}
 	case *http2.WindowUpdateFrame:
-		if id == 0 {
-			return c.raiseSendWindow(&c.sendWindow, int(frame.Increment))
-		} else if stream != nil {
-			return c.raiseSendWindow(&stream.sendWindow, int(frame.Increment))
-		}
+		return c.raiseSendWindow(id, stream, int(frame.Increment))
 	case *http2.SettingsFrame:
 		if !frame.IsAck() {
 			return c.applySettings(frame)
@@ -160,7 +186,7 @@ func (c *http2Connection) receiveData(stream *http2Stream, frame *http2.DataFram
 		return stream.receiveData(frame.Data(), length-len(frame.Data()), frame.StreamEnded())
 	}
 	// The reply is complete. Most requests end with this frame, and then need no reset.
-	if !frame.StreamEnded() && frame.StreamID != c.lastResetID && frame.StreamID <= c.lastStreamID {
+	if !frame.StreamEnded() && frame.StreamID != c.lastResetID {
 		c.resetStream(frame.StreamID, http2.ErrCodeNo)
 	}
 	return nil
@@ -175,9 +201,16 @@ func (c *http2Connection) releaseInput(streamID uint32, window *receiveWindow, b
 	}
 }
 
-func (c *http2Connection) raiseSendWindow(window *int, byteCount int) error {
-	if *window += byteCount; *window > math.MaxInt32 {
-		return http2.ConnectionError(http2.ErrCodeFlowControl)
+func (c *http2Connection) raiseSendWindow(id uint32, stream *http2Stream, byteCount int) error {
+	if id == 0 {
+		if c.sendWindow += byteCount; c.sendWindow > math.MaxInt32 {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+	} else if stream != nil {
+		if stream.sendWindow += byteCount; stream.sendWindow > math.MaxInt32 {
+			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
+		}
+		c.queueSender(stream)
 	}
 	c.encodePendingData()
 	return nil
@@ -200,6 +233,7 @@ func (c *http2Connection) applySettings(frame *http2.SettingsFrame) error {
 	_ = c.encoder.WriteSettingsAck()
 	for _, stream := range c.streams {
 		stream.sendWindow += c.initialSendWindow - previousWindow
+		c.queueSender(stream)
 	}
 	c.encodePendingData()
 	return nil

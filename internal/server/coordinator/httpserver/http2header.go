@@ -69,7 +69,11 @@ func (f headerFields) findValue(name string) string {
 	return ""
 }
 
-var pseudoFieldNames = []string{":method", ":scheme", ":authority", ":path"}
+var (
+	pseudoFieldNames = []string{":method", ":scheme", ":authority", ":path"}
+	// http1FieldNames describe a connection, so HTTP/2 forbids them.
+	http1FieldNames = []string{"connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"}
+)
 
 // newRequest returns a usable request even if the fields are not valid.
 func (f headerFields) newRequest() (request http.Request, isValid bool) {
@@ -78,13 +82,14 @@ func (f headerFields) newRequest() (request http.Request, isValid bool) {
 		Proto: "HTTP/2.0", ProtoMajor: 2, Header: make(http.Header, len(f)), ContentLength: -1,
 	}
 	location, err := url.ParseRequestURI(request.RequestURI)
-	request.URL, isValid = cmp.Or(location, &url.URL{}), err == nil && request.Method != "" && request.RequestURI[0] == '/'
+	request.URL, isValid = cmp.Or(location, &url.URL{}), err == nil && request.Method != "" && f.findValue(":scheme") != "" && request.RequestURI[0] == '/'
 	for index, field := range f {
 		if isValid = isValid && httpguts.ValidHeaderFieldValue(field.Value); field.IsPseudo() {
 			isValid = isValid && len(request.Header) == 0 && slices.Contains(pseudoFieldNames, field.Name) && f[:index].findValue(field.Name) == ""
 			continue
 		}
-		isValid = isValid && httpguts.ValidHeaderFieldName(field.Name) && field.Name == strings.ToLower(field.Name)
+		isValid = isValid && httpguts.ValidHeaderFieldName(field.Name) && field.Name == strings.ToLower(field.Name) &&
+			!slices.Contains(http1FieldNames, field.Name) && (field.Name != "te" || strings.EqualFold(field.Value, "trailers"))
 		request.Header.Add(field.Name, field.Value)
 	}
 	if texts := request.Header["Content-Length"]; texts != nil {

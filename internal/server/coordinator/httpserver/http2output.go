@@ -25,7 +25,7 @@ type http2Output struct {
 	// outputErr is set when the writer has ended.
 	outputErr  error
 	sendWindow int
-	// senders holds the streams with pending data, in the order of their next frames.
+	// senders holds the streams with pending data and room in their windows, in the order of their next frames.
 	senders []*http2Stream
 }
 
@@ -99,22 +99,25 @@ func (c *http2Connection) encodeFields(streamID uint32, fields []hpack.HeaderFie
 
 // encodePendingData gives the senders one frame each in turn, so a large reply does not delay small ones.
 func (c *http2Connection) encodePendingData() {
-	for blockedCount := 0; blockedCount < len(c.senders) && c.sendWindow > 0 && c.output.Len() < maxDataOutputBytes; {
+	for len(c.senders) > 0 && c.sendWindow > 0 && c.output.Len() < maxDataOutputBytes {
 		stream := c.senders[0]
-		c.senders[0], c.senders = nil, c.senders[1:]
+		c.senders[0], c.senders, stream.isSender = nil, c.senders[1:], false
 		if byteCount := min(len(stream.pendingData), stream.sendWindow, c.sendWindow, maxFrameBytes); byteCount > 0 {
 			_ = c.encoder.WriteData(stream.id, false, stream.pendingData[:byteCount])
-			stream.pendingData, blockedCount = stream.pendingData[byteCount:], 0
+			stream.pendingData = stream.pendingData[byteCount:]
 			stream.sendWindow -= byteCount
 			c.sendWindow -= byteCount
-		} else if len(stream.pendingData) > 0 {
-			blockedCount++
 		}
-		if len(stream.pendingData) > 0 {
-			c.senders = append(c.senders, stream)
-		} else {
+		if c.queueSender(stream); len(stream.pendingData) == 0 {
 			stream.changed.Broadcast()
 		}
+	}
+}
+
+// queueSender must follow each increase of the pending data or the window of stream.
+func (c *http2Connection) queueSender(stream *http2Stream) {
+	if !stream.isSender && len(stream.pendingData) > 0 && stream.sendWindow > 0 {
+		stream.isSender, c.senders = true, append(c.senders, stream)
 	}
 }
 

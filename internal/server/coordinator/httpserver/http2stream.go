@@ -15,7 +15,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-// http2Stream is the body of one request, and the replySender of its reply.
+// http2Stream is the body of one request, and sends its reply.
 type http2Stream struct {
 	connection *http2Connection
 	id         uint32
@@ -34,9 +34,9 @@ type http2Stream struct {
 	readDeadline             time.Time
 
 	// pendingData belongs to the caller of sendBody.
-	pendingData  []byte
-	sendWindow   int
-	isReplyEnded bool
+	pendingData            []byte
+	sendWindow             int
+	isSender, isReplyEnded bool
 }
 
 // openStream refuses the request that c.header holds, or starts its handler.
@@ -61,13 +61,13 @@ func (c *http2Connection) openStream(id uint32) error {
 	c.handlers.Add(1)
 	c.server.Workers.StartTask(func() {
 		defer c.handlers.Done()
-		s.closeStream(c.runHandler(handler, boundRequest, s))
+		s.closeStream(s.runHandler(handler, boundRequest))
 	})
 	if !isValid || c.header.fieldBytes > maxHeaderBytes { // The handler can then neither read nor reply.
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
 	if strings.EqualFold(fields.findValue("expect"), "100-continue") {
-		c.encodeFields(id, appendHTTP2Header(nil, http.StatusContinue, nil), false)
+		c.encodeFields(id, appendHeader(nil, http.StatusContinue, nil), false)
 	}
 	return s.receiveData(nil, 0, c.header.endsStream)
 }
@@ -110,8 +110,7 @@ func (s *http2Stream) abortStream(cause error) {
 	if s.err != nil {
 		return
 	}
-	if s.err = cause; len(s.pendingData) > 0 {
-		s.pendingData = nil
+	if s.err, s.pendingData = cause, nil; s.isSender {
 		s.connection.senders = slices.DeleteFunc(s.connection.senders, func(other *http2Stream) bool { return other == s })
 	}
 	s.discardInput()
@@ -179,25 +178,13 @@ func (s *http2Stream) Close() error {
 	return nil
 }
 
-// SetReadDeadline closes the body if deadline has passed, so that a fast sender cannot keep Read from failing.
-func (s *http2Stream) SetReadDeadline(deadline time.Time) error {
+// setReadDeadline closes the body if deadline has passed, so that a fast sender cannot keep Read from failing.
+func (s *http2Stream) setReadDeadline(deadline time.Time) {
 	s.updateState(func() {
 		if s.readDeadline = deadline; !deadline.IsZero() && time.Until(deadline) <= 0 {
 			s.discardInput()
 		}
 	})
-	return nil
-}
-
-func (s *http2Stream) sendHeader(status int, header http.Header, bodyBytes int) {
-	var fields [8]hpack.HeaderField
-	s.sendFields(appendHTTP2Header(fields[:0], status, header), bodyBytes == 0)
-}
-
-func (s *http2Stream) endReply(header http.Header) error {
-	var fields [8]hpack.HeaderField
-	s.sendFields(appendHTTP2Fields(fields[:0], header, true), true)
-	return nil
 }
 
 func (s *http2Stream) sendFields(fields []hpack.HeaderField, endsReply bool) {
@@ -221,7 +208,8 @@ func (s *http2Stream) sendBody(data []byte) error {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
 	if s.err == nil {
-		s.pendingData, c.senders = data, append(c.senders, s)
+		s.pendingData = data
+		c.queueSender(s)
 		c.encodePendingData()
 	}
 	for len(s.pendingData) > 0 {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,25 +15,31 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-// maxBufferedReplyBytes is the size up to which a reply is sent at once, with its length.
+// maxBufferedReplyBytes is the size up to which a reply is sent at once.
 const maxBufferedReplyBytes = 32 << 10
 
 var replyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// replySender encodes one reply in the protocol of its connection. SetReadDeadline serves http.ResponseController.
-type replySender interface {
-	// sendHeader takes the length of the body, or -1 if it is unknown or a trailer may follow.
-	sendHeader(status int, header http.Header, bodyBytes int)
-	sendBody(data []byte) error
-	// endReply sends the fields of header that have http.TrailerPrefix.
-	endReply(header http.Header) error
-	SetReadDeadline(time.Time) error
+// runHandler sends the reply of handler, and reports whether it is complete.
+func (s *http2Stream) runHandler(handler http.Handler, request *http.Request) (isComplete bool) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.connection.server.Logger.Error("handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	w := &replyWriter{stream: s, header: http.Header{}, status: http.StatusOK, omitsBody: request.Method == http.MethodHead}
+	handler.ServeHTTP(w, request)
+	if w.sendBuffer(w.buffer == nil || w.buffer.Len() == 0); w.err == nil {
+		var fields [8]hpack.HeaderField
+		s.sendFields(appendFields(fields[:0], w.header, true), true)
+	}
+	return w.err == nil
 }
 
-// replyWriter is an http.ResponseWriter. Unlike in net/http, the header includes the fields that are set after
+// replyWriter is the http.ResponseWriter of HTTP/2. Unlike in net/http, the header includes the fields that are set after
 // WriteHeader, until the first bytes are sent. So a gRPC error without a message takes one frame.
 type replyWriter struct {
-	replySender
+	stream                  *http2Stream
 	header                  http.Header
 	status                  int
 	buffer                  *bytes.Buffer // nil if it would be empty.
@@ -42,7 +49,13 @@ type replyWriter struct {
 
 func (w *replyWriter) Header() http.Header    { return w.header }
 func (w *replyWriter) WriteHeader(status int) { w.status = status }
-func (w *replyWriter) Flush()                 { w.sendBuffer(-1) }
+func (w *replyWriter) Flush()                 { w.sendBuffer(false) }
+
+// SetReadDeadline serves http.ResponseController.
+func (w *replyWriter) SetReadDeadline(deadline time.Time) error {
+	w.stream.setReadDeadline(deadline)
+	return nil
+}
 
 func (w *replyWriter) Write(data []byte) (int, error) {
 	if w.buffer == nil {
@@ -62,14 +75,15 @@ func (w *replyWriter) Write(data []byte) (int, error) {
 
 func (w *replyWriter) sendData(data []byte) {
 	if w.err == nil && !w.omitsBody && len(data) > 0 {
-		w.err = w.sendBody(data)
+		w.err = w.stream.sendBody(data)
 	}
 }
 
-func (w *replyWriter) sendBuffer(bodyBytes int) {
+func (w *replyWriter) sendBuffer(endsWithHeader bool) {
 	if !w.isHeaderSent {
 		w.isHeaderSent = true
-		w.sendHeader(w.status, w.header, bodyBytes)
+		var fields [8]hpack.HeaderField
+		w.stream.sendFields(appendHeader(fields[:0], w.status, w.header), endsWithHeader)
 	}
 	if w.buffer != nil {
 		w.sendData(w.buffer.Bytes())
@@ -79,45 +93,27 @@ func (w *replyWriter) sendBuffer(bodyBytes int) {
 	}
 }
 
-func (w *replyWriter) finishReply() error {
-	bodyBytes := 0
-	if w.buffer != nil {
-		bodyBytes = w.buffer.Len()
-	}
-	if w.sendBuffer(bodyBytes); w.err != nil {
-		return w.err
-	}
-	return w.endReply(w.header)
-}
-
-// visitFields visits the trailer fields of header, or the others. It omits invalid values, and the fields that the protocol sets.
-func visitFields(header http.Header, isTrailer bool, visit func(name, value string)) {
+// appendFields appends the trailer fields of header, or the others. It omits invalid values, and the fields that the protocol sets.
+func appendFields(fields []hpack.HeaderField, header http.Header, isTrailer bool) []hpack.HeaderField {
 	for key, values := range header {
 		name, hasPrefix := strings.CutPrefix(key, http.TrailerPrefix)
 		if hasPrefix != isTrailer || name == "Connection" || name == "Content-Length" || name == "Trailer" {
 			continue
 		}
-		for _, value := range values {
-			if httpguts.ValidHeaderFieldValue(value) {
-				visit(name, value)
-			}
-		}
-	}
-}
-
-// appendHTTP2Fields appends the fields that visitFields selects.
-func appendHTTP2Fields(fields []hpack.HeaderField, header http.Header, isTrailer bool) []hpack.HeaderField {
-	visitFields(header, isTrailer, func(name, value string) {
 		name = strings.ToLower(name)
 		// Other values rarely repeat, and would evict these from the compression table.
 		isIndexed := strings.HasPrefix(name, "grpc-") || name == "content-type" || name == "accept-encoding"
-		fields = append(fields, hpack.HeaderField{Name: name, Value: value, Sensitive: !isIndexed})
-	})
+		for _, value := range values {
+			if httpguts.ValidHeaderFieldValue(value) {
+				fields = append(fields, hpack.HeaderField{Name: name, Value: value, Sensitive: !isIndexed})
+			}
+		}
+	}
 	return fields
 }
 
-func appendHTTP2Header(fields []hpack.HeaderField, status int, header http.Header) []hpack.HeaderField {
-	return appendHTTP2Fields(append(fields, hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)}), header, false)
+func appendHeader(fields []hpack.HeaderField, status int, header http.Header) []hpack.HeaderField {
+	return appendFields(append(fields, hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)}), header, false)
 }
 
 // FixedReply is a handler whose reply never changes. An HTTP/2 connection sends it without a goroutine, a
@@ -134,7 +130,7 @@ func RecordReply(writeReply func(http.ResponseWriter)) *FixedReply {
 	recorder := &replyRecorder{header: http.Header{}}
 	writeReply(recorder)
 	status := cmp.Or(recorder.status, http.StatusOK)
-	return &FixedReply{status, recorder.header, recorder.Bytes(), appendHTTP2Header(nil, status, recorder.header)}
+	return &FixedReply{status, recorder.header, recorder.Bytes(), appendHeader(nil, status, recorder.header)}
 }
 
 func (r *FixedReply) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {

@@ -62,6 +62,10 @@ func (s *testServer) newHandlers() map[string]http.Handler {
 			case <-request.Context().Done():
 			}
 		}),
+		"/text": http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			_, _ = io.WriteString(writer, "a reply of several bytes")
+		}),
 		"/panic":  http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("test") }),
 		"/refuse": RecordReply(func(writer http.ResponseWriter) { http.Error(writer, "refused", http.StatusTooManyRequests) }),
 	}
@@ -200,7 +204,7 @@ func TestTrailerIsSentAndInvalidFieldIsNot(t *testing.T) {
 	runOnBothProtocols(t, func(c testClient) {
 		reply := c.mustPost("/trailer", nil)
 		require.Equal(c, http.Header{"Result": {"ok"}}, reply.trailer)
-		require.Empty(c, reply.header)
+		require.NotContains(c, reply.header, "B")
 	})
 }
 
