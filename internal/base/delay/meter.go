@@ -5,7 +5,7 @@ import "time"
 
 const (
 	// The estimate changes at most once per samplePeriod, and rises by at most maxRise at a time.
-	samplePeriod, maxRise = 20 * time.Millisecond, 60 * time.Millisecond
+	samplePeriod, maxRise = 20 * time.Millisecond, 100 * time.Millisecond
 	// An estimate expires when no request has ended for its own duration plus idleTimeout.
 	idleTimeout = 500 * time.Millisecond
 )
