@@ -69,12 +69,12 @@ The last row is a loss: a window never goes below one request, and credits could
 - **A very short queue while shedding prolongs the shedding.** A closed loop of 2,000 callers got 12,330 refusals in 2 s. The queues now hold 250 ms of replies. That cost recovery time: refusals of the library ended 0.2 to 1.2 s after an
   excess before, and 0.4 to over 2 s after. One shedding state for all nodes changed nothing in two pairs of runs.
 
-### Not fixed: a slow node can reduce a window to one request
+### A slow node could reduce a window to one request
 
 `TestSlowAndVariableNodesCauseNoFailure` failed in 4 of 275 runs at bbd341e, with 4 to 18 of 3,600 calls refused. Its jitter is random, and the test is right to fail: no node is saturated.
 In three more failures, traced, shedding began because the oldest call had waited for a quarter of its timeout, while the limit was 0.2 to 1.4 requests and 11 to 20 calls waited.
 A few late replies in a row remove a sparse client's whole window, and with one request in flight it grows by less than one request per reply.
-A floor of several requests would probably cure that, but would add to the loss in the last row above. It needs a measurement on saturated machines.
+[Reported queueing](reported-queueing.md) later replaced these windows.
 
 ## Overload results
 
