@@ -133,9 +133,9 @@ Each row has two or three turns of one run, during which all latencies also fell
 160 clients with 470 transactions/s each stayed below the rate for relays, and overloaded 102 nodes at 75,000/s: 18% of the calls failed, and commits took 777/4,604. Forced through relays, the same load took
 146/355, and a node sent 5,200 packets per second instead of 6,500. But at 25,000/s, direct requests take only 34/92. So a small client now follows the period that the nodes announce.
 That was 1.2 ms at 25,000/s, 2.0 at 40,000/s and 3.8 at 75,000/s. With the new rule, no call failed at those rates, and commits took 34/92, 70/154 and 141-174/296-469.
+It did not suffice for [hundreds of new clients](small-clients.md).
 
 ## What remains
 
 - The commit p99 at 750/s per node is 130 to 500 ms, against a target of 100. A tenth of the commits are three round trips, and each is the slowest of several.
 - A node whose agents are saturated, but whose Raft loop is not, keeps its hot shard.
-- A slow relay delays its clients until it counts as slow, which takes 4 s.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/config/topology"
@@ -81,7 +82,8 @@ type member struct {
 	loadExpiresAt time.Duration
 	// waitingSince is the time of the first relayed request to the node since its last relayed reply, or zero.
 	waitingSince time.Duration
-	isDialled    bool
+	// isDialled means that requests go directly while the origin prefers that.
+	isDialled atomic.Bool
 }
 
 // path is the route of one request.
@@ -120,15 +122,19 @@ func (m *member) choosePath(now time.Duration, prefersDirect, expectsReply bool,
 		m.waitingSince = 0
 	}
 	chosen.isDestinationSilent = isSilent(m.waitingSince, now, destinationTimeout)
-	if prefersDirect && !m.isDialled && now >= c.directDialAt {
-		m.isDialled, c.directDialAt = true, now+directDialInterval
+	if prefersDirect && !m.isDialled.Load() && now >= c.directDialAt {
+		m.isDialled.Store(true)
+		c.directDialAt = now + directDialInterval
 	}
-	if (prefersDirect && m.isDialled || chosen.isDestinationSilent) && network.Connect(m.id) {
+	if (prefersDirect && m.isDialled.Load() || chosen.isDestinationSilent) && network.Connect(m.id) {
 		return chosen
 	}
 	chosen.failedRelay = c.updateRelay(now, network)
 	if expectsReply {
-		m.waitingSince, c.waitingSince = cmp.Or(m.waitingSince, now), cmp.Or(c.waitingSince, now)
+		// A slow handshake with the relay must not cause a dial of every member.
+		if c.waitingSince = cmp.Or(c.waitingSince, now); m.waitingSince == 0 && network.Connect(c.relay.id) {
+			m.waitingSince = now
+		}
 	}
 	chosen.relay, chosen.relayLoad = c.relay.id, c.relay.load
 	return chosen
@@ -165,8 +171,7 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 		c.relay, c.standby, c.waitingSince = c.standby, c.relay, 0
 		if hasFailed {
 			failedRelay, c.meanWait = c.standby.id, maxRelayTimeout/relayWaitCount
-			c.standby.load, c.standby.loadExpiresAt = c.standby.load|slowFlag, now+loadLifetime
-			c.scheduleReview(now)
+			c.standby.load, c.standby.loadExpiresAt = worstLoad, now+loadLifetime
 		}
 	} else if isReviewDue || c.standby == nil {
 		if other := c.drawMember(now); other != c.relay && (c.standby == nil || hasFailed || c.shouldReplace(c.standby, other, now)) {
@@ -174,7 +179,7 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 			network.Connect(other.id)
 		}
 	}
-	if isReviewDue {
+	if isReviewDue && failedRelay == 0 { // Otherwise the next request looks for a better standby.
 		c.scheduleReview(now)
 	}
 	return failedRelay

@@ -30,6 +30,8 @@ func TestCellsCoverEveryNodeOnceAndStayWithinZones(t *testing.T) {
 type fakeLinks struct {
 	dialled    map[topology.NodeID]bool
 	failedNode topology.NodeID
+	// isStalled keeps every dial in progress.
+	isStalled bool
 }
 
 func (l *fakeLinks) GetFailure(node topology.NodeID) error {
@@ -41,7 +43,7 @@ func (l *fakeLinks) GetFailure(node topology.NodeID) error {
 
 func (l *fakeLinks) Connect(node topology.NodeID) (isConnected bool) {
 	isConnected, l.dialled[node] = l.dialled[node], true
-	return isConnected && node != l.failedNode
+	return isConnected && node != l.failedNode && !l.isStalled
 }
 
 // testCell is a cell of the nodes 1 to memberCount, whose relay is node 1. Its requests are for node 2.
@@ -126,6 +128,22 @@ func TestUnreachableRelayIsReplacedOnceAnotherMemberIsConnected(t *testing.T) {
 	require.Equal(t, path{relay: 1}, c.sendRequest(0))
 	require.Equal(t, path{relay: 2, failedRelay: 1}, c.sendRequest(0))
 	require.Equal(t, path{relay: 2}, c.sendRequest(0))
+}
+
+func TestSlowHandshakesMakeNoDestinationSilent(t *testing.T) {
+	c := newTestCell(10)
+	c.links.isStalled = true
+	for range 20 {
+		require.False(t, c.sendRequest(destinationTimeout/10).isDestinationSilent)
+	}
+	require.LessOrEqual(t, len(c.links.dialled), 3)
+}
+
+func TestOriginFindsTheOnlyMemberThatAnswers(t *testing.T) {
+	c := newTestCell(4)
+	for end := c.now + time.Hour; c.sendRequest(10*time.Millisecond).relay != 4; {
+		require.Less(t, c.now, end)
+	}
 }
 
 func TestDirectConnectionsAreDialledOneAtATime(t *testing.T) {

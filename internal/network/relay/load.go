@@ -14,7 +14,7 @@ import (
 type load uint8
 
 const (
-	slowFlag load = 1 << 7
+	slowFlag, worstLoad load = 1 << 7, math.MaxUint8
 	// A period above referencePeriod adds about loadPerDoubling each time that it doubles.
 	referencePeriod  = 500 * time.Microsecond
 	loadPerDoubling  = 8

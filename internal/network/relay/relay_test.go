@@ -199,6 +199,17 @@ func TestClientUsesRelaysOnlyWhileItSendsManyRequestsOrNodesAreBusy(t *testing.T
 	}
 }
 
+func TestReportsOfLostRelaysAreLimited(t *testing.T) {
+	client := startEndpoint(t, transporttest.NewCluster(t, 3, 3), 0)
+	for range lossReportBurst {
+		require.True(t, client.takeLossReport())
+	}
+	require.False(t, client.takeLossReport())
+	client.elapsed.Add(int64(lossReportInterval))
+	require.True(t, client.takeLossReport())
+	require.False(t, client.takeLossReport())
+}
+
 func FuzzParseEnvelope(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 0, 0, 0, 7, 0x08, 0x01})
 	f.Add([]byte{3, 1, 2, 0, 0, 0})

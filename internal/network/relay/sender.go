@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -56,9 +54,10 @@ type Sender struct {
 	isActive atomic.Bool
 	// requestCount and periodSum cover the time since sampledAt. The last two are time.Durations.
 	requestCount, periodSum, sampledAt atomic.Int64
-	lossReports                        *rate.Limiter
-	detours                            detourTable
-	getElapsed                         func() time.Duration
+	// lossRefilledAt is the time.Duration at which lossReportBurst reports are permitted again.
+	lossRefilledAt atomic.Int64
+	detours        detourTable
+	getElapsed     func() time.Duration
 }
 
 // grid is the part of a Sender that the set of nodes determines. It is empty in a small cluster.
@@ -76,7 +75,6 @@ func NewSender(config Config) *Sender {
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	s := &Sender{config: config, tuning: config.Tuning.FillDefaults(), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
-	s.lossReports = rate.NewLimiter(rate.Every(lossReportInterval), lossReportBurst)
 	s.isActive.Store(true) // A new client of a busy cluster must not dial every node.
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)
@@ -159,7 +157,7 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	if chosen.isDestinationSilent {
 		s.detours.checkPath(node)
 	}
-	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil && s.lossReports.Allow() {
+	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil && s.takeLossReport() {
 		go s.config.OnRelayLoss(m.cell.listOtherNodes(chosen.failedRelay))
 	}
 	if s.config.Self == 0 {
@@ -170,6 +168,12 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	return network.Send(chosen.relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
+}
+
+func (s *Sender) takeLossReport() bool {
+	now, refilledAt := int64(s.getElapsed()), s.lossRefilledAt.Load()
+	next := max(refilledAt, now) + int64(lossReportInterval)
+	return next <= now+int64(lossReportBurst*lossReportInterval) && s.lossRefilledAt.CompareAndSwap(refilledAt, next)
 }
 
 // GetFailure is transport.Transport.GetFailure, except that it returns nil for a node with a detour.
