@@ -155,7 +155,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, own *proposal, canBlock bool) 
 		if !canBlock {
 			return errWouldBlock
 		}
-		if err := a.store.Flush(); err != nil {
+		if err := a.store.FlushIfFull(); err != nil {
 			return err
 		}
 	}

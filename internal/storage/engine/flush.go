@@ -21,6 +21,15 @@ func drawFlushFraction() float64 { return 0.35 + 0.15*rand.Float64() }
 // Flush makes every completed Apply durable. It writes the dirty records as a new run.
 func (s *Shard) Flush() error { return s.flushRecords(maxPacedFlushDuration) }
 
+// FlushIfFull waits for the flush in progress, and then flushes without pauses if the table is still full.
+func (s *Shard) FlushIfFull() error {
+	s.lockFiles()()
+	if _, isFull := s.GetPressure(); !isFull {
+		return nil
+	}
+	return s.flushWithoutPauses()
+}
+
 func (s *Shard) flushWithoutPauses() error { return s.flushRecords(0) }
 
 // flushRecords yields to requests for up to pacedDuration.
