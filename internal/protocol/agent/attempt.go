@@ -29,7 +29,9 @@ type attemptState struct {
 	// firstVersion is the memory of the first version that a Prepare adds.
 	firstVersion  addedVersion
 	inlinePrepare [1]*prepareRequest
-	isEnded       bool
+	// reviewNumber is the serial number of the entry in reviewQueue.
+	reviewNumber int
+	isEnded      bool
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
 	repliedAt  time.Duration
@@ -73,7 +75,7 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
 		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
 		a.attempts.addValue(hashAttempt(decoded), attempt)
-		a.reviewQueue.pushValue(attempt, a.now)
+		attempt.reviewNumber = a.reviewQueue.pushValue(attempt, a.now)
 	}
 	return attempt
 }
@@ -135,6 +137,7 @@ func (a *Agent) endAttempt(attempt *attemptState) {
 		a.wakeTask(&r.task)
 	}
 	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
+	a.reviewQueue.removeValue(attempt.reviewNumber)
 	a.attempts.removeValue(hashAttempt(attempt.Attempt), attempt)
 }
 
@@ -142,15 +145,12 @@ func (a *Agent) endAttempt(attempt *attemptState) {
 // It returns its next deadline.
 func (a *Agent) reviewAttempts() time.Duration {
 	return a.reviewQueue.popDue(a.now, a.config.OrphanTimeout/reviewsPerTimeout, func(attempt *attemptState) {
-		if attempt.isEnded {
-			return
-		}
 		a.removeGuards(attempt, func(g *guard) bool { return g.maxCommitTs < a.clock.Read() })
 		if len(attempt.versions)+len(attempt.guards)+len(attempt.prepares) == 0 {
 			a.endAttempt(attempt)
 			return
 		}
-		a.reviewQueue.pushValue(attempt, a.now)
+		attempt.reviewNumber = a.reviewQueue.pushValue(attempt, a.now)
 		if !attempt.hasReplied {
 			return
 		}

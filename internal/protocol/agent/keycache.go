@@ -86,6 +86,8 @@ type residency struct {
 	position     listPosition // In idleList, or in activeKeys if that is nil.
 	idleList     *idleList
 	idleBytes    int
+	// trimNumber is the serial number of the entry in trimQueue.
+	trimNumber int
 	// wasReused gives the key a second chance before eviction.
 	wasReused bool
 	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
@@ -248,7 +250,9 @@ func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 		k.leaveIdleList()
 		a.keys.removeValue(k.hash, k)
 		a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)
-		k.base = item.Base{} // trimQueue may still refer to k.
+		if k.base = (item.Base{}); k.isTrimQueued { // rewriteQueue may still refer to k.
+			a.trimQueue.removeValue(k.trimNumber)
+		}
 	}
 }
 
@@ -256,7 +260,7 @@ func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 func (a *Agent) queueTrim(k *keyState) {
 	if !k.isTrimQueued {
 		k.isTrimQueued = true
-		a.trimQueue.pushValue(k, a.now)
+		k.trimNumber = a.trimQueue.pushValue(k, a.now)
 	}
 }
 

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"unsafe"
+
 	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -74,11 +76,23 @@ func prefetchCompletions(completions []completion) {
 	}
 }
 
-// prefetchWrites prepares the writes of the keys after index.
+// prefetchWrites prepares the encoding of several records. It must precede the write of keysToWrite[index].
 func (a *Agent) prefetchWrites(index int) {
-	prefetchElement(a.keysToWrite, index+2*prefetchDistance)
-	if index += prefetchDistance; index < len(a.keysToWrite) {
-		prefetch.LoadBytes(a.keysToWrite[index].base.GetItem().GetValue())
+	if index%maxPrefetchCount != 0 {
+		return
+	}
+	keys := a.keysToWrite[index:min(index+maxPrefetchCount, len(a.keysToWrite))]
+	for _, k := range keys {
+		for _, v := range k.undecided[:min(len(k.undecided), maxPrefetchCount)] {
+			prefetch.LoadRange(v, unsafe.Sizeof(addedVersion{}))
+		}
+	}
+	for _, k := range keys {
+		prefetch.LoadBytes(k.base.GetItem().GetValue())
+		for _, v := range k.undecided[:min(len(k.undecided), maxPrefetchCount)] {
+			prefetch.LoadObject(v.stored.Attempt)
+			prefetchElement(v.Operations, 0)
+		}
 	}
 }
 

@@ -105,15 +105,28 @@ func (a *Agent) getTimerDeadline() time.Duration {
 }
 
 // delayQueue holds values for one constant delay, at less cost than a timer for each.
-type delayQueue[T any] struct{ entries []delayEntry[T] }
+type delayQueue[T any] struct {
+	// entries has a nil value for each one that was removed early.
+	entries     []delayEntry[T]
+	poppedCount int
+}
 
 type delayEntry[T any] struct {
 	pushedAt time.Duration
 	value    *T
 }
 
-func (q *delayQueue[T]) pushValue(value *T, now time.Duration) {
+// pushValue returns the serial number of the entry.
+func (q *delayQueue[T]) pushValue(value *T, now time.Duration) int {
 	q.entries = append(q.entries, delayEntry[T]{now, value})
+	return q.poppedCount + len(q.entries) - 1
+}
+
+// removeValue releases a value that needs no visit, so that the garbage collector does not traverse it. It has no effect after the visit.
+func (q *delayQueue[T]) removeValue(serialNumber int) {
+	if serialNumber >= q.poppedCount {
+		q.entries[serialNumber-q.poppedCount].value = nil
+	}
 }
 
 // popDue removes and visits the values that have waited for delay. visit may push. popDue returns
@@ -125,7 +138,9 @@ func (q *delayQueue[T]) popDue(now, delay time.Duration, visit func(*T)) time.Du
 		if q.entries = q.entries[1:]; len(q.entries) > prefetchDistance {
 			prefetch.LoadObject(q.entries[prefetchDistance].value)
 		}
-		visit(value)
+		if q.poppedCount++; value != nil {
+			visit(value)
+		}
 	}
 	return q.getDeadline(delay)
 }

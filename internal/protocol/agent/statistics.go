@@ -62,7 +62,7 @@ func (a *Agent) GetStatistics() Statistics {
 	statistics.HotKeys = statistics.HotKeys[:min(len(statistics.HotKeys), maxReportedHotKeys)]
 	for _, entry := range a.reviewQueue.entries {
 		attempt := entry.value
-		if attempt.isEnded || !attempt.hasReplied || len(attempt.versions) == 0 {
+		if attempt == nil || !attempt.hasReplied || len(attempt.versions) == 0 {
 			continue
 		}
 		if statistics.UndecidedAttempts++; a.now-attempt.repliedAt >= statistics.OldestUndecidedAge {
