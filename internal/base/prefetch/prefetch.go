@@ -5,7 +5,7 @@ package prefetch
 
 import "unsafe"
 
-// maxBytes bounds one prefetch. The processor detects a longer sequential access by itself.
+// maxBytes bounds LoadBytes. The processor detects a longer sequential access by itself.
 const maxBytes = 1024
 
 // LoadObject prefetches *object. object may be nil.
@@ -14,9 +14,9 @@ func LoadObject[T any](object *T) { LoadRange(object, unsafe.Sizeof(*object)) }
 // LoadRange prefetches byteCount bytes at start, which may be nil. They may extend beyond *start.
 func LoadRange[T any](start *T, byteCount uintptr) {
 	if start != nil && byteCount > 0 {
-		loadRange(uintptr(unsafe.Pointer(start)), min(byteCount, maxBytes))
+		loadRange(uintptr(unsafe.Pointer(start)), byteCount)
 	}
 }
 
 // LoadBytes prefetches the start of data.
-func LoadBytes(data []byte) { LoadRange(unsafe.SliceData(data), uintptr(len(data))) }
+func LoadBytes(data []byte) { LoadRange(unsafe.SliceData(data), min(uintptr(len(data)), maxBytes)) }

@@ -138,7 +138,10 @@ func (a *Agent) StopServing() { a.stopWithError(ErrDeposed) }
 func (a *Agent) GetResolvedState() *record.ResolvedState { return a.storedShard.GetResolvedState() }
 
 func (a *Agent) updateTime() {
-	a.now = a.environment.GetElapsed()
+	previous := a.now
+	if a.now = a.environment.GetElapsed(); a.now-previous > coldPause {
+		a.prefetchFlush()
+	}
 	a.clock.Advance(a.now)
 }
 

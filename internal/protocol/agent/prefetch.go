@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"time"
 	"unsafe"
 
 	"jubilee.example/jubilee/internal/base/prefetch"
@@ -12,6 +13,34 @@ import (
 
 // A loop prefetches the element that is prefetchDistance ahead, or at most maxPrefetchCount elements at once.
 const prefetchDistance, maxPrefetchCount = 2, 8
+
+// After coldPause without an event, the agent probably runs on another core, or other work has replaced its cache lines.
+const coldPause = 200 * time.Microsecond
+
+// prefetchFlush loads what every Flush uses.
+func (a *Agent) prefetchFlush() {
+	prefetch.LoadRange(&a.scheduler, unsafe.Sizeof(*a)-unsafe.Offsetof(a.scheduler))
+	prefetch.LoadObject(a.storedShard)
+	prefetch.LoadObject(a.proposedShard)
+	prefetchStart(a.timers)
+	prefetchStart(a.runnableTasks)
+	prefetchStart(a.changedKeys)
+	prefetchStart(a.keysToWrite)
+	prefetchStart(a.queuedReads.operations)
+	prefetchStart(a.queuedWrites.operations)
+	prefetchStart(a.reviewQueue.entries)
+	prefetchStart(a.evictionQueue.entries)
+	prefetchStart(a.trimQueue.entries)
+	prefetchStart(a.rewriteQueue.entries)
+	prefetchStart(a.coldRewriteQueue.entries)
+	prefetchStart(a.watermarkHistory[max(len(a.watermarkHistory)-1, 0):])
+	if k := a.idlePlainKeys.getValue(0); k != nil {
+		prefetch.LoadObject(&k.residency)
+	}
+}
+
+// prefetchStart loads the first element within the capacity of values.
+func prefetchStart[T any](values []T) { prefetch.LoadObject(unsafe.SliceData(values)) }
 
 // PrefetchLookups prepares a later Receive of m. It is optional, and changes no state.
 func (a *Agent) PrefetchLookups(from Address, m *message.Message) {
