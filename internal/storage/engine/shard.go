@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -110,7 +111,7 @@ func (s *Shard) findCached(set *LookupSet, buffer *RecordBuffer) bool {
 // searchTable runs under the mutex.
 func (s *Shard) searchTable(set *LookupSet, buffer *RecordBuffer) bool {
 	for chunk := range slices.Chunk(set.Lookups, prefetchCount) {
-		s.table.prefetchRecords(chunk)
+		s.table.prefetchRecords(chunk, maxCellBytes)
 	}
 	isComplete := true
 	for index := range set.Lookups {
@@ -170,10 +171,16 @@ const prefetchCount = 32
 
 func (s *Shard) applyChunk(records []Record) {
 	var lookups [prefetchCount]Lookup
+	for _, record := range records {
+		prefetch.LoadBytes(record)
+	}
 	for index, record := range records {
 		lookups[index].hash = hashKey(record.GetKey())
 	}
-	s.table.prefetchRecords(lookups[:len(records)])
+	s.table.prefetchRecords(lookups[:len(records)], cellStepBytes)
+	for _, record := range records {
+		s.table.arena.prefetchCell(len(record))
+	}
 	for index, record := range records {
 		if wasPresent := s.table.putDirty(record, lookups[index].hash); !wasPresent && record.GetVersion() != 0 && !record.IsPatch() {
 			s.newKeys.addKey(record.GetKey())
