@@ -121,28 +121,8 @@ func (a *Agent) submitBatches() {
 }
 
 func (a *Agent) submitOperations(queue *operationList, isChecked bool) {
-<<<<<<< ours
 	for start := 0; start < len(queue.operations); {
 		start = a.submitNextBatch(queue, start, isChecked)
-=======
-	for start, end := 0, 0; start < len(queue.operations); start = end {
-		for sizeBytes := 0; end < min(len(queue.operations), start+maxBatchOperations) && sizeBytes < targetBatchBytes; end++ {
-			sizeBytes += len(queue.operations[end].Key) + len(queue.operations[end].Value)
-		}
-		operations := append(operationSlab.Make(end-start+1)[:0], queue.operations[start:end]...)
-		completions, submittedAt := slices.Clone(queue.completions[start:end]), a.now
-		a.submitBatch(operations, isChecked, func(results []kv.Result) {
-			if isChecked {
-				addLatencySample(&a.writeLatency, a.now-submittedAt, time.Millisecond)
-			}
-			a.completeOperations(completions, results)
-		}, func() {
-			for index, operation := range operations {
-				operation.Headroom = nil // The store may still be using it.
-				queue.addOperation(operation, completions[index])
-			}
-		})
->>>>>>> theirs
 	}
 	queue.operations, queue.completions = resetSlice(queue.operations), resetSlice(queue.completions)
 }
@@ -271,8 +251,3 @@ func (a *Agent) decodeRecord(storeKey string, value []byte, target record.Record
 	}
 	return true
 }
-var readSlab prefetch.Slab[readRequest]
-var replySlab prefetch.Slab[readReplyParts]
-var prepareSlab prefetch.Slab[prepareRequest]
-var attemptSlab prefetch.Slab[attemptState]
-var operationSlab prefetch.Slab[kv.Operation]

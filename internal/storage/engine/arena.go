@@ -1,7 +1,5 @@
 package engine
 
-import "jubilee.example/jubilee/internal/base/prefetch"
-
 const (
 	// Class c has cells of c times cellStepBytes. Class 0 holds the records above maxCellBytes, each in its own allocation.
 	cellStepBytes = 64
@@ -74,20 +72,6 @@ func (a *arena) storeRecord(record Record, tableBytes int) cell {
 	}
 	copy(a.getRecord(c), record)
 	return c
-}
-
-// prefetchCell loads the cell that storeRecord would use for a record of recordBytes.
-func (a *arena) prefetchCell(recordBytes int) {
-	if recordBytes > maxCellBytes {
-		return
-	}
-	next := cell{length: uint16(recordBytes), class: uint8((recordBytes + cellStepBytes - 1) / cellStepBytes)}
-	class := &a.classes[next.class]
-	if count := len(class.freeIndexes); count > 0 && int(class.freeIndexes[count-1]) < len(class.isFree) {
-		next.index = class.freeIndexes[count-1]
-		prefetch.LoadObject(&class.isFree[next.index])
-		prefetch.LoadBytes(a.getRecord(next))
-	}
 }
 
 // takeIndex prefers the cell that was freed last, which is probably in the processor's cache.

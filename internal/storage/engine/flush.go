@@ -104,7 +104,7 @@ type tableFlush struct {
 func (f *tableFlush) writeRecords(records []Record) error {
 	for index, record := range records {
 		if index%prefetchCount == 0 {
-			prefetchStarts(records[index:min(index+prefetchCount, len(records))])
+			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
 		}
 		if record.IsPatch() {
 			var err error
@@ -155,7 +155,7 @@ func sortRecords(records []Record, job *backgroundJob) []Record {
 	keys := make([]sortKey, len(records))
 	for index, record := range records {
 		if index%prefetchCount == 0 {
-			prefetchStarts(records[index:min(index+prefetchCount, len(records))])
+			loadFirstBytes(records[index:min(index+prefetchCount, len(records))])
 		}
 		countStep()
 		start := len(buffer)

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -111,7 +110,7 @@ func (s *Shard) findCached(set *LookupSet, buffer *RecordBuffer) bool {
 // searchTable runs under the mutex.
 func (s *Shard) searchTable(set *LookupSet, buffer *RecordBuffer) bool {
 	for chunk := range slices.Chunk(set.Lookups, prefetchCount) {
-		s.table.prefetchRecords(chunk, maxCellBytes)
+		s.table.prefetchRecords(chunk)
 	}
 	isComplete := true
 	for index := range set.Lookups {
@@ -171,16 +170,10 @@ const prefetchCount = 32
 
 func (s *Shard) applyChunk(records []Record) {
 	var lookups [prefetchCount]Lookup
-	for _, record := range records {
-		prefetch.LoadBytes(record)
-	}
 	for index, record := range records {
 		lookups[index].hash = hashKey(record.GetKey())
 	}
-	s.table.prefetchRecords(lookups[:len(records)], cellStepBytes)
-	for _, record := range records {
-		s.table.arena.prefetchCell(len(record))
-	}
+	s.table.prefetchRecords(lookups[:len(records)])
 	for index, record := range records {
 		if wasPresent := s.table.putDirty(record, lookups[index].hash); !wasPresent && record.GetVersion() != 0 && !record.IsPatch() {
 			s.newKeys.addKey(record.GetKey())

@@ -3,8 +3,6 @@ package engine
 import (
 	"bytes"
 	"hash/maphash"
-
-	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 const (
@@ -68,6 +66,9 @@ type recordTable struct {
 	replacedCells                   []cell
 	flushingSequence, cleanSequence uint64
 	dirtyBytes, flushingBytes       int
+
+	// prefetchSum keeps the compiler from removing the loads of prefetchRecords.
+	prefetchSum byte
 }
 
 func newRecordTable(limits TableLimits) recordTable {
@@ -95,13 +96,14 @@ func (t *recordTable) evictIfClean(key string) {
 	}
 }
 
-// prefetchRecords loads the first slot of each lookup, and then up to maxBytes of its record. The misses of one
-// loop overlap. There are at most prefetchCount lookups.
-func (t *recordTable) prefetchRecords(lookups []Lookup, maxBytes int) {
-	mask := t.getMask()
+// prefetchRecords loads the first slot of each lookup and then its record. The loads of one loop
+// are independent, so the processor waits for them together. There are at most prefetchCount lookups.
+func (t *recordTable) prefetchRecords(lookups []Lookup) {
+	mask, sum := t.getMask(), byte(0)
 	for index := range lookups {
-		prefetch.LoadObject(&t.slots[lookups[index].hash&mask])
+		sum += byte(t.slots[lookups[index].hash&mask].hash)
 	}
+	var records [prefetchCount]Record
 	for index := range lookups {
 		hash := lookups[index].hash
 		probe := hash
@@ -109,19 +111,22 @@ func (t *recordTable) prefetchRecords(lookups []Lookup, maxBytes int) {
 			probe++
 		}
 		if s := &t.slots[probe&mask]; s.isUsed() {
-			record := t.arena.getRecord(s.cell)
-			prefetch.LoadBytes(record[:min(len(record), maxBytes)])
-			if s.sequence > t.flushingSequence {
-				prefetch.LoadObject(&t.dirty[s.sequence-t.flushingSequence-1])
-			}
+			records[index] = t.arena.getRecord(s.cell)
 		}
 	}
+	t.prefetchSum = sum + loadFirstBytes(records[:len(lookups)])
 }
 
-func prefetchStarts(records []Record) {
+// loadFirstBytes brings the start of each record into the processor's cache. Loading more gained nothing.
+//
+//go:noinline
+func loadFirstBytes(records []Record) (sum byte) {
 	for _, record := range records {
-		prefetch.LoadBytes(record[:min(len(record), cellStepBytes)])
+		if len(record) > 0 {
+			sum += record[0]
+		}
 	}
+	return sum
 }
 
 // isRecentWrite reports whether the table of a follower probably still has the record of s.
