@@ -17,7 +17,7 @@ type CommitRequest struct {
 	Conditions []Condition
 	Writes     []Write
 	// SharesValues lets the messages refer to the values of Writes instead of copies. Those must not change
-	// until the operation has ended and the Environment has released its messages.
+	// until the operation has ended and the Environment has released its messages. A large request is always copied.
 	SharesValues bool
 }
 

@@ -50,6 +50,10 @@ type planElement struct {
 	isWrite bool
 }
 
+// maxSharedRequestBytes keeps every message that shares values below bulk.MinBytes, with all overhead of its encoding. The
+// transport encodes a larger one after Send has returned, and possibly after the commit has ended.
+const maxSharedRequestBytes = 8 << 10
+
 // planBuilder allocates all messages of one type at once.
 type planBuilder struct {
 	// digest, unless it is nil, receives the canonical encoding of the request, which has encodedBytes.
@@ -87,7 +91,7 @@ func newPlan(shardCount int, request *CommitRequest, needsDigest bool) (plan, er
 	}
 	builder := planBuilder{
 		buffer:            make([]byte, 0, 128),
-		sharesValues:      request.SharesValues,
+		sharesValues:      request.SharesValues && byteCount <= maxSharedRequestBytes,
 		operations:        make([]record.Operation, operationCount),
 		operationPointers: make([]*record.Operation, operationCount),
 		conditions:        make([]record.Condition, len(request.Conditions)),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -44,4 +45,13 @@ func BenchmarkNewCommit(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestRequestThatMayBeEncodedLaterSharesNoValue(t *testing.T) {
+	value := make([]byte, bulk.MinBytes/8)
+	request := CommitRequest{Writes: []Write{{Key: "key", Kind: record.Operation_PUT, Value: value}}, SharesValues: true}
+	built, err := newPlan(1, &request, false)
+	require.NoError(t, err)
+	value[0] = 1
+	require.Zero(t, built.parts[0].keys[0].Operations[0].Value[0])
 }
