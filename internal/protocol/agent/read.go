@@ -56,7 +56,8 @@ type readReplyParts struct {
 
 // newReadRequest adds the reservation at once, so that a release before the next Flush ends it.
 func (a *Agent) newReadRequest(body *message.ReadRequest) *request {
-	r := &readRequest{body: body, arrivalCheckCount: a.startedCheckCount}
+	r := readSlab.New()
+	r.body, r.arrivalCheckCount = body, a.startedCheckCount
 	r.handler = r
 	if body.Reserver != nil {
 		r.reservation = a.addReservation(r)
@@ -266,7 +267,7 @@ func (r *readRequest) checkHistory() bool {
 }
 
 func (r *readRequest) buildReply() *message.Message {
-	parts := &readReplyParts{}
+	parts := replySlab.New()
 	r.parts = parts
 	reply, states := &parts.reply, makeSlice(&parts.state, len(r.pins))
 	parts.message.Body, parts.body.ReadReply = &parts.body, reply
