@@ -72,8 +72,7 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 	decoded := encoded.Decode()
 	attempt := a.findAttempt(decoded)
 	if attempt == nil {
-		attempt = attemptSlab.New()
-		attempt.Attempt, attempt.encoded, attempt.statusShard = decoded, encoded, decoded.ID.GetShard(a.config.ShardCount)
+		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
 		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
 		a.attempts.addValue(hashAttempt(decoded), attempt)
 		attempt.reviewNumber = a.reviewQueue.pushValue(attempt, a.now)

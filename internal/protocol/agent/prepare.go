@@ -58,8 +58,7 @@ type prepareKey struct {
 
 // newPrepareRequest tracks the attempt at once, so that a retraction before the next Flush ends it (C8).
 func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
-	r := prepareSlab.New()
-	r.body, r.attempt = body, a.trackAttempt(body.Attempt)
+	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
 	r.handler = r
 	return &r.request
 }

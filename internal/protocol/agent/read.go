@@ -56,8 +56,7 @@ type readReplyParts struct {
 
 // newReadRequest adds the reservation at once, so that a release before the next Flush ends it.
 func (a *Agent) newReadRequest(body *message.ReadRequest) *request {
-	r := readSlab.New()
-	r.body, r.arrivalCheckCount = body, a.startedCheckCount
+	r := &readRequest{body: body, arrivalCheckCount: a.startedCheckCount}
 	r.handler = r
 	if body.Reserver != nil {
 		r.reservation = a.addReservation(r)
@@ -267,7 +266,7 @@ func (r *readRequest) checkHistory() bool {
 }
 
 func (r *readRequest) buildReply() *message.Message {
-	parts := replySlab.New()
+	parts := &readReplyParts{}
 	r.parts = parts
 	reply, states := &parts.reply, makeSlice(&parts.state, len(r.pins))
 	parts.message.Body, parts.body.ReadReply = &parts.body, reply

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -134,7 +133,7 @@ func (a *Agent) submitNextBatch(queue *operationList, start int, isChecked bool)
 	for sizeBytes := 0; end < min(len(queue.operations), start+maxBatchOperations) && sizeBytes < targetBatchBytes; end++ {
 		sizeBytes += len(queue.operations[end].Key) + len(queue.operations[end].Value)
 	}
-	operations := append(operationSlab.Make(end - start + 1)[:0], queue.operations[start:end]...)
+	operations := append(make([]kv.Operation, 0, end-start+1), queue.operations[start:end]...)
 	completions, submittedAt := slices.Clone(queue.completions[start:end]), a.now
 	a.submitBatch(operations, isChecked, func(results []kv.Result) {
 		if a.endBatch(queue); isChecked {
@@ -252,9 +251,3 @@ func (a *Agent) decodeRecord(storeKey string, value []byte, target record.Record
 	}
 	return true
 }
-
-var readSlab prefetch.Slab[readRequest]
-var replySlab prefetch.Slab[readReplyParts]
-var prepareSlab prefetch.Slab[prepareRequest]
-var attemptSlab prefetch.Slab[attemptState]
-var operationSlab prefetch.Slab[kv.Operation]

@@ -3,7 +3,6 @@ package message
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -75,58 +74,47 @@ type statusParts struct {
 func allocateMessage(bodyField protowire.Number) *Message {
 	switch bodyField {
 	case readField:
-		e := envelopeSlab1.New()
+		e := &envelope[Message_Read, ReadRequest, firstElement[KeyRead]]{}
 		e.message.Body, e.wrapper.Read, e.body.Keys = &e.wrapper, &e.body, e.parts.getEmptySlice()
 		return &e.message
 	case prepareField:
-		e := envelopeSlab2.New()
+		e := &envelope[Message_Prepare, PrepareRequest, prepareParts]{}
 		e.message.Body, e.wrapper.Prepare, e.body.Attempt = &e.wrapper, &e.body, &e.parts.attempt
 		e.body.Keys, e.parts.key.value.Operations = e.parts.key.getEmptySlice(), e.parts.operation.getEmptySlice()
 		return &e.message
 	case beginField:
-		e := envelopeSlab3.New()
+		e := &envelope[Message_Begin, BeginRequest, record.AttemptRef]{}
 		e.message.Body, e.wrapper.Begin, e.body.Attempt = &e.wrapper, &e.body, &e.parts
 		return &e.message
 	case commitField:
-		e := envelopeSlab4.New()
+		e := &envelope[Message_Commit, CommitRequest, record.AttemptRef]{}
 		e.message.Body, e.wrapper.Commit, e.body.Attempt = &e.wrapper, &e.body, &e.parts
 		return &e.message
 	case statusField:
-		e := envelopeSlab5.New()
+		e := &envelope[Message_Status, StatusRequest, statusParts]{}
 		e.message.Body, e.wrapper.Status = &e.wrapper, &e.body
 		e.body.Queries, e.parts.query.value.Attempt = e.parts.query.getEmptySlice(), &e.parts.attempt
 		return &e.message
 	case resolveField:
-		e := envelopeSlab6.New()
+		e := &envelope[Message_Resolve, Resolve, record.AttemptRef]{}
 		e.message.Body, e.wrapper.Resolve, e.body.Attempt = &e.wrapper, &e.body, &e.parts
 		return &e.message
 	case readReplyField:
-		e := envelopeSlab7.New()
+		e := &envelope[Message_ReadReply, ReadReply, firstElement[KeyState]]{}
 		e.message.Body, e.wrapper.ReadReply, e.body.States = &e.wrapper, &e.body, e.parts.getEmptySlice()
 		return &e.message
 	case prepareReplyField:
-		e := envelopeSlab8.New()
+		e := &envelope[Message_PrepareReply, PrepareReply, [0]byte]{}
 		e.message.Body, e.wrapper.PrepareReply = &e.wrapper, &e.body
 		return &e.message
 	case outcomeField:
-		e := envelopeSlab9.New()
+		e := &envelope[Message_Outcome, Outcome, [0]byte]{}
 		e.message.Body, e.wrapper.Outcome = &e.wrapper, &e.body
 		return &e.message
 	case statusReplyField:
-		e := envelopeSlab10.New()
+		e := &envelope[Message_StatusReply, StatusReply, firstElement[Outcome]]{}
 		e.message.Body, e.wrapper.StatusReply, e.body.Outcomes = &e.wrapper, &e.body, e.parts.getEmptySlice()
 		return &e.message
 	}
 	return &Message{}
 }
-
-var envelopeSlab1 prefetch.Slab[envelope[Message_Read, ReadRequest, firstElement[KeyRead]]]
-var envelopeSlab2 prefetch.Slab[envelope[Message_Prepare, PrepareRequest, prepareParts]]
-var envelopeSlab3 prefetch.Slab[envelope[Message_Begin, BeginRequest, record.AttemptRef]]
-var envelopeSlab4 prefetch.Slab[envelope[Message_Commit, CommitRequest, record.AttemptRef]]
-var envelopeSlab5 prefetch.Slab[envelope[Message_Status, StatusRequest, statusParts]]
-var envelopeSlab6 prefetch.Slab[envelope[Message_Resolve, Resolve, record.AttemptRef]]
-var envelopeSlab7 prefetch.Slab[envelope[Message_ReadReply, ReadReply, firstElement[KeyState]]]
-var envelopeSlab8 prefetch.Slab[envelope[Message_PrepareReply, PrepareReply, [0]byte]]
-var envelopeSlab9 prefetch.Slab[envelope[Message_Outcome, Outcome, [0]byte]]
-var envelopeSlab10 prefetch.Slab[envelope[Message_StatusReply, StatusReply, firstElement[Outcome]]]

@@ -4,8 +4,6 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
-
-	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 // FormatVersion is the first byte of every stored value.
@@ -38,7 +36,7 @@ func Encode(r Record) []byte {
 
 // EncodeWithHeadroom also returns headroomBytes that directly precede the value, for kv.Operation.
 func EncodeWithHeadroom(r Record, headroomBytes int) (headroom, value []byte) {
-	buffer := recordSlab.Make(headroomBytes + 1 + r.SizeVT())
+	buffer := make([]byte, headroomBytes+1+r.SizeVT())
 	headroom, value = buffer[:headroomBytes], buffer[headroomBytes:]
 	value[0] = FormatVersion
 	if _, err := r.MarshalToSizedBufferVT(value[1:]); err != nil {
@@ -112,5 +110,3 @@ func ParseChunkKey(storeKey string) (ChunkID, error) {
 	}
 	return ChunkID{}, fmt.Errorf("parse chunk key %q: malformed", storeKey)
 }
-
-var recordSlab prefetch.Slab[byte]
