@@ -32,6 +32,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [agent-rounds.md](agent-rounds.md) | Rounds of the agent loops, and the savings that did not show |
 | [cpu-per-transaction.md](cpu-per-transaction.md) | Allocation, profile-guided optimization, pauses and loops once the profile is flat |
 | [protocol-allocation.md](protocol-allocation.md) | Allocations and copies in the agent and the writer |
+| [protocol-cache-misses.md](protocol-cache-misses.md) | Hash tables and prefetches in the agent; pools, slabs and other attempts that failed |
 | [orphans.md](orphans.md) | The cost of abandoned commits |
 | [cut-off-shard.md](cut-off-shard.md) | Keys blocked by an unreachable status shard, and rule G9 |
 

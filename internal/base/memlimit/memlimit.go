@@ -13,8 +13,8 @@ import (
 const (
 	// gcPercent trades memory for collector time. journal/storage-heap.md has the measurements.
 	gcPercent = 200
-	// heapSampleFactor makes the heap profile sample every 4 MiB. The default cost 0.8% of a node's CPU.
-	heapSampleFactor = 8
+	// heapSampleBytes is the interval of the heap profile's samples. The default of 512 KiB cost 0.8% of a node's CPU.
+	heapSampleBytes = 4 << 20
 	// minReserveBytes covers the executable, the C heap and some page cache. journal/memory-limit.md has the measurements.
 	minReserveBytes = 128 << 20
 	// maxHugePageBytes bounds the address range that is prepared for huge pages.
@@ -47,7 +47,7 @@ func Configure() {
 	budgetBytes := GetBudgetBytes()
 	adviseHugePages(min(budgetBytes, maxHugePageBytes))
 	debug.SetMemoryLimit(budgetBytes)
-	runtime.MemProfileRate *= heapSampleFactor
+	runtime.MemProfileRate = heapSampleBytes
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
