@@ -65,6 +65,8 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [sorted-runs.md](sorted-runs.md) | Sorted runs instead of Pebble |
 | [large-data.md](large-data.md) | Latency, peak and restarts with 15.7 GB per node, under the event loop |
 | [uncached-writes.md](uncached-writes.md) | Patches instead of old values in the log, and the bytes of a commit |
+| [background-latency.md](background-latency.md) | What background work, the garbage collector and the hosts add to the latency with large data |
+| [cold-key-designs.md](cold-key-designs.md) | Value separation, expiring status records, warm followers and sector writes: all rejected |
 | [restart-time.md](restart-time.md) | The time until a restarted node votes |
 | [purging.md](purging.md) | Removing deleted data from the log and the table files |
 | [storage-pacing.md](storage-pacing.md) | Pauses between Raft rounds, and idle ticks |

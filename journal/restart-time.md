@@ -17,6 +17,8 @@ both cores busy. It wrote each value to its log, applied it, and flushed it. The
 | The changed keys instead of the log, and no merge until the replicas vote | 3.7 | 12.8 | 152 |
 | **Also: the log is replayed while the table files are verified, and a leader sends four shards at a time instead of two** | 1.7 | 9.3 | 250 |
 
+With the last variant, two more restarts after 100 s took 7.0 and 7.1 s, and two after 20 s took 6.0 and 7.5 s. The check of all 2.2 million transactions up to those of 100 s found no violation.
+
 The limit was not the bound, so raising it gained nothing. With two transfers per leader, each round of four shards took 1.7 s, with idle cores on both sides: a transfer waits for the
 acknowledgment of each chunk.
 

@@ -72,6 +72,8 @@ The engine's part of the profile rose from 13.5% to 16%, and that of garbage col
 
 ## Not built
 
+Three of these were [measured later](cold-key-designs.md), and rejected again.
+
 - **Value separation.** It gained 4% [before](data-beyond-cache.md). Collecting blob files at 50% garbage writes as much as these merges do, and a purge
   would rewrite all of them anyway.
 - **A write that does not read.** The leader needs the record's version, and the record keeps its old value until the commit. A follower could keep a delta without its base until the

@@ -71,5 +71,6 @@ Neither run had a failure or a violation. Shards of 17 million keys were not run
 
 Intent records cost 0.2% to 2.5% with small batches, and nothing measurable with large ones. I expected the pacing to lower the latency in the second row, but deletions that hit the
 cache do not show with or without it. The rise of 45% in the median, which a 15-minute run had shown when collection began, was not measured again. The rescans across uncompacted deletions are my guess at its cause.
+[Later runs](background-latency.md) showed no such rise.
 
 Another model reviewed G10 and found no counterexample.
