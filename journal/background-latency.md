@@ -56,7 +56,7 @@ The collector now costs 9% of the p99. Its idle workers take both cores, and Go 
 
 ## The stall at saturation
 
-It did not recur in 14 minutes at saturation, in which the slowest second completed more than 3,000 transactions, and no step of the loop, the loader or the log took 250 ms.
+It did not recur in 13 minutes at saturation, in which the slowest second completed more than 3,000 transactions, and no step of the loop, the loader or the log took 250 ms.
 By reading, I found one path that fits "all nodes idle for 2 to 3 s". An applier whose table is full waited for the flush in progress. It then started another even if there was room again, and that one could pause for 1 s.
 One stopped shard soon holds all of the benchmark's transactions. The applier now flushes only if the table is still full, and without pauses (`b477e26`). I could not reproduce the stall with tiny tables, so **the cause is not proved**.
 

@@ -12,9 +12,9 @@ These are counters in the writers of the three nodes, over 21 minutes. The remai
 | Part | KB per commit | Least possible |
 |---|---|---|
 | Log frames | 13.3 | 10.5, the new values on three replicas |
-| Remainder: the last page of each sync is written again; zero filling; file system metadata | 11 | About 1 |
+| Remainder: the last page of each sync is written again; zero filling; file system metadata | 11.3 | About 1 |
 | Flushes | 9.4 | 0, if the log were the value store |
-| Merges | 13 | 11.6, to rewrite 15.7 GB per node once an hour |
+| Merges | 13.9 | 11.6, to rewrite 15.7 GB per node once an hour |
 
 Those bounds add up to 23 KB, with nothing for keys, intent and status records, or an index. With the present log frames they give 26. So I did not build a log that is also the value store.
 
@@ -67,7 +67,7 @@ It costs 8% more reads at all times, and gains nothing after a failover. The cac
 With `O_DIRECT`, a sync rewrites one sector instead of one page. In alternating windows of 5 s, with 1,085 syncs per second, a node wrote 3.6 MB/s less outside the engine. That is 9.6 KB per commit.
 The commit p50 and p99 were 17.9 and 48 ms with it, and 17.5 and 47 ms without.
 
-It would bring 47 KB to about 40, which still misses the target. A device with physical sectors of 4 KiB rewrites those anyway, or refuses the write. The fault tests' disks have no such path, and
+It would bring the 48 KB above to about 42, which still misses the target. A device with physical sectors of 4 KiB rewrites those anyway, or refuses the write. The fault tests' disks have no such path, and
 every read of the log would go to the disk.
 
 ## Prefetch instructions for whole records (`5574d2a`)
