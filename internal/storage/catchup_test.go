@@ -75,7 +75,7 @@ func TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog(t *testing.T)
 	for _, isMerged := range []bool{false, true} {
 		t.Run(fmt.Sprint("isMerged=", isMerged), func(t *testing.T) {
 			c := startCluster(t, 1, slowDownElections, func(config *Config) {
-				config.KeyCacheBytes, config.LogRetentionBytes, config.Tuning.CatchUpLimitRate = 16<<20, 4*minTailBytes, -1 // The node is always busy.
+				config.KeyCacheBytes, config.LogRetentionBytes, config.Tuning.CatchUpLimitRate = 16<<20, 4*recentTailBytes, -1 // The node is always busy.
 			})
 			leader := c.getNode(1).current.Load().engine.OpenShard(0, 16<<20)
 			c.createKeys(0, "old", 100)
@@ -87,7 +87,7 @@ func TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog(t *testing.T)
 			version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "old50"}).Version
 			c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndDelete, Key: "old50", ExpectedVersion: version})
 			for index := range 2 * maxSuccessorLag {
-				c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("new", index), Value: make([]byte, minTailBytes/maxSuccessorLag)})
+				c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("new", index), Value: make([]byte, recentTailBytes/maxSuccessorLag)})
 			}
 			if isMerged {
 				require.NoError(t, leader.Purge(t.Context()))

@@ -130,7 +130,13 @@ func (r *replica) handleSyncedWrite() {
 }
 
 func (r *replica) trimTail() {
-	if r.log.tailBytes <= minTailBytes {
+	replicatedIndex := r.log.last.Index
+	if r.leadership != nil {
+		for _, follower := range r.leadership.progress {
+			replicatedIndex = min(replicatedIndex, follower.MatchIndex)
+		}
+	}
+	if !r.log.hasExcessTail(replicatedIndex) {
 		return
 	}
 	firstUnsyncedIndex := uint64(math.MaxUint64)
@@ -139,5 +145,5 @@ func (r *replica) trimTail() {
 			return
 		}
 	}
-	r.log.trimTail(firstUnsyncedIndex)
+	r.log.trimTail(replicatedIndex, firstUnsyncedIndex)
 }

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// A replica keeps this many bytes of recent entries in memory, for a follower that lags a little.
-	// It keeps more while they are unapplied, and all that are unsynced.
-	minTailBytes = 1 << 20
-	maxTailBytes = 16 << 20
+	// A replica keeps recentEntryCount entries in memory, and a leader also those that a follower lacks, within recentTailBytes.
+	// It keeps up to maxTailBytes while they are unapplied, and all that are unsynced. Each entry costs the garbage collector time.
+	recentEntryCount = 128
+	recentTailBytes  = 1 << 20
+	maxTailBytes     = 16 << 20
 	// entryOverheadBytes is what an entry in memory counts in addition to its data.
 	entryOverheadBytes = 128
 )
@@ -103,9 +104,14 @@ func (l *replicaLog) applyUpdate(update *raftlog.Update) {
 	}
 }
 
+// hasExcessTail reports whether the oldest entry in memory is not needed for the followers, which have those through replicatedIndex.
+func (l *replicaLog) hasExcessTail(replicatedIndex uint64) bool {
+	return l.tailBytes > recentTailBytes || (len(l.tail) > recentEntryCount && l.getFirstTailIndex() <= replicatedIndex)
+}
+
 // trimTail drops old entries from memory, but none from firstUnsyncedIndex on.
-func (l *replicaLog) trimTail(firstUnsyncedIndex uint64) {
-	for l.tailBytes > minTailBytes {
+func (l *replicaLog) trimTail(replicatedIndex, firstUnsyncedIndex uint64) {
+	for l.hasExcessTail(replicatedIndex) {
 		index := l.tail[0].GetIndex()
 		if index >= firstUnsyncedIndex || (index > l.applied.Index && l.tailBytes <= maxTailBytes) {
 			return
