@@ -69,6 +69,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [cold-key-designs.md](cold-key-designs.md) | Value separation, expiring status records, warm followers and sector writes: all rejected |
 | [restart-time.md](restart-time.md) | The time until a restarted node votes |
 | [purging.md](purging.md) | Removing deleted data from the log and the table files |
+| [raft-partitions.md](raft-partitions.md) | Raft on several threads; read rounds beside the library; a Raft core that was not kept |
 | [storage-pacing.md](storage-pacing.md) | Pauses between Raft rounds, and idle ticks |
 | [storage-heap.md](storage-heap.md) | Garbage collection and huge pages on a storage node |
 | [data-beyond-cache.md](data-beyond-cache.md) | Data ten times the caches, under a memory cgroup: disk reads, cache shares, compaction and value separation |

@@ -121,7 +121,7 @@ The one gain was in [the choice of relays](relays.md#choosing-by-the-period-of-t
 
 The runs were not alternated, but **the new loop seems slower here than the old code.** All Raft groups of a node share one task, which was 75% busy with 126 replicas. A CAS waits for it about six times.
 Sending frames after each of its runs gave 51 instead of 54 ms, and also keeping it on one thread 49. Neither is kept. Fewer rounds in flight were worse: 80 ms with two, and 94 with one, against 71.
-The remedy is to divide the replicas among several Raft tasks, which is not built. The tunnel took 1.7 cores, and writes spaced by 7.5 ms lowered the median on 12 nodes from 159 to 116 ms.
+The remedy is to divide the replicas among several Raft tasks, which [came later](raft-partitions.md). The tunnel took 1.7 cores, and writes spaced by 7.5 ms lowered the median on 12 nodes from 159 to 116 ms.
 
 ## The result, against e4c8eb3
 
