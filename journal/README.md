@@ -49,6 +49,8 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [coordinator-admission.md](coordinator-admission.md) | Strict decoding, and the limits on calls and bytes |
 | [flow-control.md](flow-control.md) | One queue in a coordinator, one window per node in a client, and large calls beside small ones |
 | [reported-queueing.md](reported-queueing.md) | Windows that follow the queueing which a node reports; one budget per node |
+| [heavy-callers.md](heavy-callers.md) | Where small calls waited behind large ones, and the pauses that remove it |
+| [http-serving.md](http-serving.md) | HTTP libraries against own connection loops, conformance, and overload through each interface |
 | [coordinator-overload.md](coordinator-overload.md) | Saturated CPUs and heavy callers at a coordinator |
 | [error-details.md](error-details.md) | Which API errors state an outcome |
 | [coordinator-throughput.md](coordinator-throughput.md) | The cost of gRPC and JSON, and the `Execute` stream |
