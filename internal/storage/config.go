@@ -122,6 +122,8 @@ type Config struct {
 
 	// wrapWorker, if set, lets a simulation decide when each goroutine of an incarnation starts.
 	wrapWorker func(lifetime context.Context, work func() error) func() error
+	// mergesDuringRecovery keeps a simulation deterministic. A delayed merge would flush at a time that its seed does not decide.
+	mergesDuringRecovery bool
 }
 
 func (c *Config) applyDefaults() {

@@ -25,7 +25,7 @@ func (inc *incarnation) openFiles() (err error) {
 	inc.engine, err = engine.Open(engine.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "engine"), IndexCacheBytes: config.getMaxIndexBytes(),
 		MaxOpenFiles: filelimit.GetMaxOpenTables(), PurgeInterval: config.PurgeInterval, Logger: config.Logger, OnFailure: inc.stop,
-		IsRecovering:   inc.node.isRecovering,
+		IsRecovering:   func() bool { return !config.mergesDuringRecovery && inc.node.isRecovering() },
 		MinDirectBytes: minDirectDataRatio * min(memlimit.GetBudgetBytes(), math.MaxInt64/minDirectDataRatio),
 	})
 	if errors.Is(err, engine.ErrUnsupportedFormat) {

@@ -58,7 +58,7 @@ func (n *simulatedNode) startProcess() {
 		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
 		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.
 		KeyCacheBytes: 16 << 20, PurgeInterval: 1e6 * time.Hour,
-		wrapWorker: n.delayWorker, Loop: loop, RuntimeDirectory: "/", RuntimeFS: n.memory,
+		wrapWorker: n.delayWorker, mergesDuringRecovery: true, Loop: loop, RuntimeDirectory: "/", RuntimeFS: n.memory,
 	})
 	require.NoError(s.t, err)
 	n.incarnation, err = openIncarnation(node)
