@@ -1,15 +1,18 @@
 package storage
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -47,6 +50,49 @@ func TestRandomFaultsWithCacheMisses(t *testing.T) {
 		injector, config := newFaultInjector(c), c.newLoadConfig("warm/")
 		config.KeyCount, config.ClientCount, config.Interval = 64, 24, time.Millisecond
 		injector.injectFaultsDuringLoad(kvtest.StartLoad(config), false)
+	})
+}
+
+// TestRandomFaultsWithChangedKeys offers the changed keys to followers at any backlog, so that they arrive beside the log.
+// With odd seeds the shards also move.
+func TestRandomFaultsWithChangedKeys(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startClusterWithOptions(t, clusterOptions{seed: seed, nodeCount: 3 + int(seed%2), adjustConfig: func(config *Config) {
+			config.SnapshotChunkBytes = 1 << 10
+		}})
+		ctx, stopOffers := context.WithCancel(t.Context())
+		var offers sync.WaitGroup
+		defer offers.Wait()
+		defer stopOffers()
+		offers.Go(func() {
+			for wait.ForDuration(ctx, 2*testTick) == nil {
+				for _, m := range c.machines {
+					if current := m.process.Load(); current != nil {
+						startOptionalTransfers(current.node)
+					}
+				}
+			}
+		})
+		injector, config := newFaultInjector(c), c.newLoadConfig("changed/")
+		config.KeyCount, config.ClientCount, config.Interval = 64, 24, time.Millisecond
+		injector.injectFaultsDuringLoad(kvtest.StartLoad(config), seed%2 == 1)
+	})
+}
+
+// startOptionalTransfers is offerChangedKeys without its thresholds.
+func startOptionalTransfers(node *Node) {
+	inc := node.current.Load()
+	if inc == nil {
+		return
+	}
+	inc.events.pushItem(func() {
+		for _, r := range inc.replicas {
+			for _, peer := range r.peers {
+				if progress, isLive := r.getProgress(peer); isLive && peer.transfer == nil && progress.Match > 0 && progress.Match < r.log.applied.Index {
+					r.runTransfer(peer, r.leadership.term, true)
+				}
+			}
+		}
 	})
 }
 
