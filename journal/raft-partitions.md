@@ -78,6 +78,22 @@ at p90. A commit has four round trips, of which two wait for the slowest of seve
 | No lazy follower, one run | 57/168, 555 µs | 60/217, 578 µs |
 | `lazy_follower_delay` of 2 ms, three runs | 46-58/126-172 | 50-58/141-171 |
 
+On one 32-core machine with six nodes and 30 shards, 76ff07d against 76ff07d with only the kept changes of this page. Each cell has three alternating, checked runs of 3 s. The host disturbed
+the third pair, and the first run of 76ff07d at 60,000/s.
+
+| Load | 76ff07d | With the changes |
+|---|---|---|
+| 10,000/s: commit p50 | 10.2; 9.4; 16.2 | 8.1; 8.6; 10.9 |
+| 10,000/s: per core | 1,106; 1,132; 941 | 1,163; 1,141; 1,094 |
+| 32 callers: done/s | 6,296; 6,260; 4,315 | 6,962; 6,789; 4,029 |
+| 60,000/s: commit | 103/1,893; 22/74; collapsed | 20/53; 20/55; 194/1,847 |
+| 60,000/s: per core | 1,741; 2,873; collapsed | **2,668; 2,664**; 1,503 |
+| 2,048 callers: done/s | 64,572; 69,783; 20,979 | 64,925; 74,344; 37,848 |
+| `GOMAXPROCS=2`, so one partition, at 4,500/s: commit p50 | 8.1; 8.2; 11.9 | **8.7; 9.4**; 9.6 |
+
+So the CPU per transaction did not fall, and at 60,000/s it rose by 8% against the one undisturbed run. Whether one partition is slower is open: five more pairs on a busy machine gave 9.3 to 19.1 ms
+before and 7.7 to 24.8 after, and I found no cause in the code. It was not measured on two-core VMs.
+
 ## Moderate load on 32 cores
 
 Six nodes share one disk. Three alternating runs of 3 s at 10,000/s, with partitions and the core that was not kept, so the figures are a bound.
