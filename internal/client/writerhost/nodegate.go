@@ -13,6 +13,9 @@ const (
 	// A window of initialLimit settles at the queueing denseTarget, and one of minLimit at sparseTarget. Each doubling in between
 	// lowers the target by the same step, so all clients that want more than their share get the same window.
 	denseTarget, sparseTarget = 40 * time.Millisecond, 112 * time.Millisecond
+	// A window above initialLimit also shrinks when its replies are late by denseReplyDelay. So many requests
+	// can queue in one connection, where the node does not see them, and their replies average out the noise.
+	denseReplyDelay = 50 * time.Millisecond
 	// Above sparseTarget, each halvingDelay of queueing halves the share of the calls that start, up to maxHalvings times.
 	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
@@ -48,13 +51,17 @@ func (n *nodeGate) RemoveRequest(byteCount int) {
 
 func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) {
 	n.mutex.Lock()
-	n.countReply(sample.RequestBytes, n.computeLoad(sample, now), now)
 	var replyDelay time.Duration
 	if sample.Latency > 0 && sample.IsWrite {
 		replyDelay = n.writeBase.MeasureDelay(sample.Latency, maxBaseLatency, now)
 	} else if sample.Latency > 0 {
 		replyDelay = n.readBase.MeasureDelay(sample.Latency, maxBaseLatency, now)
 	}
+	load := n.computeLoad(sample, now)
+	if n.usedCost.Load() > initialLimit {
+		load = max(load, float64(replyDelay)/float64(denseReplyDelay))
+	}
+	n.countReply(sample.RequestBytes, load, now)
 	n.mutex.Unlock()
 	n.client.observeReply(sample, replyDelay, now)
 }
