@@ -4,7 +4,7 @@
 All use `boards` with 50,000 keys per two-core storage VM, five shards per node, `--id-retention 1m` and default settings. Load VMs have four cores and one client each, and in the runs of the new code
 a tenth of them go through coordinators. The VMs share their hosts and send through a tunnel. Each row is one run, and latencies are p50/p99 in ms.
 
-**The final code has not run on 400 nodes.** The run there found a bug, and its fix was tested on 198.
+The run on 400 nodes found a bug, and its fix was tested on 198. [A later entry](400-nodes-with-flow-control.md) has the next run on 400.
 
 ## The collapses of e4c8eb3
 
@@ -71,7 +71,7 @@ In the five minutes, the median of every 10 s lay between 85 and 107 ms, and the
 The faults were: a shard cut off from second 15 to 50, two nodes paused from 25 to 35, four nodes without power from 31 to 66, and a tenth of the load processes killed at 35.
 The commit p99 of healthy shards reached 1.0 to 1.8 s in three windows of 5 s, and at most 466 ms in the others.
 
-The small clients were overloaded from their first second, and did not recover. Each began at its full rate, and dialled every node before it turned to relays. The cause is not isolated.
+The small clients were overloaded from their first second, and did not recover. Each began at its full rate, and dialled every node before it turned to relays. [The dials were the main cause](small-clients.md#small-clients).
 
 ## What to try next
 

@@ -154,6 +154,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [classic-design.md](classic-design.md) | The classic design on the same store |
 | [peers.md](peers.md) | The setup and tuning of PostgreSQL and etcd |
 | [results-e4c8eb3.md](results-e4c8eb3.md), [measurements.md](measurements.md) | The figures and verdicts up to release e4c8eb3, and their runs |
+| [400-nodes-with-flow-control.md](400-nodes-with-flow-control.md) | 300,000/s for 6 minutes on 400 machines; faults, small clients and the peak there; 63 eight-core machines |
 | [400-nodes-with-event-loop.md](400-nodes-with-event-loop.md) | The event loop and real-time order on 102, 400 and 198 machines: a collapse, and its cause |
 | [400-nodes-with-relays.md](400-nodes-with-relays.md) | e4c8eb3 on 400 machines: 410,000/s at the peak, and three collapses at 300,000/s |
 
@@ -185,7 +186,11 @@ These are the targets of the work after release e4c8eb3. The entries above have 
 | | Moves among lists: 600/s | 849 to 1,019/s | Met |
 | | `hot-update`: 75% of PostgreSQL | 47 to 57% | **Missed** |
 | | Bounded counter: 5,000/s | 10,284 to 12,594/s | Met |
-| [400 machines](400-nodes-with-event-loop.md) | 300,000/s with at most 0.01% failed | 203,613/s and 32% failed at 543b3c1. After the fix, 198 nodes held the same rate per node with no failure. | **Missed** |
+| [400 machines](400-nodes-with-flow-control.md) | 300,000/s for 6 minutes with at most 0.01% failed | 0.0076%, on f85980f | Met |
+| | No 10 s above 0.1% failed; latency near the null system's | 0.25%; p50 2.3 to 2.5 times, p99 2.9 to 8.6 times | **Missed** |
+| | Under faults: 0.1% failed, and twice the normal p99 | 0.008%; 3.0 times | Met; **Missed** |
+| | A peak of 600,000/s; `commits` and 600 small clients at 300,000/s | 545,796/s; 7.7% and 6 to 11% failed | **Missed** |
+| | 300,000/s with a commit p99 of 100 ms on 64 eight-core nodes | 120,000/s on 63 | **Missed** |
 | Watches and the change feed | | Not built | **Missed** |
 
 ### Release e4c8eb3
