@@ -71,7 +71,7 @@ In the five minutes, the median of every 10 s lay between 85 and 107 ms, and the
 The faults were: a shard cut off from second 15 to 50, two nodes paused from 25 to 35, four nodes without power from 31 to 66, and a tenth of the load processes killed at 35.
 The commit p99 of healthy shards reached 1.0 to 1.8 s in three windows of 5 s, and at most 466 ms in the others.
 
-The small clients were overloaded from their first second, and did not recover. Each began at its full rate, and dialled every node before it turned to relays. [The dials were the main cause](small-clients.md#small-clients).
+The small clients were overloaded from their first second, and did not recover. Each began at its full rate, and dialled every node before it turned to relays. [The dials were probably one cause](small-clients.md#small-clients).
 
 ## What to try next
 

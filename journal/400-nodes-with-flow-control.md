@@ -62,14 +62,14 @@ An earlier test of the scripts on 40 nodes found that a load process could join 
 **The six minutes.** The commit median of each 30 s fell from 135 ms to 109 within two minutes, and then stayed between 108 and 111, with a p99 of 255 to 282. Status collection did not show.
 7,608 of the 8,221 failures fell in seconds 73 to 77, and 610 in seconds 197 and 198. They were refusals, and ended by themselves. The first example names a shard whose node had given away its four other shards.
 During the first event, that node lost 0.17 cores to its host instead of 0.06, and another hot node 0.32 instead of 0.05. The median node was 1.33 cores busy, and sent 5,400 packets per second.
-Leaders moved about 65 times in the six minutes, and 246 times in the whole run, against 1,424 in that of e4c8eb3.
+Leaders moved at most 69 times in the six minutes, and 246 times in the whole run, against 1,424 in that of e4c8eb3.
 
 **The faults.** A shard was cut off from second 10 to 45, two nodes were paused from 15 to 25, four were without power from about 30 to 50, and eight load processes were killed at 38.
 The commit p99 of a second exceeded 600 ms twice after the pause, and in seconds 31 to 37, with 1,385 ms at most.
 There was also an unplanned fault. From about second 24 until after the last phase, the tunnel of one further node had no link to many of its peers. It may have affected every later row.
 
 **The other misses probably share one cause: hot keys.** A node served 1,840/s in the rehearsal, but here refusals were frequent at 1,125. What differs is that the hottest keys have four times the rate.
-In every overloaded row, the first refusal names the shard of one of three nodes, and two of those had given away other shards as busy nodes. A key holds 1,024 unfolded versions, and a version lives about as long as a commit. So by calculation, the list's 5,000 commits/s fit only while commits take
+In five of the seven rows with the most refusals, the first one names one of two nodes, which had both given away other shards as busy nodes. A key holds 1,024 unfolded versions, and a version lives about as long as a commit. So by calculation, the list's 5,000 commits/s fit only while commits take
 less than about 200 ms, and every row above that latency failed. A [higher limit did not help](small-clients.md#hot-keys-at-the-rates-of-400-nodes) on 42 nodes, because each CAS rewrites all versions.
 No counter in this run confirms the cause.
 

@@ -30,7 +30,7 @@ A third hop would halve that, but costs as much latency as the wait, and needs a
 | Before (76ff07d) | Medians of 2.2 and 2.4 s, then 382 ms | 20,000 in the clients, besides shed arrivals | 142/344 after 10 s | 2.75 |
 | After; two runs | 254/1,027 in the first 2 s; 185/814 in the first 5 s | 0; 0 | 140/285; 141/292 | 2.6 to 2.8 |
 
-**On 400 real nodes, [small clients still failed 6 to 11%](400-nodes-with-flow-control.md#400-nodes-f85980f).** The old code recovered here, unlike on 198 nodes, where a client has five times the connections. The dials caused the collapse, and the wait saves packets without lowering the latency.
+**On 400 real nodes, [small clients still failed 6 to 11%](400-nodes-with-flow-control.md#400-nodes-f85980f).** The old code recovered here, unlike on 198 nodes, where a client has five times the connections. The changes were not measured one by one. The dials probably caused the collapse, since the wait saves packets without lowering the latency.
 These variants alternated every 5 s:
 
 | Clients per cycle in the service period | Mean wait, ms | Commit | Read | A node's writes to clients per second | Load VM: busy cores |
