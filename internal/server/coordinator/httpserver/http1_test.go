@@ -47,6 +47,13 @@ func TestHTTP1RequestBoundaries(t *testing.T) {
 		refuse + fmt.Sprintf("Content-Length: %d\r\n\r\n", testMaxDiscardedBytes+1): {"429 refused"},
 		refuse + "Transfer-Encoding: chunked\r\n\r\nx\r\n" + last:                   {"429 refused"},
 		echo + "Transfer-Encoding: chunked\r\n\r\nx\r\n" + last:                     {"400"},
+		"GET /echo HTTP/1.0\r\n\r\n" + last:                                         {"200"},
+		"GET /echo HTTP/1.0\r\nConnection: keep-alive\r\n\r\n" + last:               {"200", "200"},
+		echo + "Content-Length : 1\r\n\r\n" + last:                                  {"400 400 Bad"},
+		echo + "Content-Length: 1\r\nContent-Length: 2\r\n\r\n" + last:              {"400 400 Bad"},
+		echo + "Transfer-Encoding: gzip\r\n\r\n" + last:                             {"501 Unsuppo"},
+		echo + "Echo: " + strings.Repeat("a", 2*maxHeaderBytes) + "\r\n\r\n" + last: {"431 431 Req"},
+		"GET /echo HTTP/3.0\r\n\r\n":                                                {"505 505 HTT"},
 	} {
 		require.Equal(t, expected, s.exchangeText(input), "%.100q", input)
 	}
