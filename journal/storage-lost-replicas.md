@@ -135,6 +135,7 @@ On three nodes, any design therefore needs an input that a rollback of the disks
 | R16. After each sync and before its acknowledgments, one of two voters overwrites its *sync record* in the runtime directory: generation, term and end of the log. Any other replica deletes its record then. So does one whose disk is neither proved current nor at its floor. | A record is never behind anything that its replica has acknowledged. |
 | R17. A disk is *proved current* if there is a record, and the disk is behind it in none of the three values. A log that ends before its record is incomplete (R11). | A missing or damaged record proves nothing. |
 | R18. Both voters are incomplete if a learner has applied an entry beyond both logs. If neither voter is proved current or has finished its recovery, any entry of the learner counts. | After its own restart, a learner does not know which of its entries are committed. |
+| R18a. A leader of two voters sends a learner only entries that it has synced. | Otherwise R18 asks for `accept-loss` after a power loss just before C's promotion, although no disk is old. [A later review](audit-after-76ff07d.md#findings) added it. |
 
 ### Argument
 
@@ -157,7 +158,6 @@ and neither reboots, R17 reports the loss.
 |---|---|
 | The assumption fails for both nodes: both machines return to snapshots with their memory, or both nodes ran with other runtime directories, as on other machines, and return to their first ones. C is silent for 2 s. | The two runs above are then equal in every input. In a larger cluster, a placement table with the later configuration still ends it, if one arrives in time. |
 | `accept-loss` gives up A, which keeps running behind a partition. B is rolled back to before that, and reaches only A. | B cannot tell that from its own reboot. The runbook requires that A has ended, as that of e4c8eb3 did. |
-| Both machines lose power while C is catching up, and C has an entry that the leader had sent but not synced. | No write is lost, but R18 asks for `accept-loss`. It needs a power loss in the moment before C's promotion. |
 
 Records exist only during a demotion. They cost one `pwrite` per log sync of the node, of 40 bytes for each such shard.
 

@@ -3,6 +3,8 @@ package storage
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -61,4 +63,29 @@ func (r *replica) needsLearnerReports() bool {
 	report := r.getReport(other)
 	areDisksCurrent := r.recovery.isDiskCurrent && !r.isIncomplete() && (report == nil || (report.IsDiskCurrent && !report.IsIncomplete))
 	return !report.GetIsCaughtUp() && (!areDisksCurrent || r.incarnation.tickCount <= other.startTick+contactTicks)
+}
+
+// holdUnsyncedAppend reports whether an append must wait, because it would give the learner of two voters an entry that the leader has
+// not synced. After a power loss, detectLostCommit would take that entry for proof that both voters have old disks.
+func (r *replica) holdUnsyncedAppend(peer *replicaPeer, message *raftpb.Message) bool {
+	if peer.isVoter || !hasTwoVoters(r.configuration) || message.GetIndex()+uint64(len(message.Entries)) <= r.synced.Index {
+		return false
+	}
+	if len(peer.unsyncedAppends) < maxHeldResponses {
+		peer.unsyncedAppends = append(peer.unsyncedAppends, message)
+	}
+	return true
+}
+
+// releaseUnsyncedAppends follows each sync. It sends the held appends in order, and holds those again that need a later sync.
+func (r *replica) releaseUnsyncedAppends() {
+	for _, peer := range r.peers {
+		held := peer.unsyncedAppends
+		peer.unsyncedAppends = nil
+		for _, message := range held {
+			if r.leadership != nil && r.leadership.term == message.GetTerm() {
+				r.routeMessage(message)
+			}
+		}
+	}
 }

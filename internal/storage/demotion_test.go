@@ -75,6 +75,25 @@ func TestOldCopiesStayDownIfALearnerHasALaterEntry(t *testing.T) {
 	})
 }
 
+// The voters have slow disks, so node 3 would sync an entry before them. No disk is old, so the shard must serve without an operator.
+func TestPowerLossJustBeforeAPromotionNeedsNoOperator(t *testing.T) {
+	runSimulation(t, 4, func(s *simulation) {
+		s.demoteThirdNode()
+		s.removeFaults()
+		s.nodes[0].syncLatency, s.nodes[1].syncLatency = time.Second, time.Second
+		leader, learner := s.nodes[0].getReplica(), s.nodes[2].getReplica()
+		s.runUntil("node 3 lacks only unsynced entries", progressTimeout, func() bool {
+			return learner.synced.Index >= leader.synced.Index && leader.log.last.Index > leader.synced.Index
+		})
+		s.runForDuration(20 * time.Millisecond)
+		require.Equal(s.t, []NodeID{1, 2}, s.history.latest.Voters)
+		require.Greater(s.t, leader.log.last.Index, max(leader.synced.Index, s.nodes[1].getReplica().synced.Index))
+		s.removeFaults()
+		s.rebootNodes(s.nodes...)
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
 // Node 1 is an old copy from the demotion. Node 2 can tell that it has lost data, so the pair is not two intact replicas.
 func TestIncompleteVoterAndRestartedVoterWaitForTheThirdReplica(t *testing.T) {
 	for _, imageIndex := range []int{-1, 0} {

@@ -112,6 +112,8 @@ type replicaPeer struct {
 	confirmedTerm, confirmedRound uint64
 	// deferredAppend is an append without entries, which waits for the next tick.
 	deferredAppend *raftpb.Message
+	// unsyncedAppends wait for the leader's own sync. See demotion.go.
+	unsyncedAppends []*raftpb.Message
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
 	deferredHeartbeatResponse *raftpb.Message
 	transfer                  *snapshotTransfer
@@ -313,7 +315,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgApp:
-		if peer.hasLargeAppend {
+		if peer.hasLargeAppend || r.holdUnsyncedAppend(peer, message) {
 			return
 		}
 		// An empty append announces a commit index or probes for a lost append. The next one does both.
