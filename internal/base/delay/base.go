@@ -1,28 +1,33 @@
 package delay
 
-import (
-	"cmp"
-	"time"
+import "time"
+
+const (
+	// There is no queue once idleSampleCount consecutive samples had fewer than minQueueLength requests in progress.
+	minQueueLength, idleSampleCount = 8, 8
+	// baseSmoothing is the number of such samples over which the normal latency rises.
+	baseSmoothing = 4
 )
 
-// baseWindow is the least time for which the least latency is remembered.
-const baseWindow = 15 * time.Second
-
-// Base holds the least recent latency of one kind of request. The zero value is ready to use.
+// Base holds the normal latency of one kind of request. The zero value is ready to use.
 type Base struct {
-	// current and previous are the least latencies of two windows. 0 means none.
-	current, previous time.Duration
-	windowStartedAt   time.Duration
+	latency time.Duration
+	// loadedCount is the number of further samples with few requests until there is no queue.
+	loadedCount int
 }
 
-// MeasureDelay adds latency, and returns its excess over twice the least recent one.
-// A slow disk or a distant peer thus does not count as a queue. A queue that lasts would raise the least latency
-// without end, so that counts only up to maxBase.
-func (b *Base) MeasureDelay(latency, maxBase, now time.Duration) time.Duration {
-	if now-b.windowStartedAt >= baseWindow {
-		*b = Base{previous: b.current, windowStartedAt: now}
+// MeasureDelay adds the latency of one of requestCount requests in progress, and returns its excess over twice the normal one.
+// That falls at once, but rises only while requests are few. So a slow disk or a distant peer does not count as a queue,
+// and a queue that lasts does not become normal.
+func (b *Base) MeasureDelay(latency time.Duration, requestCount int) time.Duration {
+	if b.latency == 0 || latency < b.latency {
+		b.latency = max(latency, 1)
 	}
-	latency = max(latency, 1)
-	b.current = min(cmp.Or(b.current, latency), latency)
-	return max(latency-2*min(b.current, cmp.Or(b.previous, latency), maxBase), 0)
+	if b.loadedCount = max(b.loadedCount-1, 0); requestCount >= minQueueLength {
+		b.loadedCount = idleSampleCount
+	} else if b.loadedCount == 0 {
+		b.latency += (latency - b.latency) / baseSmoothing
+		return 0
+	}
+	return max(latency-2*b.latency, 0)
 }

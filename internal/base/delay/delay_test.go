@@ -25,13 +25,17 @@ func TestMeterRisesWithTimeAndFallsAtOnce(t *testing.T) {
 	require.Zero(t, m.GetDelay(now+2*idleTimeout))
 }
 
-func TestBaseLearnsAHigherLatencyUpToItsBound(t *testing.T) {
-	const maxBase = 100 * time.Millisecond
+func TestBaseRisesOnlyWhileRequestsAreFew(t *testing.T) {
 	var b Base
-	require.Zero(t, b.MeasureDelay(10*time.Millisecond, maxBase, 0))
-	require.Equal(t, 80*time.Millisecond, b.MeasureDelay(maxBase, maxBase, baseWindow))
-	require.Zero(t, b.MeasureDelay(maxBase, maxBase, 2*baseWindow))
-	for _, now := range []time.Duration{3 * baseWindow, 4 * baseWindow} {
-		require.Equal(t, 800*time.Millisecond, b.MeasureDelay(time.Second, maxBase, now))
+	require.Zero(t, b.MeasureDelay(10*time.Millisecond, minQueueLength))
+	for range 100 {
+		require.Equal(t, 980*time.Millisecond, b.MeasureDelay(time.Second, minQueueLength))
 	}
+	for range idleSampleCount - 1 {
+		require.Positive(t, b.MeasureDelay(time.Second, minQueueLength-1))
+	}
+	for range baseSmoothing {
+		require.Zero(t, b.MeasureDelay(time.Second, minQueueLength-1))
+	}
+	require.Zero(t, b.MeasureDelay(time.Second, minQueueLength))
 }

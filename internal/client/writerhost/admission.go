@@ -18,6 +18,8 @@ const (
 	minSheddingWait = time.Second
 	// maxBriefCongestion is the time in which a node that has become slow gives up its leaders.
 	maxBriefCongestion = 2 * time.Second
+	// replicaCount nodes can be slow together because of one disk or machine.
+	replicaCount = 3
 	// For sheddingDuration after a refusal, a call waits at an overloaded gate only if it is expected to start within sheddingWait.
 	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
 )
@@ -63,10 +65,10 @@ func (s *shedder) tryShed(expectedWait, timeout time.Duration, isOverloaded bool
 	return isShed
 }
 
-// isOverloaded reports whether the calls at target may be refused. Those for one slow node among fast ones wait at first.
-func (h *Host) isOverloaded(target *gate, now time.Duration) bool {
+// isOverloaded reports whether the calls at target may be refused. They wait at first, unless at least minNodeCount nodes are congested.
+func (h *Host) isOverloaded(target *gate, minNodeCount int, now time.Duration) bool {
 	return target.IsCongested(now) &&
-		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.isClusterCongested(now))
+		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.countCongestedNodes(now) >= minNodeCount)
 }
 
 // reserveRoom adds an empty request for each of shards to the windows, so that operations that wait for a CPU or a stripe
@@ -81,7 +83,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateWait(len(shards))
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
-		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(now), now) && h.isOverloaded(&found.gate, now) {
+		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(now), now) && h.isOverloaded(&found.gate, replicaCount+1, now) {
 			h.shedder.extendShedding(now)
 			return reserved[:0], found.wrapError(shard, errShed)
 		}
@@ -91,7 +93,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	}
 	if longestWait >= 0 {
 		err, cost := errShed, int64(requestCount)*requestCost
-		if !h.shedder.tryShed(longestWait, timeout, h.isOverloaded(full, now), now) {
+		if !h.shedder.tryShed(longestWait, timeout, h.isOverloaded(full, 1, now), now) {
 			h.shedder.waitingCount.Add(1)
 			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now)
 			h.shedder.waitingCount.Add(-1)

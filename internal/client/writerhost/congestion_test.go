@@ -172,6 +172,20 @@ func TestBriefSaturationOfANodeDelaysItsCalls(t *testing.T) {
 	})
 }
 
+func TestSlowDisksCauseNoRefusalOfALightLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 3, 1)
+		m.offerLoad(100, baselineDuration, nil)
+		for _, node := range m.nodes {
+			node.diskDelay.Store(int64(400 * time.Millisecond))
+		}
+		_, calls := m.offerLoad(2, time.Minute, nil)
+		m.group.Wait()
+		assert.Empty(t, calls.refusalLatencies)
+		assert.Greater(t, calls.getDoneShare(), 0.9, calls)
+	})
+}
+
 func TestStallingClientCausesNoFailure(t *testing.T) {
 	result := runFault(t, 0, func(m *model, _ map[*process]time.Duration) *process {
 		m.clients[0].stallTime.Store(int64(modelStallTime))

@@ -63,6 +63,8 @@ type process struct {
 	messageCost, stallTime atomic.Int64
 	// meanJitter is the mean of an exponentially distributed delay of each message that the process sends.
 	meanJitter atomic.Int64
+	// diskDelay is added to each store request.
+	diskDelay atomic.Int64
 
 	mutex         sync.Mutex
 	inbox         []func()
@@ -202,7 +204,7 @@ func (*process) CheckPath(topology.NodeID) {}
 func (p *process) GetFailure(topology.NodeID) error { return nil }
 
 func (p *process) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	p.postWork(modelStoreDelay, func() { p.store.Submit(shard, batch, done) })
+	p.postWork(modelStoreDelay+time.Duration(p.diskDelay.Load()), func() { p.store.Submit(shard, batch, done) })
 }
 
 func (p *process) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {

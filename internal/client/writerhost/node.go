@@ -25,8 +25,8 @@ type node struct {
 // nodeTable holds the node that last served each shard. It is safe for concurrent use.
 type nodeTable struct {
 	byShard []atomic.Pointer[node]
-	// isCongested is the result of isClusterCongested until the time.Duration countExpiresAt.
-	isCongested    atomic.Bool
+	// congestedCount is the result of countCongestedNodes until the time.Duration countExpiresAt.
+	congestedCount atomic.Int64
 	countExpiresAt atomic.Int64
 	// mutex serializes all changes. byID holds every node that has served a shard.
 	mutex sync.Mutex
@@ -56,14 +56,17 @@ func (t *nodeTable) listNodes() []*node {
 	return slices.Collect(maps.Values(t.byID))
 }
 
-// isClusterCongested reports whether more than a third of the nodes are.
-func (t *nodeTable) isClusterCongested(now time.Duration) bool {
+// countCongestedNodes returns 0 unless they are more than a third of the nodes.
+func (t *nodeTable) countCongestedNodes(now time.Duration) int {
 	if expiresAt := t.countExpiresAt.Load(); int64(now) >= expiresAt && t.countExpiresAt.CompareAndSwap(expiresAt, int64(now+countLifetime)) {
 		nodes := t.listNodes()
 		congested := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.IsCongested(now) })
-		t.isCongested.Store(3*len(congested) > len(nodes))
+		if 3*len(congested) <= len(nodes) {
+			congested = nil
+		}
+		t.congestedCount.Store(int64(len(congested)))
 	}
-	return t.isCongested.Load()
+	return int(t.congestedCount.Load())
 }
 
 func (n *node) wrapError(shard int, err error) error {

@@ -20,8 +20,6 @@ const (
 	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
 	reportLifetime = 500 * time.Millisecond
-	// maxBaseLatency is the longest normal latency of a request.
-	maxBaseLatency = 250 * time.Millisecond
 	// keyLoadDuration is how long the report of a nearly full key applies to all replies, which would otherwise outvote it.
 	keyLoadDuration = 100 * time.Millisecond
 )
@@ -52,10 +50,11 @@ func (n *nodeGate) RemoveRequest(byteCount int) {
 func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) {
 	n.mutex.Lock()
 	var replyDelay time.Duration
+	requestCount := int(n.client.usedCost.Load() / requestCost)
 	if sample.Latency > 0 && sample.IsWrite {
-		replyDelay = n.writeBase.MeasureDelay(sample.Latency, maxBaseLatency, now)
+		replyDelay = n.writeBase.MeasureDelay(sample.Latency, requestCount)
 	} else if sample.Latency > 0 {
-		replyDelay = n.readBase.MeasureDelay(sample.Latency, maxBaseLatency, now)
+		replyDelay = n.readBase.MeasureDelay(sample.Latency, requestCount)
 	}
 	load := n.computeLoad(sample, now)
 	if n.usedCost.Load() > initialLimit {

@@ -9,7 +9,10 @@ const (
 
 // Backlog sums the costs of items by size class. One large item may exceed the bound on a
 // backlog, and must not cause the refusal of small ones.
-type Backlog [2]int
+type Backlog [CountIndex + 1]int
+
+// CountIndex is the index of the number of items in a Backlog.
+const CountIndex = 2
 
 // GetSizeClass returns the index of an item in a Backlog.
 func GetSizeClass(itemBytes int) int {
@@ -20,11 +23,14 @@ func GetSizeClass(itemBytes int) int {
 }
 
 // AddItem counts an item.
-func (b *Backlog) AddItem(itemBytes int) { b[GetSizeClass(itemBytes)] += itemBytes + ItemOverheadBytes }
+func (b *Backlog) AddItem(itemBytes int) { b.changeItemCount(itemBytes, 1) }
 
 // RemoveItem undoes AddItem.
-func (b *Backlog) RemoveItem(itemBytes int) {
-	b[GetSizeClass(itemBytes)] -= itemBytes + ItemOverheadBytes
+func (b *Backlog) RemoveItem(itemBytes int) { b.changeItemCount(itemBytes, -1) }
+
+func (b *Backlog) changeItemCount(itemBytes, change int) {
+	b[GetSizeClass(itemBytes)] += change * (itemBytes + ItemOverheadBytes)
+	b[CountIndex] += change
 }
 
 // GetBacklog returns the requests in progress. The host bounds their bytes.

@@ -36,6 +36,7 @@ func (s *supervisor) tryCharge(m *message.Message, sizeBytes int) bool {
 	}
 	s.inbox.queued.AddItem(sizeBytes)
 	host.budget[class].Add(int64(sizeBytes + agent.ItemOverheadBytes))
+	host.budget[agent.CountIndex].Add(1)
 	return true
 }
 

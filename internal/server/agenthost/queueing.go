@@ -8,9 +8,6 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// maxBaseLatency is the longest normal latency of a store request.
-const maxBaseLatency = 50 * time.Millisecond
-
 // The kinds of store requests, each with its own normal latency.
 const (
 	loadKind = iota
@@ -44,8 +41,8 @@ func (q *queueingMeter) findMeter(batch kv.Batch) *kindMeter {
 	return &q[kind]
 }
 
-func (m *kindMeter) addLatency(latency, now time.Duration) {
-	m.AddSample(m.base.MeasureDelay(latency, maxBaseLatency, now), now)
+func (m *kindMeter) addLatency(latency time.Duration, requestCount int, now time.Duration) {
+	m.AddSample(m.base.MeasureDelay(latency, requestCount), now)
 }
 
 func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {

@@ -18,8 +18,8 @@ func TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest(t *testing.T) {
 	addLatencies := func(writeLatency time.Duration) time.Duration {
 		for range 10 {
 			now += 50 * time.Millisecond
-			meter.findMeter(write).addLatency(writeLatency, now)
-			meter.findMeter(check).addLatency(time.Millisecond, now)
+			meter.findMeter(write).addLatency(writeLatency, 100, now)
+			meter.findMeter(check).addLatency(time.Millisecond, 100, now)
 		}
 		return meter.getQueueing(now)
 	}
