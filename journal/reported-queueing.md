@@ -37,7 +37,7 @@ Cells are calls done in seconds 7 to 12 of an overload of two times, and their p
 - **The estimate must rise quickly.** A moving average lagged by half a second on a shard with few requests, and the queue reached the orphan timeout. It now rises as fast as time passes, and falls at once.
 - **The node times its store requests, not the clients' requests.** In an overload most of those wait for a status query, and then give no sample.
 - **The client needs a window of its own.** With reports alone, a saturated client completed 0 of 405 calls. With its own delay fed into the nodes' windows it completed 120 to 170, and with one more window 155 to 165.
-- **The normal latency needs a bound.** It is the least of the last 15 to 30 s, so a queue that is held at "target plus twice the normal" doubles in each such period. The old code had this too. I found it by reading, not in a run.
+- **The normal latency must not follow a queue.** It was the least of the last 15 to 30 s, so a queue that is held at "target plus twice the normal" would double in each such period. I found that by reading, and first bounded it by 50 ms.
 
 ## Real nodes need longer queues than the model
 
@@ -75,6 +75,25 @@ On 42 nodes, one that lost three quarters of its CPU caused 5,931 refusals in th
 | Shedding as a state of each window | In a general overload every window must first build its own long queue: 5,604 to 6,674 on 8/24. |
 | Refusals only from 450 ms of queueing | 18/9 fell to between 854 and 1,233, and the expected wait still refused 11%. |
 | **No refusal in the first 2 s, unless a third of the nodes are congested** | At most 0.1% refused. The price is a slower start of the control when one node stays saturated: with 160 clients, a tenth of its calls in the first 6 s time out. |
+
+## Two errors that were found after the run on 400 nodes
+
+So [that run](400-nodes-with-flow-control.md) lacks these changes, and they have run only on one machine.
+
+**A report misses a queue in one connection.** With 110,000/s offered by two clients on one machine, windows grew to 40,000 requests while their nodes reported 10 ms. A window above 1,024 requests now also follows
+the delay of its own replies, as it did before. The windows then stayed below 3,000.
+
+**A slow disk was reported as a queue.** In a test run on starved cores, a single caller was refused. With the bound of 50 ms, a store that takes 500 ms would have refused 97% of the calls for ever. A node now reports
+nothing while fewer than 8 requests are in progress, and only then learns a higher normal latency. The share of refused calls also waits its 2 s unless more than three nodes are congested.
+
+| Variant, on 18/9; at least 1,080 must be done | Worst runs |
+|---|---|
+| Each sample with fewer than 8 requests counts as no queue | 882 of 9 runs. With 16, most runs failed: a model node does not see its sockets. |
+| Eight such samples in a row | 980 of 65 |
+| **Also, half of a reply's own delay counts once the node reports 40 ms** | 1,307 of 84 |
+| The same from 112 ms | 1,112 of 128 |
+
+A busy client can still see some seconds of refusals when the disks of its nodes become much slower, until few enough requests remain.
 
 ## One budget per node
 

@@ -56,6 +56,9 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 	} else if sample.Latency > 0 {
 		replyDelay = n.readBase.MeasureDelay(sample.Latency, requestCount)
 	}
+	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.
+		sample.Queueing = max(sample.Queueing, replyDelay/2)
+	}
 	load := n.computeLoad(sample, now)
 	if n.usedCost.Load() > initialLimit {
 		load = max(load, float64(replyDelay)/float64(denseReplyDelay))
