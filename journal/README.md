@@ -125,6 +125,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [storage-fault-tests.md](storage-fault-tests.md) | The store's fault suite and simulated disk |
 | [audit.md](audit.md) | The black-box audit and its runs |
 | [audit-after-e4c8eb3.md](audit-after-e4c8eb3.md) | The audit of the changes since release e4c8eb3 |
+| [audit-after-76ff07d.md](audit-after-76ff07d.md) | A model's review and audit of the partitions, the read rounds, flow control and the catch-up by changed keys |
 | [slow-replicas.md](slow-replicas.md) | Latency with a slow disk or follower; round trips of a read and a commit |
 | [fault-tests-on-machines.md](fault-tests-on-machines.md) | Faults on a cluster of separate machines |
 | [bounded-metadata.md](bounded-metadata.md) | Memory, disk and metadata over 30 minutes with a cut-off shard |

@@ -5,12 +5,12 @@ Its only parts in the product are the fixes below that say so, and nobody else h
 
 ## Findings
 
-No run showed a wrong answer, a lost write or a panic, and the reading found no way to one.
+No run showed a wrong answer, a lost write or a panic, and the reading found no further defect.
 
 | Finding | Cause | Status |
 |---|---|---|
 | **The transport could read a caller's buffers after `Commit` had returned.** Found by reading. | `Commit` shared the caller's values because `Send` used to encode at once. Since 0a7ff4b, a large Prepare is encoded later. That was a data race, and could send a node whatever the caller put there next. We found no way for those bytes to commit. | Fixed by its author in 19fc02a: `TestRequestThatMayBeEncodedLaterSharesNoValue` |
-| **A shard waited for `accept-loss` with three intact disks**, in seeds 290 and 1858 of 2,100 of the store's simulation. | Both voters lost power while a learner held an entry that the leader had sent but not synced. The rule is older than these commits, and the journal knew the case, but the manual did not. 76ff07d passed the same seeds, which there produce other schedules. | Fixed by the reviewer ([R18a](storage-lost-replicas.md#rules)): `TestPowerLossJustBeforeAPromotionNeedsNoOperator` fails without it. 3,000 seeds then passed. |
+| **A shard waited for `accept-loss` with three intact disks**, in seeds 290 and 1858 of 2,100 of the store's simulation. | Both voters lost power while a learner held an entry that the leader had sent but not synced. The rule is older than these commits, and the journal knew the case, but the manual did not. 76ff07d passed the same seeds, which there produce other schedules. | Fixed by the reviewer in 2ce9942 ([R18a](storage-lost-replicas.md#rules)): `TestPowerLossJustBeforeAPromotionNeedsNoOperator` fails without it. 3,000 seeds then passed. |
 | The store's simulation no longer replayed about one seed in ten. | Since 5974448 the first merge waits for the recovery. A merge flushes, and the seed does not decide when one is due. | Fixed by the reviewer in be6b3cc; 80 seeds replay. |
 | No random test started a transfer of changed keys beside the log. | They never reach its thresholds. | b363945 adds `TestRandomFaultsWithChangedKeys`. It failed in 3 of 8 seeds when the sender omitted 39 entries too many. |
 | 135fb59 dropped eight cases of `TestHTTP1RequestBoundaries`. | They tested the parser loop that `net/http` replaced. | Seven are restored. The eighth concerned trailers in HTTP/1.0. |
@@ -65,7 +65,7 @@ tuning: {relay_min_nodes: 1, relay_start_rate: 1, relay_cell_size: 3, slack_perc
 Every cluster ended balanced on seven nodes, and the logs of the remaining VMs have no error. Nearly all failures of `boards` had two causes. It served nothing for about 8 s when all VMs lost power.
 The two added nodes shared a VM and some shards, which stopped when that VM lost power. One of them then needed 5 s to open its data, beside seven other starting nodes.
 
-The fix of the second finding came later, and ran on one machine only.
+The fix of the second finding, 2ce9942, came later and ran on one machine only. So did 8d5778f, by which a large window follows the delay of its replies; it was read too.
 
 ## On one machine
 
@@ -74,3 +74,6 @@ The fix of the second finding came later, and ran on one machine only.
 | 824f2e6 | `go test -race` of the store, the event loop, the node, the agent host, the network and the client | No race |
 | 156ec96 | `TestRandomFaults*` and `TestRandomMoves` with `-seeds 60` | Passed |
 | 156ec96, built with `-race` | `bench --workload boards --storage-nodes 3 --shards 24 --keys 6000 --rate 250 --duration 130s --faults all --seed 701`, with five partitions per node, the tuning above and cells of 2 | 32,479 transactions; no race and no violation |
+| 2ce9942 | `audit --seed 702 --overlap --snapshots --storage-nodes 6 --shards 12 --clients 12 --bulk-percent 1 --fault-time 5s --duration 3m` | 83,637 calls; passed |
+| 2ce9942 | `audit --seed 703 --faults long-outage,long-pause,kill-all --shards 6 --clients 12 --bulk-percent 2 --duration 150s` | 77,309 calls; passed |
+| 2ce9942 | `jubilee simulate --seeds 1000000`, on 20 cores | **Stopped after 594,799 seeds** and 10 minutes, to free the machine for measurements. No violation. |
