@@ -67,6 +67,9 @@ The two added nodes shared a VM and some shards, which stopped when that VM lost
 
 The fix of the second finding, 2ce9942, came later and ran on one machine only. So did 8d5778f, by which a large window follows the delay of its replies; it was read too.
 
+840c6cc and aceea5d, which change the estimate of queueing, came after all runs and were only read. They affect no answer. One untested concern remains: `delay.Base` now rises only after eight
+consecutive replies with fewer than eight requests in progress. A client whose calls all have eight or more requests may therefore keep its least window after a lasting rise of its round trip by more than 150 ms.
+
 ## On one machine
 
 | Commit | Run | Result |
