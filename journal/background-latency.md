@@ -21,6 +21,8 @@ above 8 ms, and switched variants every few seconds. A sampler logged each VM's 
 | The sync beside the loop | 28.4, 88 |
 | An eighth of the log's tail in memory, to shorten the collector's mark phase | 27.6, 72 |
 
+On a later and faster build, the p99 was 52 ms with the loader's wait of 2 ms, 70 ms with 0.6 ms and 64 ms with none, over 40 s each.
+
 No variant moved the median, and a p99 of 30 s depends on a few events. But in the same run, the median of 10 s went from 24 ms at a steal time of 1% of a core to 38 ms at 11%.
 
 A run of 21 minutes had the default ID retention, so the deletion of its own status records began after 10. The p50 of each minute was 30 to 45 ms before that, and 25 to 34 ms after. A linear fit over its 240 windows of 5 s:

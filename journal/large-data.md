@@ -63,6 +63,29 @@ The checks of 10.0 million transactions on these VMs, and of 7.9 million on the 
 Two power losses of all nodes, with 1.8 GB under `GOMEMLIMIT=256MiB` and `--purge-interval 2m`, hit direct merges and patches. No replica
 needed a snapshot, and the read-back of all 2.8 million keys found no violation.
 
+## Results after [the work on the tail](background-latency.md)
+
+These are of `b363945`, on one set of VMs, one run each. The large data had been written by `76ff07d`, and its nodes had been mostly idle for the 35 minutes before. They merged 8 to 10 shards each during the run, where a steady state has 8 or more.
+
+| Figure | Cached, 80 s | Large, 30 min | Target |
+|---|---|---|---|
+| Peak | 14,077/s | 10,092/s, or 72% | 60%: met |
+| Failures | 0 | 0 in 4.0 million | Met |
+| Commit p50, p99 (ms) | 22.0, 48.7 | 24.9, 58.8 | 1.5 times the p99: met at 1.21 |
+| Commit p99 of the worst 10 s (ms) | 55.5 | 172.5 | Twice the run's p99: **missed** at 2.9 |
+| Bytes per commit | 32 KB | 49 KB | 25 KB: [**missed**](cold-key-designs.md#where-the-bytes-go) |
+| Mean steal time of the three VMs (% of a core) | 7 | 3 | |
+
+- **The steal time favors the ratio of the p99.** On the second set, at a quiet time and near `f99126c`, large data had 47 ms over 58 s, and cached data 29 ms over 40 s. That is 1.6 times, and a miss.
+- That peak lasted 70 s. Nine minutes at saturation on the second set, with merges at their steady rate, gave about 9,900/s, or 68% of its cached 14,639/s. I changed little that could raise this ratio from 52%: `9f38307` and the work
+  on the request path are in it, and the earlier run had more steal time.
+- Ten single seconds had a p99 above 125 ms, and three of them 192 to 252 ms. No storage VM had a steal time above 30% of a core in any second. This build logged no steps, so **their cause is unknown**.
+  In the earlier run of 21 minutes, the worst window was 1.6 times the run's p99.
+- The mean of the seconds' p50 was 21 to 30 ms in each minute, with no step when status collection began. No leader moved for load.
+
+The check of 10.1 million transactions, which covers the earlier experiments on these VMs, found no violation.
+
 ## Open
 
 One run at saturation completed nothing twice in 225 s, for about 2 and 3 s. No leader changed, and all nodes were mostly idle. I did not find whether the client, the tunnel or a disk had stalled.
+It [did not recur](background-latency.md#the-stall-at-saturation).

@@ -36,6 +36,11 @@ which replace about 14 million distinct keys per hour:
 No method that frees the space within an hour is cheap at that size. The other two were not built. The default stays at one hour, and the sizing guide gives the cost
 of each interval. At 24 hours it falls below that of the merges that the size of the runs causes anyway.
 
+## A run with the default interval
+
+On a local cluster of three nodes, I imported 806 MB and an address, deleted both, and left it idle. The data directories had 1,340 to 1,428 MiB, and 12 files had the address. After 45 minutes one file had it.
+After 48 none had, and each directory had 1 MiB.
+
 ## Opening a damaged directory
 
 Pebble treats any invalid record of its manifest as a torn end, and then deletes the tables that it no longer lists: one flipped bit removed 13 of 15. The log had the

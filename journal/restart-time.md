@@ -31,6 +31,8 @@ If the leader has merged the shard since the follower's position, it cannot tell
 
 A run can start long before the follower's position. A version contains the index of its entry, so the sender now skips the records that the follower has. Deletions have no version, and are always sent.
 
+The delayed merge made the store's simulation nondeterministic in about one seed of ten, because it then flushed dirty records at a random threshold. My test runs missed that, and a review found it (`be6b3cc`).
+
 ## Limits
 
 The time grows with the absence, not with the data. Beyond the log, which is about 110 s at this rate, a shard that its leader has merged meanwhile is copied whole.
