@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 var (
@@ -184,6 +186,18 @@ func TestSlowDisksCauseNoRefusalOfALightLoad(t *testing.T) {
 		assert.Empty(t, calls.refusalLatencies)
 		assert.Greater(t, calls.getDoneShare(), 0.9, calls)
 	})
+}
+
+func TestClientOfWideCallsLearnsALongerRoundTrip(t *testing.T) {
+	n := newFullGate(20)
+	now := time.Duration(0)
+	for _, latency := range []time.Duration{time.Millisecond, 400 * time.Millisecond} {
+		for range 1000 {
+			now += 20 * time.Millisecond
+			n.ObserveReply(writer.LatencySample{Latency: latency}, now)
+		}
+	}
+	assert.False(t, n.client.IsCongested(now))
 }
 
 func TestStallingClientCausesNoFailure(t *testing.T) {

@@ -50,7 +50,8 @@ func (n *nodeGate) RemoveRequest(byteCount int) {
 func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) {
 	n.mutex.Lock()
 	var replyDelay time.Duration
-	requestCount := int(n.client.usedCost.Load() / requestCost)
+	// At the least limit, one wide call is in progress, however many requests it has.
+	requestCount := int(min(n.client.usedCost.Load(), n.client.limit.Load()) / requestCost)
 	if sample.Latency > 0 && sample.IsWrite {
 		replyDelay = n.writeBase.MeasureDelay(sample.Latency, requestCount)
 	} else if sample.Latency > 0 {

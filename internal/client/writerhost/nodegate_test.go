@@ -13,6 +13,7 @@ func newFullGate(requestCount int64) *nodeGate {
 	n := &nodeGate{client: &clientGate{}}
 	n.usedCost.Store(requestCount * requestCost)
 	n.client.usedCost.Store(requestCount * requestCost)
+	n.client.limit.Store(requestCount * requestCost)
 	n.limit.Store(requestCount * requestCost)
 	return n
 }

@@ -49,6 +49,12 @@ func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {
 	return max(q[loadKind].GetDelay(now), q[checkKind].GetDelay(now), q[writeKind].GetDelay(now))
 }
 
+// countCompetingRequests returns the requests in progress. One wide call has a request on every shard, so those beyond the usual five do not count.
+func (h *Host) countCompetingRequests() int {
+	const usualShardCount = 5
+	return int(h.budget[agent.CountIndex].Load()) - max(h.config.ExpectedAgentCount-usualShardCount, 0)
+}
+
 // GetQueueing returns the highest queueing that a shard of h reports.
 func (h *Host) GetQueueing() time.Duration {
 	var highestMs uint32

@@ -180,7 +180,7 @@ func bindToAgent[Result any](s *supervisor, meter *kindMeter, done func(Result, 
 	return func(result Result, err error) {
 		s.postCall(func() {
 			if meter != nil && err == nil {
-				meter.addLatency(s.elapsed-submittedAt, int(s.host.budget[agent.CountIndex].Load()), s.elapsed)
+				meter.addLatency(s.elapsed-submittedAt, s.host.countCompetingRequests(), s.elapsed)
 			}
 			if s.agent != nil && s.replacementCount == replacementCount {
 				done(result, err)
