@@ -1,6 +1,6 @@
 # 300,000 transactions a second on 400 machines
 
-[Two](400-nodes-with-relays.md) [earlier](400-nodes-with-event-loop.md) runs at this rate collapsed. This entry has the runs with [the nodes' reports of queueing](flow-control.md), the
+[Two](400-nodes-with-relays.md) [earlier](400-nodes-with-event-loop.md) runs at this rate collapsed. This entry has the runs with [the nodes' reports of queueing](reported-queueing.md), the
 [standby relay](small-clients.md) and the Raft partitions: a rehearsal on 99 nodes, 400 two-core nodes, and 63 eight-core nodes. **The rate held for 6 minutes. Most other targets are missed.**
 
 All use `boards`, `--id-retention 1m` and default settings, unless stated. Load VMs have four cores. The VMs share their hosts and send through a tunnel. A new storage VM first wrote to up to 3 GiB of its memory, or 6 GiB with eight cores,

@@ -29,6 +29,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [contended-conditions.md](contended-conditions.md) | Conditions and writes of one field in alternating batches |
 | [hot-cards.md](hot-cards.md) | The messages and second read rounds of hot cards; a latency model of 2,000 shards |
 | [event-loop.md](event-loop.md) | One event loop per process; the roofline with packets and syncs; what did not help with relays |
+| [request-path-results.md](request-path-results.md) | The request path against the release, the null system and its targets; what batching can buy |
 | [agent-rounds.md](agent-rounds.md) | Rounds of the agent loops, and the savings that did not show |
 | [cpu-per-transaction.md](cpu-per-transaction.md) | Allocation, profile-guided optimization, pauses and loops once the profile is flat |
 | [protocol-allocation.md](protocol-allocation.md) | Allocations and copies in the agent and the writer |
@@ -165,21 +166,23 @@ These are the targets of the work after release e4c8eb3. The entries above have 
 
 | Area | Target | Measured | Verdict |
 |---|---|---|---|
-| [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations; 320 of 332 mutations detected, and 12 redundant | Met |
-| [Audit](audit-after-e4c8eb3.md) | No broken promise on separate machines | 209,222 calls on 9 machines at 4717c7e; later commits on one machine only | Met at that commit |
+| [Simulation](../docs/simulation.md) | 1,000,000 seeds with no violation | 0 violations at bbd341e, and in 594,799 seeds at 2ce9942 | Met at the first commit |
+| [Audit](audit-after-76ff07d.md) | No broken promise on separate machines | 204,530 calls on 9 machines at b363945; later commits on one machine only | Met at that commit |
 | [Real-time order](real-time-order.md) | No card with the old access list, without a token | No violation under all faults; 1.9% more CPU | Met, with an assumption on clock rates |
 | Maintenance | Two intact replicas serve within 5 s | 0.9 to 3.9 s | Met |
 | | Service within 3 s of a partial partition | 0.5 to 1.8 s | Met |
-| [Request path](event-loop.md) | Within 1.4 times the null system on 12 nodes | p50 1.3 to 1.6 times; p99 1.6 to 2.1 times | **Missed** |
-| | 5,000 per core, and 80,000/s | 3,167 per core, and a peak of 78,700/s | **Missed** |
-| | At 10,000/s: 2,000 per core and 4.5 ms | 1,139 and 8.7 ms | **Missed** |
-| | p99 of the other shards when a node is killed; paused | 1.02 to 1.12 times; 0.76 to 1.06 times. The one pause on the [results page](../docs/performance.md#faults-under-load) gave 2.2 to 2.8 times. | Met, except in that run |
-| [Flow control](flow-control.md) | Goodput and quick refusals under overload | Met for gRPC at twice the peak; JSON has 38 to 48% goodput; slow refusals at ten times | **Missed** in part |
-| | Small calls beside large ones | p99 9 to 18 times | **Missed** |
-| [Large data](large-data.md) | 60% of the cached peak | 52% | **Missed** |
-| | p99 near that of cached data | 150 ms against 47 | **Missed** |
-| | Bytes written per commit | 54 KB | **Missed** |
-| | 30 minutes without a failure, with level metadata | No failure; metadata levels off; background work still shows in the latency | Met in part |
+| [Request path](request-path-results.md) | Within 1.4 times the null system on 12 nodes; 24,000/s within 100 ms | p50 1.3 to 1.8 times, p99 1.2 to 2.3 times; below 15,000/s | **Missed** |
+| | 5,000 per core, and 80,000/s | 2,555 to 2,752 per core at 60,000/s, which is below the release; a peak of 72,000/s | **Missed** |
+| | At 10,000/s: 2,000 per core and 4.5 ms | 1,096 to 1,139, and 8.7 to 9.7 ms | **Missed** |
+| | [Peers](../docs/performance.md#other-systems): 5 times the peak, 3 times per core, ahead at 32 callers | 3.9, 1.8 and 0.51 times PostgreSQL | **Missed** |
+| | One caller: at most 1.4 times etcd's commit | 1.1 times | Met |
+| | p99 of the other shards when a node is killed; paused | Unchanged; 4.6 to 16 times, one run each on two machines | Met; **Missed** |
+| [Flow control](reported-queueing.md) | Goodput and quick refusals under overload | Library: 89 to 111%, refusals in up to 160 ms. [Coordinators](http-serving.md): met for unary gRPC; 28 to 51% over HTTP/1.1 | **Missed** in part |
+| | [Small calls beside large ones](heavy-callers.md): 5 times | 2.8 to 5.0 times; up to 8.6 through JSON | Met, except for JSON |
+| [Large data](large-data.md) | 60% of the cached peak | 68 to 72% | Met |
+| | p99 within 1.5 times that of cached data; no 10 s above twice the p99 | 1.2 and 1.6 times; 2.9 times | Met in one pair of two; **Missed** |
+| | 25 KB written per commit | 49 KB | **Missed** |
+| | 30 minutes without a failure; a killed node's shards serve in 1.5 s; it votes in 10 s | No failure; in 5 of 6 kills; 7.0 to 9.3 s | Met, but for one kill |
 | Contention | Paired updates: p99 at most 2 times | 1.96 to 2.25 times | **Missed** in some runs |
 | | One ID sent twice: at most 2 times | 1.3 to 1.7 times | Met |
 | | Transfers: 80% goodput; waits within 250 ms | Goodput met; the slowest wait was 259 to 274 ms at 30,000/s offered | **Missed** by 24 ms |

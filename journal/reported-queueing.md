@@ -93,6 +93,7 @@ nothing while fewer than 8 requests are in progress, and only then learns a high
 | **Also, half of a reply's own delay counts once the node reports 40 ms** | 1,307 of 84 |
 | The same from 112 ms | 1,112 of 128 |
 
+A reviewer then saw that one wide call alone has 8 requests. The counts now leave those out.
 A busy client can still see some seconds of refusals when the disks of its nodes become much slower, until few enough requests remain.
 
 ## One budget per node
