@@ -94,6 +94,8 @@ nothing while fewer than 8 requests are in progress, and only then learns a high
 | The same from 112 ms | 1,112 of 128 |
 
 A reviewer then saw that one wide call alone has 8 requests. The counts now leave those out.
+Under the race detector, three tests of the coordinator were then refused, with 200 callers of large values on one node. So the share now applies only with more than three nodes, and the test of many small clients
+has six nodes instead of three. Three nodes with hundreds of clients thus have only their windows. A node that reported its number of clients would be the better rule.
 A busy client can still see some seconds of refusals when the disks of its nodes become much slower, until few enough requests remain.
 
 ## One budget per node

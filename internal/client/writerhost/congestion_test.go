@@ -129,7 +129,7 @@ func TestSaturatedClusterDoesNotCollapse(t *testing.T) {
 // One request of each client is more than a node serves in its target delay, so windows alone cannot hold its queue.
 func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, rate = 3, 1200
+		const nodeCount, rate = 6, 2400
 		m := newModel(t, nodeCount, 160)
 		m.offerLoad(rate, baselineDuration, nil)
 		for _, node := range m.nodes {

@@ -11,8 +11,8 @@ import (
 const (
 	// The rate of replies is averaged over rateInterval. One gap between replies counts up to maxReplyGap, so a stall keeps it.
 	rateInterval, maxReplyGap = 250 * time.Millisecond, 50 * time.Millisecond
-	// minReplyCount is the least estimate of the replies of rateInterval.
-	minReplyCount = 4
+	// minReplyCount is the least estimate of the replies of rateInterval. A lower one is too uncertain to refuse calls.
+	minReplyCount = 25
 )
 
 // gate is a window, and the calls that wait for it in arrival order. It is safe for concurrent use.
