@@ -1,0 +1,65 @@
+// Package knownbug marks the assertions that an open bug is expected to fail. README.md lists those bugs.
+//
+// A marked test does its setup with its own testing.T, so a setup error fails it. Only the assertions on the
+// argument of check are expected to fail. They state the correct behavior, so a fix only removes the mark.
+package knownbug
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ExpectFailure runs check, and fails t unless an assertion in it fails. bugName is the NAME of journal/bug-NAME.md.
+func ExpectFailure(t testing.TB, bugName string, check func(t require.TestingT)) {
+	t.Helper()
+	if !runCheck(t, bugName, check) {
+		t.Errorf("the check of known bug %s passes: remove its mark, and its row in README.md", bugName)
+	}
+}
+
+// AllowFailure is ExpectFailure for a bug that depends on timing: t also passes if check passes.
+func AllowFailure(t testing.TB, bugName string, check func(t require.TestingT)) {
+	t.Helper()
+	if !runCheck(t, bugName, check) {
+		t.Logf("known bug %s did not occur in this run", bugName)
+	}
+}
+
+func runCheck(t testing.TB, bugName string, check func(t require.TestingT)) (hasFailed bool) {
+	t.Helper()
+	var recorder failureRecorder
+	recorder.recordFailures(check)
+	if recorder.hasFailed {
+		t.Logf("expected failure of known bug %s: %s", bugName, strings.Join(recorder.messages, "\n"))
+	}
+	return recorder.hasFailed
+}
+
+// failureRecorder is a require.TestingT for one goroutine.
+type failureRecorder struct {
+	hasFailed bool
+	messages  []string
+}
+
+func (r *failureRecorder) Errorf(format string, arguments ...any) {
+	r.hasFailed = true
+	r.messages = append(r.messages, fmt.Sprintf(format, arguments...))
+}
+
+func (r *failureRecorder) FailNow() {
+	r.hasFailed = true
+	panic(r)
+}
+
+// recordFailures runs check up to its first FailNow. Any other panic propagates.
+func (r *failureRecorder) recordFailures(check func(t require.TestingT)) {
+	defer func() {
+		if cause := recover(); cause != nil && cause != r {
+			panic(cause)
+		}
+	}()
+	check(r)
+}

@@ -1,0 +1,43 @@
+package knownbug
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// recordingTest counts the errors that a mark reports to its test.
+type recordingTest struct {
+	testing.TB
+	errorCount int
+}
+
+func (r *recordingTest) Errorf(string, ...any) { r.errorCount++ }
+
+func TestOnlyADeterministicCheckFailsByPassing(t *testing.T) {
+	passingCheck := func(t require.TestingT) { require.Equal(t, 1, 1) }
+	failingCheck := func(t require.TestingT) { assert.Equal(t, 1, 2) }
+	abortingCheck := func(t require.TestingT) {
+		require.Equal(t, 1, 2)
+		panic("the check continued after FailNow")
+	}
+	for index, test := range []struct {
+		mark               func(testing.TB, string, func(require.TestingT))
+		check              func(require.TestingT)
+		expectedErrorCount int
+	}{
+		{ExpectFailure, passingCheck, 1}, {ExpectFailure, failingCheck, 0}, {ExpectFailure, abortingCheck, 0},
+		{AllowFailure, passingCheck, 0}, {AllowFailure, failingCheck, 0}, {AllowFailure, abortingCheck, 0},
+	} {
+		markedTest := &recordingTest{TB: t}
+		test.mark(markedTest, "example", test.check)
+		assert.Equal(t, test.expectedErrorCount, markedTest.errorCount, "case %d", index)
+	}
+}
+
+func TestPanicIsNoExpectedFailure(t *testing.T) {
+	require.PanicsWithValue(t, "setup error", func() {
+		ExpectFailure(t, "example", func(require.TestingT) { panic("setup error") })
+	})
+}
