@@ -16,7 +16,7 @@ import (
 )
 
 // WireVersion is the version of the frames and of the messages in them. Peers must have the same.
-const WireVersion = 3
+const WireVersion = 4
 
 var errConnectionLimit = errors.New("the node has too many connections for its limit on open files")
 

@@ -246,7 +246,7 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 		node     NodeID
 		expected string
 	}{
-		{newerClient, 1, "peer storage-1 has wire version 3, but this process has version 4"},
+		{newerClient, 1, "peer storage-1 has wire version 4, but this process has version 5"},
 		{startClient(t, cluster, func(config *Config) { config.Cluster = &resharded }), 1, "placement fingerprint"},
 		{startClient(t, cluster, func(config *Config) { config.Cluster = &swapped }), 2, "not storage-2"},
 		{startClient(t, otherCluster, func(config *Config) { config.Cluster = cluster.Config }), 1, "unknown authority"},
