@@ -48,6 +48,10 @@ var (
 	// ErrUnsettledCommit means that a commit did not start, because the session has an earlier
 	// commit with an unknown outcome that could not be settled; see [UnsettledCommitError].
 	ErrUnsettledCommit = writer.ErrUnsettledCommit
+	// ErrPredecessorAborted means that an earlier commit of the session, whose outcome was unknown, is
+	// aborted; see [PredecessorAbortedError]. This commit is not committed either. The session's next one
+	// proceeds, so first repeat the earlier writes if later ones depend on them.
+	ErrPredecessorAborted = writer.ErrPredecessorAborted
 	// ErrClosed means that the client is closed.
 	ErrClosed = writerhost.ErrClosed
 	// ErrTransactionFinished means that a Snapshot or Transaction was used after its closure returned.
@@ -67,6 +71,8 @@ type (
 	OutcomeUnknownError = writer.OutcomeUnknownError
 	// UnsettledCommitError has the ID of the earlier commit, and the Cause.
 	UnsettledCommitError = writer.UnsettledCommitError
+	// PredecessorAbortedError has the ID of the earlier commit.
+	PredecessorAbortedError = writer.PredecessorAbortedError
 	// IDRangeError has IsFromFuture, the IDTime and the ClusterTime.
 	IDRangeError = writer.IDRangeError
 )

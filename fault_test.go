@@ -27,6 +27,10 @@ func TestSessionSettlesUnknownCommitBeforeItsNextCommit(t *testing.T) {
 		require.NotErrorIs(t, err, jubilee.ErrNotCommitted)
 		require.Equal(t, []jubilee.TransactionID{unknown.ID}, session.GetUnknownCommits())
 
+		if !shouldCommit {
+			_, err = session.Commit(t.Context(), newIncrement(uuid.Nil, "second"))
+			requirePredecessorAborted(t, err, unknown.ID)
+		}
 		second := commitWrites(t, session, jubilee.PutValue("second", nil))
 		require.Empty(t, session.GetUnknownCommits())
 		first, err := cluster.Client.NewSession().GetOutcome(t.Context(), unknown.ID)

@@ -35,7 +35,8 @@ func (s *Session) MergeToken(token Token) error {
 }
 
 // GetUnknownCommits returns the IDs of the session's commits that ended with [ErrOutcomeUnknown] and
-// are not resolved yet. The session's next commit settles them first, to be ordered after them.
+// are not resolved yet. The session's next commit settles them first, to be ordered after them, and fails
+// with [ErrPredecessorAborted] if one is aborted.
 func (s *Session) GetUnknownCommits() []TransactionID {
 	var ids []TransactionID
 	for _, id := range s.state.GetUnknownIDs() {
@@ -44,8 +45,19 @@ func (s *Session) GetUnknownCommits() []TransactionID {
 	return ids
 }
 
-// WaiveUnknownCommit lets later commits proceed without settling id. If id is committed, they may
-// then be ordered before it.
+// AddUnknownCommit adds an element of another session's [Session.GetUnknownCommits], as MergeToken
+// adds its token. It returns [ErrInvalidArgument] unless id is a UUIDv7.
+func (s *Session) AddUnknownCommit(id TransactionID) error {
+	converted := record.ConvertUUID(id)
+	if !converted.IsValid() {
+		return fmt.Errorf("%w: transaction ID %s is not a UUIDv7", ErrInvalidArgument, id)
+	}
+	s.state.AddUnknownID(converted)
+	return nil
+}
+
+// WaiveUnknownCommit lets later commits proceed without settling id. They may then commit without it,
+// or be ordered before it.
 func (s *Session) WaiveUnknownCommit(id TransactionID) {
 	s.state.RemoveUnknownID(record.ConvertUUID(id))
 }

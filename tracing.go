@@ -37,6 +37,7 @@ var errorTypes = []struct {
 	{ErrInvalidArgument, "invalid_argument"},
 	{ErrOverloaded, "overloaded"},
 	{ErrUnsettledCommit, "unsettled_commit"},
+	{ErrPredecessorAborted, "predecessor_aborted"},
 	{ErrConflict, "conflict"},
 	{ErrShardUnavailable, "shard_unavailable"},
 	{ErrClosed, "closed"},

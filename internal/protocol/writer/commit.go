@@ -75,6 +75,10 @@ type Commit struct {
 	phase       commitPhase
 	// unknownIDs are the session's unknown commits that phaseSettling settles.
 	unknownIDs []record.ID
+	// knownAbortedID is the session's lastAbortedID at the start of the call.
+	knownAbortedID *record.ID
+	// abortedPredecessorID is the aborted transaction that failure names, or zero.
+	abortedPredecessorID record.ID
 	// failure is the error to report, unless the ID turns out to be committed.
 	failure error
 	// shouldAbortID means that failure aborts a caller-supplied ID permanently. Otherwise it is a refusal.
@@ -106,6 +110,8 @@ func NewCommit(shardCount int, session *Session, request CommitRequest) (*Commit
 		task:     task{session: session},
 		identity: identity{id: request.ID, isGenerated: request.ID == record.ID{}},
 		afterIDs: slices.Clone(request.AfterIDs),
+
+		knownAbortedID: session.lastAbortedID.Load(),
 	}
 	err := validateIDs(request.ID, request.AfterIDs)
 	if err == nil && len(request.Writes)+len(request.Conditions)+len(request.AfterIDs) == 0 {
@@ -138,6 +144,10 @@ func (c *Commit) startOperation() {
 		return
 	}
 	c.unknownIDs = slices.DeleteFunc(c.session.GetUnknownIDs(), func(id record.ID) bool { return id == c.id })
+	if abortedID := c.session.lastAbortedID.Load(); abortedID != c.knownAbortedID && *abortedID != c.id {
+		c.handleAbortedPredecessor(*abortedID)
+		return
+	}
 	for index, id := range slices.Concat(c.unknownIDs, c.afterIDs) {
 		c.sendStatusQuery(record.GetFinalAttempt(id), true, index)
 	}
@@ -159,23 +169,39 @@ func (c *Commit) handleReply(r *request, reply *message.Message) {
 
 // handlePredecessor handles the settled outcome of an element of unknownIDs followed by afterIDs.
 func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
-	if afterIndex := index - len(c.unknownIDs); afterIndex >= 0 {
-		id := c.afterIDs[afterIndex]
-		if c.learnOutcome(id, outcome).State != message.Outcome_COMMITTED {
-			c.failure, c.shouldAbortID = &ConditionError{Index: afterIndex, AfterID: id.UUID()}, true
-			c.confirmFailure()
-			return
-		}
+	var id record.ID
+	afterIndex := index - len(c.unknownIDs)
+	if afterIndex >= 0 {
+		id = c.afterIDs[afterIndex]
 	} else {
 		c.writer.countPath("T2 unknown commit settled")
-		if id := c.unknownIDs[index]; c.learnOutcome(id, outcome).State == message.Outcome_EXPIRED {
-			c.finishRefused(&UnsettledCommitError{ID: id.UUID(), Cause: errPredecessorOutOfRange})
-			return
-		}
+		id = c.unknownIDs[index]
 	}
-	if c.liveCount == 0 {
+	switch state := c.learnOutcome(id, outcome).State; {
+	case state == message.Outcome_ABORTED:
+		c.handleAbortedPredecessor(id)
+	case state != message.Outcome_COMMITTED && afterIndex >= 0:
+		c.abortWithFailure(&ConditionError{Index: afterIndex, AfterID: id.UUID()})
+	case state != message.Outcome_COMMITTED:
+		c.finishRefused(&UnsettledCommitError{ID: id.UUID(), Cause: errPredecessorOutOfRange})
+	case c.liveCount == 0:
 		c.startAttempt()
 	}
+}
+
+// handleAbortedPredecessor fails the commit, whose caller may rely on the writes of id (T2).
+func (c *Commit) handleAbortedPredecessor(id record.ID) {
+	c.abortedPredecessorID = id
+	if afterIndex := slices.Index(c.afterIDs, id); afterIndex >= 0 {
+		c.abortWithFailure(&ConditionError{Index: afterIndex, AfterID: id.UUID()})
+	} else {
+		c.abortWithFailure(&PredecessorAbortedError{ID: id.UUID()})
+	}
+}
+
+func (c *Commit) abortWithFailure(failure error) {
+	c.failure, c.shouldAbortID = failure, true
+	c.confirmFailure()
 }
 
 // handleFinalOutcome handles an outcome that concerns the whole ID, and reports whether it was one.
@@ -187,6 +213,8 @@ func (c *Commit) handleFinalOutcome(outcome *message.Outcome) bool {
 	case message.Outcome_EXPIRED:
 		c.handleIDOutOfRange(outcome.ClusterTimeMs, false)
 		return true
+	case message.Outcome_ABORTED:
+		c.session.reportAbort(c.id)
 	}
 	isOwnCommit := c.mayCommit() && outcome.State == message.Outcome_COMMITTED
 	if isOwnCommit {
@@ -327,6 +355,9 @@ func (c *Commit) finishRefused(cause error) {
 
 func (c *Commit) finishOperation(err error) {
 	c.Result.ID, c.Err = c.id, err
+	if c.abortedPredecessorID != (record.ID{}) && errors.Is(err, c.failure) {
+		c.session.reportAbort(c.abortedPredecessorID)
+	}
 	if c.transaction != nil {
 		c.transaction.identity = c.identity
 		if !c.ShouldRestart() {

@@ -22,6 +22,8 @@ var (
 	ErrShardUnavailable = errors.New("shard is unavailable")
 	ErrConflict         = errors.New("conflict with a concurrent transaction")
 	ErrUnsettledCommit  = errors.New("an earlier commit of the session is unsettled")
+
+	ErrPredecessorAborted = errors.New("an earlier commit of the session is aborted")
 )
 
 // ErrRestart tells the caller of a Transaction's operation to call Restart and run its closure again.
@@ -116,6 +118,15 @@ func (e *UnsettledCommitError) Error() string {
 }
 
 func (e *UnsettledCommitError) Unwrap() []error { return []error{ErrUnsettledCommit, e.Cause} }
+
+// PredecessorAbortedError names the session's earlier commit whose outcome was unknown, and is an abort (T2).
+type PredecessorAbortedError struct{ ID uuid.UUID }
+
+func (e *PredecessorAbortedError) Error() string {
+	return fmt.Sprintf("the session's earlier transaction %s, whose outcome was unknown, is aborted", e.ID)
+}
+
+func (e *PredecessorAbortedError) Unwrap() error { return ErrPredecessorAborted }
 
 // IDRangeError reports an ID that is older than the retention period, or from the future.
 type IDRangeError struct {

@@ -34,7 +34,9 @@ func (q *OutcomeQuery) startOperation() {
 }
 
 func (q *OutcomeQuery) handleReply(_ *request, reply *message.Message) {
-	q.Result = q.learnOutcome(q.id, getOutcome(reply))
+	if q.Result = q.learnOutcome(q.id, getOutcome(reply)); q.Result.State == message.Outcome_ABORTED {
+		q.session.reportAbort(q.id)
+	}
 	q.finishTask()
 }
 
@@ -53,7 +55,8 @@ func (q *OutcomeQuery) cancelOperation(cause error) {
 }
 
 // learnOutcome returns what the outcome of any attempt of id says about the whole ID, and records
-// it in the session (T2). The token rises before the ID leaves the unknown commits.
+// it in the session (T2). The token rises before the ID leaves the unknown commits. An aborted ID stays
+// there until a result reports the abort.
 func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResult {
 	switch {
 	case outcome.CommitTs != 0:
@@ -61,7 +64,6 @@ func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResul
 		t.session.RemoveUnknownID(id)
 		return OutcomeResult{State: message.Outcome_COMMITTED, CommitTs: outcome.CommitTs}
 	case isAbortFinal(outcome):
-		t.session.RemoveUnknownID(id)
 		return OutcomeResult{State: message.Outcome_ABORTED}
 	case outcome.State == message.Outcome_EXPIRED:
 		t.writer.observeClusterTime(outcome.ClusterTimeMs)

@@ -15,6 +15,9 @@ type Session struct {
 	mutex sync.Mutex
 	// unknownIDs is bounded by the number of concurrent commits, since a commit first empties it.
 	unknownIDs []record.ID
+	// lastAbortedID is the latest unknown commit that a call has reported as aborted, or nil. A commit
+	// fails if it changes between the start of its call and its first attempt.
+	lastAbortedID atomic.Pointer[record.ID]
 }
 
 // GetToken returns the session token.
@@ -49,4 +52,15 @@ func (s *Session) RemoveUnknownID(id record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(other record.ID) bool { return other == id })
+}
+
+// reportAbort removes id from the unknown commits, because the result of a call states that it is aborted.
+// lastAbortedID changes first, so a commit that misses id in GetUnknownIDs finds it there.
+func (s *Session) reportAbort(id record.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.Index(s.unknownIDs, id); index >= 0 {
+		s.lastAbortedID.Store(new(id))
+		s.unknownIDs = slices.Delete(s.unknownIDs, index, index+1)
+	}
 }

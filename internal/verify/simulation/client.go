@@ -21,7 +21,7 @@ type client struct {
 	timeout time.Duration
 	// dependencyTs is the largest commit timestamp that the session has observed.
 	dependencyTs uint64
-	// unknownTransactions holds the commits that ended with an unknown outcome and were not waived.
+	// unknownTransactions holds the commits that ended with an unknown outcome and were neither waived nor reported as aborted.
 	unknownTransactions []*transaction
 }
 
@@ -144,6 +144,7 @@ func (c *client) checkConditionError(call callContext, conditions []writer.Condi
 	}
 	if afterID := record.ConvertUUID(failure.AfterID); afterID.IsValid() {
 		c.countPath("client: after-transaction not committed")
+		c.removeUnknownTransaction(afterID)
 		mayBeFromFuture := afterID.GetTimeMs() > call.startTimeMs+(c.agentConfig.IDFutureTolerance-c.maxClusterTimeError).Milliseconds()
 		if !mayBeFromFuture && !c.mayBeExpired(afterID) {
 			c.oracle.recordAborted(c.oracle.getTransaction(afterID))
@@ -242,6 +243,10 @@ func (c *client) runCommit(commit *writer.Commit, id record.ID, submitted *submi
 func (c *client) recordCommitResult(commit *writer.Commit, submitted *submission) {
 	t := c.oracle.getTransaction(commit.Result.ID)
 	c.checkRefusal(commit.Err)
+	if aborted, isAborted := errors.AsType[*writer.PredecessorAbortedError](commit.Err); isAborted {
+		c.countPath("client: commit failed after an aborted predecessor")
+		c.recordAborted(c.oracle.getTransaction(record.ConvertUUID(aborted.ID)))
+	}
 	switch {
 	case commit.Err == nil:
 		c.countPath("client: commit succeeded")
@@ -258,15 +263,25 @@ func (c *client) recordCommitResult(commit *writer.Commit, submitted *submission
 		c.countPath("client: ID reused with different writes")
 	case errors.Is(commit.Err, writer.ErrNotCommitted) && t.id.IsValid():
 		c.countPath("client: commit aborted")
-		c.oracle.recordAborted(t)
+		c.recordAborted(t)
 	}
 	c.oracle.recordRefused(submitted)
+}
+
+// recordAborted handles a result that reports t as aborted. Later commits need not follow it.
+func (c *client) recordAborted(t *transaction) {
+	c.oracle.recordAborted(t)
+	c.removeUnknownTransaction(t.id)
+}
+
+func (c *client) removeUnknownTransaction(id record.ID) {
+	c.unknownTransactions = slices.DeleteFunc(c.unknownTransactions, func(t *transaction) bool { return t.id == id })
 }
 
 // waiveUnknownCommit stops ordering the session's commits after id.
 func (c *client) waiveUnknownCommit(id record.ID) {
 	c.session.RemoveUnknownID(id)
-	c.unknownTransactions = slices.DeleteFunc(c.unknownTransactions, func(t *transaction) bool { return t.id == id })
+	c.removeUnknownTransaction(id)
 }
 
 // queryOutcome runs Settle if shouldAbort is set, and otherwise GetOutcome.
@@ -292,7 +307,7 @@ func (c *client) checkOutcome(call callContext, t *transaction, shouldAbort bool
 	case message.Outcome_COMMITTED:
 		c.observeTimestamp(c.oracle.recordCommitted(t, result.CommitTs))
 	case message.Outcome_ABORTED:
-		c.oracle.recordAborted(t)
+		c.recordAborted(t)
 	case message.Outcome_EXPIRED:
 		if !c.mayBeExpired(t.id) {
 			c.reportViolation("false-expiry", "%s is reported as expired, but is within the retention period", formatID(t.id))

@@ -65,7 +65,7 @@ type submission struct {
 	// isRefused reports that the client heard that this submission did not commit.
 	isCommitted, isRefused bool
 	// afterTransactions must all have committed. unknownTransactions are the earlier commits of the
-	// session whose outcome was unknown.
+	// session whose outcome was unknown, and that were neither waived nor reported as aborted.
 	afterTransactions, unknownTransactions []*transaction
 }
 

@@ -105,8 +105,8 @@ func (o *oracle) checkCommit(t *transaction) {
 		}
 	}
 	for _, earlier := range request.unknownTransactions {
-		if earlier != t && (earlier.commitTs >= t.commitTs || earlier.committed == nil && !earlier.hasFinalAbort) {
-			o.reportViolation("session-order", "%v does not follow the outcome of %v, an earlier commit of its session", t, earlier)
+		if earlier != t && (earlier.commitTs >= t.commitTs || earlier.committed == nil) {
+			o.reportViolation("session-order", "%v does not follow a commit of %v, an earlier transaction of its session", t, earlier)
 		}
 	}
 	o.checkBounds(t)

@@ -68,6 +68,7 @@ var expectedPaths = []string{
 	"store: late CAS recreated a deleted key", "store: request failed",
 	"writer: C1 retry found COMMITTED", "writer: C5 min above max", "writer: C8 attempt retracted", "writer: C9 outcome unknown",
 	"writer: R4 ReadAt", "writer: R4 restart: snapshot too old", "writer: R5 restart: key changed", "writer: R6 conflict",
+	"client: commit failed after an aborted predecessor",
 	"writer: T2 unknown commit settled", "writer: T3 generated ID replaced", "writer: T4 attempt superseded",
 	"writer: attempt retried", "writer: attempt waited for a down shard", "writer: request timed out",
 	"writer: shard marked down", "writer: shard probed",

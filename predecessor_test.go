@@ -1,0 +1,108 @@
+package jubilee_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/jubileetest"
+)
+
+// commitWithUnknownOutcome returns the ID of a commit of session that stays undecided.
+func commitWithUnknownOutcome(t *testing.T, cluster *jubileetest.Cluster, session *jubilee.Session) jubilee.TransactionID {
+	t.Helper()
+	cluster.InjectUnknownOutcome(false)
+	result, err := session.Commit(t.Context(), newIncrement(uuid.Nil, "removal"))
+	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+	return result.ID
+}
+
+func requirePredecessorAborted(t *testing.T, err error, expected jubilee.TransactionID) {
+	t.Helper()
+	var aborted *jubilee.PredecessorAbortedError
+	require.ErrorAs(t, err, &aborted)
+	require.Equal(t, expected, aborted.ID)
+	require.ErrorIs(t, err, jubilee.ErrPredecessorAborted)
+	require.ErrorIs(t, err, jubilee.ErrNotCommitted)
+}
+
+func TestAbortedPredecessorAbortsTheCallersID(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session := cluster.Client.NewSession()
+	removalID, post := commitWithUnknownOutcome(t, cluster, session), newIncrement(generateID(t, cluster), "card")
+	_, err := session.Commit(t.Context(), post)
+	requirePredecessorAborted(t, err, removalID)
+	_, err = session.Commit(t.Context(), post)
+	require.ErrorIs(t, err, jubilee.ErrAborted)
+	require.False(t, readItem(t, session, "card").Exists)
+}
+
+func TestAbortedPredecessorFailsAClosureInProgress(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session := cluster.Client.NewSession()
+	removalID := commitWithUnknownOutcome(t, cluster, session)
+	_, err := session.RunTransaction(t.Context(), jubilee.TransactionOptions{}, func(ctx context.Context, tx *jubilee.Transaction) error {
+		_, _ = session.Commit(ctx, newIncrement(uuid.Nil, "other")) // This concurrent call settles the removal.
+		return tx.AddWrites(jubilee.PutValue("card", nil))
+	})
+	requirePredecessorAborted(t, err, removalID)
+	require.False(t, readItem(t, session, "card").Exists)
+}
+
+func TestReportedAbortDoesNotFailLaterCommits(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session := cluster.Client.NewSession()
+	for _, learnAbort := range []func(jubilee.TransactionID){
+		session.WaiveUnknownCommit,
+		func(id jubilee.TransactionID) {
+			_, err := session.Settle(t.Context(), id)
+			require.NoError(t, err)
+		},
+		func(id jubilee.TransactionID) {
+			_, err := cluster.Client.NewSession().Settle(t.Context(), id)
+			require.NoError(t, err)
+			_, err = session.Commit(t.Context(), newIncrement(id, "removal"))
+			require.ErrorIs(t, err, jubilee.ErrAborted)
+		},
+		func(id jubilee.TransactionID) {
+			post := newIncrement(uuid.Nil, "card")
+			post.AfterTransactionIDs = session.GetUnknownCommits()
+			_, err := session.Commit(t.Context(), post)
+			var failed *jubilee.ConditionError
+			require.ErrorAs(t, err, &failed)
+			require.Equal(t, id, failed.AfterID)
+		},
+	} {
+		learnAbort(commitWithUnknownOutcome(t, cluster, session))
+		commitWrites(t, session, jubilee.PutValue("other", nil))
+	}
+}
+
+func TestRetryOfACommittedIDLeavesTheAbortToTheNextCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session, committed := cluster.Client.NewSession(), newIncrement(generateID(t, cluster), "other")
+	_, err := session.Commit(t.Context(), committed)
+	require.NoError(t, err)
+	removalID := commitWithUnknownOutcome(t, cluster, session)
+	_, err = session.Commit(t.Context(), committed)
+	require.NoError(t, err)
+	_, err = session.Commit(t.Context(), newIncrement(uuid.Nil, "card"))
+	requirePredecessorAborted(t, err, removalID)
+}
+
+func TestUnknownCommitMovesToAnotherSession(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session, removalID := cluster.Client.NewSession(), commitWithUnknownOutcome(t, cluster, cluster.Client.NewSession())
+	require.ErrorIs(t, session.AddUnknownCommit(uuid.Nil), jubilee.ErrInvalidArgument)
+	require.NoError(t, session.AddUnknownCommit(removalID))
+	_, err := session.Commit(t.Context(), newIncrement(uuid.Nil, "card"))
+	requirePredecessorAborted(t, err, removalID)
+}
