@@ -261,6 +261,12 @@ const (
 	SnapshotRequest_ADVANCE SnapshotRequest_Action = 9
 	// Ends the barrier of a snapshot that is still pinned (V6).
 	SnapshotRequest_END_BARRIER SnapshotRequest_Action = 10
+	// Raises importHorizon to id_horizon_ms, which must not be ahead of the cluster time (S10). Clients may send it.
+	SnapshotRequest_EXPIRE_IDS SnapshotRequest_Action = 11
+	// Replies once every version that was prepared at or below snapshot_ts is durably resolved (S6).
+	SnapshotRequest_AWAIT_OUTCOMES SnapshotRequest_Action = 12
+	// Replies once no record has data that was deleted or overwritten at or below snapshot_ts (S11).
+	SnapshotRequest_PURGE SnapshotRequest_Action = 13
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -277,19 +283,25 @@ var (
 		8:  "RESTORE_IDS",
 		9:  "ADVANCE",
 		10: "END_BARRIER",
+		11: "EXPIRE_IDS",
+		12: "AWAIT_OUTCOMES",
+		13: "PURGE",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
-		"PROBE":         0,
-		"PIN":           1,
-		"SCAN":          2,
-		"RELEASE":       3,
-		"RENEW":         4,
-		"BEGIN_RESTORE": 5,
-		"END_RESTORE":   6,
-		"SCAN_IDS":      7,
-		"RESTORE_IDS":   8,
-		"ADVANCE":       9,
-		"END_BARRIER":   10,
+		"PROBE":          0,
+		"PIN":            1,
+		"SCAN":           2,
+		"RELEASE":        3,
+		"RENEW":          4,
+		"BEGIN_RESTORE":  5,
+		"END_RESTORE":    6,
+		"SCAN_IDS":       7,
+		"RESTORE_IDS":    8,
+		"ADVANCE":        9,
+		"END_BARRIER":    10,
+		"EXPIRE_IDS":     11,
+		"AWAIT_OUTCOMES": 12,
+		"PURGE":          13,
 	}
 )
 
@@ -2702,7 +2714,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\"j\n" +
 	"\vInheritance\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
-	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\xfb\x03\n" +
+	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\xaa\x04\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -2714,7 +2726,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\x12=\n" +
 	"\vdecided_ids\x18\a \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12,\n" +
-	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\"\x9f\x01\n" +
+	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\"\xce\x01\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -2727,7 +2739,11 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vRESTORE_IDS\x10\b\x12\v\n" +
 	"\aADVANCE\x10\t\x12\x0f\n" +
 	"\vEND_BARRIER\x10\n" +
-	"\"\xea\x02\n" +
+	"\x12\x0e\n" +
+	"\n" +
+	"EXPIRE_IDS\x10\v\x12\x12\n" +
+	"\x0eAWAIT_OUTCOMES\x10\f\x12\t\n" +
+	"\x05PURGE\x10\r\"\xea\x02\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +

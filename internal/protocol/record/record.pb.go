@@ -1026,6 +1026,8 @@ type Shard struct {
 	// The id_horizon_ms of the latest restore, and whether it is incomplete (S8).
 	RestoreTimeMs int64 `protobuf:"varint,11,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
 	IsRestoring   bool  `protobuf:"varint,12,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	// IDs whose time is below this may have committed in a cluster whose export was imported (S10).
+	ImportHorizonMs int64 `protobuf:"varint,13,opt,name=import_horizon_ms,json=importHorizonMs,proto3" json:"import_horizon_ms,omitempty"`
 	// Intent records list every key with an acknowledged, unresolved version (G10). It is false in a shard of a
 	// release without them, until data_scan has ended.
 	HasIntents    bool          `protobuf:"varint,20,opt,name=has_intents,json=hasIntents,proto3" json:"has_intents,omitempty"`
@@ -1120,6 +1122,13 @@ func (x *Shard) GetIsRestoring() bool {
 		return x.IsRestoring
 	}
 	return false
+}
+
+func (x *Shard) GetImportHorizonMs() int64 {
+	if x != nil {
+		return x.ImportHorizonMs
+	}
+	return 0
 }
 
 func (x *Shard) GetHasIntents() bool {
@@ -1611,7 +1620,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rResolvedState\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
 	"resolvedTs\x12U\n" +
-	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersions\"\xb0\x04\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersions\"\xdc\x04\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -1622,7 +1631,8 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rsnapshot_pins\x18\n" +
 	" \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\fsnapshotPins\x12&\n" +
 	"\x0frestore_time_ms\x18\v \x01(\x03R\rrestoreTimeMs\x12!\n" +
-	"\fis_restoring\x18\f \x01(\bR\visRestoring\x12\x1f\n" +
+	"\fis_restoring\x18\f \x01(\bR\visRestoring\x12*\n" +
+	"\x11import_horizon_ms\x18\r \x01(\x03R\x0fimportHorizonMs\x12\x1f\n" +
 	"\vhas_intents\x18\x14 \x01(\bR\n" +
 	"hasIntents\x12<\n" +
 	"\tdata_scan\x18\x15 \x01(\v2\x1f.jubilee.record.v1.ScanProgressR\bdataScan\x12>\n" +

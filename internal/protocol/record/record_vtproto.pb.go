@@ -815,6 +815,11 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ImportHorizonMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportHorizonMs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsRestoring {
 		i--
 		if m.IsRestoring {
@@ -1519,6 +1524,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.IsRestoring {
 		n += 2
+	}
+	if m.ImportHorizonMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportHorizonMs))
 	}
 	if m.HasIntents {
 		n += 3
@@ -3557,6 +3565,25 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportHorizonMs", wireType)
+			}
+			m.ImportHorizonMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportHorizonMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasIntents", wireType)
@@ -6303,6 +6330,25 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportHorizonMs", wireType)
+			}
+			m.ImportHorizonMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportHorizonMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasIntents", wireType)
