@@ -47,6 +47,8 @@ type tlsSession struct {
 	stream *tls.Conn
 	peer   credentials.Identity
 	lane   lane
+	// isProbe is set on the accepting side of a connection with purposeProbe.
+	isProbe bool
 	// peerProcess is zero unless the peer acts as a storage node.
 	peerProcess nodeProcess
 	// material is at most as new as the credentials of the handshake. checkCredentials advances it.
@@ -173,7 +175,7 @@ func (t *Transport) acceptHello(ctx context.Context, s *tlsSession) error {
 	if err := cmp.Or(err, binary.Write(s.stream, binary.BigEndian, local)); err != nil {
 		return err
 	}
-	s.lane = remote.Header.Lane
+	s.lane, s.isProbe = remote.Header.Lane, purpose == purposeProbe
 	if purpose == purposeNode {
 		if err := local.Body.Verdict.getError(claimed.Node); err != nil {
 			return err

@@ -104,3 +104,13 @@ func TestAddressOfARemovedNodeDoesNotAdmitACopy(t *testing.T) {
 	startNode(t, cluster, 4, withPlacement)
 	require.ErrorIs(t, startNode(t, copyCluster(t, cluster, 2, 3), 2, withPlacement).dialNode(t, 4), ErrOtherDeployment)
 }
+
+func TestProbeBecomesNoConnection(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1), startClient(t, cluster)
+	probe, err := client.dialAddress(t.Context(), cluster.Config.StorageNodes[0].Address, laneProtocol, purposeProbe, client.config.Credentials.NewClientConfig(1))
+	require.NoError(t, err)
+	probe.socket.Close()
+	node.Close() // Waits for the goroutine that has accepted the probe.
+	require.Zero(t, node.lastConnectionID.Load())
+}

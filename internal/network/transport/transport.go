@@ -244,6 +244,10 @@ func (t *Transport) Serve(listener net.Listener) {
 }
 
 func (t *Transport) serveSession(session *tlsSession) {
+	if session.isProbe {
+		session.socket.Close()
+		return
+	}
 	connection := t.newConnection(session.peer, t.config.Handler)
 	// A storage node that this process does not know may connect: one of the two needs a newer table.
 	if destination := t.getDestination(session.peer.NodeID); destination != nil && session.peer != t.config.Credentials.Identity {
