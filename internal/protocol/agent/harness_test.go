@@ -36,7 +36,8 @@ type harness struct {
 	completions   []func()
 	lastRequestID uint64
 	// events describes the messages that the agent has sent since the last step.
-	events []string
+	events    []string
+	lastReply *message.Message
 }
 
 func newHarness(adjustConfig func(*Config)) *harness {
@@ -106,6 +107,7 @@ func newStatusReply(request *message.Message) *message.Message {
 }
 
 func (h *harness) SendReply(to Address, reply *message.Message) {
+	h.lastReply = reply
 	h.events = append(h.events, fmt.Sprintf("T%d %s", to, describeReply(reply)))
 }
 

@@ -65,7 +65,9 @@ type keyState struct {
 	writeWatchers []*task
 	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
 	readRefresh, writeRefresh *refresh
-	watchedRefreshes          []*refresh
+	// orderingRefresh is the latest one for writes of entries.
+	orderingRefresh  *refresh
+	watchedRefreshes []*refresh
 	// refreshedTs is the largest timestamp of a completed readRefresh. Every version that is undecided
 	// now, or is added later, commits above it (R4).
 	refreshedTs hlc.Timestamp

@@ -10,7 +10,7 @@ import (
 // isOverwrittenBy reports whether the outcome of v has no effect once write has committed at or above
 // timestamp (G9). A field write to an absent item would create it, and so keep an effect.
 func (v *version) isOverwrittenBy(write *item.Write, timestamp hlc.Timestamp) bool {
-	if v.state != versionUndecided || v.stored.MaxCommitTs == 0 || v.stored.MaxCommitTs >= timestamp || !write.Overwrites(&v.Write) {
+	if v.state != versionUndecided || !v.commitsBelow(timestamp) || !write.Overwrites(&v.Write) {
 		return false
 	}
 	k, isWhole := v.key, func(other *version) bool { return other.Footprint.IsWhole() }

@@ -94,6 +94,7 @@ func (r *prepareRequest) makeProgress() {
 	}
 	if r.phase == prepareWriting && r.waitForWrites() {
 		r.startRefresh()
+		r.startOrderingRefresh()
 		r.phase = prepareRefreshing
 	}
 	if r.phase == prepareRefreshing && r.waitForRefresh() {
@@ -145,16 +146,43 @@ func (r *prepareRequest) startRefresh() {
 	for index := range r.keys {
 		k, write := r.keys[index].key, &r.keys[index].write
 		var shared **refresh
-		if own := r.keys[index].version; write.Footprint.IsWhole() && own != nil && own.getLowerBound() > r.refreshTs {
+		if write.Footprint.IsWhole() && r.keys[index].canShareRefresh() {
 			shared = &k.writeRefresh
 		}
-		r.awaitVersions(k, &write.Footprint, func(v *version) bool {
-			return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard || v.isOverwrittenBy(write, r.refreshTs)
-		}, shared)
+		r.awaitVersions(k, &write.Footprint, func(v *version) bool { return r.needsNoRefresh(v) || v.isOverwrittenBy(write, r.refreshTs) }, shared)
 	}
 	if slices.ContainsFunc(r.refreshes, func(f *refresh) bool { return len(f.awaited) > 0 }) {
 		r.agent.countPath(pathPrepareRefresh)
 	}
+}
+
+// startOrderingRefresh implements C2 for the versions of other names. The version of an item is its largest commitTs,
+// so a write below an acknowledged one would leave it unchanged.
+func (r *prepareRequest) startOrderingRefresh() {
+	whole, overlappingCount := item.NewWholeFootprint(), len(r.refreshes)
+	for index := range r.keys {
+		key := &r.keys[index]
+		if key.version == nil || key.write.Footprint.IsWhole() {
+			continue
+		}
+		var shared **refresh
+		if key.canShareRefresh() {
+			shared = &key.key.orderingRefresh
+		}
+		r.awaitVersions(key.key, &whole, func(v *version) bool { return r.needsNoRefresh(v) || v.commitsBelow(r.refreshTs) }, shared)
+	}
+	for _, f := range r.refreshes[overlappingCount:] {
+		f.isForOrdering = true
+	}
+}
+
+func (r *prepareRequest) needsNoRefresh(v *version) bool {
+	return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard
+}
+
+// canShareRefresh reports whether no request with the same refreshTs awaits the version of p, which its own request skips.
+func (p *prepareKey) canShareRefresh() bool {
+	return p.version != nil && p.version.getLowerBound() > p.request.refreshTs
 }
 
 // executeKeys evaluates the conditions and adds the versions, in one step with the last guard check.
@@ -169,10 +197,11 @@ func (r *prepareRequest) executeKeys() {
 	}
 	r.phase, r.unverifiedStatusCount = prepareWriting, a.unverifiedStatusCount
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
+	guardEndTs := a.getGuardEndTs(r.attempt.Number) // C4: the reply has one bound for all guards, and addVersion moves the clock.
 	for index := range r.keys {
 		key := &r.keys[index]
 		if !key.conditionFootprint.IsEmpty() {
-			r.maxCommitTs = a.getGuardEndTs(r.attempt.Number)
+			r.maxCommitTs = guardEndTs
 			key.addGuard(r.maxCommitTs)
 			r.originTs = key.findOriginTs(max(r.originTs, r.body.KnownTs)) // V4
 		}

@@ -17,6 +17,8 @@ type refresh struct {
 	awaited   []*version
 	// coversKey reports that no undecided version of the key was left out of awaited, unless it commits above timestamp.
 	coversKey bool
+	// isForOrdering reports that the requests need no outcome, only a clock at or above each commitTs (C2).
+	isForOrdering bool
 	// newestCommitTs is the largest commit timestamp among the versions that were awaited, and that may
 	// have committed before the requests arrived.
 	newestCommitTs hlc.Timestamp
@@ -86,6 +88,9 @@ func (f *refresh) findAwaited() *version {
 func (r *keyRequest) waitForRefresh() bool {
 	for ; len(r.refreshes) > 0; r.refreshes = r.refreshes[1:] {
 		f := r.refreshes[0]
+		if f.isForOrdering {
+			r.agent.skipUnreachableVersions(f)
+		}
 		if v := f.findAwaited(); v != nil {
 			r.setBlocker(f.key, v.attempt)
 			r.hasWaited = r.hasWaited || r.blockingShard != r.agent.config.Shard
@@ -103,6 +108,14 @@ func (r *keyRequest) waitForRefresh() bool {
 		}
 	}
 	return true
+}
+
+// skipUnreachableVersions moves the clock to the maxCommitTs of the next versions of f whose status shards are unreachable (C2).
+func (a *Agent) skipUnreachableVersions(f *refresh) {
+	for v := f.findAwaited(); v != nil && v.stored.MaxCommitTs != 0 && a.isStatusUnreachable(v.attempt); v = f.findAwaited() {
+		a.clock.Observe(v.stored.MaxCommitTs)
+		f.awaited = f.awaited[1:]
+	}
 }
 
 // advanceRefreshes wakes the requests whose refresh of k is complete, and those that wait for a late

@@ -64,6 +64,11 @@ func (v *version) getLowerBound() hlc.Timestamp {
 	}
 }
 
+// commitsBelow reports whether v has a maxCommitTs, and that is below timestamp.
+func (v *version) commitsBelow(timestamp hlc.Timestamp) bool {
+	return v.stored.MaxCommitTs != 0 && v.stored.MaxCommitTs < timestamp
+}
+
 // isAcknowledgedHere reports whether this agent has stored v and replied for it.
 func (v *version) isAcknowledgedHere() bool {
 	return v.acknowledgedTs != 0 && v.acknowledgedTs != hlc.Infinity

@@ -154,7 +154,7 @@ var chunkMutations = []mutation{
 	newMutation("L3.delete", "chunks", "protocol/agent/scan.go",
 		"s.deleteEntry(entry, nil)", ""),
 	newMutation("G9.bound", "all", "protocol/agent/overwrite.go",
-		" || v.stored.MaxCommitTs >= timestamp", ""),
+		" || !v.commitsBelow(timestamp)", ""),
 	newMutation("G9.reply", "all", "protocol/agent/prepare.go",
 		"reply.MaxCommitTs = hlc.MinBound(reply.MaxCommitTs, key.version.stored.MaxCommitTs)", ""),
 	newMutation("G9.footprint", "TestRaceFieldWriteOverwritesOnlyItsField", "protocol/item/write.go",

@@ -123,7 +123,10 @@ func (o *oracle) checkCommit(t *transaction) {
 
 func (o *oracle) checkKeyRequest(t *transaction, key *message.KeyPrepare) {
 	state, _ := o.replayKey(key.Key, wholeItem, t.commitTs-1)
-	names := getWrittenNames(key.Operations)
+	var names nameSet
+	if len(key.Operations) > 0 { // Each write changes the version of the whole item.
+		names = wholeItem
+	}
 	for _, condition := range key.Conditions {
 		names |= getConditionNames(condition)
 		if !state.satisfiesCondition(condition) {

@@ -32,11 +32,14 @@ func (s *scenario) isPinned() bool { return len(s.loadShardRecord(0).SnapshotPin
 func TestRaceDeposedAgentStoresNoPreImage(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		snapshotTs, deposed := s.pinSnapshot(), s.getNewestHost(0)
-		s.advanceClock(2, 2*snapshotLookahead)
-		held := s.commitInDoubt(setField(s.keys[0], "b"))
+		held := s.holdMessages(isResolve)
+		waitForCommit, heldCommit := s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], "b")}})
 		deposed.pause()
 		s.takeOver(0)
 		s.Less(s.requireCommit(s.addClient(), setField(s.keys[0], "a")), snapshotTs)
+		s.advanceClock(2, 2*snapshotLookahead)
+		heldCommit.deliverAll()
+		s.Greater(waitForCommit().Result.CommitTs, snapshotTs)
 
 		// The deposed agent learns of the write above the snapshot, but not of the one below it.
 		for _, e := range held.envelopes {
@@ -104,19 +107,20 @@ func TestRacePreImageWaitsForCeiling(t *testing.T) {
 		s.advanceClock(2, 2*snapshotLookahead)
 		held := s.commitInDoubt(setField(s.keys[0], "b"))
 
-		// Of the agent's further writes only pre-images apply, so its successor does not learn the commitTs.
+		// None of the agent's further writes applies, so its successor must ask for the commitTs.
 		s.interceptBatch = func(host *agentHost, batch kv.Batch, _ func([]kv.Result, error)) bool {
 			if host != owner || !slices.ContainsFunc(batch.Operations, isCAS) {
 				return false
 			}
 			preImages := slices.DeleteFunc(slices.Clone(batch.Operations), func(o kv.Operation) bool { return o.Key[:1] != record.PreImageKeyPrefix })
-			(&heldBatch{host: host, batch: kv.Batch{Operations: preImages}}).applyCASes()
+			s.Empty(preImages, "the stored ceilingTs is below the snapshot")
 			return true
 		}
 		s.deliverMessage(held.envelopes[slices.IndexFunc(held.envelopes, isResolve)])
 		s.runFor(10 * time.Millisecond)
 		s.restartAgent(0)
-		s.Less(s.requireCommit(s.addClient(), setField(s.keys[0], "a")), snapshotTs)
+		held.isStopped = true
+		s.Greater(s.requireCommit(s.addClient(), setField(s.keys[0], "a")), snapshotTs)
 		s.releaseSnapshot(snapshotTs)
 	})
 }
