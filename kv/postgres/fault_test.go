@@ -82,12 +82,22 @@ func waitUntilTransactionAge(t *testing.T, server *storeserver.Server, age time.
 func TestLocksOfAnUnresponsiveAgentAreReleased(t *testing.T) {
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
-	server.RequireSetting("transaction_timeout") // docs/own-store.md states this limit of releases before 17.
 	successor := openStore(t, newConfig(server))
 	completion := startStalledWrite(t, server, 64<<10, t.Context().Done())
 	waitUntilWritable(t, successor)
 	require.Equal(t, "0", server.ExecuteSQL("SELECT length(value) FROM jubilee WHERE key = 'key'"))
 	require.ErrorIs(t, <-completion, kv.ErrUnavailable)
+}
+
+// The transaction_timeout of this write is 36 s, so only the successor can end it earlier, as in a release without that setting.
+func TestSuccessorTerminatesTheSessionOfAnUnresponsiveAgent(t *testing.T) {
+	t.Parallel()
+	server, resume := storeserver.StartPostgres(t), make(chan struct{})
+	defer close(resume)
+	successor := openStore(t, newConfig(server))
+	completion := startStalledWrite(t, server, 30<<20, resume)
+	waitUntilWritable(t, successor)
+	require.Empty(t, completion, "the stalled call has reached its timeout")
 }
 
 func TestLargeWriteMayOutlastTheDefaultTransactionTimeout(t *testing.T) {

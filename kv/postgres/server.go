@@ -34,7 +34,7 @@ const sessionSQL = `SET default_transaction_isolation = 'read committed'; SET pl
 // timeoutSQL makes the server end the work of an agent that has paused or vanished in the middle of a batch.
 // Its row locks would block every other agent, whose abandoned backends would then exhaust max_connections.
 // None of these timeouts interrupts a commit that waits for a standby. transaction_timeout needs
-// PostgreSQL 17; before it, only the TCP timeouts release locks.
+// PostgreSQL 17; terminateStalledSQL works in every release.
 const timeoutSQL = `SET lock_timeout = '2s'; SELECT set_config(name, '5s', false) FROM pg_settings WHERE name = 'transaction_timeout';
 	SET tcp_keepalives_idle = '2s'; SET tcp_keepalives_interval = '1s'; SET tcp_keepalives_count = 3; SET tcp_user_timeout = '5s'`
 
@@ -42,12 +42,15 @@ const timeoutSQL = `SET lock_timeout = '2s'; SELECT set_config(name, '5s', false
 type server struct {
 	name        string
 	quotedTable string
+	shardCount  int
 	statements  statements
 	pool        *pgxpool.Pool
 	// verifyTargetAttributes implements the URL's target_session_attrs, or is nil.
 	verifyTargetAttributes pgconn.ValidateConnectFunc
-	// needsStandbyCheck holds until verifyStandbys has passed once.
+	// needsStandbyCheck holds until standbysSQL has passed once.
 	needsStandbyCheck atomic.Bool
+	generation        atomic.Pointer[generation]
+	lastHost          atomic.Pointer[pgconn.FallbackConfig]
 }
 
 type connectableKey struct{}
@@ -61,7 +64,8 @@ func markConnectable(ctx context.Context) context.Context {
 
 func newServer(config *Config, index int) (*server, error) {
 	s := &server{name: fmt.Sprintf("PostgreSQL server %d", index+1), quotedTable: pgx.Identifier{config.Table}.Sanitize()}
-	s.statements = newStatements(s.quotedTable)
+	s.statements, s.shardCount = newStatements(s.quotedTable), config.ShardCount
+	s.generation.Store(&generation{})
 	poolConfig, err := pgxpool.ParseConfig(config.Servers[index].URL)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", s.name, kv.ErrMisconfigured, err)
@@ -81,49 +85,48 @@ func newServer(config *Config, index int) (*server, error) {
 		return dialer.DialContext(ctx, network, address)
 	}
 	s.needsStandbyCheck.Store(!config.AllowAsynchronousStandbys)
-	s.verifyTargetAttributes, connectionConfig.ValidateConnect = connectionConfig.ValidateConnect, s.verifyHost
+	s.verifyTargetAttributes, connectionConfig.ValidateConnect = connectionConfig.ValidateConnect, s.newHostValidator(false)
+	connectionConfig.OnNotice = handleNotice
 	connectionConfig.ConnectTimeout = cmp.Or(connectionConfig.ConnectTimeout, connectTimeout)
 	poolConfig.BeforeClose = func(connection *pgx.Conn) {
 		if connection.IsClosed() { // After a timeout, pgx would keep the pool's slot for 15 s, waiting for a dead host.
 			connection.PgConn().Conn().Close()
 		}
 	}
-	poolConfig.MinConns, poolConfig.MinIdleConns, poolConfig.MaxConns, poolConfig.AfterConnect = 0, 0, maxConnectionCount, s.prepareSession
+	poolConfig.MinConns, poolConfig.MinIdleConns, poolConfig.MaxConns, poolConfig.BeforeConnect = 0, 0, maxConnectionCount, s.orderHosts
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), poolConfig)
 	return s, err
 }
 
 // prepareServer creates the table if config says so, and makes the checks of a first session.
 func (s *server) prepareServer(ctx context.Context, config *Config) error {
-	ctx, cancel := context.WithTimeout(markConnectable(ctx), 2*connectTimeout)
+	connectionConfig := s.pool.Config().ConnConfig
+	connectionConfig.ValidateConnect = s.newHostValidator(config.CreatesTable)
+	ctx, cancel := context.WithTimeout(markConnectable(ctx), time.Duration(2+len(connectionConfig.Fallbacks))*connectTimeout)
 	defer cancel()
-	connection, err := pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
-	if err != nil {
-		return s.describeError(err)
-	}
-	defer connection.Close(ctx)
-	if config.CreatesTable {
-		_, err = connection.Exec(ctx, s.statements.createTable)
-	}
+	_ = s.orderHosts(ctx, connectionConfig) // It never fails.
+	connection, err := pgx.ConnectConfig(ctx, connectionConfig)
 	if err == nil {
-		err = s.prepareSession(ctx, connection)
+		connection.Close(ctx)
 	}
 	return s.describeError(err)
 }
 
-// prepareSession ends with a write. A primary that has restarted shows commits that never reached a
-// synchronous standby; this commit waits for them too, since the log is replicated in order.
-func (s *server) prepareSession(ctx context.Context, connection *pgx.Conn) error {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	if err := verifyReplicationProgress(ctx, connection.PgConn()); err != nil {
-		return err
+// newHostValidator returns what runs on each new connection. After an error, pgx tries the next host of the URL.
+func (s *server) newHostValidator(createsTable bool) pgconn.ValidateConnectFunc {
+	return func(ctx context.Context, connection *pgconn.PgConn) error {
+		err := s.verifyHost(ctx, connection)
+		if err == nil && createsTable {
+			err = connection.Exec(ctx, s.statements.createTable).Close()
+		}
+		if err == nil {
+			err = s.prepareSession(ctx, connection)
+		}
+		if err != nil {
+			return s.newHostError(err)
+		}
+		return nil
 	}
-	if _, err := connection.Exec(ctx, sessionSQL+"; "+timeoutSQL); err != nil {
-		return err
-	}
-	_, err := connection.Exec(ctx, s.statements.barrier)
-	return err
 }
 
 // monitorSettings closes every connection when a setting becomes unsafe or the host read-only. New ones try each host.
@@ -131,7 +134,11 @@ func (s *server) monitorSettings(ctx context.Context) {
 	for wait.ForDuration(ctx, monitorInterval) == nil {
 		checkContext, cancel := context.WithTimeout(markConnectable(ctx), connectTimeout)
 		err := s.pool.AcquireFunc(checkContext, func(connection *pgxpool.Conn) error {
-			return s.verifySettings(checkContext, connection.Conn().PgConn())
+			if err := s.verifySettings(checkContext, connection.Conn().PgConn()); err != nil {
+				return err
+			}
+			_, err := queryAsSessionUser(checkContext, connection.Conn().PgConn(), terminateStalledSQL)
+			return err
 		})
 		if cancel(); errors.Is(err, kv.ErrMisconfigured) || errors.Is(err, errNotPrimary) {
 			s.pool.Reset()
@@ -139,21 +146,37 @@ func (s *server) monitorSettings(ctx context.Context) {
 	}
 }
 
-// describeError names the server, and marks the errors that only an operator can resolve.
-func (s *server) describeError(err error) error {
-	if err == nil {
-		return nil
-	}
+// hostError is the reason for leaving a host that has accepted the role.
+type hostError struct{ error }
+
+func (e hostError) Unwrap() error { return e.error }
+
+func (s *server) newHostError(err error) error { return hostError{s.classifyError(err)} }
+
+// classifyError marks the errors of the server that only an operator can resolve.
+func (s *server) classifyError(err error) error {
 	if failure, isFromServer := errors.AsType[*pgconn.PgError](err); isFromServer {
 		// The classes are authorization, unknown database, unknown schema, and access rule violation.
 		switch class := failure.Code[:min(2, len(failure.Code))]; {
 		case failure.Code == "42P01":
-			err = fmt.Errorf("%w: table %s does not exist: the servers or the prefix differ from those at initialization", kv.ErrMisconfigured, s.quotedTable)
+			return fmt.Errorf("%w: table %s does not exist: the servers or the prefix differ from those at initialization", kv.ErrMisconfigured, s.quotedTable)
 		case class == "28" || class == "3D" || class == "3F" || class == "42":
-			err = fmt.Errorf("%w: %w", kv.ErrMisconfigured, failure)
+			return fmt.Errorf("%w: %w", kv.ErrMisconfigured, failure)
 		}
-	} else if unsafe, isUnsafe := errors.AsType[unsafeError](err); isUnsafe {
+	}
+	return err
+}
+
+// describeError names the server. Among the attempts of a connection, those that got past authentication
+// decide whether an operator must act: pgx repeats them in plain text, which pg_hba.conf may reject.
+func (s *server) describeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if unsafe, isUnsafe := errors.AsType[unsafeError](err); isUnsafe {
 		err = unsafe // Without the repetition for each address that was tried.
+	} else if _, isAuthenticated := errors.AsType[hostError](err); !isAuthenticated {
+		err = s.classifyError(err)
 	}
 	if strings.Contains(err.Error(), "\n") {
 		err = singleLineError{err}

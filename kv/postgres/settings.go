@@ -33,7 +33,7 @@ const (
 		WHEN current_setting('synchronous_commit') = 'off'
 			OR current_setting('synchronous_commit') IN ('local', 'remote_write') AND current_setting('synchronous_standby_names') <> ''
 		THEN format('synchronous_commit is %s, so a crash or a failover loses acknowledged writes; run ALTER ROLE %I SET synchronous_commit = on',
-			current_setting('synchronous_commit'), current_user)
+			current_setting('synchronous_commit'), session_user)
 		WHEN EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p'
 			AND oid IN (to_regclass($1), to_regclass(CASE WHEN to_regclass($1) IS NOT NULL THEN pg_get_serial_sequence($1, 'version') END)))
 		THEN format('table %s or its sequence is unlogged, so a crash empties it', $1)
@@ -48,11 +48,25 @@ const (
 
 	// A backend keeps waiting for a standby after its client has gone.
 	replicationProgressSQL = `SELECT 'commits have been waiting for a synchronous standby for more than 3 s' FROM pg_stat_activity
-		WHERE wait_event = 'SyncRep' AND usename = current_user AND query_start < now() - interval '3 s' LIMIT 1`
+		WHERE wait_event = 'SyncRep' AND usename = session_user AND query_start < now() - interval '3 s' LIMIT 1`
 )
 
-// findProblem returns "" if the query returns NULL or no row.
-func findProblem(ctx context.Context, connection *pgconn.PgConn, query string, parameters ...[]byte) (string, error) {
+// terminateStalledSQL ends each session of this adapter that blocks another while it waits for its agent, after callTimeout.
+const terminateStalledSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE usename = session_user AND wait_event_type = 'Client' AND xact_start < now() - interval '5 s' AND query LIKE '` + writeMarker + `%'
+		AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity WHERE usename = session_user AND wait_event_type = 'Lock')`
+
+// queryAsSessionUser is queryValue for pg_stat_activity, which hides the login role's sessions from a role that it has set.
+func queryAsSessionUser(ctx context.Context, connection *pgconn.PgConn, query string) (string, error) {
+	results, err := connection.Exec(ctx, "SET LOCAL ROLE NONE; "+query).ReadAll()
+	if err != nil || len(results[1].Rows) == 0 {
+		return "", err
+	}
+	return string(results[1].Rows[0][0]), nil
+}
+
+// queryValue returns "" if the query returns NULL or no row.
+func queryValue(ctx context.Context, connection *pgconn.PgConn, query string, parameters ...[]byte) (string, error) {
 	result := connection.ExecParams(ctx, query, parameters, nil, nil, nil).Read()
 	if result.Err != nil || len(result.Rows) == 0 {
 		return "", result.Err
@@ -60,13 +74,13 @@ func findProblem(ctx context.Context, connection *pgconn.PgConn, query string, p
 	return string(result.Rows[0][0]), nil
 }
 
-// verifyHost runs on each new connection. After an error, pgx tries the next host of the URL.
 func (s *server) verifyHost(ctx context.Context, connection *pgconn.PgConn) error {
 	if err := s.verifySettings(ctx, connection); err != nil {
 		return err
 	}
 	if s.needsStandbyCheck.Load() {
-		if err := verifyStandbys(ctx, connection); err != nil {
+		// Only the first connection is checked, so that attaching a backup tool cannot stop the service.
+		if err := verifyQuery(ctx, connection, standbysSQL); err != nil {
 			return err
 		}
 		s.needsStandbyCheck.Store(false)
@@ -85,21 +99,17 @@ func (s *server) verifyHost(ctx context.Context, connection *pgconn.PgConn) erro
 
 // verifySettings runs on each new connection, and periodically.
 func (s *server) verifySettings(ctx context.Context, connection *pgconn.PgConn) error {
-	if problem, err := findProblem(ctx, connection, roleSQL); err != nil {
+	if problem, err := queryValue(ctx, connection, roleSQL); err != nil {
 		return err
 	} else if problem != "" {
 		return fmt.Errorf("%w: %s", errNotPrimary, problem)
 	}
-	problem, err := findProblem(ctx, connection, settingsSQL, []byte(s.quotedTable))
-	if problem != "" {
-		return unsafeError(problem)
-	}
-	return err
+	return verifyQuery(ctx, connection, settingsSQL, []byte(s.quotedTable))
 }
 
-// verifyStandbys runs only on the first connection, so that attaching a backup tool cannot stop the service.
-func verifyStandbys(ctx context.Context, connection *pgconn.PgConn) error {
-	problem, err := findProblem(ctx, connection, standbysSQL)
+// verifyQuery returns an unsafeError if query describes a problem.
+func verifyQuery(ctx context.Context, connection *pgconn.PgConn, query string, parameters ...[]byte) error {
+	problem, err := queryValue(ctx, connection, query, parameters...)
 	if problem != "" {
 		return unsafeError(problem)
 	}
@@ -109,7 +119,7 @@ func verifyStandbys(ctx context.Context, connection *pgconn.PgConn) error {
 // verifyReplicationProgress keeps new connections from adding to the backends that wait for a lost
 // standby, until they would exhaust max_connections.
 func verifyReplicationProgress(ctx context.Context, connection *pgconn.PgConn) error {
-	problem, err := findProblem(ctx, connection, replicationProgressSQL)
+	problem, err := queryAsSessionUser(ctx, connection, replicationProgressSQL)
 	if problem != "" {
 		return errors.New(problem)
 	}

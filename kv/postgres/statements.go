@@ -18,10 +18,12 @@ const (
 	// A page ends at maxPageEntries, or with the entry that reaches maxPageBytes.
 	maxPageEntries = 4096
 	maxPageBytes   = 4 << 20
+	// writeMarker begins each statement that locks rows of the store.
+	writeMarker = "/* jubilee write */ "
 )
 
 // statements holds the SQL for one table.
-type statements struct{ createTable, barrier, read, scan, insert, update, remove string }
+type statements struct{ createTable, checkSequence, barrier, confirm, read, scan, insert, update, remove string }
 
 // newStatements takes versions from the table's sequence, so they do not repeat after a deletion.
 // The fill factor leaves room for updates that need no index entry, and the TOAST target keeps
@@ -33,12 +35,24 @@ func newStatements(quotedTable string) statements {
 		"{writes}", `(SELECT * FROM unnest($1::integer[], $2::bytea[], $3::bigint[], $4::bytea[]) request (shard, key, version, value)
 			LIMIT cardinality($1)) request`,
 		"{condition}", "stored.shard = request.shard AND stored.key = request.key AND stored.version = request.version").Replace
+	// Sessions use different rows, so that their commits do not queue for one lock.
+	newBarrier := func(condition string) string {
+		return expand(writeMarker + `INSERT INTO {table} (shard, key, value) SELECT -1 - pg_backend_pid() % 1024, '', '' WHERE ` + condition +
+			` ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT`)
+	}
 	return statements{
 		createTable: expand(`CREATE TABLE IF NOT EXISTS {table} (
 			version bigint GENERATED ALWAYS AS IDENTITY (CACHE 256), shard integer, key bytea, value bytea NOT NULL, PRIMARY KEY (shard, key)
 		) WITH (fillfactor = 70, toast_tuple_target = 8160)`),
-		// Sessions use different rows, so that their commits do not queue for one lock.
-		barrier: expand(`INSERT INTO {table} (shard, key, value) VALUES (-1 - pg_backend_pid() % 64, '', '') ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT`),
+		// The barrier rows and the leases, with the key 'l', have recent versions. The largest of all would need a scan.
+		checkSequence: expand(`SELECT CASE WHEN NOT has_sequence_privilege(name, 'SELECT, USAGE') THEN NULL
+			WHEN coalesce(pg_sequence_last_value(name::regclass), 0) < greatest((SELECT max(version) FROM {table} WHERE shard < 0),
+				(SELECT max((SELECT version FROM {table} WHERE shard = number AND key = 'l')) FROM generate_series(0, $2::integer - 1) number))
+			THEN format('sequence %s is below the stored versions, which would repeat; run SELECT setval(%L, max(version) + 1000000000) FROM %s', name, name, $1::text::regclass)
+			END FROM pg_get_serial_sequence($1, 'version') name`),
+		barrier: newBarrier("true"),
+		// It fails on a read-only server even if it writes no row.
+		confirm: newBarrier("current_setting('synchronous_standby_names') <> ''"),
 		// OFFSET 0 keeps the subquery a lookup by primary key, whatever the statistics say.
 		read: expand(`SELECT request.position, found.version, found.value
 			FROM unnest($1::integer[], $2::bytea[]) WITH ORDINALITY request (shard, key, position),
@@ -46,11 +60,11 @@ func newStatements(quotedTable string) statements {
 		scan: expand(`SELECT key, version, value FROM (
 			SELECT key, version, value, sum(length(value)) OVER (ORDER BY key ROWS UNBOUNDED PRECEDING) - length(value) AS preceding_bytes
 			FROM {table} WHERE shard = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT $4) page WHERE preceding_bytes < $5 ORDER BY key`),
-		insert: expand(`INSERT INTO {table} AS stored (shard, key, value) SELECT shard, key, value FROM {writes} ON CONFLICT (shard, key) DO NOTHING
+		insert: expand(writeMarker + `INSERT INTO {table} AS stored (shard, key, value) SELECT shard, key, value FROM {writes} ON CONFLICT (shard, key) DO NOTHING
 			RETURNING stored.shard, stored.key, stored.version`),
-		update: expand(`UPDATE {table} stored SET value = request.value, version = DEFAULT FROM {writes} WHERE {condition}
+		update: expand(writeMarker + `UPDATE {table} stored SET value = request.value, version = DEFAULT FROM {writes} WHERE {condition}
 			RETURNING stored.shard, stored.key, stored.version`),
-		remove: expand(`DELETE FROM {table} stored USING {writes} WHERE {condition} RETURNING stored.shard, stored.key, 0::bigint`),
+		remove: expand(writeMarker + `DELETE FROM {table} stored USING {writes} WHERE {condition} RETURNING stored.shard, stored.key, 0::bigint`),
 	}
 }
 
@@ -67,29 +81,46 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 			reads = append(reads, index)
 		}
 	}
-	var batch pgx.Batch
+	batch := beginTransaction(ctx)
 	if len(writes) > 0 {
 		// With one lock order, the batches of different agents cannot deadlock.
 		slices.SortFunc(writes, func(a, b int) int { return compareKeys(operations[a], operations[b].Shard, operations[b].Key) })
-		batch.Queue("BEGIN")
-		extendTransactionTimeout(ctx, &batch)
 		for len(writes) > 0 {
 			count := s.countSameStatement(operations, writes)
-			s.queueWrites(&batch, operations, writes[:count], results)
+			s.queueWrites(batch, operations, writes[:count], results)
 			writes = writes[count:]
 		}
-		batch.Queue("COMMIT")
+		s.queueCommit(batch, true)
+		if len(reads) > 0 {
+			s.queueReads(batch, operations, reads, results)
+		}
+	} else {
+		s.queueReads(batch, operations, reads, results)
+		s.queueCommit(batch, slices.ContainsFunc(operations, func(read adapter.Operation) bool { return read.Kind != kv.GetRelaxed }))
 	}
-	if len(reads) > 0 {
-		s.queueReads(&batch, operations, reads, results)
-	}
-	if err := s.pool.SendBatch(markConnectable(ctx), &batch).Close(); err != nil {
-		return nil, s.describeError(err)
+	if err := s.sendBatch(ctx, batch); err != nil {
+		return nil, err
 	}
 	return results, nil
 }
 
-// extendTransactionTimeout gives a large write the longer timeout of its ctx. Only the value 0 stops a running timer.
+func beginTransaction(ctx context.Context) *pgx.Batch {
+	batch := &pgx.Batch{}
+	batch.Queue("BEGIN")
+	extendTransactionTimeout(ctx, batch)
+	return batch
+}
+
+// queueCommit ends the transaction. With isLinearizable it commits only on a server that is still the primary: one that
+// is writable, and whose synchronous standbys acknowledge it. A replaced primary would still answer reads and mismatches.
+func (s *server) queueCommit(batch *pgx.Batch, isLinearizable bool) {
+	if isLinearizable {
+		batch.Queue(s.statements.confirm)
+	}
+	batch.Queue("COMMIT")
+}
+
+// extendTransactionTimeout gives a large call the longer timeout of its ctx. Only the value 0 stops a running timer.
 func extendTransactionTimeout(ctx context.Context, batch *pgx.Batch) {
 	deadline, _ := ctx.Deadline()
 	if timeout := time.Until(deadline); timeout > callTimeout+time.Second {
@@ -174,14 +205,18 @@ var endOfKeys = strings.Repeat("\xff", kv.MaxKeyBytes+1)
 // Scan implements adapter.Server.
 func (s *server) Scan(ctx context.Context, shard int, request kv.ScanRequest) (page kv.ScanResult, err error) {
 	limit, pageBytes := min(request.Limit, maxPageEntries), 0
-	rows, _ := s.pool.Query(markConnectable(ctx), s.statements.scan, // ForEachRow returns the error.
-		shard, append([]byte{}, request.Start...), []byte(cmp.Or(request.End, endOfKeys)), limit, maxPageBytes)
-	var key, value []byte
-	var version int64
-	_, err = pgx.ForEachRow(rows, []any{&key, &version, &value}, func() error {
-		page.Entries, pageBytes = append(page.Entries, kv.Entry{Key: string(key), Value: value, Version: kv.Version(version)}), pageBytes+len(value)
-		return nil
+	batch := beginTransaction(ctx)
+	batch.Queue(s.statements.scan, shard, append([]byte{}, request.Start...), []byte(cmp.Or(request.End, endOfKeys)), limit, maxPageBytes).Query(func(rows pgx.Rows) error {
+		var key, value []byte
+		var version int64
+		_, err := pgx.ForEachRow(rows, []any{&key, &version, &value}, func() error {
+			page.Entries, pageBytes = append(page.Entries, kv.Entry{Key: string(key), Value: value, Version: kv.Version(version)}), pageBytes+len(value)
+			return nil
+		})
+		return err
 	})
+	s.queueCommit(batch, true)
+	err = s.sendBatch(ctx, batch)
 	page.HasMore = len(page.Entries) == limit || pageBytes >= maxPageBytes
-	return page, s.describeError(err)
+	return page, err
 }

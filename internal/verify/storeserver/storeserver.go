@@ -143,13 +143,6 @@ func (s *Server) ExecuteSQL(statements ...string) (value string) {
 	return value
 }
 
-// RequireSetting treats a PostgreSQL release that lacks the setting name as a missing server.
-func (s *Server) RequireSetting(name string) {
-	if s.ExecuteSQL("SELECT name FROM pg_settings WHERE name = '"+name+"'") == "" {
-		skipUnlessRequired(s.t, "the PostgreSQL in PATH has no setting "+name)
-	}
-}
-
 func (s *Server) newCommand(arguments []string) *exec.Cmd {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Env = s.directory, []string{"PGPASSWORD=" + s.Password}

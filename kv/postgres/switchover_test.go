@@ -1,0 +1,125 @@
+package postgres_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/verify/storeserver"
+	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/postgres"
+)
+
+// startSynchronousPair returns a configuration that lists the primary, and then its standby. The table exists.
+func startSynchronousPair(t *testing.T) (primary, standby *storeserver.Server, config postgres.Config) {
+	primary = storeserver.StartPostgres(t)
+	config = newConfig(primary)
+	openStore(t, config).Close()
+	standby = primary.StartStandby()
+	changeSetting(t, primary, "synchronous_standby_names", "*")
+	waitForValue(t, primary, "SELECT sync_state FROM pg_stat_replication", "sync")
+	config.CreatesTable = false
+	config.Servers[0].URL = fmt.Sprintf("postgres://postgres@%s,%s/postgres?sslmode=disable", getAddress(t, primary), getAddress(t, standby))
+	return primary, standby, config
+}
+
+func waitForValue(t *testing.T, server *storeserver.Server, query, expected string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return server.ExecuteSQL(query) == expected }, waitTimeout, pollInterval)
+}
+
+func submitOperation(t *testing.T, store kv.Store, operation kv.Operation) (kv.Result, error) {
+	results, err := wait.ForCallback(t.Context(), func(done func([]kv.Result, error)) {
+		store.Submit(0, kv.Batch{Operations: []kv.Operation{operation}}, done)
+	})
+	if err != nil {
+		return kv.Result{}, err
+	}
+	return results[0], nil
+}
+
+// Each store has a connection to the old primary, and has written nothing since the promotion.
+func TestReplacedPrimaryServesNoRead(t *testing.T) {
+	t.Parallel()
+	for _, isReadOnly := range []bool{true, false} {
+		t.Run(fmt.Sprint("isReadOnly=", isReadOnly), func(t *testing.T) {
+			t.Parallel()
+			primary, standby, config := startSynchronousPair(t)
+			reader, scanner, swapper := openStore(t, config), openStore(t, config), openStore(t, config)
+			for _, store := range []kv.Store{reader, scanner, swapper} {
+				require.NoError(t, executeOperation(store, kv.Get))
+			}
+			if isReadOnly {
+				changeSetting(t, primary, "default_transaction_read_only", "on")
+			}
+			const version = 1
+			standby.ExecuteSQL("SELECT pg_promote()", fmt.Sprintf("INSERT INTO jubilee OVERRIDING SYSTEM VALUE VALUES (%d, 0, 'key', 'new')", version))
+			var calls sync.WaitGroup
+			requireCurrentResult := func(name string, call func() (isCurrent bool, err error)) {
+				calls.Go(func() {
+					assert.Eventually(t, func() bool {
+						isCurrent, err := call()
+						assert.True(t, isCurrent || err != nil, "%s returned the state of the old primary", name)
+						return err == nil
+					}, waitTimeout, pollInterval, name)
+				})
+			}
+			requireCurrentResult("Get", func() (bool, error) {
+				result, err := submitOperation(t, reader, kv.Operation{Kind: kv.Get, Key: "key"})
+				return result.Version != 0, err
+			})
+			requireCurrentResult("Scan", func() (bool, error) {
+				page, err := wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { scanner.Scan(0, kv.ScanRequest{Limit: 1}, done) })
+				return len(page.Entries) == 1, err
+			})
+			requireCurrentResult("CompareAndSwap", func() (bool, error) {
+				_, err := submitOperation(t, swapper, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", ExpectedVersion: version})
+				return standby.ExecuteSQL("SELECT length(value) FROM jubilee WHERE key = 'key'") == "0", err
+			})
+			calls.Wait()
+		})
+	}
+}
+
+func TestCanceledWaitForTheStandbyIsNoAcknowledgment(t *testing.T) {
+	t.Parallel()
+	primary, standby, config := startSynchronousPair(t)
+	store, completion := openStore(t, config), make(chan error, 1)
+	require.NoError(t, executeOperation(store, kv.Get))
+	standby.Crash()
+	go func() { completion <- executeOperation(store, kv.CompareAndSwap) }()
+	require.Eventually(t, func() bool {
+		primary.ExecuteSQL("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+		return len(completion) > 0
+	}, waitTimeout, pollInterval)
+	require.ErrorIs(t, <-completion, kv.ErrUnavailable)
+}
+
+func TestWaitingCommitsAreDetectedUnderAnotherRole(t *testing.T) {
+	t.Parallel()
+	primary, standby, config := startSynchronousPair(t)
+	primary.ExecuteSQL("CREATE ROLE boards", "CREATE ROLE application LOGIN IN ROLE boards PASSWORD '"+primary.Password+"'",
+		"ALTER ROLE application SET role = boards", "GRANT ALL ON jubilee TO boards")
+	config.Servers[0].URL += "&user=application"
+	store := openStore(t, config)
+	require.NoError(t, executeOperation(store, kv.Get))
+	standby.Crash()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.ErrorContains(c, executeOperation(store, kv.CompareAndSwap), "waiting for a synchronous standby")
+	}, waitTimeout, pollInterval)
+}
+
+func TestSequenceBelowTheStoredVersionsIsRefused(t *testing.T) {
+	t.Parallel()
+	server := storeserver.StartPostgres(t)
+	openStore(t, newConfig(server)).Close()
+	server.ExecuteSQL("ALTER TABLE jubilee ALTER version RESTART")
+	const repair = "SELECT setval('public.jubilee_version_seq', max(version) + 1000000000) FROM jubilee"
+	requireRefusal(t, newConfig(server), repair)
+	server.ExecuteSQL(repair)
+	require.NoError(t, executeOperation(openStore(t, newConfig(server)), kv.CompareAndSwap))
+}
