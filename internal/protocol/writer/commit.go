@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -227,7 +226,7 @@ func (c *Commit) handleFinalOutcome(outcome *message.Outcome) bool {
 		c.finishOperation(markNotCommitted(c.failure))
 	case result.State == message.Outcome_ABORTED:
 		c.finishOperation(markNotCommitted(ErrAborted))
-	case isOwnCommit || c.transaction != nil || bytes.Equal(outcome.Digest, c.plan.digest):
+	case isOwnCommit || c.transaction != nil || c.matchesDigest(outcome.Digest):
 		if !isOwnCommit {
 			c.writer.countPath("C1 retry found COMMITTED")
 		}

@@ -3,22 +3,12 @@ package writer
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"hash"
 	"slices"
 	"strings"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
-)
-
-const (
-	// digestFormatVersion begins the hashed encoding. Status records store the digest, so a change
-	// of the encoding makes retries across an upgrade fail with ErrIDReused.
-	digestFormatVersion = 1
-	digestBytes         = 16
 )
 
 // plan is a validated copy of a commit's conditions and writes, grouped by shard. Every attempt
@@ -56,11 +46,8 @@ const maxSharedRequestBytes = 8 << 10
 
 // planBuilder allocates all messages of one type at once.
 type planBuilder struct {
-	// digest, unless it is nil, receives the canonical encoding of the request, which has encodedBytes.
-	digest       hash.Hash
-	encodedBytes int
-	// buffer is empty. Its capacity serves the encoding of everything but values.
-	buffer            []byte
+	// encodedBytes is the size of the elements so far in the encoding of the digest.
+	encodedBytes      int
 	sharesValues      bool
 	operations        []record.Operation
 	operationPointers []*record.Operation
@@ -90,23 +77,15 @@ func newPlan(shardCount int, request *CommitRequest, needsDigest bool) (plan, er
 		return plan{}, err
 	}
 	builder := planBuilder{
-		buffer:            make([]byte, 0, 128),
 		sharesValues:      request.SharesValues && byteCount <= maxSharedRequestBytes,
 		operations:        make([]record.Operation, operationCount),
 		operationPointers: make([]*record.Operation, operationCount),
 		conditions:        make([]record.Condition, len(request.Conditions)),
 		conditionPointers: make([]*record.Condition, len(request.Conditions)),
 	}
-	if needsDigest {
-		builder.digest = sha256.New()
-	}
-	builder.hashBytes(binary.AppendUvarint(append(builder.buffer, digestFormatVersion), uint64(len(request.AfterIDs))))
-	for _, id := range request.AfterIDs {
-		builder.hashBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(builder.buffer, id.High), id.Low))
-	}
 	p.buildParts(&builder, request, keyCount)
 	if needsDigest {
-		p.digest = builder.digest.Sum(nil)[:digestBytes]
+		p.digest = p.computeDigest(request.AfterIDs, 1)
 	}
 	return p, nil
 }
@@ -185,40 +164,20 @@ func (b *planBuilder) addWrite(key *message.KeyPrepare, write *Write) {
 			value = bytes.Clone(value)
 		}
 		operation.Kind, operation.Name, operation.Value, operation.Delta = kind, name, slices.Clip(value), delta
-		b.hashElement(byte(kind), key.Key, name, value, uint64(delta))
+		b.encodedBytes += getElementBytes(key.Key, name, value)
 		key.Operations = append(key.Operations, operation)
 	})
 }
 
 func (b *planBuilder) addCondition(key *message.KeyPrepare, source *Condition) {
-	const conditionTag = 0x80
 	condition := &b.conditions[0]
 	b.conditions, b.conditionPointers = b.conditions[1:], b.conditionPointers[1:]
 	source.encodeTo(condition)
 	condition.Value = bytes.Clone(source.Value)
-	// No kind of condition has both a counter and a version.
-	b.hashElement(conditionTag|byte(source.Kind), key.Key, source.Name, source.Value, uint64(source.Counter)|source.Version)
-	if source.Kind == record.Condition_COUNTER_IN_RANGE {
-		b.hashBytes(binary.BigEndian.AppendUint64(b.buffer, uint64(condition.MaxCounter)))
+	if b.encodedBytes += getElementBytes(key.Key, source.Name, source.Value); source.Kind == record.Condition_COUNTER_IN_RANGE {
+		b.encodedBytes += record.CounterBytes
 	}
 	key.Conditions = append(key.Conditions, condition)
-}
-
-// hashElement adds an unambiguous encoding of its arguments to the digest.
-func (b *planBuilder) hashElement(tag byte, key, name string, value []byte, number uint64) {
-	header := binary.BigEndian.AppendUint64(append(b.buffer, tag), number)
-	header = append(binary.AppendUvarint(header, uint64(len(key))), key...)
-	header = append(binary.AppendUvarint(header, uint64(len(name))), name...)
-	header = binary.AppendUvarint(header, uint64(len(value)))
-	b.hashBytes(header)
-	b.hashBytes(value)
-	b.buffer = header[:0]
-}
-
-func (b *planBuilder) hashBytes(encoding []byte) {
-	if b.encodedBytes += len(encoding); b.digest != nil {
-		b.digest.Write(encoding)
-	}
 }
 
 // newConditionError describes the condition that a valid reply to the Prepare of a part names.

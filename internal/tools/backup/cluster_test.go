@@ -38,9 +38,15 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, shardCount int) *testCluster {
+	return startClusterWithClock(t, shardCount, nil)
+}
+
+// startClusterWithClock uses the system clock if getClusterTimeMs is nil.
+func startClusterWithClock(t *testing.T, shardCount int, getClusterTimeMs func() int64) *testCluster {
 	c := &testCluster{t: t, store: memory.NewStore(shardCount), isCutOff: make([]atomic.Bool, shardCount)}
 	c.agents = agenthost.NewInProcess(agenthost.Config{
 		Store: c.store, ShardCount: shardCount, IDRetention: 10 * time.Minute, IsShardCutOff: func(shard int) bool { return c.isCutOff[shard].Load() },
+		GetClusterTimeMs: getClusterTimeMs,
 	})
 	t.Cleanup(c.agents.Close)
 	connect := func(receiver router.Receiver) (router.Router, error) { return c.agents.Connect(receiver), nil }

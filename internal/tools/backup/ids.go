@@ -22,9 +22,10 @@ func (r *snapshotReader) scanIDs(ctx context.Context, shard int, consume func(*r
 }
 
 // restoreIDs stores the outcome of each ID on its shard of this cluster. It is idempotent.
-func (c *Cluster) restoreIDs(ctx context.Context, decidedIDs []*record.DecidedId, options Options) error {
+func (c *Cluster) restoreIDs(ctx context.Context, decidedIDs []*record.DecidedId, sourceShardCount int, options Options) error {
 	byShard := map[int][]*record.DecidedId{}
 	for _, decided := range decidedIDs {
+		decided.Digest = record.AddDigestShardCount(decided.Digest, sourceShardCount)
 		shard := decided.Attempt.Decode().ID.GetShard(c.shardCount)
 		byShard[shard] = append(byShard[shard], decided)
 	}

@@ -126,3 +126,54 @@ func (d *Directory) listDecidedIDs(t *testing.T) (decidedIDs []*record.DecidedId
 	}
 	return decidedIDs
 }
+
+// newTransfer returns a request whose keys are on several shards.
+func newTransfer(idTime time.Time, serialNumber int) jubilee.CommitRequest {
+	request := newIncrement(idTime, serialNumber)
+	request.Writes = append(request.Writes, jubilee.AddCounter(fmt.Sprint("payer/", serialNumber), "n", -1), jubilee.AddCounter(fmt.Sprint("payee/", serialNumber), "n", 1))
+	return request
+}
+
+func TestRetryMatchesAfterRestoresToOtherShardCounts(t *testing.T) {
+	t.Parallel()
+	const commitCount = 20
+	c, idTime := startCluster(t, 3), time.Now().Add(9*time.Minute)
+	for index := range commitCount {
+		require.NoError(t, c.commitRequest(newTransfer(idTime, index)))
+	}
+	for _, shardCount := range []int{5, 2} {
+		path := c.writeBackup()
+		c = startCluster(t, shardCount)
+		require.NoError(t, c.restoreBackup(t.Context(), path, newOptions()))
+		c.requireRetriesMatch(idTime, commitCount)
+	}
+}
+
+// The fixture has the digests of format 2, which depend on its 3 shards.
+func TestRetryMatchesAfterRestoresOfFormat2Fixture(t *testing.T) {
+	t.Parallel()
+	source, err := OpenDirectory("testdata/backup-v2-transfers")
+	require.NoError(t, err)
+	decidedIDs := source.listDecidedIDs(t)
+	require.Len(t, decidedIDs, 20)
+	for _, shardCounts := range [][]int{{3}, {5, 2}} {
+		path := source.path
+		for _, shardCount := range shardCounts {
+			c := startClusterWithClock(t, shardCount, source.Time.UnixMilli)
+			require.NoError(t, c.restoreBackup(t.Context(), path, newOptions()))
+			c.requireRetriesMatch(time.UnixMilli(decidedIDs[0].Attempt.Decode().ID.GetTimeMs()), len(decidedIDs))
+			path = c.writeBackup()
+		}
+	}
+}
+
+// requireRetriesMatch repeats the first commitCount transfers, unchanged and changed.
+func (c *testCluster) requireRetriesMatch(idTime time.Time, commitCount int) {
+	for index := range commitCount {
+		request := newTransfer(idTime, index)
+		require.NoError(c.t, c.commitRequest(request))
+		request.Writes = request.Writes[1:]
+		require.ErrorIs(c.t, c.commitRequest(request), jubilee.ErrIDReused)
+	}
+	c.requireCounter(commitCount)
+}

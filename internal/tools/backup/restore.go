@@ -60,7 +60,9 @@ func (c *Cluster) loadShard(ctx context.Context, l *loader, source *Directory, s
 	err := source.visitBlocks(ctx, shard, func(item *record.Item) error {
 		position++
 		return p.addItem(ctx, &loadItem{Write: newPut(item), position: position, byteCount: item.SizeVT()})
-	}, func(block *record.ItemBlock) error { return c.restoreIDs(ctx, block.DecidedIds, l.options) })
+	}, func(block *record.ItemBlock) error {
+		return c.restoreIDs(ctx, block.DecidedIds, source.ShardCount, l.options)
+	})
 	if err != nil {
 		return err
 	}

@@ -19,8 +19,8 @@ import (
 // payload in 4 bytes, the payload, which is a record.ItemBlock, and the SHA-256 of the previous
 // checksum and the payload. The chain starts from the manifest's fields and the shard number, so a
 // file that is in the wrong position or from another backup fails at its first block.
-// Version 2 adds blocks of decided transaction IDs (S9).
-const FormatVersion = 2
+// Version 2 adds blocks of decided transaction IDs (S9). In version 3 their digests may be in key order, or have a shard count.
+const FormatVersion = 3
 
 const maxBlockBytes = record.MaxReplyBytes
 

@@ -46,7 +46,7 @@ var timestampMutations = []mutation{
 		"cmp.Or(cmp.Compare(a.Number, other.Number), cmp.Compare(a.Nonce, other.Nonce))",
 		"cmp.Compare(a.Number, other.Number)"),
 	newMutation("T4.digest", "all", "protocol/writer/commit.go",
-		"bytes.Equal(outcome.Digest, c.plan.digest)", "bytes.Equal(nil, nil)"),
+		"c.matchesDigest(outcome.Digest)", "true"),
 }
 
 var ownershipMutations = []mutation{
