@@ -58,7 +58,7 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return classifyTransferError(err)
 	}
-	state := "the backup is complete"
+	state := "the backup is complete, as of " + result.Snapshot.Time.Format(time.RFC3339)
 	if result.MissingShardCount > 0 {
 		state = fmt.Sprintf("the backup still lacks %d shards", result.MissingShardCount)
 	}

@@ -39,7 +39,7 @@ func BenchmarkNewCommit(b *testing.B) {
 		b.Run(fmt.Sprint("SharesValues=", request.SharesValues), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				if _, err := NewCommit(30, nil, request); err != nil {
+				if _, err := NewCommit(30, &Session{}, request); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -27,6 +27,8 @@ type WriteResult struct {
 type backupWriter struct {
 	snapshotReader
 	directory string
+	// isWritten is true for each shard whose file this run has written.
+	isWritten []bool
 }
 
 // WriteBackup copies shards of one snapshot to directory, which must be absent or empty. With
@@ -35,7 +37,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, directory string, shards Shar
 	if shards.First < 0 || shards.First > shards.Last || shards.Last >= c.shardCount {
 		return WriteResult{}, fmt.Errorf("%w: shard range %d-%d is not within 0-%d", ErrInvalidInput, shards.First, shards.Last, c.shardCount-1)
 	}
-	w := &backupWriter{snapshotReader{Cluster: c, options: options, meter: startMeter("backup", options.Options)}, directory}
+	w := &backupWriter{snapshotReader{Cluster: c, options: options, meter: startMeter("backup", options.Options)}, directory, make([]bool, c.shardCount)}
 	selected := listShards(shards.First, shards.Last+1)
 	var err error
 	switch {
@@ -59,12 +61,26 @@ func (c *Cluster) WriteBackup(ctx context.Context, directory string, shards Shar
 		return result, err
 	}
 	if result.MissingShardCount = len(w.listMissingShards(listShards(0, c.shardCount))); result.MissingShardCount == 0 {
-		manifestPath := filepath.Join(directory, manifestName)
-		if err = atomicfile.Rename(w.getIncompletePath(), manifestPath); errors.Is(err, os.ErrNotExist) && mayExist(manifestPath) {
-			err = nil // Another process has completed the backup.
-		}
+		err = w.completeBackup(ctx)
 	}
 	return result, err
+}
+
+// completeBackup verifies the shard files of other runs, which may have been copied between hosts, and publishes the manifest.
+func (w *backupWriter) completeBackup(ctx context.Context) error {
+	d := &Directory{Snapshot: w.snapshot, path: w.directory}
+	otherShards := slices.DeleteFunc(listShards(0, w.shardCount), func(shard int) bool { return w.isWritten[shard] })
+	err := visitShards(ctx, otherShards, w.options.Concurrency, func(ctx context.Context, shard int) error {
+		return d.VisitShard(ctx, shard, func(*record.Item) error { return nil })
+	})
+	if err != nil {
+		return markInterrupted(fmt.Errorf("verify the shard files of other runs: %w", err))
+	}
+	manifestPath := filepath.Join(w.directory, manifestName)
+	if err = atomicfile.Rename(w.getIncompletePath(), manifestPath); errors.Is(err, os.ErrNotExist) && mayExist(manifestPath) {
+		return nil // Another process has completed the backup.
+	}
+	return err
 }
 
 func (w *backupWriter) getIncompletePath() string {
@@ -111,8 +127,8 @@ func (w *backupWriter) checkEmptyDirectory(ownName string) error {
 
 func (w *backupWriter) resumeBackup(ctx context.Context, shards []int) error {
 	path := w.getIncompletePath()
-	if completePath := filepath.Join(w.directory, manifestName); mayExist(completePath) {
-		path = completePath
+	if mayExist(filepath.Join(w.directory, manifestName)) {
+		return fmt.Errorf("%w: %s holds a complete backup, so there is no run to resume; a new backup needs a new directory", ErrInvalidInput, w.directory)
 	}
 	var snapshot Snapshot
 	if err := readJSONFile(path, &snapshot); err != nil {
@@ -159,6 +175,7 @@ func (w *backupWriter) writeShardFile(ctx context.Context, shard int) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
+	w.isWritten[shard] = true
 	return file.publishFile()
 }
 

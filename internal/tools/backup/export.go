@@ -89,7 +89,11 @@ func (e *exporter) startSnapshot(ctx context.Context) error {
 	for shard := range e.shardCount {
 		e.position.StartAfter[shard] = ""
 	}
-	return e.saveCheckpoint()
+	err := e.saveCheckpoint()
+	if err != nil { // No run can resume without it.
+		e.releaseSnapshot(ctx)
+	}
+	return err
 }
 
 func (e *exporter) resumeExport(ctx context.Context, path string) error {

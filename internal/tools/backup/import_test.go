@@ -49,25 +49,28 @@ func TestImportAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 func TestImportNamesTheInvalidLineAndWritesNothing(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
+	progressLine := `{"key":"\u0000jubilee/progress/import/` + strings.Repeat("a", 64) + `","fields":{"started":"2027-01-01T00:00:00Z"}}`
 	for line, expected := range map[string]string{
-		`[{"key":"a","value":"secret"}]`:                                  "one JSON object per line",
-		`{"key":"a","value":"secret"`:                                     "does not end on this line",
-		"{\"key\":\"a\",\"value\":\"secret\"}\r{}":                        "not with CR alone",
-		`{"key":"a","value":"secret"},`:                                   "invalid JSON at byte 29",
-		"{\"key\":\"a\",\"value\":\"secret\xe9\"}":                        "invalid UTF-8",
-		`{"key":"a","key":"b","value":"secret"}`:                          "duplicate",
-		`{"key":"a","Value":"secret"}`:                                    `member "Value" is not one of`,
-		`{"key":"a","value":{"secret":1}}`:                                `member "/value": expected a JSON string`,
-		`{"key":"a","value":null}`:                                        "has no value",
-		`{"key":"a","fields":{"f":null}}`:                                 `member "/fields/f": expected a JSON string`,
-		`{"key":"a","fields":["secret"]}`:                                 `member "/fields" has the wrong JSON type`,
-		`{"key":"a","value_base64":"secret!"}`:                            `member "/value_base64"`,
-		`{"key":"a","value":"secret","value_base64":""}`:                  "exclude each other",
-		`{"key":"a","fields":{"f":"secret"},"fields_base64":{"f":""}}`:    "is also in fields",
-		`{"key":"a","counters":{"n":1.5}}`:                                "64-bit integer",
-		`{"key":"a","counters":{"n":"secret"}}`:                           "64-bit integer",
-		`{"value":"secret"}`:                                              "key",
-		`{"key":"\u0000jubilee/progress/x","value":"secret"}`:             "reserved",
+		`[{"key":"a","value":"secret"}]`:                               "one JSON object per line",
+		`{"key":"a","value":"secret"`:                                  "does not end on this line",
+		"{\"key\":\"a\",\"value\":\"secret\"}\r{}":                     "not with CR alone",
+		`{"key":"a","value":"secret"},`:                                "invalid JSON at byte 29",
+		"{\"key\":\"a\",\"value\":\"secret\xe9\"}":                     "invalid UTF-8",
+		`{"key":"a","key":"b","value":"secret"}`:                       "duplicate",
+		`{"key":"a","Value":"secret"}`:                                 `member "Value" is not one of`,
+		`{"key":"a","value":{"secret":1}}`:                             `member "/value": expected a JSON string`,
+		`{"key":"a","value":null}`:                                     "has no value",
+		`{"key":"a","fields":{"f":null}}`:                              `member "/fields/f": expected a JSON string`,
+		`{"key":"a","fields":["secret"]}`:                              `member "/fields" has the wrong JSON type`,
+		`{"key":"a","value_base64":"secret!"}`:                         `member "/value_base64"`,
+		`{"key":"a","value":"secret","value_base64":""}`:               "exclude each other",
+		`{"key":"a","fields":{"f":"secret"},"fields_base64":{"f":""}}`: "is also in fields",
+		`{"key":"a","counters":{"n":1.5}}`:                             "64-bit integer",
+		`{"key":"a","counters":{"n":"secret"}}`:                        "64-bit integer",
+		`{"value":"secret"}`:                                           "key",
+		`{"key":"a","value":null,"counters":{"n":1}}`:                  `member "value" is null`,
+		`{"key":"a","value":"secret","fields":null}`:                   `member "fields" is null`,
+		progressLine: "reserved",
 		`{"key":"a","value":"` + strings.Repeat("secret", 1<<18) + `"}`:   "1048576",
 		`{"key":"a","fields":{"` + strings.Repeat("f", 1025) + `":"no"}}`: "1024",
 	} {
@@ -267,4 +270,35 @@ func TestImportSkipsExistingItemsThatExceedOneReply(t *testing.T) {
 	result, err := Import(t.Context(), c.client, writeTemporaryFile(t, strings.Join(lines, "\n")), ConflictSkip, options)
 	require.NoError(t, err)
 	require.EqualValues(t, itemCount, result.SkippedCount)
+}
+
+func TestParserRefusesInvalidUTF16(t *testing.T) {
+	t.Parallel()
+	for _, endianness := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		text := generateLines(300) + `{"key":"a","value":"` + strings.Repeat("\ufffd\U0001F600", 3000) + `"}`
+		content, err := unicode.UTF16(endianness, unicode.UseBOM).NewEncoder().String(text)
+		require.NoError(t, err)
+		parseContent := func(content string) error {
+			_, err := parseItems(t.Context(), strings.NewReader(content), partitioning{}, func(*lineGroup) error { return nil })
+			return err
+		}
+		require.NoError(t, parseContent(content))
+		end := len(content) - 4 // Of the last surrogate pair.
+		for _, corrupt := range []string{content[:end-2] + content[end:], content[:end-4] + content[end-2:], content[:end-2], content + "\n"} {
+			require.ErrorIs(t, parseContent(corrupt), ErrInvalidInput)
+			require.ErrorContains(t, parseContent(corrupt), "line 301: invalid UTF-16")
+		}
+	}
+}
+
+func TestOverwriteLeavesIdenticalItemsUnchanged(t *testing.T) {
+	t.Parallel()
+	c, lines := startCluster(t, 1), generateLines(100)
+	c.importLines(lines)
+	version := c.commitWrites(jubilee.PutValue("key0000", []byte("value0")), jubilee.PutValue("key0001", nil)).Version
+	result, err := Import(t.Context(), c.client, writeTemporaryFile(t, lines), ConflictOverwrite, newOptions().Options)
+	require.NoError(t, err)
+	require.EqualValues(t, 99, result.UnchangedCount)
+	require.NoError(t, c.commitRequest(jubilee.CommitRequest{Conditions: []jubilee.Condition{jubilee.RequireVersion("key0000", version)}}))
+	require.Equal(t, lines, c.exportLines())
 }

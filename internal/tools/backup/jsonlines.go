@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -16,8 +15,8 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// maxLineBytes admits the largest item with every byte escaped.
-const maxLineBytes = 64 << 20
+// maxLineBytes admits the largest item with every byte escaped to 6 bytes, and every name in both fields and counters.
+const maxLineBytes = 14 * record.MaxItemBytes
 
 // jsonItem is one line. Bytes that are not valid UTF-8 are in the base64 members.
 type jsonItem struct {
@@ -136,10 +135,26 @@ func parseLine(line []byte) (jubilee.Write, error) {
 	for name, counter := range item.Counters {
 		setElement(&counters, name, int64(counter))
 	}
-	if strings.HasPrefix(string(item.Key), progressKeyPrefix) {
-		return jubilee.Write{}, fmt.Errorf("keys that begin with %q are reserved", progressKeyPrefix)
+	put := jubilee.PutItem(string(item.Key), value, fields, counters)
+	if isProgressItem(put) {
+		return jubilee.Write{}, fmt.Errorf("key %q is reserved for the progress of an import or restore", put.Key)
 	}
-	return jubilee.PutItem(string(item.Key), value, fields, counters), nil
+	return put, refuseNullMembers(line)
+}
+
+// refuseNullMembers checks a valid line for the members that a jsonItem decodes as absent.
+func refuseNullMembers(line []byte) error {
+	if !bytes.Contains(line, []byte("null")) {
+		return nil
+	}
+	var members map[string]jsontext.Value
+	err := json.Unmarshal(line, &members)
+	for name, value := range members {
+		if value.Kind() == 'n' {
+			return fmt.Errorf("member %q is null; omit it instead", name)
+		}
+	}
+	return err
 }
 
 // explainJSONError rewords the library's errors, which name Go types and can quote a value.

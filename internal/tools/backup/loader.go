@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,11 +17,6 @@ import (
 )
 
 const (
-	// progressKeyPrefix begins the key of the progress item of an unfinished import or restore. Its
-	// field startedField always exists, and each other field is the position that one partition has reached.
-	progressKeyPrefix = "\x00jubilee/progress/"
-	startedField      = "started"
-
 	// MaxBatchSize leaves room for the progress item in a transaction.
 	MaxBatchSize  = record.MaxRequestKeys - 1
 	maxBatchBytes = 512 << 10
@@ -63,18 +56,16 @@ type loadItem struct {
 	jubilee.Write
 	position  int64
 	byteCount int
+	// shouldOverwrite means that the key was read with different content, which the policy replaces.
+	shouldOverwrite bool
 }
 
 // newLoader returns the loader of the input that has digest.
 func newLoader(client *jubilee.Client, operation string, digest []byte, policy ConflictPolicy, options Options) *loader {
 	return &loader{
 		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options), batchSizer: newBatchSizer(options.BatchSize),
-		progressKey: fmt.Sprintf("%s%s/%x", progressKeyPrefix, operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)),
+		progressKey: formatProgressKey(operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)),
 	}
-}
-
-func removeProgressItems(items []*record.Item) []*record.Item {
-	return slices.DeleteFunc(items, func(item *record.Item) bool { return strings.HasPrefix(item.Key, progressKeyPrefix) })
 }
 
 // retryCall repeats call until Options.Timeout, unless its error is about the request itself.
@@ -136,7 +127,7 @@ func (l *loader) startLoad(ctx context.Context, prepare func() error) error {
 	}
 	err = l.commitRequest(ctx, jubilee.CommitRequest{
 		Conditions: []jubilee.Condition{jubilee.RequireKeyAbsent(l.progressKey)},
-		Writes:     []jubilee.Write{jubilee.SetField(l.progressKey, startedField, time.Now().UTC().AppendFormat(nil, time.RFC3339))},
+		Writes:     []jubilee.Write{newStartedWrite(l.progressKey)},
 	})
 	if errors.Is(err, jubilee.ErrConditionFailed) { // An attempt with an unknown outcome has committed.
 		return nil
@@ -248,7 +239,7 @@ func (p *partition) buildRequest(endPosition int64) jubilee.CommitRequest {
 		request.Conditions[1] = jubilee.RequireFieldAbsent(p.progressKey, p.field)
 	}
 	for _, item := range p.batch {
-		if request.Writes = append(request.Writes, item.Write); p.policy != ConflictOverwrite {
+		if request.Writes = append(request.Writes, item.Write); !item.shouldOverwrite {
 			request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(item.Key))
 		}
 	}
@@ -261,9 +252,7 @@ func (p *partition) buildRequest(endPosition int64) jubilee.CommitRequest {
 func (p *partition) reconcileBatch(ctx context.Context) error {
 	keys := []jubilee.KeyRead{{Key: p.progressKey, Fields: []string{p.field}}}
 	for _, item := range p.batch {
-		if p.policy != ConflictOverwrite {
-			keys = append(keys, jubilee.KeyRead{Key: item.Key})
-		}
+		keys = append(keys, jubilee.KeyRead{Key: item.Key})
 	}
 	stored, err := p.readItems(ctx, keys)
 	if err != nil {
@@ -275,16 +264,15 @@ func (p *partition) reconcileBatch(ctx context.Context) error {
 	p.position = parsePosition(stored[0].Fields[p.field])
 	var remaining []*loadItem
 	for index, item := range p.batch {
-		var existing jubilee.Item
-		if p.policy != ConflictOverwrite {
-			existing = stored[index+1]
-		}
-		switch {
+		switch existing := stored[index+1]; {
 		case item.position <= p.position:
 		case !existing.Exists:
 			remaining = append(remaining, item)
 		case bytes.Equal(existing.Value, item.Value) && maps.EqualFunc(existing.Fields, item.Fields, bytes.Equal) && maps.Equal(existing.Counters, item.Counters):
 			p.meter.unchangedCount.Add(1)
+		case p.policy == ConflictOverwrite:
+			item.shouldOverwrite = true
+			remaining = append(remaining, item)
 		case p.policy == ConflictSkip:
 			p.meter.skippedCount.Add(1)
 		default:

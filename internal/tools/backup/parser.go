@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -80,7 +81,14 @@ func decodeText(input io.Reader) io.Reader {
 	if first, _ := buffered.Peek(1); len(first) == 1 && first[0] < utf8.RuneSelf { // The next read repeats an error.
 		return buffered
 	}
-	return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+	decoder := unicode.BOMOverride(transform.Nop)
+	switch mark, _ := buffered.Peek(2); string(mark) {
+	case "\xff\xfe":
+		decoder = transform.Chain(&utf16Validator{order: binary.LittleEndian}, decoder)
+	case "\xfe\xff":
+		decoder = transform.Chain(&utf16Validator{order: binary.BigEndian}, decoder)
+	}
+	return transform.NewReader(buffered, decoder)
 }
 
 // readGroups divides input into groups. It only counts newlines, because it is the serial part of an import.
