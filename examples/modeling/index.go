@@ -17,7 +17,7 @@ func createUser(ctx context.Context, session *jubilee.Session, user, email strin
 }
 
 func assignCard(ctx context.Context, tx *jubilee.Transaction, card, user string) error {
-	item, err := tx.GetItem(ctx, "card/"+card)
+	item, err := tx.GetItem(ctx, "card-metadata/"+card)
 	if err != nil {
 		return err
 	}
@@ -27,5 +27,5 @@ func assignCard(ctx context.Context, tx *jubilee.Transaction, card, user string)
 	if previous, isAssigned := item.Fields["assignee"]; isAssigned {
 		_ = tx.AddWrites(jubilee.DeleteField("assigned/"+string(previous), card)) // It cannot fail inside the closure.
 	}
-	return tx.AddWrites(jubilee.SetField("card/"+card, "assignee", []byte(user)), jubilee.SetField("assigned/"+user, card, nil))
+	return tx.AddWrites(jubilee.SetField("card-metadata/"+card, "assignee", []byte(user)), jubilee.SetField("assigned/"+user, card, nil))
 }

@@ -2,6 +2,7 @@
 package modeling
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ func appendCard(ctx context.Context, session *jubilee.Session, board, card, text
 		Conditions: []jubilee.Condition{jubilee.RequireKeyAbsent("card/" + card)},
 		Writes: []jubilee.Write{
 			jubilee.PutValue("card/"+card, []byte(text)),
-			jubilee.SetField("card/"+card, "position/"+board, []byte(position)),
+			jubilee.SetField("card-metadata/"+card, "position/"+board, []byte(position)),
 			jubilee.SetField("cards/"+board, position, []byte(card)),
 		},
 	})
@@ -32,7 +33,7 @@ func appendCard(ctx context.Context, session *jubilee.Session, board, card, text
 }
 
 func moveCard(ctx context.Context, tx *jubilee.Transaction, board, card, position string) error {
-	oldPosition, exists, err := tx.GetField(ctx, "card/"+card, "position/"+board)
+	oldPosition, exists, err := tx.GetField(ctx, "card-metadata/"+card, "position/"+board)
 	if err != nil {
 		return err
 	}
@@ -42,12 +43,14 @@ func moveCard(ctx context.Context, tx *jubilee.Transaction, board, card, positio
 	return tx.AddWrites(
 		jubilee.DeleteField("cards/"+board, string(oldPosition)),
 		jubilee.SetField("cards/"+board, position, []byte(card)),
-		jubilee.SetField("card/"+card, "position/"+board, []byte(position)),
+		jubilee.SetField("card-metadata/"+card, "position/"+board, []byte(position)),
 	)
 }
 
 // readPage returns at most limit cards after the position startAfter, and the startAfter of the next page, which is empty after the last.
 func readPage(ctx context.Context, snapshot *jubilee.Snapshot, user, board, startAfter string, limit int) ([]jubilee.Item, string, error) {
+	const maxCardCount = 998 // A closure makes at most 1,000 reads, and the two lists take one each.
+	limit = min(cmp.Or(limit, maxCardCount), maxCardCount)
 	items, err := snapshot.GetItems(ctx,
 		jubilee.KeyRead{Key: "acl/" + board, Fields: []string{user}},
 		jubilee.KeyRead{Key: "cards/" + board, FieldRange: &jubilee.FieldRange{StartAfter: startAfter, Limit: limit}})
@@ -74,11 +77,11 @@ func newSuffix() string { return fmt.Sprintf("%015d1", rand.Int64N(1e15)) }
 // newLastPosition returns a position after all earlier ones, as far as the clocks of the application servers agree.
 func newLastPosition() string { return fmt.Sprintf("%016d", time.Now().UnixMicro()) + newSuffix() }
 
-// newPositionBetween requires lower < upper. A position is the digits of a decimal fraction, and an empty lower is 0.
+// newPositionBetween requires lower < upper. A position is the digits of a fraction, from '0' to 'z' in ASCII, and an empty lower is 0.
 func newPositionBetween(lower, upper string) string {
 	var digits []byte
 	for index := 0; ; index++ {
-		low, high := byte('0'), byte('9'+1)
+		low, high := byte('0'), byte('z'+1)
 		if index < len(lower) {
 			low = lower[index]
 		}

@@ -121,7 +121,7 @@ func TestIndexesFollowTheirItems(t *testing.T) {
 		group.Go(func() error { return assignTo(user) })
 	}
 	require.NoError(t, group.Wait())
-	assignee := string(readItem(t, session, "card/1").Fields["assignee"])
+	assignee := string(readItem(t, session, "card-metadata/1").Fields["assignee"])
 	for _, user := range users {
 		_, isListed := readItem(t, session, "assigned/"+user).Fields["1"]
 		require.Equal(t, user == assignee, isListed, user)
@@ -164,5 +164,33 @@ func TestRepeatedRequestAppliesOnceAndReturnsTheFirstResponse(t *testing.T) {
 		_, err = commitOnce(t.Context(), session, "other", request, nil)
 		require.ErrorIs(t, err, jubilee.ErrConditionFailed)
 		require.EqualValues(t, 1, readItem(t, session, id).Counters["votes"])
+	}
+}
+
+func TestEditedCardKeepsItsPositionAndAssignee(t *testing.T) {
+	session := newCluster(t).Client.NewSession()
+	require.NoError(t, appendCard(t.Context(), session, "7", "17", "Plan the lunch"))
+	for _, user := range []string{"ana", "bob"} {
+		require.NoError(t, runTransaction(t, session, func(ctx context.Context, tx *jubilee.Transaction) error {
+			return errors.Join(assignCard(ctx, tx, "17", user), moveCard(ctx, tx, "7", "17", newLastPosition()))
+		}))
+		_, err := session.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("card/17", []byte("Plan the launch"))}})
+		require.NoError(t, err)
+	}
+	for key, expectedFieldCount := range map[string]int{"cards/7": 1, "assigned/ana": 0, "assigned/bob": 1} {
+		require.Len(t, readItem(t, session, key).Fields, expectedFieldCount, key)
+	}
+}
+
+func TestDocumentedMoveCountFitsInAName(t *testing.T) {
+	// Each move becomes the bound of the gap at the next index of the pattern.
+	for _, boundIndexes := range [][]int{{0}, {1}, {0, 1}, {0, 0, 1}, {0, 1, 1}} {
+		bounds := []string{"1" + newSuffix(), "2" + newSuffix()}
+		for moveIndex := range 2500 {
+			position := newPositionBetween(bounds[0], bounds[1])
+			require.IsIncreasing(t, []string{bounds[0], position, bounds[1]})
+			require.LessOrEqual(t, len(position), 1024, "pattern %v, move %d", boundIndexes, moveIndex)
+			bounds[boundIndexes[moveIndex%len(boundIndexes)]] = position
+		}
 	}
 }
