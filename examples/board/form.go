@@ -6,17 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"jubilee.example/jubilee"
-)
-
-const (
-	// unknownCommitCookiePrefix and the user name form the name of the cookie with the ID of that user's
-	// last commit, while its outcome is unknown. A token does not cover such a commit.
-	unknownCommitCookiePrefix = "board_unknown_commit_"
-	// reportedSuffix follows that ID once a page has told the user that it is not committed.
-	reportedSuffix = ".reported"
 )
 
 var (
@@ -30,18 +21,18 @@ type formState struct {
 	ID string
 	// User is the user for whom the page was rendered. The cookie can change while the page is open.
 	User string
-	// ReportedCommit is the ID of a failed commit that the user had been told of when the page was rendered.
+	// ReportedCommit has the comma-separated IDs of the failed commits that the user had been told of when the page was rendered.
 	ReportedCommit string
 }
 
 // draft is a failed submission, which the error page offers to send again.
 type draft struct {
 	formState
-	Path, Title, Text, Member string
+	ChangeName, Path, Title, Text, Member string
 }
 
 func (scope *requestScope) newFormState() formState {
-	return formState{ID: rand.Text(), User: scope.user, ReportedCommit: scope.reportedCommit}
+	return formState{ID: rand.Text(), User: scope.user, ReportedCommit: scope.formatReportedCommits()}
 }
 
 func (scope *requestScope) getSubmittedFormState() formState {
@@ -61,16 +52,15 @@ func (scope *requestScope) checkForm() error {
 	return nil
 }
 
-// getDraft returns nil if the request is not a submission. The draft keeps the form ID, so it commits at most once.
+// getDraft returns nil unless the request is a submission of the signed-in user: a browser lets the next user
+// of a tab send an earlier form again. The draft keeps the form ID, so it commits at most once.
 func (scope *requestScope) getDraft() *draft {
 	form, values := scope.getSubmittedFormState(), scope.request.PostForm
-	if form.ID == "" {
+	if form.ID == "" || form.User != scope.user {
 		return nil
 	}
-	if form.User == scope.user {
-		form.ReportedCommit = scope.reportedCommit
-	}
-	return &draft{form, scope.request.URL.RequestURI(), values.Get("title"), values.Get("text"), values.Get("member")}
+	form.ReportedCommit = scope.formatReportedCommits()
+	return &draft{form, scope.changeName, scope.request.URL.RequestURI(), values.Get("title"), values.Get("text"), values.Get("member")}
 }
 
 // getSubmissionKey returns the idempotency key of the submission. A transaction ID in the form would not
@@ -80,43 +70,35 @@ func (scope *requestScope) getSubmissionKey() string {
 	return fmt.Sprintf("submission/%s/%x", d.User, sha256.Sum256(fmt.Appendf(nil, "%q", []string{d.ID, d.Path, d.Title, d.Text, d.Member})))
 }
 
-func (scope *requestScope) getUnknownCommit() (id string, isReported bool) {
-	return strings.CutSuffix(scope.getCookie(unknownCommitCookiePrefix+scope.user), reportedSuffix)
-}
-
 // commitSubmission applies request at most once per submission, after everything that the user has seen or
 // done on any application server. It redirects to redirectPath, or a duplicate to the path of the original.
 func (scope *requestScope) commitSubmission(request jubilee.CommitRequest, redirectPath string) (response, error) {
-	ctx, key, cookieName := scope.request.Context(), scope.getSubmissionKey(), unknownCommitCookiePrefix+scope.user
+	ctx, key := scope.request.Context(), scope.getSubmissionKey()
 	request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(key))
 	request.Writes = append(request.Writes, jubilee.PutValue(key, []byte(redirectPath)))
-	unknownID, _ := scope.getUnknownCommit()
-	if id, err := jubilee.ParseTransactionID(unknownID); err == nil && unknownID != scope.getSubmittedFormState().ReportedCommit {
-		// A post must not commit if the removal before it, whose reply was lost, did not.
-		request.AfterTransactionIDs = []jubilee.TransactionID{id}
-	}
+	// A post must not commit if a removal before it, whose reply was lost, did not.
+	request.AfterTransactionIDs = scope.listRequiredCommitIDs()
 	result, err := scope.session.Commit(ctx, request)
-	condition, isConditionError := errors.AsType[*jubilee.ConditionError](err)
-	switch {
-	case errors.Is(err, jubilee.ErrOutcomeUnknown):
-		scope.setCookie(cookieName, result.ID.String())
-	case isConditionError && condition.AfterID != (jubilee.TransactionID{}):
-		// Deleting the cookie would let a duplicate of this submission commit.
-		scope.setCookie(cookieName, unknownID+reportedSuffix)
-		scope.reportedCommit = unknownID
-		return response{}, errEarlierCommitLost
-	case (err == nil || isConditionError) && unknownID != "":
-		scope.setCookie(cookieName, "")
+	if errors.Is(err, jubilee.ErrOutcomeUnknown) {
+		scope.saveUnknownCommit(result.ID, unknownCommit{submissionKey: key})
+	} else if err == nil {
+		scope.deleteUnknownCommits(func(unknownCommit) bool { return true })
 	}
+	condition, isConditionError := errors.AsType[*jubilee.ConditionError](err)
 	if !isConditionError {
 		return response{redirectPath: redirectPath}, err
 	}
-	original, err := scope.session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
-	if err != nil {
+	// The error names only one false condition, so it does not exclude a duplicate.
+	switch original, err := scope.session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)}); {
+	case err != nil:
 		return response{}, err
+	case original.Items[0].Exists:
+		scope.deleteUnknownCommits(func(commit unknownCommit) bool { return commit.submissionKey == key })
+		return response{redirectPath: string(original.Items[0].Value)}, nil
+	case condition.AfterID != (jubilee.TransactionID{}):
+		// Deleting the cookie would let a duplicate of this submission commit.
+		scope.saveUnknownCommit(condition.AfterID, unknownCommit{submissionKey: scope.unknownCommits[condition.AfterID].submissionKey, isReported: true})
+		return response{}, errEarlierCommitLost
 	}
-	if !original.Items[0].Exists {
-		return response{}, errAccessDenied
-	}
-	return response{redirectPath: string(original.Items[0].Value)}, nil
+	return response{}, errAccessDenied
 }

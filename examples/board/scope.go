@@ -24,6 +24,9 @@ const (
 var (
 	userPattern = regexp.MustCompile(`^[a-z0-9_-]{1,32}$`)
 	idPattern   = regexp.MustCompile(`^[0-9a-f]{16}[A-Z2-7]{12}$`)
+	// textMarginPattern excludes the indentation of the first line.
+	textMarginPattern       = regexp.MustCompile(`^\s*\n|\s+$`)
+	visibleCharacterPattern = regexp.MustCompile(`[^\pZ\p{Cc}\p{Cf}]`)
 
 	errInvalidInput = errors.New("invalid input")
 )
@@ -37,8 +40,9 @@ type requestScope struct {
 	cursor  pageCursor
 	// returnPath is set if the page has the sign-in form, and is where that form leads.
 	returnPath string
-	// reportedCommit is formState.ReportedCommit for the page that answers the request.
-	reportedCommit string
+	// changeName describes the submitted form on an error page.
+	changeName     string
+	unknownCommits map[jubilee.TransactionID]unknownCommit
 }
 
 func (scope *requestScope) getCookie(name string) string {
@@ -89,8 +93,11 @@ func (scope *requestScope) getUserName(field string) (string, error) {
 }
 
 func (scope *requestScope) getText(field string, maxLength int) (string, error) {
-	text := strings.TrimSpace(strings.ReplaceAll(scope.request.PostFormValue(field), "\r\n", "\n"))
-	if length := utf8.RuneCountInString(text); length == 0 || length > maxLength || !utf8.ValidString(text) {
+	text := textMarginPattern.ReplaceAllString(strings.ReplaceAll(scope.request.PostFormValue(field), "\r\n", "\n"), "")
+	if !visibleCharacterPattern.MatchString(text) {
+		return "", fmt.Errorf("%w: %s has no visible character", errInvalidInput, field)
+	}
+	if length := utf8.RuneCountInString(text); length > maxLength || !utf8.ValidString(text) {
 		return "", fmt.Errorf("%w: %s must be 1 to %d characters of UTF-8, and has %d", errInvalidInput, field, maxLength, length)
 	}
 	return text, nil

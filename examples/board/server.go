@@ -39,19 +39,22 @@ type action func(*requestScope) (response, error)
 
 func newHandler(client *jubilee.Client) http.Handler {
 	mux := http.NewServeMux()
-	for pattern, run := range map[string]action{
-		"GET /{$}":                                 requireUser(showBoardList),
-		"POST /sign-in":                            signIn,
-		"POST /sign-out":                           signOut,
-		"POST /boards":                             requireUser(createBoard),
-		"GET /boards/{board}":                      requireUser(showBoard),
-		"POST /boards/{board}/members":             requireUser(changeMember(buildMemberAddition)),
-		"POST /boards/{board}/members/remove":      requireUser(changeMember(buildMemberRemoval)),
-		"POST /boards/{board}/cards":               requireUser(createCard),
-		"POST /boards/{board}/cards/{card}/delete": requireUser(deleteCard),
+	for _, route := range []struct {
+		pattern, changeName string
+		run                 action
+	}{
+		{"GET /{$}", "", requireUser(showBoardList)},
+		{"POST /sign-in", "", signIn},
+		{"POST /sign-out", "", signOut},
+		{"POST /boards", "Create a board", requireUser(createBoard)},
+		{"GET /boards/{board}", "", requireUser(showBoard)},
+		{"POST /boards/{board}/members", "Add a member", requireUser(changeMember(buildMemberAddition))},
+		{"POST /boards/{board}/members/remove", "Remove a member", requireUser(changeMember(buildMemberRemoval))},
+		{"POST /boards/{board}/cards", "Post a card", requireUser(createCard)},
+		{"POST /boards/{board}/cards/{card}/delete", "Delete a card", requireUser(deleteCard)},
 	} {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			serveAction(&requestScope{writer: writer, request: request, session: client.NewSession()}, run)
+		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			serveAction(&requestScope{writer: writer, request: request, session: client.NewSession(), changeName: route.changeName}, route.run)
 		})
 	}
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
@@ -74,6 +77,10 @@ func isLoopback(address string) bool {
 }
 
 func serveAction(scope *requestScope, run action) {
+	if user := scope.getCookie(userCookie); userPattern.MatchString(user) {
+		scope.user = user
+	}
+	scope.loadUnknownCommits()
 	result, err := response{}, scope.session.MergeToken(scope.getToken())
 	if scope.request.ParseForm() != nil {
 		err = fmt.Errorf("%w: the form is malformed or exceeds %d bytes", errInvalidInput, maxFormBytes)
@@ -88,7 +95,7 @@ func serveAction(scope *requestScope, run action) {
 	}
 	scope.writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	if err != nil {
-		status, message := describeError(err)
+		status, message := describeError(err, scope.request.Method)
 		scope.writer.WriteHeader(status)
 		result = response{templateName: "error", data: message}
 	}
@@ -96,19 +103,22 @@ func serveAction(scope *requestScope, run action) {
 		"User": scope.user, "Form": scope.newFormState(), "Draft": scope.getDraft(),
 		"ReturnPath": scope.returnPath, "Limits": limits, "Data": result.data,
 	}
+	if boardID := scope.request.PathValue("board"); idPattern.MatchString(boardID) {
+		page["BoardPath"] = getBoardPath(boardID)
+	}
 	if err := templates.ExecuteTemplate(scope.writer, result.templateName, page); err != nil {
 		slog.Warn("page not sent", "template", result.templateName, "error", err)
 	}
 }
 
-func describeError(err error) (status int, message string) {
+func describeError(err error, method string) (status int, message string) {
 	switch {
 	case errors.Is(err, jubilee.ErrOutcomeUnknown):
 		return http.StatusServiceUnavailable, "Your change may or may not be saved. Your next change is saved only if this one was."
 	case errors.Is(err, errEarlierCommitLost):
-		return http.StatusConflict, "Your previous change could not be confirmed, so this one was not saved. Check the board and try again."
+		return http.StatusConflict, "Your previous change could not be confirmed, so this request was refused. Check the board and its members before you send it again."
 	case errors.Is(err, errUserChanged):
-		return http.StatusConflict, "You signed out after this page was loaded, so nothing was saved. Sign in again in another tab, then send it again."
+		return http.StatusConflict, "The user of this form has signed out, so it was refused. To send it again, sign in as that user in another tab, and reload this page."
 	case errors.Is(err, errAccessDenied):
 		return http.StatusForbidden, "You have no access to this board, or your role does not allow this change."
 	case errors.Is(err, errInvalidInput):
@@ -117,15 +127,16 @@ func describeError(err error) (status int, message string) {
 		return http.StatusBadRequest, "Your session cookie was not from this cluster and has been reset. Try again."
 	}
 	slog.Error("request failed", "error", err)
-	return http.StatusServiceUnavailable, "The request failed, and changed nothing. Try again."
+	// A page load can follow a saved change, and a submission can duplicate one, so neither may deny it.
+	if method != http.MethodPost {
+		return http.StatusServiceUnavailable, "This page could not be loaded. Reload it to see the current state."
+	}
+	return http.StatusServiceUnavailable, "This request failed. If you sent the form before, it may be saved. Send it again: it applies at most once."
 }
 
 // requireUser also validates the IDs in the path, which become parts of keys, and the cursor in the query.
 func requireUser(run action) action {
 	return func(scope *requestScope) (response, error) {
-		if user := scope.getCookie(userCookie); userPattern.MatchString(user) {
-			scope.user = user
-		}
 		err := scope.checkForm()
 		if err != nil {
 			return response{}, err
@@ -133,9 +144,6 @@ func requireUser(run action) action {
 		if scope.user == "" {
 			scope.returnPath = buildReturnPath(scope.request.URL.RequestURI())
 			return response{templateName: "sign-in"}, nil
-		}
-		if id, isReported := scope.getUnknownCommit(); isReported {
-			scope.reportedCommit = id
 		}
 		for _, name := range []string{"board", "card"} {
 			if id := scope.request.PathValue(name); id != "" && !idPattern.MatchString(id) {
@@ -151,13 +159,17 @@ func requireUser(run action) action {
 
 func signIn(scope *requestScope) (response, error) {
 	user, err := scope.getUserName("name")
-	scope.setCookie(userCookie, user)
+	if err == nil {
+		scope.setCookie(userCookie, user)
+	}
 	scope.returnPath = buildReturnPath(scope.request.PostFormValue("return_path"))
 	return response{redirectPath: scope.returnPath}, err
 }
 
 func signOut(scope *requestScope) (response, error) {
-	scope.setCookie(userCookie, "")
+	if scope.getSubmittedFormState().User == scope.user { // The page can be that of an earlier user.
+		scope.setCookie(userCookie, "")
+	}
 	return response{redirectPath: "/"}, nil
 }
 

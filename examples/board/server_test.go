@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -88,7 +89,7 @@ func TestPostCommitsOnlyIfTheUnknownRemovalDid(t *testing.T) {
 	cluster.InjectUnknownOutcome(true)
 	ana.postForm(http.StatusServiceUnavailable, path+"/members/remove", "member", "carl")
 	ana.postForm(http.StatusSeeOther, path+"/cards", "text", "confidential")
-	require.NotContains(t, ana.cookies, unknownCommitCookiePrefix+"ana")
+	require.NotContains(t, fmt.Sprint(ana.cookies), unknownCommitCookiePrefix)
 	require.Contains(t, ana.getPage(http.StatusOK, path), "confidential")
 	require.NotContains(t, carl.getPage(http.StatusForbidden, path), "confidential")
 }

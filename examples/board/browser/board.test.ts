@@ -6,7 +6,7 @@ import { createServer, type RequestListener, type ServerResponse } from "node:ht
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 import { chromium, type Page } from "playwright-core";
-import { fetchStatement, startApplication, startCluster, stopServers } from "./servers.js";
+import { fetchStatement, startApplication, startCluster, stopCluster, stopServers } from "./servers.js";
 
 const confidentialText = "Confidential: we are changing suppliers";
 
@@ -30,11 +30,13 @@ const firstUrl = await startApplication();
 const secondUrl = await startApplication();
 const pausingUrl = await startApplication(pauseStatement + fetchStatement);
 const twoReadsUrl = await startApplication(pauseStatement + secondReadStatement);
-const browser = await chromium.launch({
+const launchOptions = {
   executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
   args: ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic"],
-});
-after(() => Promise.all([browser.close(), stopServers()]));
+};
+const browser = await chromium.launch(launchOptions);
+const cachingBrowser = await chromium.launch({ ...launchOptions, ignoreDefaultArgs: ["--disable-back-forward-cache"] });
+after(() => Promise.all([browser.close(), cachingBrowser.close(), stopServers()]));
 
 async function saveScreenshot(page: Page, name: string): Promise<void> {
   const directory = process.env.SCREENSHOT_DIRECTORY;
@@ -51,8 +53,8 @@ async function submitForm(page: Page, label: string, text: string, buttonName: s
 }
 
 /** Returns a page with its own cookies, which a browser sends to every port of the host. */
-async function signIn(name: string): Promise<Page> {
-  const page = await (await browser.newContext({ viewport: { width: 1100, height: 560 } })).newPage();
+async function signIn(name: string, userBrowser = browser): Promise<Page> {
+  const page = await (await userBrowser.newContext({ viewport: { width: 1100, height: 560 } })).newPage();
   await page.goto(firstUrl);
   await saveScreenshot(page, "sign-in");
   await submitForm(page, "Name", name, "Sign in");
@@ -211,13 +213,16 @@ test("a tab that outlives its sign-in keeps its card, and never posts it as anot
   await submitForm(manager, "Card text", text, "Post card");
   assert.match(await manager.content(), /signed out/);
   await submitForm(otherTab, "Name", "carl", "Sign in");
-  await clickAndLoad(manager, "Send again as ana");
-  assert.equal(await manager.getByLabel("Card text").inputValue(), text);
+  assert.equal((await manager.reload())?.status(), 409);
+  assert.doesNotMatch(await manager.content(), /From Ana/);
   await otherTab.goto(firstUrl + path);
   assert.deepEqual(await otherTab.locator("article p").allTextContents(), ["Welcome, Carl"]);
 
   await clickAndLoad(otherTab, "Sign out");
   await submitForm(otherTab, "Name", "ana", "Sign in");
+  await manager.context().addCookies([{ name: "board_token_other", value: "invalid", url: firstUrl }]); // Fails one request.
+  await manager.reload();
+  assert.equal(await manager.getByLabel("Card text").inputValue(), text);
   await clickAndLoad(manager, "Send again as ana");
   assert.deepEqual(await manager.locator("article p, article .note").allTextContents(), [text.trim(), "ana", "Welcome, Carl", "ana"]);
 });
@@ -225,7 +230,7 @@ test("a tab that outlives its sign-in keeps its card, and never posts it as anot
 test("a post after a lost commit keeps its draft, and only that user's posts are refused", async () => {
   const { manager, contractor, path } = await createBoard("Launch plan");
   const time = Date.now().toString(16).padStart(12, "0");
-  const cookie = { name: "board_unknown_commit_ana", value: `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`, url: firstUrl };
+  const cookie = { name: `board_unknown_commit_ana.${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`, value: "submission/ana/0", url: firstUrl };
   await contractor.goto(firstUrl + path);
   for (const page of [manager, contractor]) {
     await page.context().addCookies([cookie]);
@@ -306,4 +311,80 @@ test("each input states its rule before anything is submitted", async () => {
   await assertDescription("Title", /80 characters.* 200 boards/);
   await clickAndLoad(manager, "Sign out");
   await assertDescription("Name", nameRule);
+});
+
+/** Goes back one entry in the history. A page from the back/forward cache has no load event, so this polls. */
+async function goBack(page: Page): Promise<void> {
+  const getIndex = (): Promise<unknown> => page.evaluate("document.readyState === 'complete' && navigation.currentEntry.index").catch(() => false);
+  const expectedIndex = Number(await getIndex()) - 1;
+  await page.evaluate("setTimeout(() => history.back())");
+  while ((await getIndex()) !== expectedIndex) await page.waitForTimeout(20);
+  await page.evaluate("new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)))"); // The browser restores the inputs in a task.
+}
+
+const getTextAndInputs = (page: Page): Promise<string> =>
+  page.evaluate("document.body.innerText + [...document.querySelectorAll('input, textarea')].map((input) => input.value)");
+
+for (const [cacheState, userBrowser] of [["off", browser], ["on", cachingBrowser]] as const) {
+  test(`Back does not offer a saved form again, with the back/forward cache ${cacheState}`, { timeout: 120_000 }, async () => {
+    const page = await signIn(`fay-${cacheState}`, userBrowser);
+    for (const [label, buttonName] of [["Title", "Create board"], ["Card text", "Post card"]] as const) {
+      await submitForm(page, label, "Once", buttonName);
+      await goBack(page);
+      assert.equal(await page.getByLabel(label).inputValue(), "");
+      await submitForm(page, label, "Other", buttonName);
+    }
+  });
+
+  test(`Back shows the next user of a tab no text of the previous one, with the back/forward cache ${cacheState}`, { timeout: 120_000 }, async () => {
+    const page = await signIn("gus", userBrowser);
+    await submitForm(page, "Title", confidentialText, "Create board");
+    await submitForm(page, "Card text", confidentialText, "Post card");
+    await clickAndLoad(page, "Sign out");
+    await submitForm(page, "Name", "hal", "Sign in");
+    for (let count = 0; count < 4; count++) {
+      await goBack(page);
+      assert.ok(!(await getTextAndInputs(page)).includes(confidentialText), page.url());
+    }
+  });
+
+  test(`a reloaded error page shows its draft to no other user, with the back/forward cache ${cacheState}`, { timeout: 120_000 }, async () => {
+    const page = await signIn("gus", userBrowser);
+    await submitForm(page, "Title", confidentialText.repeat(3), "Create board");
+    const otherTab = await page.context().newPage();
+    await otherTab.goto(firstUrl);
+    await clickAndLoad(otherTab, "Sign out");
+    await submitForm(otherTab, "Name", "hal", "Sign in");
+    assert.equal((await page.reload())?.status(), 409);
+    assert.ok(!(await getTextAndInputs(page)).includes(confidentialText));
+  });
+}
+
+test("pages with the longest names fit a phone", async () => {
+  const page = await signIn("w".repeat(32));
+  await page.setViewportSize({ width: 320, height: 700 });
+  const countOverflowingElements = (): Promise<number> => page.evaluate(
+    "[...document.querySelectorAll('body *')].map((element) => element.getBoundingClientRect()).filter((box) => box.left < 0 || box.right > innerWidth).length");
+  await submitForm(page, "Title", "Launch plan", "Create board");
+  await submitForm(page, "New member", "m".repeat(32), "Add");
+  await page.getByText("Remove", { exact: true }).click();
+  await saveScreenshot(page, "long-names");
+  assert.equal(await countOverflowingElements(), 0);
+  await submitForm(page, "Card text", "\u200b", "Post card");
+  await saveScreenshot(page, "long-names-error");
+  assert.equal(await countOverflowingElements(), 0);
+});
+
+// This test stops the cluster, so it is the last.
+test("a cluster stop between a commit and its redirect does not deny the change", async () => {
+  const { manager } = await createBoard("Launch plan");
+  await manager.route("**/cards", async (route) => {
+    const response = await route.fetch({ maxRedirects: 0, headers: await route.request().allHeaders() });
+    assert.equal(response.status(), 303);
+    await stopCluster();
+    await route.fulfill({ response });
+  });
+  manager.setDefaultTimeout(120_000);
+  await submitForm(manager, "Card text", "Saved", "Post card");
+  assert.equal(await manager.getByRole("alert").innerText(), "This page could not be loaded. Reload it to see the current state.");
 });

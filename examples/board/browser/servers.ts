@@ -46,7 +46,13 @@ export async function startApplication(replacement = fetchStatement): Promise<st
   return startProcess(path, "-config", join(directory, "data/cluster.yaml"), "-listen", "127.0.0.1:0");
 }
 
+async function stopProcesses(processes: ChildProcess[]): Promise<void> {
+  await Promise.all(processes.map((child) => child.kill("SIGTERM") && once(child, "exit")));
+}
+
+export const stopCluster = (): Promise<void> => stopProcesses(children.filter((child) => child.spawnargs.includes("up")));
+
 export async function stopServers(): Promise<void> {
-  await Promise.all(children.map((child) => child.kill("SIGTERM") && once(child, "exit")));
+  await stopProcesses(children);
   rmSync(directory, { recursive: true });
 }

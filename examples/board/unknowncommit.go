@@ -1,0 +1,75 @@
+package main
+
+import (
+	"strings"
+
+	"jubilee.example/jubilee"
+)
+
+const (
+	// unknownCommitCookiePrefix, the user name and a transaction ID form the name of the cookie of a commit
+	// whose outcome is unknown. A token does not cover such a commit. Each has its own cookie, and a reply
+	// deletes only cookies of its request, so that the replies to several tabs cannot overwrite each other.
+	unknownCommitCookiePrefix = "board_unknown_commit_"
+	// reportedSuffix ends the value of that cookie if isReported is set.
+	reportedSuffix = ".reported"
+)
+
+type unknownCommit struct {
+	submissionKey string
+	// isReported is set once a page has told the user that the commit could not be confirmed.
+	isReported bool
+}
+
+func (scope *requestScope) getUnknownCommitCookieName(id string) string {
+	return unknownCommitCookiePrefix + scope.user + "." + id
+}
+
+func (scope *requestScope) loadUnknownCommits() {
+	scope.unknownCommits = map[jubilee.TransactionID]unknownCommit{}
+	for _, cookie := range scope.request.Cookies() {
+		suffix, isOwn := strings.CutPrefix(cookie.Name, scope.getUnknownCommitCookieName(""))
+		if id, err := jubilee.ParseTransactionID(suffix); isOwn && err == nil {
+			submissionKey, isReported := strings.CutSuffix(cookie.Value, reportedSuffix)
+			scope.unknownCommits[id] = unknownCommit{submissionKey, isReported}
+		}
+	}
+}
+
+func (scope *requestScope) saveUnknownCommit(id jubilee.TransactionID, commit unknownCommit) {
+	scope.unknownCommits[id] = commit
+	value := commit.submissionKey
+	if commit.isReported {
+		value += reportedSuffix
+	}
+	scope.setCookie(scope.getUnknownCommitCookieName(id.String()), value)
+}
+
+func (scope *requestScope) deleteUnknownCommits(shouldDelete func(unknownCommit) bool) {
+	for id, commit := range scope.unknownCommits {
+		if shouldDelete(commit) {
+			scope.setCookie(scope.getUnknownCommitCookieName(id.String()), "")
+		}
+	}
+}
+
+// listRequiredCommitIDs returns the unknown commits, except those that were reported before the submitted form was rendered.
+func (scope *requestScope) listRequiredCommitIDs() (ids []jubilee.TransactionID) {
+	for id := range scope.unknownCommits {
+		if !strings.Contains(scope.getSubmittedFormState().ReportedCommit, id.String()) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// formatReportedCommits returns formState.ReportedCommit for the page that answers the request.
+func (scope *requestScope) formatReportedCommits() string {
+	var ids []string
+	for id, commit := range scope.unknownCommits {
+		if commit.isReported {
+			ids = append(ids, id.String())
+		}
+	}
+	return strings.Join(ids, ",")
+}
