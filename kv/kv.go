@@ -112,3 +112,17 @@ type Store interface {
 	// throughout the call, with a value no older than the start of the call.
 	Scan(shard int, request ScanRequest, done func(ScanResult, error))
 }
+
+// LossDetector is an optional interface of a Store that can notice the loss of writes that it has acknowledged.
+// Without it, agents notice only a loss that includes a renewal of their leases.
+type LossDetector interface {
+	// GetLoss returns nil until a loss is known, and then its evidence. It does not block. The Store keeps
+	// executing requests, and reports the loss before it delivers a result from the state that lacks the writes.
+	GetLoss() error
+}
+
+// SpaceReporter is an optional interface of a Store that refuses new data while it still renews the agents' leases.
+type SpaceReporter interface {
+	// GetWriteRefusal returns why shard takes no new data, or nil. It does not block. `jubilee status` shows it.
+	GetWriteRefusal(shard int) error
+}

@@ -8,7 +8,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/kv"
@@ -47,41 +49,71 @@ type Config struct {
 	ReadConcurrency, WriteConcurrency int
 	// MaxOperations bounds the operations and final Gets of a call that combines batches. The default is 1024.
 	MaxOperations int
-	// Timeout bounds a call, and the wait before it. A call gets 1 s more per MiB that it writes. The default is 5 s.
+	// Timeout bounds a call, and the wait before it. A call gets 1 s more per MiB that it writes. A read
+	// that exceeds it is repeated in smaller calls, and that of one key gets up to 8 times as long. The default is 5 s.
 	Timeout time.Duration
 }
 
 // ExtraConcurrency is the number of concurrent calls that a Server gets beyond ReadConcurrency and
-// WriteConcurrency: one scan, and one for writes with no final Get.
-const ExtraConcurrency = 2
+// WriteConcurrency: one scan, one for writes with no final Get, one for reads that timed out, and those for ownership checks.
+const ExtraConcurrency = 3 + checkConcurrency
+
+const (
+	checkConcurrency = 3
+	// maxCheckOperations is the size of an ownership check: a Get of the lease, and one of the shard record.
+	maxCheckOperations = 2
+	// largeReadWaitFactor multiplies Timeout for the wait behind other reads that timed out.
+	largeReadWaitFactor = 4
+)
 
 // Store is a kv.Store over Servers.
 type Store struct {
-	config  Config
-	servers []serverQueues
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	config    Config
+	configErr error
+	servers   []*serverQueues
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
 }
 
 var _ kv.Store = (*Store)(nil)
 
 // serverQueues separates the kinds of request, so that a read never waits for a replicated write.
 // Agents end every batch of writes with a Get, so plainWrites keeps lease renewals out of their backlog.
-type serverQueues struct{ reads, writes, plainWrites, scans *queue }
+// Likewise, checks keeps ownership checks and reads of leases out of the backlog of items.
+type serverQueues struct {
+	reads, largeReads, checks, writes, plainWrites, scans *queue
+	// replyCount counts the successful calls.
+	replyCount atomic.Uint64
+}
 
-// New returns a Store. It starts goroutines only while requests are in progress.
+func (c *Config) validateFields() error {
+	if len(c.Servers) == 0 || slices.Contains(c.Servers, nil) {
+		return fmt.Errorf("%w: Config.Servers of the adapter is empty or contains nil", kv.ErrInvalidRequest)
+	}
+	if min(c.ReadConcurrency, c.WriteConcurrency, c.MaxOperations) < 0 || c.Timeout < 0 {
+		return fmt.Errorf("%w: ReadConcurrency %d, WriteConcurrency %d, MaxOperations %d or Timeout %s of the adapter is negative",
+			kv.ErrInvalidRequest, c.ReadConcurrency, c.WriteConcurrency, c.MaxOperations, c.Timeout)
+	}
+	return nil
+}
+
+// New returns a Store. It starts goroutines only while requests are in progress. If config is
+// invalid, every request fails with kv.ErrInvalidRequest, so no cluster is created and no agent starts.
 func New(config Config) *Store {
 	config.MaxOperations = cmp.Or(config.MaxOperations, 1024)
 	config.Timeout = cmp.Or(config.Timeout, 5*time.Second)
-	s := &Store{config: config}
+	s := &Store{config: config, configErr: config.validateFields()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, server := range config.Servers {
-		newQueue := func(concurrency int) *queue { return &queue{store: s, server: server, maxWorkerCount: concurrency} }
-		s.servers = append(s.servers, serverQueues{
-			reads: newQueue(cmp.Or(config.ReadConcurrency, 4)), writes: newQueue(cmp.Or(config.WriteConcurrency, 4)),
-			plainWrites: newQueue(1), scans: newQueue(1),
-		})
+		queues := &serverQueues{}
+		newQueue := func(concurrency int) *queue {
+			return &queue{store: s, server: server, siblings: queues, maxWait: config.Timeout, maxWorkerCount: concurrency}
+		}
+		queues.reads, queues.writes = newQueue(cmp.Or(config.ReadConcurrency, 4)), newQueue(cmp.Or(config.WriteConcurrency, 4))
+		queues.checks, queues.plainWrites, queues.scans, queues.largeReads = newQueue(checkConcurrency), newQueue(1), newQueue(1), newQueue(1)
+		queues.largeReads.maxWait *= largeReadWaitFactor
+		s.servers = append(s.servers, queues)
 	}
 	return s
 }
@@ -102,13 +134,15 @@ func (s *Store) validateShard(shard int) error {
 
 // Submit implements kv.Store.
 func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	if err := cmp.Or(s.validateShard(shard), batch.Validate()); err != nil || len(batch.Operations) == 0 {
+	if err := cmp.Or(s.configErr, s.validateShard(shard), batch.Validate()); err != nil || len(batch.Operations) == 0 {
 		done(nil, err)
 		return
 	}
-	queues := &s.servers[shard%len(s.servers)]
+	queues := s.servers[shard%len(s.servers)]
 	pending, target := request{shard: shard, batch: batch, done: done}, queues.reads
+	isCheck := len(batch.Operations) <= maxCheckOperations
 	for _, operation := range batch.Operations {
+		isCheck = isCheck && operation.Kind == kv.Get
 		pending.sizeBytes += len(operation.Key) + len(operation.Value)
 		if (Operation{Operation: operation}).IsWrite() {
 			target = queues.writes
@@ -116,13 +150,15 @@ func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error))
 	}
 	if target == queues.writes && !batch.HasFinalGet {
 		target = queues.plainWrites
+	} else if isCheck {
+		target = queues.checks
 	}
 	target.addRequest(pending)
 }
 
 // Scan implements kv.Store.
 func (s *Store) Scan(shard int, scan kv.ScanRequest, done func(kv.ScanResult, error)) {
-	if err := cmp.Or(s.validateShard(shard), scan.Validate()); err != nil || scan.End != "" && scan.Start >= scan.End {
+	if err := cmp.Or(s.configErr, s.validateShard(shard), scan.Validate()); err != nil || scan.End != "" && scan.Start >= scan.End {
 		done(kv.ScanResult{}, err)
 		return
 	}

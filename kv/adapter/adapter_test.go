@@ -3,12 +3,16 @@ package adapter
 import (
 	"context"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -77,4 +81,82 @@ func TestHungServerFailsEveryRequestInBoundedTimeAndDelaysNoOther(t *testing.T) 
 		}
 		require.Less(t, time.Since(start), 11*time.Second)
 	})
+}
+
+// slowLinkServer needs transferTime for each key that begins with "large", and for each entry of a scan.
+type slowLinkServer struct{ transferTime time.Duration }
+
+func (s slowLinkServer) Execute(ctx context.Context, operations, finalGets []Operation) (results []kv.Result, err error) {
+	for _, operation := range append(operations, finalGets...) {
+		if strings.HasPrefix(operation.Key, "large") {
+			err = wait.ForDuration(ctx, s.transferTime)
+		}
+		results = append(results, kv.Result{Value: []byte(operation.Key)})
+	}
+	return results, err
+}
+
+func (s slowLinkServer) Scan(ctx context.Context, _ int, request kv.ScanRequest) (kv.ScanResult, error) {
+	return kv.ScanResult{Entries: make([]kv.Entry, request.Limit), HasMore: true}, wait.ForDuration(ctx, time.Duration(request.Limit)*s.transferTime)
+}
+
+func readKeys(t *testing.T, store *Store, kind kv.OperationKind, prefix string, keyCount int) error {
+	var batch kv.Batch
+	var expected []kv.Result
+	for index := range keyCount {
+		key := fmt.Sprint(prefix, index)
+		batch.Operations, expected = append(batch.Operations, kv.Operation{Kind: kind, Key: key}), append(expected, kv.Result{Value: []byte(key)})
+	}
+	batch.HasFinalGet = kind == kv.Get
+	actual, err := wait.ForCallback(t.Context(), func(done func([]kv.Result, error)) { store.Submit(0, batch, done) })
+	if err == nil {
+		assert.Equal(t, expected, actual)
+	}
+	return err
+}
+
+func TestReadsThatExceedTheTimeoutFinishAndLetSmallReadsPass(t *testing.T) {
+	for keyCount, transferTime := range map[int]time.Duration{1000: 30 * time.Millisecond, 20: 12 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			store := New(Config{Servers: []Server{slowLinkServer{transferTime}}, ShardCount: 1, ReadConcurrency: 2})
+			defer store.Close()
+			var pendingCount atomic.Int32
+			deadline := time.Now().Add(20 * time.Duration(keyCount) * transferTime)
+			repeatCall := func(call func() error) {
+				pendingCount.Add(1)
+				go func() {
+					defer pendingCount.Add(-1)
+					for call() != nil && assert.True(t, time.Now().Before(deadline), "a read of %d keys still fails", keyCount) {
+						time.Sleep(10 * time.Millisecond)
+					}
+				}()
+			}
+			for _, kind := range []kv.OperationKind{kv.Get, kv.GetRelaxed, kv.GetRelaxed} {
+				repeatCall(func() error { return readKeys(t, store, kind, "large", keyCount) })
+			}
+			repeatCall(func() error {
+				_, err := wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { store.Scan(0, kv.ScanRequest{Limit: keyCount}, done) })
+				return err
+			})
+			failureCount := 0
+			for pendingCount.Load() > 0 {
+				startTime := time.Now()
+				assert.NoError(t, readKeys(t, store, kv.Get, "shard", 2))
+				assert.Zero(t, time.Since(startTime), "the wait of an ownership check")
+				if readKeys(t, store, kv.GetRelaxed, "small", 100) != nil {
+					failureCount++
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+			require.LessOrEqual(t, failureCount, 2, "small reads fail only during the first timeouts")
+		})
+	}
+}
+
+func TestInvalidConfigFailsEveryRequest(t *testing.T) {
+	for _, config := range []Config{{}, {Servers: []Server{nil}}, {Servers: []Server{slowLinkServer{}}, ReadConcurrency: -1}} {
+		config.ShardCount = 1
+		require.ErrorIs(t, readKeys(t, New(config), kv.GetRelaxed, "key", 1), kv.ErrInvalidRequest)
+	}
+	require.ErrorIs(t, readKeys(t, NewSingleKey(nil, -1), kv.Get, "key", 1), kv.ErrInvalidRequest)
 }

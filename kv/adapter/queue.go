@@ -46,8 +46,11 @@ func (r *request) failRequest(cause error) {
 // queue holds requests of one kind for one server. An idle queue starts a call at once, so calls
 // grow with the load and add no delay without it.
 type queue struct {
-	store          *Store
-	server         Server
+	store    *Store
+	server   Server
+	siblings *serverQueues
+	// maxWait bounds the time before the first call of a request.
+	maxWait        time.Duration
 	maxWorkerCount int
 
 	mutex       sync.Mutex
@@ -78,21 +81,27 @@ func (q *queue) runWorker() {
 		if len(requests) == 0 {
 			return
 		}
-		timeout := q.store.config.Timeout
-		for len(requests) > 0 && time.Since(requests[0].queuedAt) > timeout {
-			requests[0].failRequest(fmt.Errorf("the request waited for more than %s", timeout))
+		for len(requests) > 0 && time.Since(requests[0].queuedAt) > q.maxWait {
+			requests[0].failRequest(fmt.Errorf("the request waited for more than %s", q.maxWait))
 			requests = requests[1:]
 		}
-		if len(requests) == 0 {
-			continue
+		var err error
+		switch {
+		case len(requests) == 0:
+		case q == q.siblings.scans:
+			err = q.executeScan(&requests[0])
+		case q == q.siblings.largeReads:
+			err = q.executeInParts(&requests[0])
+		default:
+			err = q.runCall(q.store.config.Timeout+time.Duration(sizeBytes)*timeoutPerByte, func(ctx context.Context) error { return q.executeRequests(ctx, requests) })
 		}
-		ctx, cancel := context.WithTimeout(q.store.ctx, timeout+time.Duration(sizeBytes)*timeoutPerByte)
-		if err := q.executeRequests(ctx, requests); err != nil {
-			for index := range requests {
+		for index := 0; err != nil && index < len(requests); index++ {
+			if q == q.siblings.reads && isTimeout(err) {
+				q.siblings.largeReads.addRequest(requests[index])
+			} else {
 				requests[index].failRequest(err)
 			}
 		}
-		cancel()
 	}
 }
 
@@ -103,7 +112,7 @@ func (q *queue) takeRequests() (requests []request, sizeBytes int) {
 	count, operationCount := 0, 0
 	for _, next := range q.requests {
 		operationCount += len(next.batch.Operations)
-		if count > 0 && (next.scanDone != nil || operationCount > q.store.config.MaxOperations || sizeBytes+next.sizeBytes > maxCombinedBytes) {
+		if count > 0 && (q == q.siblings.scans || q == q.siblings.largeReads || operationCount > q.store.config.MaxOperations || sizeBytes+next.sizeBytes > maxCombinedBytes) {
 			break
 		}
 		count, sizeBytes = count+1, sizeBytes+next.sizeBytes
@@ -117,22 +126,24 @@ func (q *queue) takeRequests() (requests []request, sizeBytes int) {
 	return requests, sizeBytes
 }
 
-// executeRequests completes every request, or none if it returns an error.
-func (q *queue) executeRequests(ctx context.Context, requests []request) error {
-	if first := &requests[0]; first.scanDone != nil {
-		page, err := q.server.Scan(ctx, first.shard, first.scan)
-		if err == nil {
-			first.scanDone(page, nil)
-		}
-		return err
-	}
-	operations, finalGets, finalIndexes := combineBatches(requests)
+// executeOperations returns no results with an error.
+func (q *queue) executeOperations(ctx context.Context, operations, finalGets []Operation) ([]kv.Result, error) {
 	results, err := q.server.Execute(ctx, operations, finalGets)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(results) != len(operations)+len(finalGets) {
-		return fmt.Errorf("the server returned %d results for %d operations", len(results), len(operations)+len(finalGets))
+		return nil, fmt.Errorf("the server returned %d results for %d operations", len(results), len(operations)+len(finalGets))
+	}
+	return results, nil
+}
+
+// executeRequests completes every batch, or none if it returns an error.
+func (q *queue) executeRequests(ctx context.Context, requests []request) error {
+	operations, finalGets, finalIndexes := combineBatches(requests)
+	results, err := q.executeOperations(ctx, operations, finalGets)
+	if err != nil {
+		return err
 	}
 	finalResults := results[len(operations):]
 	for index := range requests {

@@ -32,9 +32,9 @@ type SingleKeyStore interface {
 // NewSingleKey returns a Store over the shards 0 to shardCount-1 of store. Each shard has its own
 // queues, so one that does not answer delays no other.
 func NewSingleKey(store SingleKeyStore, shardCount int) *Store {
-	servers := make([]Server, shardCount)
-	for shard := range servers {
-		servers[shard] = singleKeyServer{store}
+	var servers []Server
+	for store != nil && len(servers) < shardCount {
+		servers = append(servers, singleKeyServer{store})
 	}
 	return New(Config{Servers: servers, ShardCount: shardCount, MaxOperations: 4 * maxConcurrentOperations})
 }

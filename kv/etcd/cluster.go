@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -30,9 +31,13 @@ type cluster struct {
 	members []*member
 	logger  *slog.Logger
 	term    atomic.Pointer[raftTerm]
+	// revision is the highest of any response, and loss is set once a later response had a lower one.
+	revision atomic.Int64
+	loss     atomic.Pointer[error]
 }
 
-// raftTerm is the newest term that a probe has seen. Its context ends with it, and so do the requests
+// raftTerm is the highest term of the latest probes. A restore from a snapshot lowers it.
+// Its context ends with it, and so do the requests
 // that began in it: etcd never answers a write that a failed leader dropped.
 type raftTerm struct {
 	number uint64
@@ -45,8 +50,12 @@ func newRaftTerm(number uint64) *raftTerm {
 	return &raftTerm{number: number, ctx: ctx, cancel: cancel}
 }
 
-func (c *cluster) observeTerm(number uint64) {
-	if current := c.term.Load(); number > current.number && c.term.CompareAndSwap(current, newRaftTerm(number)) {
+func (c *cluster) updateTerm() {
+	current, number := c.term.Load(), uint64(0)
+	for _, m := range c.members {
+		number = max(number, m.state.Load().term)
+	}
+	if number != 0 && number != current.number && c.term.CompareAndSwap(current, newRaftTerm(number)) {
 		current.cancel()
 	}
 }
@@ -73,6 +82,7 @@ func parseURL(address Cluster) (config clientv3.Config, err error) {
 		return config, errors.New("the URL is not etcd://[USER@]HOST:PORT[,HOST:PORT...] or its etcds form")
 	}
 	config = clientv3.Config{Username: parsed.User.Username(), Password: address.Password, DialTimeout: probeTimeout, Logger: zap.NewNop(), DialOptions: dialOptions}
+	config.DialKeepAliveTime, config.DialKeepAliveTimeout = keepaliveInterval, keepaliveTimeout
 	if (config.Username == "") != (config.Password == "") {
 		return config, errors.New("a user needs a password, and a password needs a user")
 	}
@@ -108,10 +118,14 @@ func loadTLSConfig(parameters url.Values) (*tls.Config, error) {
 // another member that answers. One unsafe member makes the cluster unsafe, since it counts toward a quorum.
 func (c *cluster) selectClient() (etcdserverpb.KVClient, error) {
 	selected, term := c.members[0].state.Load(), c.term.Load().number
+	var clusterID uint64
 	for _, m := range c.members {
 		state := m.state.Load()
 		if state.isRefused {
 			return nil, state.err
+		}
+		if clusterID = cmp.Or(clusterID, state.clusterID); state.clusterID != 0 && state.clusterID != clusterID {
+			return nil, fmt.Errorf("%s: %w: the URL lists members of two clusters, with IDs %x and %x", c.name, kv.ErrMisconfigured, clusterID, state.clusterID)
 		}
 		if state.getPreference(term) > selected.getPreference(term) {
 			selected = state
@@ -131,12 +145,20 @@ func (c *cluster) sendRequest(ctx context.Context, operations ...*etcdserverpb.R
 	defer cancel()
 	defer context.AfterFunc(c.term.Load().ctx, cancel)()
 	client, err := c.selectClient()
-	if err != nil {
+	if err = cmp.Or(err, c.verifySpace(operations...)); err != nil {
 		return nil, err
 	}
+	knownRevision := c.revision.Load()
 	response, err := client.Txn(clientv3.WithRequireLeader(ctx), &etcdserverpb.TxnRequest{Success: operations}, receiveLimit)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.name, err)
+	}
+	revision := response.Header.Revision
+	if revision < knownRevision {
+		c.loss.CompareAndSwap(nil, new(fmt.Errorf("%s has revision %d, but had %d", c.name, revision, knownRevision)))
+	}
+	for revision > knownRevision && !c.revision.CompareAndSwap(knownRevision, revision) {
+		knownRevision = c.revision.Load()
 	}
 	return response, nil
 }

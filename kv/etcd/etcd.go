@@ -97,6 +97,16 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	return s, nil
 }
 
+// GetLoss implements kv.LossDetector.
+func (s *Store) GetLoss() (err error) {
+	for index := 0; err == nil && index < len(s.clusters); index++ {
+		if loss := s.clusters[index].loss.Load(); loss != nil {
+			err = *loss
+		}
+	}
+	return err
+}
+
 // Close fails the requests in progress and closes the connections.
 func (s *Store) Close() {
 	s.Store.Close()

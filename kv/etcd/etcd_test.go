@@ -148,6 +148,12 @@ func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
 		_, err := c.Execute(ctx, []adapter.Operation{{Operation: kv.Operation{Kind: kv.CompareAndSwap, Key: "key"}}}, nil)
 		return err
 	}
+	versions := map[string]kv.Version{}
+	for _, key := range []string{"lease", "garbage"} {
+		versions[key] = executeOperation(t, c, kv.Operation{Kind: kv.CompareAndSwap, Key: key}).Version
+	}
+	_, err = c.writeFragments(ctx, c.keys.getHeadKey(0, "orphan"), 1, []byte("x"))
+	require.NoError(t, err)
 	// The size in use includes pages that etcd frees a moment later, so it can fall below the limit again.
 	var revision int64
 	var refusal error
@@ -170,13 +176,17 @@ func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
 	}
 	require.ErrorContains(t, refusal, "--auto-compaction-retention")
 	require.NotErrorIs(t, refusal, kv.ErrMisconfigured, "an agent must start in this state")
+	require.NotZero(t, executeOperation(t, c, kv.Operation{Kind: kv.CompareAndSwap, Key: "lease", ExpectedVersion: versions["lease"]}).Version)
+	require.Zero(t, executeOperation(t, c, kv.Operation{Kind: kv.CompareAndDelete, Key: "garbage", ExpectedVersion: versions["garbage"]}))
+	require.NoError(t, c.collectFragments(ctx, c.keys.getFragmentPrefix(), true))
+	require.Zero(t, countFragments(t, c))
 	started := openStore(t, newConfig(server)).clusters[0]
 
 	_, err = other.Compact(ctx, revision, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		_, err := other.Put(ctx, "other", "etcd has raised no alarm")
-		_, selectionErr := started.selectClient()
+		_, selectionErr := started.sendRequest(ctx, newPut([]byte("started"), nil))
 		return err == nil && swapKey() == nil && selectionErr == nil
 	}, time.Minute, 50*time.Millisecond)
 }

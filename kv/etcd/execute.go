@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// maxRequestOperations is etcd's default --max-txn-ops, less one for the nested conditional writes.
-	maxRequestOperations = 127
+	// maxRequestOperations is etcd's default --max-txn-ops, less two for the operations of a nested conditional write.
+	maxRequestOperations = 126
 	// maxRequestBytes stays below etcd's default --max-request-bytes of 1.5 MiB.
 	maxRequestBytes = 1 << 20
 	// maxInlineBytes is the size of the largest value in a head, and of a fragment.
 	maxInlineBytes = 256 << 10
 	// operationOverheadBytes bounds the encoding of an operation, apart from its keys and its value.
-	operationOverheadBytes = 64
+	operationOverheadBytes = 96
 	// maxConcurrentRequests bounds the requests of one call of Execute.
 	maxConcurrentRequests = 8
 	// A page ends at maxPageEntries, or with the entry that reaches maxPageBytes.
@@ -78,7 +78,7 @@ func (e *execution) splitOperations(start, end int) (requests [][]int) {
 			continue
 		}
 		operation := &e.operations[index]
-		operationBytes := 3*(len(e.keys)+len(operation.Key)) + operationOverheadBytes
+		operationBytes := 4*(len(e.keys)+len(operation.Key)) + operationOverheadBytes
 		if operation.Kind == kv.CompareAndSwap {
 			operationBytes += len(operation.Value)
 		}
@@ -135,6 +135,7 @@ func (e *execution) sendOperations(ctx context.Context, indexes []int) error {
 }
 
 // encodeOperation makes a write that expects an absent key return what it found, which may be a reservation.
+// Any other write also deletes the fragments of its key, which no head can name afterwards. See collectFragments.
 func (c *cluster) encodeOperation(operation adapter.Operation) *etcdserverpb.RequestOp {
 	head := c.keys.getHeadKey(operation.Shard, operation.Key)
 	switch {
@@ -143,7 +144,10 @@ func (c *cluster) encodeOperation(operation adapter.Operation) *etcdserverpb.Req
 	case operation.ExpectedVersion == 0:
 		return newConditional(head, 0, newInlineWrite(head, operation), newRange(&etcdserverpb.RangeRequest{Key: head}))
 	}
-	return newConditional(head, int64(operation.ExpectedVersion), newInlineWrite(head, operation))
+	write, fragmentPrefix := newConditional(head, int64(operation.ExpectedVersion), newInlineWrite(head, operation)), c.keys.getHeadFragmentPrefix(head)
+	conditional := write.GetRequestTxn()
+	conditional.Success = append(conditional.Success, newDelete(fragmentPrefix, getPrefixEnd(fragmentPrefix)))
+	return write
 }
 
 func newInlineWrite(head []byte, operation adapter.Operation) *etcdserverpb.RequestOp {

@@ -20,6 +20,8 @@ import (
 
 const (
 	sweepInterval = time.Minute
+	// urgentSweepInterval applies while space is low, and after an error.
+	urgentSweepInterval = 5 * time.Second
 	// uncompactedRevisionLimit is the revision from which a cluster that was never compacted gets a warning.
 	uncompactedRevisionLimit = 500_000
 )
@@ -31,6 +33,9 @@ func (c *cluster) swapInSteps(ctx context.Context, operation adapter.Operation) 
 	head := c.keys.getHeadKey(operation.Shard, operation.Key)
 	isLarge := operation.Kind == kv.CompareAndSwap && len(operation.Value) > maxInlineBytes
 	for {
+		if err := c.verifyUsage(maxQuotaPercent); isLarge && err != nil {
+			return kv.Result{}, err
+		}
 		response, _, err := c.readRange(ctx, &etcdserverpb.RangeRequest{Key: head})
 		if err != nil {
 			return kv.Result{}, err
@@ -54,6 +59,7 @@ func (c *cluster) swapInSteps(ctx context.Context, operation adapter.Operation) 
 		default:
 			group, err := c.writeFragments(ctx, head, revision, operation.Value)
 			if err != nil {
+				c.discardGroup(ctx, head, group)
 				return kv.Result{}, err
 			}
 			write = newPut(head, encodeFragmented(group, len(operation.Value)))
@@ -85,6 +91,13 @@ func (c *cluster) writeFragments(ctx context.Context, head []byte, replacedRevis
 		})
 	}
 	return group, writes.Wait()
+}
+
+// discardGroup deletes a group that no swap names. The sweeper would keep it, and that of every retry, until the head changes.
+func (c *cluster) discardGroup(ctx context.Context, head []byte, group groupID) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeInterval)
+	defer cancel()
+	_, _ = c.sendRequest(ctx, newDelete(c.keys.getGroupRange(head, group))) // Otherwise it stays until then.
 }
 
 // readFragments reads at the revision of the head, because a later write may have deleted them.
@@ -150,14 +163,22 @@ func (c *cluster) collectGroup(ctx context.Context, head []byte, group groupID, 
 	return err
 }
 
-// runSweeper collects the fragments of values that a small write replaced, and of writers that crashed.
+// runSweeper collects the fragments of writers that crashed, and those that earlier releases left.
 func (c *cluster) runSweeper(ctx context.Context) {
-	for wait.ForDuration(ctx, sweepInterval) == nil {
-		sweepContext, cancel := context.WithTimeout(ctx, 10*sweepInterval)
-		err := errors.Join(c.collectFragments(sweepContext, c.keys.getFragmentPrefix(), true), c.checkCompaction(sweepContext))
-		if cancel(); err != nil && ctx.Err() == nil {
-			c.logger.Warn("etcd maintenance failed", "error", err)
+	var err error
+	for sweptAt := time.Now(); wait.ForDuration(ctx, urgentSweepInterval) == nil; {
+		isDue := time.Since(sweptAt) >= sweepInterval
+		if !isDue && err == nil && c.verifyUsage(maxQuotaPercent) == nil {
+			continue
 		}
+		sweepContext, cancel := context.WithTimeout(ctx, 10*sweepInterval)
+		if err = c.collectFragments(sweepContext, c.keys.getFragmentPrefix(), isDue || err == nil); isDue {
+			sweptAt = time.Now()
+			if err := errors.Join(err, c.checkCompaction(sweepContext)); err != nil && ctx.Err() == nil {
+				c.logger.Warn("etcd maintenance failed", "error", err)
+			}
+		}
+		cancel()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,10 +18,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/adapter"
 )
 
 const (
@@ -33,13 +36,14 @@ const (
 	startupSyncCount = 3
 	bytesPerSegment  = 32 << 20
 	windowBytes      = 16 << 20
-	// maxQuotaPercent leaves space for other applications: at its quota, etcd refuses all writes until an operator disarms the alarm.
-	// The quota applies to the size of the file, whose free pages can add a quarter to the size in use.
-	maxQuotaPercent = 70
+	// Keepalives replace a connection whose packets are lost, which TCP keeps for 15 minutes. The interval is the minimum of gRPC.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+	// minProbeWrites gives a member with a slow disk the syncs that verifyDurability expects.
+	minProbeWrites = 4
 )
 
-// errLowSpace does not match kv.ErrMisconfigured, because the next compaction can end it.
-var errLowSpace = errors.New("low on space")
+var errNoSync = fmt.Errorf("%w: the member does not sync its log (--unsafe-no-fsync), so a power failure loses acknowledged writes", kv.ErrMisconfigured)
 
 // dialOptions reconnects within a second, not gRPC's two minutes. Static windows need no bandwidth probes.
 var dialOptions = []grpc.DialOption{
@@ -50,10 +54,12 @@ var dialOptions = []grpc.DialOption{
 // memberState is the result of the last probe.
 type memberState struct {
 	// client is nil until the member has been verified.
-	client              etcdserverpb.KVClient
-	err                 error
-	term                uint64
-	isLeader, isRefused bool
+	client etcdserverpb.KVClient
+	err    error
+	// These are 0 if the member did not report them.
+	term, clusterID       uint64
+	usedBytes, quotaBytes int64
+	isLeader, isRefused   bool
 }
 
 // getPreference ranks a verified member that missed a probe last but one, since overload can cause that.
@@ -77,8 +83,8 @@ type member struct {
 	client     *clientv3.Client
 	httpClient *http.Client
 	// verifiedAt is zero if the member must be verified, as after each failed probe.
-	verifiedAt           time.Time
-	hasLimits, hasWarned bool
+	verifiedAt                            time.Time
+	hasLimits, hasWarned, hasSkippedSyncs bool
 }
 
 func newMember(owner *cluster, config clientv3.Config) *member {
@@ -104,14 +110,17 @@ func (m *member) probeMember(ctx context.Context) error {
 		}
 	}
 	if state.err != nil {
-		m.verifiedAt, state.isRefused = time.Time{}, errors.Is(state.err, kv.ErrMisconfigured) || errors.Is(state.err, errLowSpace)
+		m.verifiedAt, state.isRefused = time.Time{}, errors.Is(state.err, kv.ErrMisconfigured)
+		if state.isRefused || state.client != nil && m.client.ActiveConnection().GetState() != connectivity.Ready { // It may restart with other flags.
+			state.client = nil
+		}
 		if isAccessError(state.err) {
 			state.err = fmt.Errorf("%w: %w; the user needs read and write access to the prefix %q", kv.ErrMisconfigured, rpctypes.Error(state.err), m.cluster.keys)
 		}
 		state.err = fmt.Errorf("%s, member %s: %w", m.cluster.name, m.config.Endpoints[0], state.err)
 	}
 	m.state.Store(&state)
-	m.cluster.observeTerm(state.term)
+	m.cluster.updateTerm()
 	return state.err
 }
 
@@ -120,7 +129,7 @@ func isAccessError(err error) bool {
 	return errors.Is(err, rpctypes.ErrAuthFailed) || errors.Is(err, rpctypes.ErrPermissionDenied) || errors.Is(err, rpctypes.ErrUserEmpty)
 }
 
-// checkHealth sets the term and the role in state.
+// checkHealth sets what the member reports in state.
 func (m *member) checkHealth(ctx context.Context, state *memberState) (err error) {
 	if m.client == nil {
 		if m.client, err = clientv3.New(m.config); err != nil {
@@ -137,10 +146,7 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	// A user without the root role may get no status. Requests then go to any member.
 	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
 	state.term, state.isLeader = response.Header.RaftTerm, err == nil && memberStatus.Leader == memberStatus.Header.MemberId
-	if usedBytes, quotaBytes := memberStatus.GetDbSizeInUse(), memberStatus.GetDbSizeQuota(); quotaBytes > 0 && usedBytes > quotaBytes/100*maxQuotaPercent {
-		return fmt.Errorf("%w: %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention=10s) or raise --quota-backend-bytes",
-			errLowSpace, usedBytes, maxQuotaPercent, quotaBytes)
-	}
+	state.clusterID, state.usedBytes, state.quotaBytes = response.Header.ClusterId, memberStatus.GetDbSizeInUse(), memberStatus.GetDbSizeQuota()
 	return nil
 }
 
@@ -154,22 +160,32 @@ func (m *member) verifyMember(ctx context.Context) error {
 }
 
 // verifyDurability detects --unsafe-no-fsync, which no API reports: such a member logs a write without
-// counting a sync. The absolute count tells it from a member whose disk is slow.
+// counting a sync. So the count must grow by more than the log segments that can have begun meanwhile.
 func (m *member) verifyDurability(ctx context.Context) error {
-	initialCount, _, metricsErr := m.readLogMetrics(ctx)
-	if err := m.sendProbeWrite(ctx); err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(probeTimeout); metricsErr == nil; _ = wait.ForDuration(ctx, probeInterval/10) {
+	initialCount, initialBytes, metricsErr := m.readLogMetrics(ctx)
+	for writeCount, deadline := 1, time.Now().Add(probeTimeout); ; writeCount++ {
+		if err := m.sendProbeWrite(ctx); err != nil {
+			return err
+		}
+		if metricsErr != nil {
+			break
+		}
 		var syncCount, writtenBytes float64
 		syncCount, writtenBytes, metricsErr = m.readLogMetrics(ctx)
 		switch {
 		case metricsErr != nil:
-		case syncCount > initialCount || syncCount > startupSyncCount+writtenBytes/bytesPerSegment:
+		case syncCount-initialCount > 1+math.Floor((writtenBytes-initialBytes)/bytesPerSegment),
+			writtenBytes > 0 && syncCount > startupSyncCount+writtenBytes/bytesPerSegment:
+			m.hasSkippedSyncs = false
 			return nil
-		case time.Now().After(deadline):
-			return fmt.Errorf("%w: the member does not sync its log (--unsafe-no-fsync), so a power failure loses acknowledged writes", kv.ErrMisconfigured)
+		case writeCount >= minProbeWrites && time.Now().After(deadline):
+			m.hasSkippedSyncs = true
+			return errNoSync
 		}
+		_ = wait.ForDuration(ctx, probeInterval/10) // The next write reports the end of ctx.
+	}
+	if m.hasSkippedSyncs {
+		return errNoSync
 	}
 	if ctx.Err() == nil && !m.hasWarned {
 		m.hasWarned = true
@@ -183,7 +199,7 @@ func (m *member) sendProbeWrite(ctx context.Context) error {
 	key := m.cluster.keys.getProbeKey()
 	operations := []*etcdserverpb.RequestOp{newConditional(key, -1, newPut(key, nil))}
 	if !m.hasLimits {
-		operations[0] = newConditional(key, -1, newPut(key, make([]byte, maxRequestBytes)))
+		operations[0] = m.cluster.encodeOperation(adapter.Operation{Operation: kv.Operation{Kind: kv.CompareAndSwap, ExpectedVersion: math.MaxUint64, Value: make([]byte, maxRequestBytes)}})
 		for len(operations) < maxRequestOperations {
 			operations = append(operations, newRange(&etcdserverpb.RangeRequest{Key: key}))
 		}
@@ -221,7 +237,7 @@ func (m *member) readLogMetrics(ctx context.Context) (syncCount, writtenBytes fl
 		case "etcd_disk_wal_fsync_duration_seconds_count":
 			syncCount, err = strconv.ParseFloat(value, 64)
 		case "etcd_disk_wal_write_bytes_total":
-			writtenBytes, _ = strconv.ParseFloat(value, 64) // 0 makes the check more lenient.
+			writtenBytes, _ = strconv.ParseFloat(value, 64) // 0 stands for an unknown size.
 		}
 	}
 	return syncCount, writtenBytes, err

@@ -20,8 +20,8 @@ import (
 const (
 	readConcurrency  = 3
 	writeConcurrency = 4
-	// maxConnectionCount includes one for the periodic check of the settings.
-	maxConnectionCount = readConcurrency + writeConcurrency + adapter.ExtraConcurrency + 1
+	// maxConnectionCount is below the adapter's total concurrency. A call waits for a connection only if most queues are busy.
+	maxConnectionCount = 10
 )
 
 // Server addresses one PostgreSQL primary.

@@ -50,6 +50,7 @@ type server struct {
 	// needsStandbyCheck holds until standbysSQL has passed once.
 	needsStandbyCheck atomic.Bool
 	generation        atomic.Pointer[generation]
+	commits           commitLog
 	lastHost          atomic.Pointer[pgconn.FallbackConfig]
 }
 
@@ -65,6 +66,7 @@ func markConnectable(ctx context.Context) context.Context {
 func newServer(config *Config, index int) (*server, error) {
 	s := &server{name: fmt.Sprintf("PostgreSQL server %d", index+1), quotedTable: pgx.Identifier{config.Table}.Sanitize()}
 	s.statements, s.shardCount = newStatements(s.quotedTable), config.ShardCount
+	s.commits.counts = map[int64]int64{}
 	s.generation.Store(&generation{})
 	poolConfig, err := pgxpool.ParseConfig(config.Servers[index].URL)
 	if err != nil {

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strconv"
@@ -37,6 +38,10 @@ func (s *server) prepareSession(ctx context.Context, connection *pgconn.PgConn) 
 	if err := verifyQuery(ctx, connection, s.statements.checkSequence, []byte(s.quotedTable), []byte(strconv.Itoa(s.shardCount))); err != nil {
 		return err
 	}
+	lostCount, err := s.findLostCommits(ctx, connection)
+	if err != nil {
+		return err
+	}
 	startTime, err := queryValue(ctx, connection, "SELECT extract(epoch FROM pg_postmaster_start_time())")
 	if err != nil {
 		return err
@@ -47,6 +52,9 @@ func (s *server) prepareSession(ctx context.Context, connection *pgconn.PgConn) 
 	}
 	if connection.CustomData()[generationKey] == nil {
 		return errReplaced
+	}
+	if lostCount != "" { // Only now: a former primary that cannot commit lacks the commits of its successor.
+		s.commits.loss.CompareAndSwap(nil, new(fmt.Errorf("%s lacks %s commits that it has acknowledged", s.name, lostCount)))
 	}
 	if startTime != previous.startTime && s.generation.CompareAndSwap(previous, &generation{startTime: startTime}) {
 		s.pool.Reset()

@@ -23,7 +23,7 @@ const (
 )
 
 // statements holds the SQL for one table.
-type statements struct{ createTable, checkSequence, barrier, confirm, read, scan, insert, update, remove string }
+type statements struct{ createTable, checkSequence, checkCommits, barrier, confirm, read, scan, insert, update, remove string }
 
 // newStatements takes versions from the table's sequence, so they do not repeat after a deletion.
 // The fill factor leaves room for updates that need no index entry, and the TOAST target keeps
@@ -34,11 +34,12 @@ func newStatements(quotedTable string) statements {
 		// in array order, which is the lock order, even if the table was tiny when it was last analyzed.
 		"{writes}", `(SELECT * FROM unnest($1::integer[], $2::bytea[], $3::bigint[], $4::bytea[]) request (shard, key, version, value)
 			LIMIT cardinality($1)) request`,
+		"{commit_count}", "('x' || encode(stored.value, 'hex'))::bit(64)::bigint",
 		"{condition}", "stored.shard = request.shard AND stored.key = request.key AND stored.version = request.version").Replace
-	// Sessions use different rows, so that their commits do not queue for one lock.
+	// Sessions use different rows, so that their commits do not queue for one lock. The value of a row counts its commits.
 	newBarrier := func(condition string) string {
-		return expand(writeMarker + `INSERT INTO {table} (shard, key, value) SELECT -1 - pg_backend_pid() % 1024, '', '' WHERE ` + condition +
-			` ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT`)
+		return expand(writeMarker + `INSERT INTO {table} AS stored (shard, key, value) SELECT -1 - pg_backend_pid() % 1024, '', int8send(1) WHERE ` + condition +
+			` ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT, value = int8send({commit_count} + 1) RETURNING shard, {commit_count}`)
 	}
 	return statements{
 		createTable: expand(`CREATE TABLE IF NOT EXISTS {table} (
@@ -50,6 +51,9 @@ func newStatements(quotedTable string) statements {
 				(SELECT max((SELECT version FROM {table} WHERE shard = number AND key = 'l')) FROM generate_series(0, $2::integer - 1) number))
 			THEN format('sequence %s is below the stored versions, which would repeat; run SELECT setval(%L, max(version) + 1000000000) FROM %s', name, name, $1::text::regclass)
 			END FROM pg_get_serial_sequence($1, 'version') name`),
+		checkCommits: expand(`SELECT sum(missing_count) FROM (
+			SELECT known.value::bigint - coalesce((SELECT {commit_count} FROM {table} stored WHERE shard = known.key::integer AND stored.key = ''), 0) AS missing_count
+			FROM json_each_text($1) known) counts WHERE missing_count > 0`),
 		barrier: newBarrier("true"),
 		// It fails on a read-only server even if it writes no row.
 		confirm: newBarrier("current_setting('synchronous_standby_names') <> ''"),
@@ -82,6 +86,7 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 		}
 	}
 	batch := beginTransaction(ctx)
+	var barrierShard, commitCount int64
 	if len(writes) > 0 {
 		// With one lock order, the batches of different agents cannot deadlock.
 		slices.SortFunc(writes, func(a, b int) int { return compareKeys(operations[a], operations[b].Shard, operations[b].Key) })
@@ -90,7 +95,8 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 			s.queueWrites(batch, operations, writes[:count], results)
 			writes = writes[count:]
 		}
-		s.queueCommit(batch, true)
+		batch.Queue(s.statements.barrier).QueryRow(func(row pgx.Row) error { return row.Scan(&barrierShard, &commitCount) })
+		batch.Queue("COMMIT")
 		if len(reads) > 0 {
 			s.queueReads(batch, operations, reads, results)
 		}
@@ -100,6 +106,9 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 	}
 	if err := s.sendBatch(ctx, batch); err != nil {
 		return nil, err
+	}
+	if commitCount > 0 {
+		s.commits.addCommit(barrierShard, commitCount)
 	}
 	return results, nil
 }
@@ -111,7 +120,7 @@ func beginTransaction(ctx context.Context) *pgx.Batch {
 	return batch
 }
 
-// queueCommit ends the transaction. With isLinearizable it commits only on a server that is still the primary: one that
+// queueCommit ends a transaction of reads. With isLinearizable it commits only on a server that is still the primary: one that
 // is writable, and whose synchronous standbys acknowledge it. A replaced primary would still answer reads and mismatches.
 func (s *server) queueCommit(batch *pgx.Batch, isLinearizable bool) {
 	if isLinearizable {

@@ -53,6 +53,8 @@ func TestReplacedPrimaryServesNoRead(t *testing.T) {
 			for _, store := range []kv.Store{reader, scanner, swapper} {
 				require.NoError(t, executeOperation(store, kv.Get))
 			}
+			_, err := submitOperation(t, swapper, kv.Operation{Kind: kv.CompareAndDelete, Key: "other", ExpectedVersion: 1})
+			require.NoError(t, err)
 			if isReadOnly {
 				changeSetting(t, primary, "default_transaction_read_only", "on")
 			}
@@ -81,8 +83,26 @@ func TestReplacedPrimaryServesNoRead(t *testing.T) {
 				return standby.ExecuteSQL("SELECT length(value) FROM jubilee WHERE key = 'key'") == "0", err
 			})
 			calls.Wait()
+			require.NoError(t, swapper.GetLoss())
 		})
 	}
+}
+
+func TestFailoverThatLosesOneWriteIsDetected(t *testing.T) {
+	t.Parallel()
+	primary, standby, config := startSynchronousPair(t)
+	store := openStore(t, config)
+	_, err := submitOperation(t, store, kv.Operation{Kind: kv.CompareAndSwap, Key: "replicated"})
+	require.NoError(t, err)
+	standby.Crash()
+	changeSetting(t, primary, "synchronous_standby_names", "")
+	waitUntilWritable(t, store)
+	require.NoError(t, store.GetLoss())
+	primary.Crash()
+	standby.Start()
+	standby.ExecuteSQL("SELECT pg_promote()")
+	require.Eventually(t, func() bool { return executeOperation(store, kv.Get) == nil }, waitTimeout, pollInterval)
+	require.ErrorContains(t, store.GetLoss(), "commits that it has acknowledged")
 }
 
 func TestCanceledWaitForTheStandbyIsNoAcknowledgment(t *testing.T) {
