@@ -24,11 +24,14 @@ The commit that finds an unknown commit aborted fails with `ErrPredecessorAborte
 - A closure, or a commit that waits for admission, may reach its first attempt after another call has removed the ID. Each call notes the session's
   latest reported abort when it starts, and fails if that has changed.
 
+The command line stores its unknown commits beside its token, and `settle --waive` removes one. It does not record an ID before the commit: a
+killed command may not have started at all, so no record could make it safe to ignore its exit code.
+
 Failing every commit until the caller waives the ID was rejected: one timeout would stop a long-lived session of an existing program permanently.
 
 The cost is one failed commit for each aborted unknown commit, and two atomic loads for each commit.
 
 ## Tests
 
-`predecessor_test.go`. The simulation's check `session-order` now requires that each unreported unknown commit has committed: 6 of 50 seeds
+`predecessor_test.go` and `TestCommandsRememberAnUnknownCommit`. The simulation's check `session-order` now requires that each unreported unknown commit has committed: 6 of 50 seeds
 violated it before the fix. The mutation is `T2.abortedUnknown`.

@@ -99,10 +99,13 @@ func startUp(t *testing.T, directory string, flags ...string) *upProcess {
 	return up
 }
 
-// runClient runs a client command against the cluster. Later flags override its long timeout.
+// runClient runs a client command against the cluster. Its timeout is long, unless arguments have one.
 func (u *upProcess) runClient(t *testing.T, expectedExitCode int, stdin, command string, arguments ...string) processOutput {
 	t.Helper()
-	flags := []string{command, "--config", u.Config, fmt.Sprint("--timeout=", processTimeout/2)}
+	flags := []string{command, "--config", u.Config}
+	if !slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--timeout") }) {
+		flags = append(flags, fmt.Sprint("--timeout=", processTimeout/2))
+	}
 	return runBinary(t, expectedExitCode, stdin, slices.Concat(flags, arguments)...)
 }
 

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	registerCommand[putCommand]("put", "Replace one item by a value, or set one of its fields.")
-	registerCommand[deleteCommand]("delete", "Delete keys atomically, or one field of each.")
+	registerCommand[deleteCommand]("delete", "Delete keys atomically, or fields of each.")
 	registerCommand[commitCommand]("commit", "Commit a transaction given as the JSON of the API's Commit request.")
 }
 
@@ -30,13 +30,20 @@ func commitAndPrint(ctx context.Context, env *environment, session *jubilee.Sess
 		return err
 	}
 	result := commitResult{TransactionID: committed.ID, Version: committed.Version.String(), SessionToken: session.GetToken()}
-	return env.printResult(result, fmt.Sprintf("committed transaction %s at version %s", committed.ID, committed.Version))
+	if err := env.printResult(result, fmt.Sprintf("committed transaction %s at version %s", committed.ID, committed.Version)); err != nil {
+		return newOutputError(committed.ID, jubilee.OutcomeCommitted, err)
+	}
+	return nil
+}
+
+// newOutputError reports an outcome that could not be printed. exitFailure would state that id is not committed.
+func newOutputError(id jubilee.TransactionID, outcome jubilee.Outcome, cause error) error {
+	return withExitCode(exitOutcomeUnknown, fmt.Errorf("transaction %s is %s, but the result could not be written: %w", id, outcome, cause))
 }
 
 // writeFlags are the flags that put and delete share.
 type writeFlags struct {
 	sessionFlags
-	Field         *string `placeholder:"NAME" help:"Write only this field."`
 	TransactionID *string `name:"transaction-id" placeholder:"UUID" help:"UUIDv7 that makes a repetition of this command commit at most once."`
 }
 
@@ -47,13 +54,14 @@ func (f *writeFlags) commitWrites(ctx context.Context, env *environment, writes 
 			return withExitCode(exitUsage, fmt.Errorf("--transaction-id: %w", err))
 		}
 	}
-	return f.runInSession(ctx, env, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
+	return f.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
 		return commitAndPrint(ctx, env, session, request)
 	})
 }
 
 type putCommand struct {
 	writeFlags
+	Field     *string `placeholder:"NAME" help:"Write only this field."`
 	Key       string  `arg:"" help:"Key to write."`
 	Value     *string `arg:"" optional:"" help:"Value as text."`
 	ValueFile string  `placeholder:"FILE" help:"Read the value from a file, or from standard input with -."`
@@ -79,16 +87,18 @@ func (c *putCommand) Run(ctx context.Context, env *environment) (err error) {
 
 type deleteCommand struct {
 	writeFlags
-	Keys []string `arg:"" name:"key" sep:"none" help:"Keys to delete."`
+	Fields []string `name:"field" sep:"none" placeholder:"NAME" help:"Delete only this field of each key. Repeatable."`
+	Keys   []string `arg:"" name:"key" sep:"none" help:"Keys to delete."`
 }
 
 func (c *deleteCommand) Run(ctx context.Context, env *environment) error {
-	writes := make([]jubilee.Write, len(c.Keys))
-	for index, key := range c.Keys {
-		if c.Field != nil {
-			writes[index] = jubilee.DeleteField(key, *c.Field)
-		} else {
-			writes[index] = jubilee.DeleteKey(key)
+	var writes []jubilee.Write
+	for _, key := range c.Keys {
+		if len(c.Fields) == 0 {
+			writes = append(writes, jubilee.DeleteKey(key))
+		}
+		for _, field := range c.Fields {
+			writes = append(writes, jubilee.DeleteField(key, field))
 		}
 	}
 	return c.commitWrites(ctx, env, writes...)
@@ -109,17 +119,17 @@ func (c *commitCommand) Run(ctx context.Context, env *environment) error {
 	if err := apiwire.DecodeJSON(content, message); err != nil {
 		return withExitCode(exitUsage, fmt.Errorf("parse commit request: %w", err))
 	}
-	return c.runInSession(ctx, env, func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error {
-		if message.GetTransactionId() == "" && c.GenerateID {
-			id, err := client.NewTransactionID(ctx, "")
-			if err != nil {
-				return err
-			}
-			message.TransactionId = id.String()
+	return c.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
+		isGenerated := message.GetTransactionId() == "" && c.GenerateID
+		if isGenerated {
+			message.TransactionId = record.NewID(0, 0, 0).String() // The API's request needs an ID.
 		}
 		request, err := coordinator.ConvertCommitRequest(message)
 		if err != nil {
 			return err
+		}
+		if isGenerated {
+			request.ID = jubilee.TransactionID{} // The library puts the status record on the shard of a written key.
 		}
 		if err := session.MergeToken(jubilee.Token(message.GetSessionToken())); err != nil {
 			return fmt.Errorf("sessionToken: %w", err)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/config/topology"
 )
@@ -32,6 +34,24 @@ func checkFlagMinimum[T int | int64 | time.Duration](name string, flag *T, minim
 func checkFlagRange[T int | int64 | time.Duration](name string, value, minimum, maximum T) error {
 	if value < minimum || value > maximum {
 		return fmt.Errorf("--%s %v is outside %v to %v", name, value, minimum, maximum)
+	}
+	return nil
+}
+
+// checkRepeatedFlags refuses a repetition of which kong would keep only the last value.
+func checkRepeatedFlags(parsed *kong.Context) error {
+	counts := map[*kong.Flag]int{}
+	for _, element := range parsed.Path {
+		flag := element.Flag
+		if flag == nil || flag.IsSlice() {
+			continue
+		}
+		switch counts[flag]++; {
+		case flag.IsMap() && counts[flag] > max(flag.Target.Len(), 1):
+			return fmt.Errorf("--%s has the same key more than once", flag.Name)
+		case !flag.IsMap() && counts[flag] > 1:
+			return fmt.Errorf("--%s is given more than once", flag.Name)
+		}
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func (c *getCommand) Run(ctx context.Context, env *environment) error {
 	for index := range request.Keys {
 		request.Keys[index].Fields = c.Fields
 	}
-	return c.runInSession(ctx, env, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
+	return c.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
 		snapshot, err := session.Read(ctx, request)
 		if err != nil {
 			return err

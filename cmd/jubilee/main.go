@@ -80,6 +80,9 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 	if hasPrintedHelp {
 		return exitSuccess
 	}
+	if err == nil {
+		err = checkRepeatedFlags(parsed)
+	}
 	// kong replaces invalid bytes by U+FFFD, which would alter a value and merge distinct keys.
 	if index := slices.IndexFunc(arguments, func(argument string) bool { return !utf8.ValidString(argument) }); index >= 0 {
 		err = fmt.Errorf("argument %d is not valid UTF-8; a binary value needs --value-file", index+1)

@@ -1,17 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
-	"path/filepath"
+	"strings"
 	"time"
-
-	"github.com/rogpeppe/go-internal/lockedfile"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/server/coordinator"
@@ -20,11 +16,11 @@ import (
 // sessionFlags are the flags of the commands that run one library call.
 type sessionFlags struct {
 	configFlag
-	SessionToken string        `placeholder:"TOKEN" help:"Session token of a result of another user or host, to order this call after it."`
+	SessionToken []string      `placeholder:"TOKEN" help:"Session token of a result of another user or host, to order this call after it. Repeatable."`
 	Timeout      time.Duration `default:"10s" help:"Deadline of the call, retries included."`
 }
 
-type sessionOperation func(ctx context.Context, client *jubilee.Client, session *jubilee.Session) error
+type sessionOperation func(ctx context.Context, session *jubilee.Session) error
 
 // runInSession runs operation, and gives a library error its exit code and API error code.
 func (f *sessionFlags) runInSession(ctx context.Context, env *environment, operation sessionOperation) error {
@@ -40,37 +36,22 @@ func (f *sessionFlags) runInSession(ctx context.Context, env *environment, opera
 		return withExitCode(exitUsage, err)
 	}
 	defer client.Close()
-	session, err := client.ResumeSession(jubilee.Token(f.SessionToken))
+	session, err := client.ResumeSession(jubilee.Token(strings.Join(f.SessionToken, ",")))
 	if err != nil {
 		return withExitCode(exitUsage, fmt.Errorf("--session-token: %w", err))
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	readErr := mergeSessionFile(config.ClusterID, session)
-	defer func() {
-		if err := cmp.Or(readErr, mergeSessionFile(config.ClusterID, session)); err != nil {
-			env.Logger.Warn("session file unavailable: order commands with --session-token, or set XDG_CACHE_HOME", "error", err)
-		}
-	}()
-	return classifyLibraryError(operation(ctx, client, session))
-}
-
-// mergeSessionFile merges the token in the user's cache directory into session, and stores the result.
-// Successive commands thus form one session, in which a post is ordered after a revocation.
-func mergeSessionFile(clusterID string, session *jubilee.Session) error {
-	cacheDirectory, err := os.UserCacheDir()
-	if err != nil {
-		return err
+	var store sessionStore
+	storeErr := store.loadSession(config.ClusterID, session)
+	err = operation(ctx, session)
+	if storeErr == nil {
+		storeErr = store.saveSession(session)
 	}
-	path := filepath.Join(cacheDirectory, "jubilee", url.PathEscape(clusterID)+".session")
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
+	if storeErr != nil {
+		env.Logger.Warn("session file unavailable: order commands with --session-token, or set XDG_CACHE_HOME", "error", storeErr)
 	}
-	return lockedfile.Transform(path, func(token []byte) ([]byte, error) {
-		// A token of a retired key is invalid and is replaced.
-		_ = session.MergeToken(jubilee.Token(token))
-		return []byte(session.GetToken()), nil
-	})
+	return classifyLibraryError(err)
 }
 
 func classifyLibraryError(err error) error {

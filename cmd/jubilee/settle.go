@@ -14,7 +14,8 @@ func init() {
 type settleCommand struct {
 	sessionFlags
 	TransactionID string `arg:"" name:"transaction-id" help:"UUIDv7 of the transaction."`
-	NoAbort       bool   `help:"Leave an undecided transaction undecided."`
+	NoAbort       bool   `xor:"action" help:"Leave an undecided transaction undecided."`
+	Waive         bool   `xor:"action" help:"Only remove the ID from the session, so that later commits proceed without its outcome."`
 }
 
 type settleResult struct {
@@ -29,7 +30,11 @@ func (c *settleCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	return c.runInSession(ctx, env, func(ctx context.Context, _ *jubilee.Client, session *jubilee.Session) error {
+	return c.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
+		if c.Waive {
+			session.WaiveUnknownCommit(id)
+			return env.printResult(settleResult{TransactionID: id, Outcome: "waived", SessionToken: session.GetToken()}, "waived")
+		}
 		queryOutcome := session.Settle
 		if c.NoAbort {
 			queryOutcome = session.GetOutcome
@@ -43,7 +48,7 @@ func (c *settleCommand) Run(ctx context.Context, env *environment) error {
 			result.Version = outcome.Version.String()
 		}
 		if err := env.printResult(result, result.Outcome); err != nil {
-			return withExitCode(exitFailure, err)
+			return newOutputError(id, outcome.Outcome, err)
 		}
 		if outcome.Outcome == jubilee.OutcomeExpired || outcome.Outcome == jubilee.OutcomeUndecided {
 			return withExitCode(exitOutcomeUnknown, fmt.Errorf("transaction %s is %s, so its outcome is unknown", id, outcome.Outcome))

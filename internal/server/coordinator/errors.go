@@ -19,6 +19,7 @@ var errorCodes = []struct {
 	{jubilee.ErrIDOutOfRange, connect.CodeOutOfRange},
 	{jubilee.ErrOutcomeUnknown, connect.CodeUnavailable},
 	{jubilee.ErrConditionFailed, connect.CodeFailedPrecondition},
+	{jubilee.ErrPredecessorAborted, connect.CodeFailedPrecondition},
 	{jubilee.ErrAborted, connect.CodeAborted},
 	{jubilee.ErrIDReused, connect.CodeAlreadyExists},
 	{jubilee.ErrInvalidArgument, connect.CodeInvalidArgument},

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCommandsRememberAnUnknownCommit(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	up := startUp(t, directory, "--shards=3", "--coordinators=0")
+	deleteWithUnknownOutcome := func() string {
+		id := newUUIDv7()
+		runBinary(t, exitOutcomeUnknown, "", "delete", "acl", "--field=carl", "--config", up.Config, "--timeout=200ms", "--transaction-id", id)
+		return id
+	}
+	for _, node := range up.StorageNodes {
+		killUpNode(t, node)
+	}
+	up.runClient(t, exitSuccess, "", "settle", "--waive", deleteWithUnknownOutcome())
+	removalID := deleteWithUnknownOutcome()
+	killProcessGroup(t, up.process)
+	up = startUp(t, directory)
+
+	failure := decodeObject(t, up.runClient(t, exitFailure, "", "put", "card", "confidential", "--json").stderr)
+	require.Equal(t, "failed_precondition", failure["code"])
+	require.Contains(t, failure["message"], removalID)
+	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "absent")
+	up.runClient(t, exitSuccess, "", "put", "other", "value")
+}
+
+func TestCommandsReportWhatTheyCommitted(t *testing.T) {
+	up := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0")
+	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // After the build, whose cache is there too.
+	t.Run("repeated flags", func(t *testing.T) {
+		for _, name := range []string{"ana", "carl", "dave"} {
+			up.runClient(t, exitSuccess, "", "put", "acl", "", "--field", name)
+		}
+		up.runClient(t, exitSuccess, "", "delete", "acl", "--field=carl", "--field=dave")
+		for _, flags := range [][]string{
+			{"--field=carl", "--field=dave"},
+			{"--transaction-id", newUUIDv7(), "--transaction-id", newUUIDv7()},
+			{"--session-token=forged", "--session-token="},
+		} {
+			up.runClient(t, exitUsage, "", "put", append(flags, "acl", "")...)
+		}
+		items := decodeObject(t, up.runClient(t, exitSuccess, "", "get", "acl", "--json").stdout)["items"].([]any)
+		require.Equal(t, map[string]any{"ana": ""}, items[0].(map[string]any)["fields"])
+		output := runInProcess(t, exitUsage, "node", "accept-loss", "1", "--config=absent", "--new-address=1=a", "--new-address=1=b")
+		require.Contains(t, output.stderr, "--new-address")
+	})
+	t.Run("failed output", func(t *testing.T) {
+		closedFile, err := os.Create(filepath.Join(t.TempDir(), "output"))
+		require.NoError(t, err)
+		require.NoError(t, closedFile.Close())
+		var stderr bytes.Buffer
+		arguments := []string{"put", "key", "value", "--config", up.Config, "--timeout", processTimeout.String()}
+		require.Equal(t, exitOutcomeUnknown, runCommandLine(t.Context(), arguments, nil, closedFile, &stderr))
+		require.Regexp(t, "transaction [0-9a-f-]{36} is committed", stderr.String())
+	})
+}
