@@ -30,7 +30,7 @@ best running node. No quorum commits it. It spreads like any other, because the 
 - *Two current survivors lose nothing.* Every earlier quorum of three voters contained one of them. That includes what a cut-off node commits
   with the second survivor before that one learns of the change.
 - *The others are fenced.* The survivors may reuse terms and indexes that a removed replica holds. But they accept messages only from members, and a node that
-  is added again has a new join generation, so it deletes its replica first (R7).
+  is added again has a new join generation, so it deletes its replica first (R7). This omitted another disk of a survivor: see [the correction](bug-accept-loss-original-disk.md).
 - *Nothing outranks it.* The generation rises by at least 2^20, more than the lost replicas can have committed alone. It is also at least the administrator's
   clock in microseconds. That matters only if a forced configuration was stored on one node, which then failed and was itself given up: the later command must win.
 

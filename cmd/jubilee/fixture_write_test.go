@@ -12,6 +12,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -24,6 +25,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/verify/commitfault"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 var fixturePathFlag = flag.String("write-fixture", "", "path of the new zip file that TestWriteFixture creates")
@@ -33,6 +35,8 @@ const (
 	fixtureIDRetention = "438000h"
 	// tombstoneDelay is long enough for an agent to store a deletion, and too short for it to collect the tombstone.
 	tombstoneDelay = 600 * time.Millisecond
+	// nodeStartDelay lets started nodes listen and exchange their reports.
+	nodeStartDelay = 3 * time.Second
 	manifestName   = "expected.json"
 	historyName    = "history"
 )
@@ -155,6 +159,19 @@ func (w *fixtureWriter) abandonTransactions(client *jubilee.Client) {
 	require.NoError(w.t, group.Wait())
 }
 
+// acceptLossOfNode resumes a stopped cluster without one node, and stops it again.
+func acceptLossOfNode(t *testing.T, configPath string, lostID int, survivorIDs ...int) {
+	for _, id := range survivorIDs {
+		process := exec.Command(testbinary.GetPath(t), "storage", "--config", configPath,
+			"--node-id", fmt.Sprint(id), "--data-dir", filepath.Join(filepath.Dir(configPath), fmt.Sprint("storage-", id)))
+		startProcessGroup(t, process)
+		defer killProcessGroup(t, process)
+	}
+	time.Sleep(nodeStartDelay)
+	output := runBinary(t, exitSuccess, "", "node", "accept-loss", fmt.Sprint(lostID), "--config", configPath, "--json")
+	require.NotEmpty(t, decodeObject(t, output.stdout)["shards"])
+}
+
 func TestWriteFixture(t *testing.T) {
 	if *fixturePathFlag == "" {
 		t.Skip("runs only with -write-fixture")
@@ -171,8 +188,12 @@ func TestWriteFixture(t *testing.T) {
 	require.NoError(t, up.process.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, up.process.Wait())
 
+	helpText := runBinary(t, exitSuccess, "", "--help").stdout
+	if strings.Contains(helpText, "node accept-loss") {
+		acceptLossOfNode(t, up.Config, 2, 1, 3, 4)
+	}
 	up = startUp(t, directory)
-	if w.HasMovedReplica = strings.Contains(runBinary(t, exitSuccess, "", "--help").stdout, "node drain"); w.HasMovedReplica {
+	if w.HasMovedReplica = strings.Contains(helpText, "node drain"); w.HasMovedReplica {
 		runBinary(t, exitSuccess, "", "node", "drain", "1", "--config", up.Config, "--wait", processTimeout.String())
 	}
 	client := openFixtureClient(t, up.Config)

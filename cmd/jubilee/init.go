@@ -50,7 +50,9 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	credentialsDirectory := filepath.Join(c.OutputDir, config.CredentialsDirectory)
+	var markerNames []string
 	if c.ClusterID != "" && config.Store == nil {
+		markerNames = []string{bootstrap.MarkerFileName}
 		if err := bootstrap.WriteMarker(credentialsDirectory); err != nil {
 			return err
 		}
@@ -64,7 +66,7 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 			fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key store-*.password\n  jubilee agent --config cluster.yaml --node-id %[2]d", node.Address, node.ID)
 			continue
 		}
-		text.WriteString(formatStorageInstructions(node))
+		text.WriteString(formatStorageInstructions(node, markerNames...))
 	}
 	for _, node := range config.Coordinators {
 		fmt.Fprintf(&text, "\n%s: ca.crt client.crt client.key coordinator.crt coordinator.key api-token session-token.key\n", node.Address)
@@ -73,8 +75,9 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	return env.printResult(result, text.String())
 }
 
-func formatStorageInstructions(node topology.Node) string {
-	return fmt.Sprintf("\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key\n  jubilee storage --config cluster.yaml --node-id %[2]d --data-dir DIR", node.Address, node.ID)
+func formatStorageInstructions(node topology.Node, extraFileNames ...string) string {
+	fileNames := append([]string{fmt.Sprintf("ca.crt storage-%d.crt storage-%[1]d.key", node.ID)}, extraFileNames...)
+	return fmt.Sprintf("\n%s: %s\n  jubilee storage --config cluster.yaml --node-id %d --data-dir DIR", node.Address, strings.Join(fileNames, " "), node.ID)
 }
 
 // expandHosts replaces each Address of the form HOST[:PORT][@ZONE] by the fields that it stands for.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// FormatVersion is the version of the data directory and of frames.
-	FormatVersion = 4
+	FormatVersion = 5
 	// commandVersion is the version of the commands in the log.
 	commandVersion = 2
 	// A frame starts with FormatVersion and the CRC-32C of the rest.

@@ -59,8 +59,8 @@ type Config struct {
 	// Nil means true, which is safe if shards never move. It must not block.
 	IsPlacementCurrent func(shard int) bool
 	// MayStartEmpty is consulted when no voter of a shard has any data. That is so in a new cluster, and
-	// after the loss of all their disks. The replica waits until it returns true, or until another one has
-	// data. Nil means true. It must not block.
+	// after the loss of all their disks. The replica waits until it returns true, until another one has
+	// data, or for Node.BootstrapShard. Nil means true. It must not block.
 	MayStartEmpty func() bool
 	// Network may be nil if every hosted shard has one replica.
 	Network Network

@@ -87,7 +87,7 @@ func newConfState(c *configuration) *raftpb.ConfState {
 }
 
 func describeConfiguration(c *configuration) Configuration {
-	described := Configuration{Generation: c.Generation}
+	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId}
 	described.Voters, described.Learners = splitMembers(c)
 	described.IsStable = c.Generation == 0 || (!isJoint(c) && len(c.Voters) == replicaCount && len(described.Learners) == 0)
 	if c.Generation > 0 {
@@ -136,7 +136,7 @@ func validateConfiguration(c *configuration) error {
 
 // newSuccessor returns the configuration after c with the same members and voters, and not joint.
 func newSuccessor(c *configuration) *configuration {
-	return &configuration{Generation: c.Generation + 1, PlacementVersion: c.PlacementVersion, Members: c.Members, Voters: c.Voters}
+	return &configuration{Generation: c.Generation + 1, HistoryId: c.HistoryId, PlacementVersion: c.PlacementVersion, Members: c.Members, Voters: c.Voters}
 }
 
 func addLearner(c *configuration, id NodeID) *configuration {

@@ -1,22 +1,14 @@
 package storage
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
-	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // A shard stays down if the voters that have lost their data could have committed an entry among themselves. An
-// operator ends that, and the wait for a node that never returns, by forcing a configuration.
+// operator ends that, and the wait for a node that never returns, by forcing a configuration (history.go).
 // journal/storage-lost-replicas.md has the argument.
-
-// minForcedGenerationStep exceeds the number of configurations that the lost replicas can have committed alone.
-const minForcedGenerationStep = 1 << 20
 
 // isIncomplete reports whether the replica knows that its log may lack entries that it has acknowledged.
 // An old copy of a disk usually does not know.
@@ -27,7 +19,7 @@ func (r *replica) isIncomplete() bool {
 		return true // That entry needed the acknowledgments of both voters.
 	case r.recovery.isCaughtUp:
 		return false
-	case last.Index == 0 && (r.log.term == 0 || c.Generation > 0):
+	case last.Index == 0 && (r.log.term < max(c.HistoryId, 1) || c.Position.GetIndex() > 0):
 		return true // An empty log with a term is intact during the first election.
 	default:
 		return comparePositions(last, r.recovery.rebuildFloor) < 0
@@ -76,71 +68,4 @@ func (r *replica) setRebuildFloor(floor position) {
 		r.recovery.rebuildFloor = floor
 		r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
 	}
-}
-
-// ForcedConfiguration is the argument of Node.ForceConfiguration.
-type ForcedConfiguration struct {
-	Shard int
-	// ExpectedGeneration is the Configuration.Generation on which the caller has based its decision.
-	ExpectedGeneration uint64
-	// SecondVoter is a running node. It keeps its replica if it has one.
-	SecondVoter NodeID
-	// RequestTime orders two forced configurations of which neither is based on the other. The later one wins.
-	RequestTime time.Time
-}
-
-// ForceConfiguration makes this node and SecondVoter the only members of a shard, without a quorum. Writes that
-// neither of them holds are lost. Every other node deletes its replica when it learns of the change, and the new
-// leader adds the assigned nodes again. The caller selects the reachable replica with the most recent log.
-func (n *Node) ForceConfiguration(ctx context.Context, request ForcedConfiguration) error {
-	err := errors.New("the disk has failed")
-	if inc := n.current.Load(); inc != nil {
-		result := make(chan error, 1)
-		inc.events.pushItem(func() { result <- inc.forceConfiguration(request) })
-		select {
-		case err = <-result:
-		case <-inc.lifetime.Done():
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("force the configuration of shard %d on node %d: %w", request.Shard, n.config.NodeID, err)
-	}
-	return nil
-}
-
-func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
-	r, voters := inc.replicas[uint32(request.Shard)], []NodeID{inc.config.NodeID, request.SecondVoter}
-	switch {
-	case !hasDistinctIDs(voters):
-		return fmt.Errorf("parameter SecondVoter is %d, expected the ID of another node", request.SecondVoter)
-	case r == nil || r.log.last.Index == 0:
-		return errors.New("the node has no data of the shard")
-	case r.configuration.Generation != request.ExpectedGeneration:
-		return fmt.Errorf("generation is %d, expected %d", r.configuration.Generation, request.ExpectedGeneration)
-	}
-	slices.Sort(voters)
-	previous := r.configuration
-	next := &configuration{
-		Generation: max(previous.Generation+minForcedGenerationStep, uint64(max(request.RequestTime.UnixMicro(), 0))),
-		Position:   encodePosition(r.log.last), PlacementVersion: previous.PlacementVersion, Voters: voters,
-	}
-	for _, id := range voters {
-		member := findMember(previous, id)
-		if member == nil {
-			member = &storagepb.Member{Node: id, JoinGeneration: next.Generation}
-		}
-		next.Members = append(next.Members, member)
-	}
-	inc.config.Logger.Warn("forced a configuration; writes that only the other replicas held are lost",
-		"shard_id", r.shard, "generation", next.Generation, "voters", voters, "previous_voters", r.description.Voters)
-	r.recovery.rebuildFloor = position{} // This log is now complete by definition. It is stored with next.
-	inc.learnConfiguration(r.hosted, next)
-	for _, member := range slices.Concat(previous.Members, next.Members) {
-		if member.Node != inc.config.NodeID {
-			inc.getSession(member.Node).sendNotice(r.hosted)
-		}
-	}
-	return nil
 }

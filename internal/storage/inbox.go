@@ -135,7 +135,7 @@ func (inc *incarnation) findReplicaPeer(s *peerSession, shard uint32) (*replica,
 // the cause is a difference in configuration, it starts an exchange of them.
 func (inc *incarnation) admitMessage(s *peerSession, shard uint32, generation uint64, requiresVoter bool) (*replica, *replicaPeer) {
 	switch r, peer := inc.findReplicaPeer(s, shard); {
-	case peer != nil && peer.isLost:
+	case peer != nil && (peer.isLost || r.isLogUnverified(peer)):
 	case peer != nil && r.acceptsGeneration(peer, generation) && (peer.isVoter || !requiresVoter):
 		return r, peer
 	case int(shard) < len(inc.node.shards):

@@ -128,7 +128,7 @@ func (inc *incarnation) reconcileReplica(hosted *hostedShard) {
 	case r == nil && self != nil:
 		inc.startCreation(hosted)
 	case r == nil:
-	case self == nil || self.JoinGeneration != r.joinGeneration:
+	case self == nil || self.JoinGeneration != r.joinGeneration || r.isAbandonedBy(hosted.configuration):
 		r.startDeletion()
 	case hosted.configuration.Generation > r.configuration.Generation:
 		r.switchConfiguration(hosted.configuration)

@@ -42,7 +42,7 @@ func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice
 		s.sendNotice(hosted)
 	case !notice.IsReportRequest:
 	case peer != nil && !peer.isLost:
-		r.sendReport(peer, notice.Incarnations)
+		r.sendReport(peer, notice)
 	case findMember(hosted.configuration, inc.config.NodeID) == nil:
 		frame := s.getFrame(messageOverheadBytes)
 		frame.Reports = append(frame.Reports, &storagepb.StateReport{Shard: notice.Shard, Generation: hosted.configuration.Generation})
@@ -50,9 +50,9 @@ func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice
 }
 
 // acceptsGeneration reports whether a message that peer sent in generation may be used. An earlier one
-// than either joined in is from or for a replica that has been deleted.
+// than either joined in is from or for a replica that has been deleted, and one before HistoryId is from another history.
 func (r *replica) acceptsGeneration(peer *replicaPeer, generation uint64) bool {
-	return generation <= r.configuration.Generation && generation >= max(r.joinGeneration, peer.joinGeneration)
+	return generation <= r.configuration.Generation && generation >= max(r.joinGeneration, peer.joinGeneration, r.configuration.HistoryId)
 }
 
 // isVoterOnly reports whether only a candidate or a leader sends messages of this type.
@@ -131,12 +131,13 @@ func (r *replica) switchConfiguration(next *configuration) {
 		isOwnCommit := next.Generation == previous.Generation+1 && next.Position.GetTerm() <= status.GetTerm() && next.Position.GetIndex() <= status.GetCommit()
 		if !isOwnCommit {
 			r.stepDown()
+			r.raiseTerm(next.HistoryId)
 		}
 		r.revokeLease()
 		r.reconfigureRaft(previous, next)
 	}
 	r.setConfiguration(next)
-	r.recovery.isQuorumIncomplete = false
+	r.recovery.isQuorumIncomplete, r.recovery.isAwaitingBootstrap = false, false
 	r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
 	if r.leadership != nil {
 		r.incarnation.config.Logger.Info("shard configuration changed", "shard_id", r.shard, "generation", next.Generation,
@@ -217,9 +218,16 @@ func (r *replica) changeRaftMember(change raftpb.ConfChangeType, id NodeID) {
 // stepDown makes a leader a follower. Raft does that only on hearing of a later term.
 func (r *replica) stepDown() {
 	if status := r.raft.BasicStatus(); status.RaftState == raft.StateLeader {
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &status.ID, To: &status.ID, Term: new(status.GetTerm() + 1)})
+		r.raiseTerm(status.GetTerm() + 1)
 	}
 	r.updateLeadership()
+}
+
+// raiseTerm makes the replica a follower in term, unless it has reached that term.
+func (r *replica) raiseTerm(term uint64) {
+	if status := r.raft.BasicStatus(); status.GetTerm() < term {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &status.ID, To: &status.ID, Term: &term})
+	}
 }
 
 // resetProgress makes a leader forget what peer has acknowledged, which Raft never does by itself.

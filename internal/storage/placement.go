@@ -27,6 +27,8 @@ type Assignment struct {
 type Configuration struct {
 	// Generation increases with each change. Generation 0 is the shard's entry in Config.Replicas.
 	Generation uint64
+	// HistoryID is 0 until an operator gives up data of the shard, and increases each time. It never repeats.
+	HistoryID uint64
 	// Voters and Learners are in ascending order.
 	Voters, Learners []NodeID
 	// IsStable means that no move is in progress: there are no learners, and as many voters as initially.

@@ -34,7 +34,7 @@ type recovery struct {
 	// blockTick is the first tick at which the reports called for an operator, or zero.
 	blockTick     uint64
 	isBlockLogged bool
-	// isAwaitingBootstrap means that the latest reports show no data, and that Config.MayStartEmpty is false.
+	// isAwaitingBootstrap means that the latest reports show no data, and that mayStartEmpty is false.
 	isAwaitingBootstrap bool
 	// isQuorumIncomplete means that the latest reports show data, but that a majority of the voters has lost its own.
 	isQuorumIncomplete bool
@@ -69,13 +69,13 @@ func (r *replica) listIncarnations() []uint64 {
 func (r *replica) requestReport(s *peerSession) {
 	frame := s.getFrame(messageOverheadBytes)
 	frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{
-		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: r.listIncarnations(),
+		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: r.listIncarnations(), CommitIndex: r.getCommitIndex(),
 	})
 }
 
 // sendReport also contacts each member of which the requester has accepted another incarnation.
 // Followers have no other reason to renew their sessions with each other.
-func (r *replica) sendReport(peer *replicaPeer, requesterIncarnations []uint64) {
+func (r *replica) sendReport(peer *replicaPeer, request *storagepb.ConfigurationNotice) {
 	if r.isDirty {
 		r.processReady() // Brings r.log up to date with the messages that Raft has accepted.
 	}
@@ -84,15 +84,17 @@ func (r *replica) sendReport(peer *replicaPeer, requesterIncarnations []uint64) 
 	}
 	incarnations := r.listIncarnations()
 	for index, member := range r.configuration.Members {
-		if other := r.findPeer(member.Node); other != nil && index < len(requesterIncarnations) && requesterIncarnations[index] != incarnations[index] {
+		if other := r.findPeer(member.Node); other != nil && index < len(request.Incarnations) && request.Incarnations[index] != incarnations[index] {
 			other.session.getFrame(0)
 		}
 	}
+	requestedTerm, _ := r.log.Term(request.CommitIndex) // It is 0 outside the log.
 	frame := peer.session.getFrame(messageOverheadBytes)
 	frame.Reports = append(frame.Reports, &storagepb.StateReport{
 		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
 		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
 		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
+		RequestedEntry: encodePosition(position{Index: request.CommitIndex, Term: requestedTerm}),
 	})
 }
 
@@ -102,8 +104,11 @@ func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
 	if peer != nil && peer.isLost {
 		r.readmitLostPeer(peer, report.GetLast().GetIndex())
 	}
+	if report.Generation != r.configuration.Generation || (peer != nil && r.isLogUnverified(peer) && !r.verifyLog(peer, report)) {
+		return
+	}
 	switch {
-	case r.recovery.isCaughtUp || report.Generation != r.configuration.Generation:
+	case r.recovery.isCaughtUp:
 		return
 	case peer == nil:
 		if !slices.Contains(r.recovery.consultedNodes, from) {
@@ -205,7 +210,7 @@ func (r *replica) evaluateReports() {
 	if len(r.listMissingReports()) > 0 {
 		return
 	}
-	term, floor := r.log.term, decodePosition(r.configuration.Position)
+	term, floor := max(r.log.term, r.configuration.HistoryId), decodePosition(r.configuration.Position)
 	isAnyDamaged, hasIncompletePeer := r.isDamaged(), false
 	for _, peer := range r.peers {
 		// A learner's log sets no floor: no commit rests on it alone, and it cannot campaign to pass it on.
@@ -226,6 +231,7 @@ func (r *replica) evaluateReports() {
 	if r.detectLostCommit(floor) || (hasData && r.hasIncompleteQuorum()) {
 		// A replica that has joined keeps its floor. It requests no further reports, so its result would go stale.
 		r.recovery.isQuorumIncomplete = r.raft == nil
+		r.recovery.isAwaitingBootstrap = r.raft == nil && !isAnyDamaged && r.areAllLogsEmpty() && !r.mayHaveMovedAway()
 		r.logBlock("a majority of the replicas has lost its data; restore a data directory, or run `jubilee node accept-loss` to continue without it")
 		return
 	}
@@ -237,7 +243,7 @@ func (r *replica) evaluateReports() {
 			r.logBlock("no replica has intact data; restore a data directory, or delete the damaged-* directories and bootstrap the shard to start it empty")
 			return
 		}
-		if r.recovery.isAwaitingBootstrap = !r.incarnation.config.MayStartEmpty(); r.recovery.isAwaitingBootstrap {
+		if r.recovery.isAwaitingBootstrap = !r.mayStartEmpty(); r.recovery.isAwaitingBootstrap {
 			return
 		}
 	}
@@ -256,6 +262,10 @@ func (r *replica) evaluateReports() {
 	}
 	r.updateCaughtUp()
 	r.markDirty()
+}
+
+func (r *replica) areAllLogsEmpty() bool {
+	return r.log.last.Index == 0 && !slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return peer.report.GetLast().GetIndex() > 0 })
 }
 
 // logBlock reports once why the replica stays out of Raft until an operator acts. It allows for reports that are

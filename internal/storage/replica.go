@@ -99,6 +99,8 @@ type replicaPeer struct {
 	startTick uint64
 	// report is its answer to this replica's recovery, if that is still valid.
 	report *storagepb.StateReport
+	// verifiedHistoryID is the history in which verifyLog has accepted a report of its current incarnation.
+	verifiedHistoryID uint64
 	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
 	isLost bool
 	// receiveTick is the tick of its last Raft message, or zero.
@@ -197,7 +199,7 @@ func (r *replica) handleTick() {
 		if isHeartbeatTick {
 			r.sendDeferred(peer, &peer.deferredHeartbeatResponse)
 		}
-		if isHeartbeatTick && peer.isLost {
+		if (isHeartbeatTick && peer.isLost) || r.isLogUnverified(peer) {
 			r.requestReport(peer.session)
 		}
 		if peer.transfer != nil && r.incarnation.tickCount > peer.receiveTick+transferTimeoutTicks {
@@ -347,10 +349,12 @@ func (r *replica) sendEncoded(peer *replicaPeer, message *storagepb.RaftMessage)
 	peer.session.addMessage(message, !r.canDelay(peer, message))
 }
 
+func (r *replica) getCommitIndex() uint64 { return max(r.commitIndex, r.dispatchedIndex) }
+
 func (r *replica) publishStatus() {
 	status := ShardStatus{
 		Shard: int(r.shard), Role: r.getRole(), Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
-		CommitIndex: max(r.commitIndex, r.dispatchedIndex), AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
+		CommitIndex: r.getCommitIndex(), AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
 		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.isIncomplete(),
 	}
 	if r.leadership != nil {

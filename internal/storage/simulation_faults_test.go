@@ -36,6 +36,8 @@ var simulatedFaults = []struct {
 	{"erase two disks", 1, (*simulation).eraseTwoDisks},
 	{"give up the only current disk", 1, (*simulation).acceptLossOfCurrentDisk},
 	{"fence a running node", 1, (*simulation).fenceRunningNode},
+	{"return a given-up disk", 1, (*simulation).returnGivenUpDisk},
+	{"return a disk after a bootstrap", 1, (*simulation).returnDiskAfterBootstrap},
 }
 
 func (s *simulation) injectRandomFaults() {

@@ -73,6 +73,9 @@ func (s *simulation) checkResult(node *simulatedNode, minCount, count, id uint64
 	if expected, isObserved := oracle.writeIDs[count]; isObserved && id != expected {
 		s.failRun("node %d returned write %d for count %d, expected write %d", node.id, id, count, expected)
 	}
+	if predecessorID := oracle.writeIDs[oracle.observedCount]; count > oracle.observedCount && id < predecessorID {
+		s.failRun("node %d returned write %d for count %d, expected a successor of write %d", node.id, id, count, predecessorID)
+	}
 	if oracle.writeIDs == nil {
 		oracle.writeIDs = map[uint64]uint64{}
 	}
@@ -130,8 +133,8 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 		s.failRun("node %d has joined in term %d, expected at least %d", node.id, r.log.term, minTerm)
 	}
 	h.latest = selectLatest(h.latest, r.configuration)
-	// The survivors of a forced configuration may reuse the terms and indexes of the replicas that it removed.
-	if r.configuration.Generation+minForcedGenerationStep/2 < h.latest.Generation {
+	// The survivors of a forced configuration may reuse the indexes of the disks that it gave up.
+	if r.configuration.Generation+minForcedGenerationStep/2 < h.latest.Generation || slices.ContainsFunc(r.peers, r.isLogUnverified) {
 		return
 	}
 	if expected := loadOrStore(h.configurations, r.configuration.Generation, r.configuration); !proto.Equal(expected, r.configuration) {

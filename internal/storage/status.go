@@ -60,7 +60,7 @@ type ShardStatus struct {
 	IsQuorumIncomplete bool
 	// WaitingFor lists the nodes whose answer a recovering replica lacks.
 	WaitingFor []NodeID
-	// IsAwaitingBootstrap means that no voter has data, and that the replica waits for Config.MayStartEmpty.
+	// IsAwaitingBootstrap means that no voter has data, and that the replica waits for Config.MayStartEmpty or Node.BootstrapShard.
 	IsAwaitingBootstrap bool
 	// Configuration is the latest committed membership that this node knows.
 	Configuration Configuration
@@ -86,6 +86,11 @@ func (n *Node) GetLeader(shard int) NodeID {
 		return 0
 	}
 	return n.shards[shard].getStatus().Leader
+}
+
+// GetHistoryID returns the Configuration.HistoryID of a hosted shard.
+func (n *Node) GetHistoryID(shard int) uint64 {
+	return n.shards[shard].getStatus().Configuration.HistoryID
 }
 
 // GetStatus returns the state of the node and its replicas.

@@ -44,7 +44,7 @@ func (r *replica) verifyDisk(record syncRecord) {
 	switch generation := r.configuration.Generation; {
 	case record == syncRecord{}:
 	case comparePositions(r.log.last, record.last) >= 0:
-		r.recovery.isDiskCurrent = generation >= record.generation && r.log.term >= record.term
+		r.recovery.isDiskCurrent = generation >= record.generation && record.generation >= r.configuration.HistoryId && r.log.term >= record.term
 	case generation <= record.generation && comparePositions(r.recovery.rebuildFloor, record.last) < 0:
 		r.recovery.rebuildFloor = record.last
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -15,24 +16,19 @@ func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, fmt.Errorf("%w: a cluster with an outside store needs no bootstrap", ErrRefused)
 	}
-	shards, permittedNodes := []int{}, map[topology.NodeID]bool{}
+	shards = []int{}
 	err = repeatUntilSuccess(ctx, func() error {
 		status := c.GetClusterStatus(ctx, nil)
 		if index := slices.IndexFunc(status.Nodes, func(node NodeReport) bool { return node.Status == nil && !node.IsDead }); index >= 0 {
 			return fmt.Errorf("a node does not answer: %s", status.Nodes[index].Error)
 		}
-		for _, node := range status.Nodes {
-			for _, replica := range node.Status.GetReplicas() {
-				if !replica.IsAwaitingBootstrap {
-					continue
-				}
-				if shards = append(shards, int(replica.Shard)); permittedNodes[node.ID] {
-					continue
-				}
-				if _, err := c.sendRequest(ctx, node.ID, &adminpb.Request{Body: &adminpb.Request_Bootstrap{Bootstrap: &adminpb.BootstrapOptions{}}}); err != nil {
-					return fmt.Errorf("storage node %d: %w", node.ID, err)
-				}
-				permittedNodes[node.ID] = true
+		for node, generations := range status.selectEmptyShards() {
+			options := &adminpb.BootstrapOptions{ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro()}
+			if _, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_Bootstrap{Bootstrap: options}}); err != nil {
+				return fmt.Errorf("storage node %d: %w", node, err)
+			}
+			for shard := range generations {
+				shards = append(shards, int(shard))
 			}
 		}
 		if len(status.UnavailableShards) > 0 {
@@ -42,4 +38,27 @@ func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
 	})
 	slices.Sort(shards)
 	return slices.Compact(shards), err
+}
+
+// selectEmptyShards assigns each shard of which no node has data to one node that awaits its bootstrap. It
+// returns BootstrapOptions.ExpectedGenerations by node.
+func (s *ClusterStatus) selectEmptyShards() map[topology.NodeID]map[uint32]uint64 {
+	isExcluded, selected := make([]bool, len(s.Shards)), map[topology.NodeID]map[uint32]uint64{}
+	for _, node := range s.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			isExcluded[replica.Shard] = isExcluded[replica.Shard] || replica.LastIndex > 0
+		}
+	}
+	for _, node := range s.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			if !replica.IsAwaitingBootstrap || isExcluded[replica.Shard] {
+				continue
+			}
+			if selected[node.ID] == nil {
+				selected[node.ID] = map[uint32]uint64{}
+			}
+			selected[node.ID][replica.Shard], isExcluded[replica.Shard] = replica.Generation, true
+		}
+	}
+	return selected
 }

@@ -33,7 +33,7 @@ type Node interface {
 type Member interface {
 	GetPlacement() *topology.Placement
 	ChangeMembership(ctx context.Context, change *topologypb.Change) error
-	Bootstrap() error
+	Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions) error
 	ForceConfiguration(ctx context.Context, request *adminpb.ForcedConfiguration) error
 }
 
@@ -102,7 +102,7 @@ func (s *Server) executeRequest(ctx context.Context, request *adminpb.Request) (
 	case *adminpb.Request_Bootstrap:
 		err = errors.New("the node does not support a bootstrap")
 		if member, isMember := s.node.(Member); isMember {
-			err = member.Bootstrap()
+			err = member.Bootstrap(ctx, body.Bootstrap)
 		}
 	case *adminpb.Request_ForceConfiguration:
 		err = errors.New("the node does not support forced configurations")

@@ -4,8 +4,8 @@
 // The initial node with the lowest ID is the arbiter. It grants a permit to the data directory of each
 // initial node once all of them are eligible: neither their data directory nor their credentials
 // directory shows an earlier bootstrap. A node records the bootstrap in its credentials directory before
-// it uses the permit, and gives up the permit once its shards have started. An administrator can grant a
-// further one. journal/bootstrap.md has the argument.
+// it uses the permit, and gives up the permit once its shards have started. A later bootstrap by an
+// administrator needs none. journal/bootstrap.md has the argument.
 package bootstrap
 
 import (
@@ -69,7 +69,6 @@ type envelope struct {
 type Participant struct {
 	config    Config
 	inbox     chan envelope
-	wakeups   chan struct{}
 	hasPermit atomic.Bool
 	// blocker explains why the node has no permit.
 	blocker atomic.Pointer[error]
@@ -85,7 +84,7 @@ type Participant struct {
 // New reads the node's state. It writes nothing, because the store may not have claimed the directory yet.
 func New(config Config) *Participant {
 	p := &Participant{
-		config: config, inbox: make(chan envelope, maxQueuedMessages), wakeups: make(chan struct{}, 1), candidates: map[topology.NodeID]uint64{},
+		config: config, inbox: make(chan envelope, maxQueuedMessages), candidates: map[topology.NodeID]uint64{},
 	}
 	var err error
 	if p.state, p.isStored, err = readState(config.DataDirectory); err != nil {
@@ -115,21 +114,6 @@ func (p *Participant) Receive(from topology.NodeID, message *topologypb.Bootstra
 	}
 }
 
-// GrantPermit is the administrator's decision to start the node's shards that have no data.
-func (p *Participant) GrantPermit() error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	_ = WriteMarker(p.config.CredentialsDirectory) // If that is read-only, the node is never eligible.
-	if err := p.setPhase(phasePermitted); err != nil {
-		return err
-	}
-	select {
-	case p.wakeups <- struct{}{}:
-	default:
-	}
-	return nil
-}
-
 // Run takes part in the bootstrap until ctx ends. It uses no timer once all shards of the node have started.
 func (p *Participant) Run(ctx context.Context) {
 	interval, warningTime, nextStep := minStepInterval, time.Now(), time.After(0)
@@ -139,8 +123,6 @@ func (p *Participant) Run(ctx context.Context) {
 			return
 		case received := <-p.inbox:
 			p.runLocked(func() error { return p.handleMessage(received.from, received.message) })
-		case <-p.wakeups:
-			interval, nextStep = minStepInterval, time.After(0)
 		case <-nextStep:
 			if p.takeStep() {
 				nextStep, interval = time.After(interval), min(2*interval, maxStepInterval)
@@ -243,7 +225,7 @@ func (p *Participant) handleRequest(from topology.NodeID, request *topologypb.Bo
 		p.sendMessage(from, &topologypb.Bootstrap{Kind: topologypb.Bootstrap_GRANT, DirectoryId: request.DirectoryId})
 	case len(p.state.GrantedIDs) > 0 || p.state.Phase != phaseNew:
 		p.sendMessage(from, &topologypb.Bootstrap{Kind: topologypb.Bootstrap_DENIAL, DirectoryId: request.DirectoryId})
-	case !request.IsEligible || !slices.Contains(p.config.InitialNodes, from):
+	case !request.IsEligible || !slices.Contains(p.config.InitialNodes, from) || p.config.GetProgress().HasHistory:
 		delete(p.candidates, from)
 	default:
 		if p.candidates[from] = request.DirectoryId; len(p.candidates) == len(p.config.InitialNodes) {

@@ -180,10 +180,9 @@ func TestNodeThatCannotWriteTheMarkerNeedsAnAdministrator(t *testing.T) {
 		c.restartNodes(testNodeIDs...)
 		c.requirePermits()
 		require.ErrorContains(t, c.nodes[2].participant.Load().GetError(), "cannot be recorded")
-		require.NoError(t, c.nodes[2].participant.Load().GrantPermit())
-		c.requirePermits(2)
-		c.nodes[2].hasData.Store(true)
+		c.nodes[2].hasData.Store(true) // The result of `node bootstrap`.
 		c.requirePermits()
+		require.NoError(t, c.nodes[2].participant.Load().GetError())
 	})
 }
 

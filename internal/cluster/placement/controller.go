@@ -47,7 +47,9 @@ type ControllerConfig struct {
 	Network  Network
 	// AnswerProbe returns the message with the report of this node.
 	AnswerProbe func(probe *topologypb.Message) *topologypb.Message
-	Logger      *slog.Logger
+	// GetHistoryID returns the storage.Configuration.HistoryID of TableShard.
+	GetHistoryID func() uint64
+	Logger       *slog.Logger
 }
 
 // Controller changes the table while its node leads TableShard. Every change is a CAS, so two
@@ -242,10 +244,11 @@ func (c *Controller) updateTable(ctx context.Context, edit func(*topology.Placem
 	if err != nil {
 		return nil, err
 	}
-	if next == current && storedVersion < knownVersion {
-		// The shard has lost writes, as it can after `node accept-loss`. The nodes have acted on the newer table.
-		table := proto.CloneOf(current.GetTable())
-		table.Version++
+	if historyID := c.config.GetHistoryID(); storedVersion < knownVersion || current.GetVersion() < historyID {
+		// The shard may have lost writes. The result must exceed the table on which the nodes have acted, and
+		// every table of an earlier history, which only the lost nodes may have.
+		table := proto.CloneOf(next.GetTable())
+		table.Version = max(current.GetVersion()+1, historyID)
 		if next, err = topology.NewPlacementFromTable(table); err != nil {
 			return nil, err
 		}

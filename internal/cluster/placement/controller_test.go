@@ -45,7 +45,9 @@ func newTestFollower(t *testing.T, cluster *transporttest.Cluster, config *topol
 }
 
 func newTestController(t *testing.T, cluster *transporttest.Cluster, store kv.Store) *Controller {
-	controller := NewController(ControllerConfig{Store: store, Follower: newTestFollower(t, cluster, cluster.Config, 0), Logger: slog.New(slog.DiscardHandler)})
+	controller := NewController(ControllerConfig{
+		Store: store, Follower: newTestFollower(t, cluster, cluster.Config, 0), GetHistoryID: func() uint64 { return 0 }, Logger: slog.New(slog.DiscardHandler),
+	})
 	controller.SetLeader(true)
 	return controller
 }
@@ -86,6 +88,23 @@ func TestControllerRestoresATableThatTheStoreHasLost(t *testing.T) {
 	controller.SetLeader(false)
 	_, err = controller.Change(t.Context(), noChange)
 	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestTableOfAnEarlierHistoryDoesNotRevertAChange(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	lost, survivor := newTestController(t, cluster, memory.NewStore(1)), newTestController(t, cluster, memory.NewStore(1))
+	for id := range topology.NodeID(5) {
+		_, err := lost.Change(t.Context(), newAddition(10+id, "", 0))
+		require.NoError(t, err)
+	}
+	survivor.config.GetHistoryID = func() uint64 { return 1 << 20 }
+	expected, err := survivor.Change(t.Context(), newAddition(4, "", 0))
+	require.NoError(t, err)
+	require.NoError(t, survivor.config.Follower.Install(lost.config.Follower.GetPlacement()))
+	actual, err := survivor.Change(t.Context(), newSettingsChange(&topologypb.Change_SetSettings{}))
+	require.NoError(t, err)
+	require.Equal(t, expected.GetNodes(), actual.GetNodes())
+	require.Equal(t, expected.GetVersion(), actual.GetVersion())
 }
 
 func TestMonitorProbesRarelyAndDetectsMissingReports(t *testing.T) {

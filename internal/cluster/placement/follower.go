@@ -62,6 +62,8 @@ type Follower struct {
 	// received holds a table that awaits Install. Further ones are dropped, and requested again.
 	received        chan []byte
 	refreshRequests chan struct{}
+	// announcedVersion is the highest version of any storage node so far.
+	announcedVersion atomic.Uint64
 	// announcer is the last connection that announced a newer version.
 	announcer           atomic.Pointer[transport.Connection]
 	announcements       chan struct{}
@@ -199,10 +201,23 @@ func (f *Follower) Receive(connection *transport.Connection, payload []byte) *to
 	case len(received.Table) > 0:
 		offerValue(f.received, received.Table)
 	case received.Version > current.GetVersion():
-		f.announcer.Store(connection)
-		offerValue(f.announcements, struct{}{})
+		f.HandleAnnouncement(connection, received.Version)
 	}
 	return received
+}
+
+// HandleAnnouncement requests the table of a storage node that has a newer version. It does not block.
+func (f *Follower) HandleAnnouncement(connection *transport.Connection, version uint64) {
+	for previous := f.announcedVersion.Load(); previous < version && !f.announcedVersion.CompareAndSwap(previous, version); {
+		previous = f.announcedVersion.Load()
+	}
+	f.announcer.Store(connection)
+	offerValue(f.announcements, struct{}{})
+}
+
+// GetLatestVersion returns the highest version that the process knows to exist. It may not have that table yet.
+func (f *Follower) GetLatestVersion() uint64 {
+	return max(f.GetPlacement().GetVersion(), f.announcedVersion.Load())
 }
 
 func offerValue[T any](channel chan<- T, value T) {

@@ -170,6 +170,9 @@ func (c *Connection) runSession(session *tlsSession) {
 	c.session.Store(session)
 	context.AfterFunc(c.ctx, func() { session.socket.Close() })
 	c.transport.goroutines.Go(func() { c.cancel(c.runWriter(session)) })
+	if t := c.transport; t.config.OnNewerPlacement != nil && isNode(session.peerProcess) && session.peerPlacementVersion > t.placementVersion.Load() {
+		t.config.OnNewerPlacement(c, session.peerPlacementVersion)
+	}
 	reader := &frameReader{source: session.stream, sender: c.peer.Role, receiver: c.transport.config.Credentials.Identity.Role}
 	c.releaseResources(c.receiveFrames(session.socket, reader))
 }

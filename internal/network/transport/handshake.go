@@ -39,6 +39,8 @@ type helloBody struct {
 	Verdict verdict // Of the side that accepted.
 	// Process is the sender, or with purposeClient the sender's last peer.
 	Process nodeProcess
+	// PlacementVersion is that of the sender's table.
+	PlacementVersion uint64
 }
 
 // tlsSession is an authenticated stream.
@@ -50,7 +52,8 @@ type tlsSession struct {
 	// isProbe is set on the accepting side of a connection with purposeProbe.
 	isProbe bool
 	// peerProcess is zero unless the peer acts as a storage node.
-	peerProcess nodeProcess
+	peerProcess          nodeProcess
+	peerPlacementVersion uint64
 	// material is at most as new as the credentials of the handshake. checkCredentials advances it.
 	material        *credentials.Material
 	peerCertificate *x509.Certificate
@@ -131,7 +134,7 @@ func (s *tlsSession) authenticatePeer() (err error) {
 
 // sendHello exchanges the hellos on the side that has dialled address.
 func (t *Transport) sendHello(s *tlsSession, address string, lane lane, purpose purpose) error {
-	local := hello{t.newHelloHeader(lane), helloBody{Purpose: purpose, Process: t.getReferenceProcess(purpose)}}
+	local := hello{t.newHelloHeader(lane), helloBody{Purpose: purpose, Process: t.getReferenceProcess(purpose), PlacementVersion: t.placementVersion.Load()}}
 	// If the peer refused this side's certificate, the read returns the reason, so its error comes first.
 	writeErr := binary.Write(s.stream, binary.BigEndian, local)
 	remote, readErr := s.readHello(local.Header)
@@ -159,7 +162,7 @@ func (t *Transport) sendHello(s *tlsSession, address string, lane lane, purpose 
 
 // acceptHello exchanges the hellos on the side that has accepted the connection.
 func (t *Transport) acceptHello(ctx context.Context, s *tlsSession) error {
-	local := hello{t.newHelloHeader(laneProtocol), helloBody{Process: t.getOwnProcess()}}
+	local := hello{t.newHelloHeader(laneProtocol), helloBody{Process: t.getOwnProcess(), PlacementVersion: t.placementVersion.Load()}}
 	remote, err := s.readHello(local.Header)
 	claimed, purpose := remote.Body.Process, remote.Body.Purpose
 	if err == nil && purpose == purposeNode && (s.peer.Role != credentials.RoleStorage || claimed.Node != s.peer.NodeID) {
@@ -169,7 +172,7 @@ func (t *Transport) acceptHello(ctx context.Context, s *tlsSession) error {
 		local.Body.Verdict, err = verdictConnectionLimit, errConnectionLimit
 	}
 	if err == nil {
-		local.Body.Verdict = t.verifyProcess(ctx, claimed, purpose)
+		local.Body.Verdict = t.verifyProcess(ctx, remote.Body)
 	}
 	// After an error, the peer needs the header to report the same cause.
 	if err := cmp.Or(err, binary.Write(s.stream, binary.BigEndian, local)); err != nil {
@@ -208,6 +211,7 @@ func (s *tlsSession) readHello(local helloHeader) (received hello, err error) {
 		err = fmt.Errorf("peer %s requests lane %d, expected less than %d", s.peer, remote.Lane, laneCount)
 	default:
 		err = binary.Read(s.stream, binary.BigEndian, &received.Body)
+		s.peerPlacementVersion = received.Body.PlacementVersion
 	}
 	return received, err
 }

@@ -17,6 +17,7 @@ import (
 //
 //   - The process that answers at the address of a storage node is that node. Another process with its
 //     certificate is accepted only while none answers there, and is disconnected when one does.
+//     A process with a newer table than both is also accepted, because that table may have changed the address.
 //   - A process connects to the storage nodes of one deployment only.
 //
 // journal/copied-clusters.md has the cases.
@@ -92,20 +93,27 @@ func (t *Transport) getReferenceProcess(purpose purpose) nodeProcess {
 
 func isNode(process nodeProcess) bool { return process.Node != 0 }
 
+type probeResult struct {
+	nodeProcess
+	placementVersion uint64
+}
+
 // probeAddress returns the process that answers as node at address.
-func (t *Transport) probeAddress(ctx context.Context, node NodeID, address string) (nodeProcess, error) {
+func (t *Transport) probeAddress(ctx context.Context, node NodeID, address string) (probeResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.config.HandshakeTimeout/probeTimeoutDivisor)
 	defer cancel()
 	probe, err := t.dialAddress(ctx, address, laneProtocol, purposeProbe, t.config.Credentials.NewClientConfig(node))
 	if err != nil {
-		return nodeProcess{}, err
+		return probeResult{}, err
 	}
 	probe.socket.Close()
-	return probe.peerProcess, nil
+	return probeResult{probe.peerProcess, probe.peerPlacementVersion}, nil
 }
 
-// verifyProcess runs on the accepting side. claimed is the dialling process, or the last peer of a client.
-func (t *Transport) verifyProcess(ctx context.Context, claimed nodeProcess, purpose purpose) verdict {
+// verifyProcess runs on the accepting side. remote names the dialling process, or the last peer of a client.
+func (t *Transport) verifyProcess(ctx context.Context, remote helloBody) verdict {
+	claimed, purpose := remote.Process, remote.Purpose
+	placementVersion := t.placementVersion.Load() // The address is at least as recent.
 	deployment, destination := t.identity.deployment.Load(), t.getDestination(claimed.Node)
 	hasOverlap := deployment.Overlaps(claimed.Deployment)
 	if purpose == purposeProbe || purpose == purposeClient && deployment.MatchesAll(claimed.Deployment) {
@@ -119,6 +127,7 @@ func (t *Transport) verifyProcess(ctx context.Context, claimed nodeProcess, purp
 		case purpose == purposeClient && err == nil && actual.Deployment != claimed.Deployment: // A restart keeps the addresses.
 			return verdictOtherDeployment
 		case purpose == purposeClient:
+		case err == nil && remote.PlacementVersion > max(placementVersion, actual.placementVersion):
 		case err == nil && hasOverlap && deployment.Overlaps(actual.Deployment):
 			return verdictDuplicateNode
 		case hasOverlap:

@@ -114,3 +114,22 @@ func TestProbeBecomesNoConnection(t *testing.T) {
 	node.Close() // Waits for the goroutine that has accepted the probe.
 	require.Zero(t, node.lastConnectionID.Load())
 }
+
+func TestPeerWithAnOlderTableDoesNotRefuseAMovedNode(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	table := topology.NewPlacement(cluster.Config).GetTable()
+	table.Version, table.Nodes[0].FormerAddresses, table.Nodes[0].Address = 7, []string{table.Nodes[0].Address}, transporttest.ReserveAddress(t)
+	placement, err := topology.NewPlacementFromTable(table)
+	require.NoError(t, err)
+	versions := make(chan uint64, 1)
+	former := startNode(t, cluster, 1)
+	startNode(t, cluster, 2, func(config *Config) {
+		config.OnNewerPlacement = func(_ *Connection, version uint64) { versions <- version }
+	})
+	moved := startNode(t, copyCluster(t, cluster, 1), 1, func(config *Config) { config.Placement = placement })
+	require.NoError(t, moved.dialNode(t, 2))
+	require.Equal(t, table.Version, transporttest.Receive(t, versions))
+
+	former.SetNodes(placement)
+	require.ErrorIs(t, moved.dialNode(t, 2), ErrDuplicateNode)
+}

@@ -64,6 +64,7 @@ func (t *Transport) SetNodes(placement *topology.Placement) {
 	}
 	t.identity.deployment.Store(new(placement.GetDeployment(t.config.Cluster)))
 	t.nodes.Store(&next)
+	t.placementVersion.Store(placement.GetVersion())
 }
 
 // DialSeed is Dial for whichever storage node of the cluster has address.

@@ -50,6 +50,9 @@ type Config struct {
 	// OnDuplicate, if set, is called when a peer reports that another process answers at the address of this
 	// storage node. It must not block.
 	OnDuplicate func(cause error)
+	// OnNewerPlacement, if set, precedes the first frame of a connection to a storage node that has a newer
+	// placement table. It must not block.
+	OnNewerPlacement func(connection *Connection, version uint64)
 	// MaxQueueBytes is the size of a connection's send queue at which further frames are dropped.
 	// The default is 64 MiB.
 	MaxQueueBytes int
@@ -73,6 +76,7 @@ type Transport struct {
 	config               Config
 	wireVersion          uint16
 	placementFingerprint uint64
+	placementVersion     atomic.Uint64
 	identity             *identity
 	nodes                atomic.Pointer[map[NodeID]*destination] // Copied on write.
 	connections          sync.Map                                // From ID to *Connection.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -30,7 +31,7 @@ func (n *Node) newBootstrapParticipant() *bootstrap.Participant {
 
 func (n *Node) getBootstrapProgress() bootstrap.Progress {
 	status := n.store.Load().GetStatus()
-	progress := bootstrap.Progress{IsKnown: status.DiskError == "", HasHistory: n.GetPlacement().GetVersion() > topology.InitialVersion}
+	progress := bootstrap.Progress{IsKnown: status.DiskError == "", HasHistory: n.membership.follower.GetLatestVersion() > topology.InitialVersion}
 	for _, shard := range status.Shards {
 		progress.HasHistory = progress.HasHistory || shard.Term > 0
 		progress.HasUnstartedShard = progress.HasUnstartedShard || shard.CommitIndex == 0
@@ -42,11 +43,16 @@ func (n *Node) getBootstrapProgress() bootstrap.Progress {
 }
 
 // Bootstrap implements admin.Member.
-func (n *Node) Bootstrap() error {
-	if n.membership.bootstrap == nil {
+func (n *Node) Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions) error {
+	store := n.store.Load()
+	if store == nil {
 		return errors.New("a cluster with an outside store needs no bootstrap")
 	}
-	return n.membership.bootstrap.GrantPermit()
+	var errs []error
+	for shard, generation := range request.GetExpectedGenerations() {
+		errs = append(errs, store.BootstrapShard(ctx, int(shard), generation, time.UnixMicro(request.UnixTimeUs)))
+	}
+	return cmp.Or(errs...)
 }
 
 // ForceConfiguration implements admin.Member.

@@ -52,6 +52,7 @@ func (n *Node) initializeMembership(current *topology.Placement) {
 	})
 	m.controller = placement.NewController(placement.ControllerConfig{
 		NodeID: n.config.NodeID, Store: &n.store, Follower: m.follower, Network: n.transport, AnswerProbe: n.answerProbe, Logger: n.config.Logger,
+		GetHistoryID: func() uint64 { return n.store.Load().GetHistoryID(placement.TableShard) },
 	})
 	if n.config.External.Store == nil {
 		m.bootstrap = n.newBootstrapParticipant()
@@ -74,6 +75,10 @@ func (m *membership) handleLeaderChange(shard int, isReadyLeader bool) {
 	if shard == placement.TableShard {
 		m.controller.SetLeader(isReadyLeader)
 	}
+}
+
+func (m *membership) hasCurrentTable() bool {
+	return m.isCurrent.Load() && m.follower.GetPlacement().GetVersion() >= m.follower.GetLatestVersion()
 }
 
 // GetPlacement implements admin.Member.

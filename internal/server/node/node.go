@@ -163,6 +163,9 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	n.transport = transport.New(transport.Config{
 		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
 		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, OnDuplicate: n.handleDuplicate, Logger: config.Logger,
+		OnNewerPlacement: func(connection *transport.Connection, version uint64) {
+			n.membership.follower.HandleAnnouncement(connection, version)
+		},
 		MaxLargeQueueBytes: int(min(maxQueuedReplyBytes, memlimit.GetBudgetBytes()/8)),
 	})
 	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
@@ -199,7 +202,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		RuntimeDirectory:      prepareRuntimeDirectory(n.config),
 		Replicas:              replicas,
 		Placement:             new(convertPlacement(placement)),
-		IsPlacementCurrent:    func(int) bool { return n.membership.isCurrent.Load() },
+		IsPlacementCurrent:    func(int) bool { return n.membership.hasCurrentTable() },
 		MayStartEmpty:         n.membership.bootstrap.HasPermit,
 		PurgeInterval:         n.config.PurgeInterval,
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,

@@ -153,8 +153,14 @@ type Configuration struct {
 	Voters  []uint64  `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// If not empty, the configuration is joint: a quorum also needs a majority of these.
 	OutgoingVoters []uint64 `protobuf:"varint,6,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The generation of the latest configuration that an operator has forced, or 0. Every term since then exceeds it.
+	HistoryId uint64 `protobuf:"varint,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// In a forced configuration: the history_id under which the entry at `position` was written.
+	ParentHistoryId uint64 `protobuf:"varint,8,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
+	// In a forced configuration without data: the incarnations of the voters, which alone may start the shard empty.
+	BootstrapIncarnations []uint64 `protobuf:"fixed64,9,rep,packed,name=bootstrap_incarnations,json=bootstrapIncarnations,proto3" json:"bootstrap_incarnations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -225,6 +231,27 @@ func (x *Configuration) GetVoters() []uint64 {
 func (x *Configuration) GetOutgoingVoters() []uint64 {
 	if x != nil {
 		return x.OutgoingVoters
+	}
+	return nil
+}
+
+func (x *Configuration) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Configuration) GetParentHistoryId() uint64 {
+	if x != nil {
+		return x.ParentHistoryId
+	}
+	return 0
+}
+
+func (x *Configuration) GetBootstrapIncarnations() []uint64 {
+	if x != nil {
+		return x.BootstrapIncarnations
 	}
 	return nil
 }
@@ -936,7 +963,9 @@ type ConfigurationNotice struct {
 	// In a request: the incarnation that the sender has accepted for each member.
 	Incarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// From a follower to its leader: a voter that has just asked the follower for a pre-vote.
-	LiveNode      uint64 `protobuf:"varint,5,opt,name=live_node,json=liveNode,proto3" json:"live_node,omitempty"`
+	LiveNode uint64 `protobuf:"varint,5,opt,name=live_node,json=liveNode,proto3" json:"live_node,omitempty"`
+	// In a request: the sender's commit index.
+	CommitIndex   uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1035,13 @@ func (x *ConfigurationNotice) GetLiveNode() uint64 {
 	return 0
 }
 
+func (x *ConfigurationNotice) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 // StateReport tells a recovering replica the state of the sender's replica.
 type StateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,8 +1064,10 @@ type StateReport struct {
 	Applied *LogPosition `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// A record outside the sender's disk has proved that this disk is not an old copy.
 	IsDiskCurrent bool `protobuf:"varint,11,opt,name=is_disk_current,json=isDiskCurrent,proto3" json:"is_disk_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The commit_index of the request, and the term of the sender's entry there, or 0 if its log has none.
+	RequestedEntry *LogPosition `protobuf:"bytes,12,opt,name=requested_entry,json=requestedEntry,proto3" json:"requested_entry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
@@ -1137,6 +1175,13 @@ func (x *StateReport) GetIsDiskCurrent() bool {
 		return x.IsDiskCurrent
 	}
 	return false
+}
+
+func (x *StateReport) GetRequestedEntry() *LogPosition {
+	if x != nil {
+		return x.RequestedEntry
+	}
+	return nil
 }
 
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
@@ -1414,7 +1459,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"ShardState\x129\n" +
 	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\x04R\rinitialVoters\x12G\n" +
-	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\x90\x02\n" +
+	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\x92\x03\n" +
 	"\rConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1423,7 +1468,11 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x124\n" +
 	"\amembers\x18\x04 \x03(\v2\x1a.jubilee.storage.v1.MemberR\amembers\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12'\n" +
-	"\x0foutgoing_voters\x18\x06 \x03(\x04R\x0eoutgoingVoters\"E\n" +
+	"\x0foutgoing_voters\x18\x06 \x03(\x04R\x0eoutgoingVoters\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\a \x01(\x04R\thistoryId\x12*\n" +
+	"\x11parent_history_id\x18\b \x01(\x04R\x0fparentHistoryId\x125\n" +
+	"\x16bootstrap_incarnations\x18\t \x03(\x06R\x15bootstrapIncarnations\"E\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
 	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xf6\x01\n" +
@@ -1490,13 +1539,14 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe1\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x84\x02\n" +
 	"\x13ConfigurationNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11is_report_request\x18\x03 \x01(\bR\x0fisReportRequest\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
-	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\"\xa2\x03\n" +
+	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\x12!\n" +
+	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\"\xec\x03\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1513,7 +1563,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"isCaughtUp\x129\n" +
 	"\aapplied\x18\n" +
 	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12&\n" +
-	"\x0fis_disk_current\x18\v \x01(\bR\risDiskCurrent\"\xdf\x02\n" +
+	"\x0fis_disk_current\x18\v \x01(\bR\risDiskCurrent\x12H\n" +
+	"\x0frequested_entry\x18\f \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0erequestedEntry\"\xdf\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1592,13 +1643,14 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	2,  // 17: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
 	0,  // 18: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
 	0,  // 19: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 20: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	14, // 21: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	0,  // 20: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 21: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	14, // 22: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }

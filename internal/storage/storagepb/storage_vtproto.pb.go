@@ -165,6 +165,25 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BootstrapIncarnations) > 0 {
+		for iNdEx := len(m.BootstrapIncarnations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootstrapIncarnations[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BootstrapIncarnations)*8))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.ParentHistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParentHistoryId))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.HistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.OutgoingVoters) > 0 {
 		var pksize2 int
 		for _, num := range m.OutgoingVoters {
@@ -903,6 +922,11 @@ func (m *ConfigurationNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LiveNode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LiveNode))
 		i--
@@ -974,6 +998,16 @@ func (m *StateReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedEntry != nil {
+		size, err := m.RequestedEntry.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.IsDiskCurrent {
 		i--
@@ -1379,6 +1413,15 @@ func (m *Configuration) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.HistoryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.ParentHistoryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParentHistoryId))
+	}
+	if len(m.BootstrapIncarnations) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.BootstrapIncarnations)*8)) + len(m.BootstrapIncarnations)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1661,6 +1704,9 @@ func (m *ConfigurationNotice) SizeVT() (n int) {
 	if m.LiveNode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LiveNode))
 	}
+	if m.CommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1709,6 +1755,10 @@ func (m *StateReport) SizeVT() (n int) {
 	}
 	if m.IsDiskCurrent {
 		n += 2
+	}
+	if m.RequestedEntry != nil {
+		l = m.RequestedEntry.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2380,6 +2430,96 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingVoters", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentHistoryId", wireType)
+			}
+			m.ParentHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParentHistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BootstrapIncarnations = append(m.BootstrapIncarnations, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BootstrapIncarnations) == 0 {
+					m.BootstrapIncarnations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BootstrapIncarnations = append(m.BootstrapIncarnations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapIncarnations", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4146,6 +4286,25 @@ func (m *ConfigurationNotice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4534,6 +4693,42 @@ func (m *StateReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskCurrent = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedEntry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RequestedEntry == nil {
+				m.RequestedEntry = &LogPosition{}
+			}
+			if err := m.RequestedEntry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

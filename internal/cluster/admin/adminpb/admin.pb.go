@@ -276,9 +276,13 @@ func (x *Reply) GetIsRetryable() bool {
 	return false
 }
 
-// BootstrapOptions lets the node start its shards of which no replica has data.
+// BootstrapOptions starts an empty history for shards of which no replica has data.
 type BootstrapOptions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard: the generation that the node's replica must have.
+	ExpectedGenerations map[uint32]uint64 `protobuf:"bytes,1,rep,name=expected_generations,json=expectedGenerations,proto3" json:"expected_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in ForcedConfiguration.
+	UnixTimeUs    int64 `protobuf:"varint,2,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +315,20 @@ func (x *BootstrapOptions) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BootstrapOptions.ProtoReflect.Descriptor instead.
 func (*BootstrapOptions) Descriptor() ([]byte, []int) {
 	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BootstrapOptions) GetExpectedGenerations() map[uint32]uint64 {
+	if x != nil {
+		return x.ExpectedGenerations
+	}
+	return nil
+}
+
+func (x *BootstrapOptions) GetUnixTimeUs() int64 {
+	if x != nil {
+		return x.UnixTimeUs
+	}
+	return 0
 }
 
 // ForcedConfiguration makes the node and one other the only replicas of a shard that has no leader.
@@ -1641,8 +1659,14 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
-	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x12\n" +
-	"\x10BootstrapOptions\"\xa1\x01\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\xec\x01\n" +
+	"\x10BootstrapOptions\x12n\n" +
+	"\x14expected_generations\x18\x01 \x03(\v2;.jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntryR\x13expectedGenerations\x12 \n" +
+	"\funix_time_us\x18\x02 \x01(\x03R\n" +
+	"unixTimeUs\x1aF\n" +
+	"\x18ExpectedGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +
 	"\x13ForcedConfiguration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12!\n" +
@@ -1802,7 +1826,7 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),             // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
@@ -1820,33 +1844,35 @@ var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),       // 13: jubilee.admin.v1.ReplicaStatus
 	(*AgentStatus)(nil),         // 14: jubilee.admin.v1.AgentStatus
 	(*HotKey)(nil),              // 15: jubilee.admin.v1.HotKey
-	nil,                         // 16: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                         // 17: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil),   // 18: jubilee.topology.v1.Change
+	nil,                         // 16: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	nil,                         // 17: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 18: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 19: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
 	5,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
 	7,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
 	6,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
-	18, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	19, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	2,  // 5: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
 	3,  // 6: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
 	8,  // 7: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	13, // 8: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	12, // 9: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	9,  // 10: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	10, // 11: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	16, // 12: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	11, // 13: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	14, // 14: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	15, // 15: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	17, // 16: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 8: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	13, // 9: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	12, // 10: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	9,  // 11: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	10, // 12: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	17, // 13: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	11, // 14: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	14, // 15: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	15, // 16: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	18, // 17: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -1870,7 +1896,7 @@ func file_jubilee_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

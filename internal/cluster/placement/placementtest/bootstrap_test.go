@@ -78,3 +78,25 @@ func TestReinstalledHostsDoNotStartTheirShardsEmpty(t *testing.T) {
 		})
 	}
 }
+
+func TestAddedNodePreventsABootstrapOfItsShards(t *testing.T) {
+	c := startCluster(t, 4, "", "", "")
+	added := c.addNode("", 0)
+	c.runNodeCommand("wait-balanced")
+	c.restartEmpty(c.StorageNodes[:3], false)
+	// Unlike c.admin, a new client knows only the initial nodes.
+	client, err := admin.NewClient(c.Config)
+	require.NoError(t, err)
+	defer client.Close()
+	c.waitForStatus("the initial nodes run", func(status *admin.ClusterStatus) bool { return status.ReachableNodeCount == 4 })
+	var shards []int
+	for len(shards) == 0 {
+		require.NoError(t, c.ctx.Err())
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		shards, err = client.Bootstrap(ctx)
+		cancel()
+		require.Error(t, err, "the shards of the added node wait for accept-loss")
+	}
+	require.Len(t, shards, 1)
+	require.NotContains(t, c.admin.GetPlacement().GetShards(added.ID), shards[0])
+}

@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// An operator who gives up data forces a configuration, which starts a new history of the shard. Replicas of an earlier
+// history can hold other committed entries at the same indexes, so none of them may take part in the new one:
+//
+//   - The generation of that configuration is the history's ID. Its terms start there, so no term repeats.
+//   - A voter keeps a log without an entry of the history only while no other disk has started the history in its place.
+//
+// journal/bug-accept-loss-original-disk.md has the argument.
+
+// minForcedGenerationStep exceeds the number of configurations, terms and placement tables that the lost replicas can have used alone.
+const minForcedGenerationStep = 1 << 20
+
+// ForcedConfiguration is the argument of Node.ForceConfiguration.
+type ForcedConfiguration struct {
+	Shard int
+	// ExpectedGeneration is the Configuration.Generation on which the caller has based its decision.
+	ExpectedGeneration uint64
+	// SecondVoter is a running node. It keeps its replica if that is of the same history.
+	SecondVoter NodeID
+	// RequestTime orders two forced configurations of which neither is based on the other. The later one wins.
+	RequestTime time.Time
+}
+
+// ForceConfiguration makes this node and SecondVoter the only members of a shard, without a quorum. Writes that
+// neither of them holds are lost. Every other node deletes its replica when it learns of the change, and the new
+// leader adds the assigned nodes again. The caller selects the reachable replica with the most recent log.
+func (n *Node) ForceConfiguration(ctx context.Context, request ForcedConfiguration) error {
+	if err := n.runInControlTask(ctx, func(inc *incarnation) error { return inc.forceConfiguration(request) }); err != nil {
+		return fmt.Errorf("force the configuration of shard %d on node %d: %w", request.Shard, n.config.NodeID, err)
+	}
+	return nil
+}
+
+// BootstrapShard starts an empty history of a shard whose status has IsAwaitingBootstrap. One of its nodes suffices.
+// The parameters are those of ForcedConfiguration.
+func (n *Node) BootstrapShard(ctx context.Context, shard int, expectedGeneration uint64, requestTime time.Time) error {
+	if err := n.runInControlTask(ctx, func(inc *incarnation) error { return inc.bootstrapShard(shard, expectedGeneration, requestTime) }); err != nil {
+		return fmt.Errorf("bootstrap shard %d on node %d: %w", shard, n.config.NodeID, err)
+	}
+	return nil
+}
+
+func (n *Node) runInControlTask(ctx context.Context, action func(*incarnation) error) error {
+	if inc := n.current.Load(); inc != nil {
+		result := make(chan error, 1)
+		inc.events.pushItem(func() { result <- action(inc) })
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-inc.lifetime.Done():
+		}
+	}
+	return errors.New("the disk has failed")
+}
+
+func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
+	r, voters := inc.replicas[uint32(request.Shard)], []NodeID{inc.config.NodeID, request.SecondVoter}
+	switch {
+	case !hasDistinctIDs(voters):
+		return fmt.Errorf("parameter SecondVoter is %d, expected the ID of another node", request.SecondVoter)
+	case r == nil || r.log.last.Index == 0:
+		return errors.New("the node has no data of the shard")
+	}
+	slices.Sort(voters)
+	next := &configuration{Position: encodePosition(r.log.last), ParentHistoryId: r.getLogHistoryID(), Voters: voters}
+	return r.startHistory(next, request.ExpectedGeneration, request.RequestTime)
+}
+
+func (inc *incarnation) bootstrapShard(shard int, expectedGeneration uint64, requestTime time.Time) error {
+	r := inc.replicas[uint32(shard)]
+	if r == nil || !r.recovery.isAwaitingBootstrap {
+		return errors.New("the node has no replica that awaits a bootstrap")
+	}
+	return r.startHistory(&configuration{Voters: r.configuration.Voters, BootstrapIncarnations: r.listIncarnations()}, expectedGeneration, requestTime)
+}
+
+// startHistory completes next, adopts it, and sends it to the previous and the next members.
+func (r *replica) startHistory(next *configuration, expectedGeneration uint64, requestTime time.Time) error {
+	inc, previous := r.incarnation, r.configuration
+	if previous.Generation != expectedGeneration {
+		return fmt.Errorf("generation is %d, expected %d", previous.Generation, expectedGeneration)
+	}
+	next.Generation = max(max(previous.Generation, r.log.term)+minForcedGenerationStep, uint64(max(requestTime.UnixMicro(), 0)))
+	next.HistoryId, next.PlacementVersion = next.Generation, previous.PlacementVersion
+	for _, id := range next.Voters {
+		member := findMember(previous, id)
+		if member == nil {
+			member = &storagepb.Member{Node: id, JoinGeneration: next.Generation}
+		}
+		next.Members = append(next.Members, member)
+	}
+	inc.config.Logger.Warn("forced a configuration; writes that only the other replicas held are lost",
+		"shard_id", r.shard, "generation", next.Generation, "voters", next.Voters, "previous_voters", r.description.Voters)
+	r.recovery.rebuildFloor = position{} // This log is now complete by definition. It is stored with next.
+	inc.learnConfiguration(r.hosted, next)
+	for _, member := range slices.Concat(previous.Members, next.Members) {
+		if member.Node != inc.config.NodeID {
+			inc.getSession(member.Node).sendNotice(r.hosted)
+		}
+	}
+	return nil
+}
+
+// mayStartEmpty limits a bootstrap to the incarnations that it names, so that it has no effect on a later loss.
+func (r *replica) mayStartEmpty() bool {
+	c, inc := r.configuration, r.incarnation
+	return slices.Contains(c.BootstrapIncarnations, inc.id) || (c.Generation == 0 && inc.config.MayStartEmpty())
+}
+
+// inheritsLog reports whether c starts a history from the logs of its two voters.
+func inheritsLog(c *configuration) bool {
+	return c.Generation == c.HistoryId && c.Position.GetIndex() > 0
+}
+
+// getLogHistoryID returns the history in which the last entry was written.
+func (r *replica) getLogHistoryID() uint64 {
+	if c := r.configuration; inheritsLog(c) && r.log.last.Term < c.HistoryId {
+		return c.ParentHistoryId
+	}
+	return r.configuration.HistoryId
+}
+
+// isAbandonedBy reports whether the replica must be deleted although next has it as a member, because next is of a
+// history that another disk of this node has started.
+func (r *replica) isAbandonedBy(next *configuration) bool {
+	switch c := r.configuration; {
+	case next.Generation <= c.Generation:
+		return false
+	case next.HistoryId == 0:
+		// Data directories before version 5 have forced configurations without an ID. Both voters stored one before a third member was added.
+		return next.Generation-c.Generation > minForcedGenerationStep/2 && len(next.Members) > 2
+	case r.log.last.Term > next.HistoryId:
+		return false
+	case next.Generation > next.HistoryId:
+		// The history has committed an entry. After a bootstrap, that needed only two of three voters.
+		return c.HistoryId != next.HistoryId || inheritsLog(c)
+	case inheritsLog(next):
+		return r.getLogHistoryID() != next.ParentHistoryId
+	default:
+		return !slices.Contains(next.BootstrapIncarnations, r.incarnation.id)
+	}
+}
+
+// isLogUnverified reports whether peer may have started the history with another disk of this node. Until verifyLog
+// excludes that, the replica accepts no Raft message, so peer has no acknowledgment from a replica that is then deleted.
+func (r *replica) isLogUnverified(peer *replicaPeer) bool {
+	c := r.configuration
+	return inheritsLog(c) && r.log.last.Term < c.HistoryId && peer.verifiedHistoryID != c.HistoryId
+}
+
+// verifyLog deletes the replica if peer has an entry of the history, and lacks the last committed entry of this log.
+// Raft resolves every other difference between the two logs.
+func (r *replica) verifyLog(peer *replicaPeer, report *storagepb.StateReport) (isVerified bool) {
+	historyID, commitIndex := r.configuration.HistoryId, r.getCommitIndex()
+	switch term, err := r.log.Term(commitIndex); {
+	case err != nil || report.RequestedEntry.GetIndex() != commitIndex:
+		return false
+	case report.Last.GetTerm() > historyID && report.RequestedEntry.GetTerm() != term:
+		r.startDeletion()
+		return false
+	}
+	peer.verifiedHistoryID = historyID
+	return true
+}

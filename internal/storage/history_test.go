@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/faultfs"
+)
+
+// lostHost is the state of a machine that an operator has given up.
+type lostHost struct {
+	node   *simulatedNode
+	image  faultfs.Image
+	memory vfs.FS
+}
+
+// replaceHost restarts node on a machine with an empty disk, and returns the previous machine.
+func (s *simulation) replaceHost(node *simulatedNode) lostHost {
+	s.crashNodes(node)
+	host := lostHost{node, node.disk.TakeImage(), node.memory}
+	node.memory = nil
+	s.replaceDisk(node, -1)
+	return host
+}
+
+// restoreHost restarts the node of host with its disk, and possibly its runtime directory.
+func (s *simulation) restoreHost(host lostHost) {
+	s.logEvent("node %d returns with a given-up disk", host.node.id)
+	s.crashNodes(host.node)
+	host.node.disk.Wipe()
+	host.node.disk.Restore(host.image)
+	host.node.memory = []vfs.FS{nil, host.memory, host.node.memory}[s.random.IntN(3)]
+	host.node.startProcess()
+}
+
+// abandonWrites gives up writes that only voters[1] and voters[2] hold. The latter stays down.
+func (s *simulation) abandonWrites(voters []*simulatedNode) lostHost {
+	s.crashNodes(voters[0])
+	for range 1 + s.random.IntN(40) {
+		s.waitForWrite(progressTimeout)
+	}
+	s.crashNodes(voters[2])
+	if s.random.IntN(2) == 0 {
+		require.NoError(s.t, voters[1].applier.store.Flush())
+	}
+	host := s.replaceHost(voters[1])
+	voters[0].startProcess()
+	s.runUntilNextFault()
+	s.forgetWrites()
+	s.forceConfiguration(voters[0], voters[1])
+	return host
+}
+
+// returnGivenUpDisk checks that the original disk of the second voter causes no loss, at any time after the command.
+func (s *simulation) returnGivenUpDisk(nodes []*simulatedNode) {
+	voters := s.selectConvergedVoters(nodes)
+	host := s.abandonWrites(voters)
+	s.runUntilNextFault()
+	s.restoreHost(host)
+	// Two given-up disks that reach only each other cannot know of the command.
+	s.runUntil("the returned node knows of the command", progressTimeout, func() bool { return s.hasRecovered(voters[1]) })
+	s.waitUntilConverged()
+}
+
+// returnDiskAfterBootstrap checks that a disk from before a bootstrap causes no loss, at any time after the first write.
+func (s *simulation) returnDiskAfterBootstrap(nodes []*simulatedNode) {
+	voters := s.selectConvergedVoters(nodes)
+	var hosts []lostHost
+	s.crashNodes(voters...)
+	for _, node := range voters {
+		hosts = append(hosts, s.replaceHost(node))
+	}
+	s.bootstrapShard(voters[s.random.IntN(len(voters))])
+	s.waitUntilConverged()
+	s.restoreHost(hosts[0])
+	s.runUntilNextFault()
+	s.restartNodes(voters[1:]...)
+	s.waitUntilConverged()
+}
+
+// bootstrapShard acts as the operator after the loss of all disks.
+func (s *simulation) bootstrapShard(node *simulatedNode) {
+	s.removeFaults()
+	s.runUntil("the shard awaits a bootstrap", progressTimeout, func() bool { return node.getStatus().IsAwaitingBootstrap })
+	s.forgetWrites()
+	s.register.observedCount = 0
+	node.runStep(func() {
+		require.NoError(s.t, node.incarnation.bootstrapShard(0, node.getReplica().configuration.Generation, time.Now()))
+	})
+}
+
+func runScenarioWithSeeds(t *testing.T, scenario func(*simulation, []*simulatedNode)) {
+	for seed := range *simulationSeedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runSimulation(t, seed, func(s *simulation) {
+				for range 3 {
+					scenario(s, slices.Clone(s.nodes))
+				}
+			})
+		})
+	}
+}
+
+func TestGivenUpDiskDoesNotReplaceLaterWrites(t *testing.T) {
+	runScenarioWithSeeds(t, (*simulation).returnGivenUpDisk)
+}
+
+func TestDiskFromBeforeABootstrapDoesNotReplaceLaterWrites(t *testing.T) {
+	runScenarioWithSeeds(t, (*simulation).returnDiskAfterBootstrap)
+}

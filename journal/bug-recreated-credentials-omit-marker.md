@@ -1,0 +1,8 @@
+# `init --cluster-id` did not list the bootstrap record
+
+State: fixed.
+
+- **Found** by a model following the runbook. The hosts received the listed files and started without their volumes, and 30 of 30 keys read as absent.
+- **Cause.** `init` wrote `bootstrapped`, but omitted it from the files to copy.
+- **Fix.** It lists the file. That costs nothing.
+- **Test.** `TestRecreatedCredentialsIncludeTheBootstrapRecord`.
