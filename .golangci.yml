@@ -109,7 +109,7 @@ linters:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
-            - "**/internal/{base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/{base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
             - "**/internal/protocol/{hlc,message,record,token,writer}/*"
             - "!$test"
           list-mode: strict
@@ -131,6 +131,7 @@ linters:
             - jubilee.example/jubilee/internal/base/delay$
             - jubilee.example/jubilee/internal/base/cores$
             - jubilee.example/jubilee/internal/base/eventloop$
+            - jubilee.example/jubilee/internal/base/serverurl$
             - jubilee.example/jubilee/internal/base/tuning$
             - jubilee.example/jubilee/internal/base/filelimit$
             - jubilee.example/jubilee/internal/base/wait$

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"jubilee.example/jubilee/internal/base/serverurl"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -77,7 +78,7 @@ func newCluster(config *Config, index int) (*cluster, error) {
 
 // parseURL quotes no part of the URL that could be a password.
 func parseURL(address Cluster) (config clientv3.Config, err error) {
-	parsed, err := url.Parse(address.URL)
+	parsed, err := serverurl.ParseURL(address.URL)
 	if err != nil || parsed.Scheme != "etcd" && parsed.Scheme != "etcds" || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" {
 		return config, errors.New("the URL is not etcd://[USER@]HOST:PORT[,HOST:PORT...] or its etcds form")
 	}

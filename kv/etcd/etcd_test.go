@@ -224,9 +224,9 @@ func TestUserWithAccessToThePrefixOnly(t *testing.T) {
 }
 
 func TestParseURL(t *testing.T) {
-	config, err := parseURL(Cluster{URL: "etcds://user@a:1,b,c:3", Password: "secret"})
+	config, err := parseURL(Cluster{URL: "etcds://user@a:1,b,c:3,[::1]:4,[::2]", Password: "secret"})
 	require.NoError(t, err)
-	require.Equal(t, []string{"https://a:1", "https://b:2379", "https://c:3"}, config.Endpoints)
+	require.Equal(t, []string{"https://a:1", "https://b:2379", "https://c:3", "https://[::1]:4", "https://[::2]:2379"}, config.Endpoints)
 	for _, invalid := range []string{"", "http://a:1", "etcd://", "etcd://a:1/path", "etcd://a:1?ca_file=x", "etcds://a:1?ca=x", "etcds://a:1?ca_file=/absent", "etcd://user@a:1"} {
 		_, err := parseURL(Cluster{URL: invalid})
 		require.Error(t, err, invalid)

@@ -3,10 +3,11 @@ package topology
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
+
+	"jubilee.example/jubilee/internal/base/serverurl"
 )
 
 // The values of Store.Kind.
@@ -49,20 +50,6 @@ func GetStoreKind(server string) string {
 	return ""
 }
 
-// ParseServerURL parses the URL of a store server. Its errors quote no part of the URL, which may
-// contain a password.
-func ParseServerURL(server string) (*url.URL, error) {
-	parsed, err := url.Parse(server)
-	if err == nil {
-		_, err = url.ParseQuery(parsed.RawQuery)
-	}
-	// An unescaped '/', '?' or '#' in a password moves the rest of it out of the user information.
-	if err != nil || parsed.Fragment != "" || strings.Contains(parsed.EscapedPath()+parsed.RawQuery, "@") {
-		return nil, errors.New("is not a valid URL; percent-encode special characters in the user name, the password and the parameters")
-	}
-	return parsed, nil
-}
-
 // validateFields accepts a nil Store.
 func (s *Store) validateFields(shardCount int) error {
 	switch {
@@ -95,7 +82,7 @@ func validateServerURL(kind, server string) error {
 	if GetStoreKind(server) != kind {
 		return fmt.Errorf("does not begin with %s://", strings.Join(storeSchemes[kind], ":// or "))
 	}
-	parsed, err := ParseServerURL(server)
+	parsed, err := serverurl.ParseURL(server)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"jubilee.example/jubilee/internal/base/serverurl"
 	"jubilee.example/jubilee/internal/cluster/lease"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/remotestore"
@@ -48,7 +49,7 @@ func ParseDefinition(servers []string, prefix string) (*Definition, error) {
 		if kind == "" || index > 0 && kind != definition.Kind {
 			return nil, fmt.Errorf("server %d: expected only postgres:// URLs, only etcd:// or etcds:// URLs, or the path of one cluster.yaml", index+1)
 		}
-		parsed, err := topology.ParseServerURL(server)
+		parsed, err := serverurl.ParseURL(server)
 		if err != nil {
 			return nil, fmt.Errorf("server %d %w", index+1, err)
 		}
@@ -63,10 +64,11 @@ func removePassword(server *url.URL) string {
 	if hasPassword {
 		server.User = url.User(server.User.Username())
 	}
-	if parameters := server.Query(); parameters.Has("password") {
+	// libpq does not decode '+'. ParseURL has validated the query.
+	if parameters, _ := url.ParseQuery(strings.ReplaceAll(server.RawQuery, "+", "%2B")); parameters.Has("password") {
 		password = parameters.Get("password")
 		parameters.Del("password")
-		server.RawQuery = strings.ReplaceAll(parameters.Encode(), "+", "%20") // libpq does not decode '+'.
+		server.RawQuery = strings.ReplaceAll(parameters.Encode(), "+", "%20")
 	}
 	return password
 }
