@@ -11,6 +11,7 @@ request, also those of the sweep and the renewals that the agents' own collectio
 - A write that replaces a head deletes that key's fragments in the same etcd transaction. No head can name them afterwards, and readers use the old revision.
 - A write that fails among its fragments deletes them. Each retry used to add a group that stayed until the head changed.
 - Reads and deletions are never refused. Small updates of existing keys pass up to 75%, so agents keep their leases and collect.
+- After an error, the agent repeats its deletions in batches of their own (`TestDeletionPassesAWriteThatAFullStoreRefuses`).
 - The sweep runs every 5 s while space is low, and after an error.
 
 **Cost:** each update carries one more etcd operation, so a request holds 126 writes, not 127. A user's deletion is a transaction, which

@@ -12,9 +12,10 @@ loads, also when no request waited. Ownership checks shared their queue.
   Finished parts are kept. A scan that times out is repeated with a shorter page. This is in `kv/adapter`, so it covers every store.
 - One key gets up to 40 s, but only while the server answers other calls.
 - Ownership checks and reads of leases have their own queue.
+- The agent does not repeat a failed load of a key that nothing waits for.
 
 One size limit per server was rejected on paper: small reads raise it again, so the parts of a large one would keep timing out.
 
 **Cost:** a read of a server that hangs reports its failure later, since it is repeated once in that queue, where it may wait 20 s.
 
-Test: `TestReadsThatExceedTheTimeoutFinishAndLetSmallReadsPass` in `kv/adapter`.
+Tests: `TestReadsThatExceedTheTimeoutFinishAndLetSmallReadsPass` in `kv/adapter`, and `TestFailingLoadEndsWithItsLastRequest` in `internal/protocol/agent`.

@@ -27,8 +27,7 @@ type intent struct {
 	// keyCount counts the keys that rely on the record. At 0 it may be overwritten.
 	keyCount int
 	// pendingKeys holds the keys of the next CAS, or of the one in flight.
-	pendingKeys      []*keyState
-	isVersionUnknown bool
+	pendingKeys []*keyState
 }
 
 // intentLog lists the keys that the next owner must load. journal/takeover-cost.md has the safety argument.
@@ -75,7 +74,7 @@ func (a *Agent) allocateIntent() (allocated *intent) {
 	return allocated
 }
 
-// writeIntent stores openIntent. Only this agent writes its key while it owns the shard, so a mismatch means success.
+// writeIntent stores openIntent.
 func (a *Agent) writeIntent() {
 	written, value := a.openIntent, &a.scratchIntent
 	if written == nil {
@@ -85,11 +84,11 @@ func (a *Agent) writeIntent() {
 	for _, k := range written.pendingKeys {
 		value.Keys = append(value.Keys, k.key)
 	}
-	a.encodeAndWriteRecord(written.storeKey, written.storeVersion, value, func(result kv.Result) {
+	a.writeOwnRecord(written.storeKey, written.storeVersion, value, func(version kv.Version) {
 		for _, k := range written.pendingKeys {
 			a.wakeTasks(&k.writeWatchers)
 		}
-		written.storeVersion, written.isVersionUnknown, written.pendingKeys = result.Version, result.Mismatch, resetSlice(written.pendingKeys)
+		written.storeVersion, written.pendingKeys = version, resetSlice(written.pendingKeys)
 		a.freeUnusedIntent(written)
 	})
 	a.openIntent, value.Keys = nil, resetSlice(value.Keys)
@@ -105,7 +104,7 @@ func (a *Agent) unlistKey(k *keyState) {
 }
 
 func (a *Agent) freeUnusedIntent(candidate *intent) {
-	if candidate.keyCount == 0 && len(candidate.pendingKeys) == 0 && !candidate.isVersionUnknown {
+	if candidate.keyCount == 0 && len(candidate.pendingKeys) == 0 {
 		a.freeIntents = append(a.freeIntents, candidate)
 	}
 }

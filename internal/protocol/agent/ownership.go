@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"bytes"
+	"fmt"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -16,6 +18,9 @@ const activeCeilingLookaheads = 10
 // the ceiling (O1), and a jump beyond GuardWindow expires the guards of all shards. journal/handover.md has the measurements.
 const handoverLookaheadDivisor = 4
 
+// maxCeilingExtension bounds, in units of CeilingLookahead, what a slow store adds to the ceiling.
+const maxCeilingExtension = 8
+
 // ownership is the agent's view of the shard record (O1 to O3).
 type ownership struct {
 	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
@@ -28,6 +33,8 @@ type ownership struct {
 	shardWatchers []*task // Woken when storedShard changes.
 	// handoverEndsAt is the time until which handoverLookaheadDivisor applies.
 	handoverEndsAt time.Duration
+	// shardWriteDurations holds those of the last two writes.
+	shardWriteDurations [2]time.Duration
 }
 
 // ExpectHandover lets the clock approach the ceiling, because another agent is to take the shard within CeilingLookahead.
@@ -102,7 +109,37 @@ func (a *Agent) verifyOwnership(result kv.Result) bool {
 		return true
 	}
 	shard := &record.Shard{}
-	return a.decodeRecord(record.ShardKey, result.Value, shard) && a.verifyEpoch(shard.Epoch)
+	if a.decodeRecord(record.ShardKey, result.Value, shard) && a.verifyEpoch(shard.Epoch) && shard.Epoch < a.getEpoch() {
+		a.stopAfterLostWrite(record.ShardKey)
+	}
+	return a.err == nil
+}
+
+func (a *Agent) stopAfterLostWrite(storeKey string) {
+	a.stopWithError(fmt.Errorf("the store has lost an acknowledged write of store key %q of shard %d", storeKey, a.config.Shard))
+}
+
+// writeOwnRecord writes a record that only this agent writes while it owns the shard. After a mismatch,
+// a duplicate of the CAS must have applied. Otherwise the agent stops, since its caches are not those of this store.
+func (a *Agent) writeOwnRecord(storeKey string, expected kv.Version, next record.Record, done func(kv.Version)) {
+	write := encodeCAS(storeKey, expected, next)
+	a.queuedWrites.addOperation(write, completion{done: func(result kv.Result) {
+		if !result.Mismatch {
+			done(result.Version)
+		} else {
+			a.verifyOwnRecord(storeKey, write.Value, done)
+		}
+	}})
+}
+
+func (a *Agent) verifyOwnRecord(storeKey string, expected []byte, done func(kv.Version)) {
+	a.submitBatch([]kv.Operation{{Kind: kv.Get, Key: storeKey}}, true, func(results []kv.Result) {
+		if bytes.Equal(results[0].Value, expected) {
+			done(results[0].Version)
+		} else {
+			a.stopAfterLostWrite(storeKey)
+		}
+	}, func() { a.verifyOwnRecord(storeKey, expected, done) })
 }
 
 // verifyEpoch stops the agent if a record was written in a higher epoch (O5).
@@ -129,9 +166,19 @@ func (a *Agent) waitForCeiling(t *task, timestamp hlc.Timestamp) bool {
 // proposeCeiling raises the proposed ceilingTs if it is below timestamp.
 func (a *Agent) proposeCeiling(timestamp hlc.Timestamp) {
 	if timestamp > a.proposedShard.CeilingTs {
-		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead)))
+		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead)+a.getCeilingExtension()))
 		a.isShardDirty = true
 	}
+}
+
+// getCeilingExtension is 0 unless the store is so slow that the clock would pass a ceiling before the next
+// is stored. A proposal waits for the write in flight, is written, and must last until the next is stored.
+func (a *Agent) getCeilingExtension() time.Duration {
+	writeDuration := min(a.shardWriteDurations[0], a.shardWriteDurations[1]) // One long write is an outage.
+	if writeDuration < a.config.CeilingLookahead/3 {
+		return 0
+	}
+	return min(3*writeDuration, maxCeilingExtension*a.config.CeilingLookahead)
 }
 
 // proposeHorizon moves the proposed idHorizon up to the start of the retention period.
@@ -166,7 +213,7 @@ func (a *Agent) maintainCeiling() time.Duration {
 		return never
 	}
 	margin := max(a.config.CeilingLookahead-a.config.GuardWindow, 0) / 2
-	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead-margin)))
+	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead-margin)+a.getCeilingExtension()))
 	return a.now + max(margin/2, a.config.RetryInterval)
 }
 
@@ -175,24 +222,13 @@ func (a *Agent) writeShard() {
 	if !a.isShardDirty || a.writingShard != nil {
 		return
 	}
-	shard := copyShard(a.proposedShard)
+	shard, startedAt := copyShard(a.proposedShard), a.now
 	a.isShardDirty, a.writingShard = false, shard
-	finish := func(version kv.Version) {
+	a.writeOwnRecord(record.ShardKey, a.shardVersion, shard, func(version kv.Version) {
+		a.shardWriteDurations = [2]time.Duration{a.now - startedAt, a.shardWriteDurations[0]}
 		previousPins := a.storedShard.SnapshotPins
 		a.storedShard, a.shardVersion, a.writingShard = shard, version, nil
 		a.collectReleasedPins(previousPins)
 		a.wakeTasks(&a.shardWatchers)
-	}
-	a.writeRecord(record.ShardKey, a.shardVersion, record.Encode(shard), func(result kv.Result) {
-		if !result.Mismatch {
-			finish(result.Version)
-			return
-		}
-		// The ownership check passed, so a duplicate of this CAS applied. Only its version is unknown.
-		a.executeOperation(kv.Operation{Kind: kv.Get, Key: record.ShardKey}, func(result kv.Result) {
-			if a.verifyOwnership(result) {
-				finish(result.Version)
-			}
-		})
 	})
 }

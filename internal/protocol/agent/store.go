@@ -43,6 +43,8 @@ func (l *operationList) addOperation(operation kv.Operation, done completion) {
 type storeQueue struct {
 	queuedReads, queuedWrites operationList
 	queuedChecks              []*task
+	// retriedDeletions are kept from other writes, which a store that is low on space refuses.
+	retriedDeletions operationList
 	// queuedLargeWrites are submitted one batch at a time, so a small write finds at most one ahead of it in the shard's log.
 	queuedLargeWrites operationList
 	hasLargeBatch     bool
@@ -109,6 +111,7 @@ func (a *Agent) waitForOwnershipCheck(t *task) bool {
 func (a *Agent) submitBatches() {
 	a.submitOperations(&a.queuedReads, false)
 	a.submitOperations(&a.queuedWrites, true)
+	a.submitOperations(&a.retriedDeletions, true)
 	if large := &a.queuedLargeWrites; len(large.operations) > 0 && !a.hasLargeBatch {
 		a.hasLargeBatch = true
 		end := a.submitNextBatch(large, 0, true)
@@ -144,10 +147,25 @@ func (a *Agent) submitNextBatch(queue *operationList, start int, isChecked bool)
 		a.endBatch(queue)
 		for index, operation := range operations {
 			operation.Headroom = nil // The store may still be using it.
-			queue.addOperation(operation, completions[index])
+			if operation.Kind == kv.CompareAndDelete {
+				a.retriedDeletions.addOperation(operation, completions[index])
+			} else if operation.Kind != kv.GetRelaxed || !a.abandonLoad(completions[index].key) {
+				queue.addOperation(operation, completions[index])
+			}
 		}
 	})
 	return end
+}
+
+// abandonLoad forgets k, which may be nil, if it has never been loaded and nothing waits for it. Its Get must not be in flight.
+func (a *Agent) abandonLoad(k *keyState) bool {
+	if k == nil || k.pinCount > 0 || k.generation > 0 || k.isChanged {
+		return false
+	}
+	a.activeKeys.removeValue(k.position)
+	a.keys.removeValue(k.hash, k)
+	a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)
+	return true
 }
 
 func (a *Agent) endBatch(queue *operationList) {
