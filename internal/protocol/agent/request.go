@@ -117,7 +117,7 @@ func (a *Agent) createRequest(m *message.Message) *request {
 	case *message.Message_Begin:
 		return newBeginRequest(body.Begin)
 	case *message.Message_Commit:
-		return newCommitRequest(body.Commit)
+		return newCommitRequest(body.Commit, m.TrafficClass)
 	case *message.Message_Snapshot:
 		return newSnapshotRequest(body.Snapshot)
 	default:

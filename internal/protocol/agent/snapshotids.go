@@ -125,6 +125,33 @@ func (r *idRestore) storeRecord(decided *record.DecidedId) bool {
 	return false
 }
 
+// idExpiry raises importHorizon (S10). It waits for that time, so that the IDs of other clients remain valid.
+type idExpiry struct {
+	request
+	horizonMs int64
+}
+
+func (r *idExpiry) releaseResources() {}
+
+func (r *idExpiry) makeProgress() {
+	switch a := r.agent; {
+	case a.environment.GetClusterTimeMs() < max(r.horizonMs, 1):
+		r.hasWaited = true
+		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval)
+	case a.storedShard.ImportHorizonMs < r.horizonMs:
+		a.proposedShard.ImportHorizonMs, a.isShardDirty = max(a.proposedShard.ImportHorizonMs, r.horizonMs), true
+		a.shardWatchers = append(a.shardWatchers, &r.task)
+	case a.waitForOwnershipCheck(&r.task):
+		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
+	}
+}
+
+// mayBeImported reports whether the ID of a loaded status is undecided here, and an import may have brought its writes (S10).
+func (a *Agent) mayBeImported(status *statusState) bool {
+	isDecided := status.record.GetState() == record.Status_COMMITTED || status.record.GetAttemptNumber() == record.FinalAttemptNumber
+	return status.id.GetTimeMs() < a.storedShard.ImportHorizonMs && !isDecided
+}
+
 // isSettleRequest reports whether m aborts a whole ID, which an incomplete restore may still have to store as committed.
 func isSettleRequest(m *message.Message) bool {
 	return slices.ContainsFunc(m.GetStatus().GetQueries(), func(query *message.StatusQuery) bool {

@@ -35,6 +35,14 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 		r := &idRestore{decidedIDs: slices.Clone(body.DecidedIds)}
 		r.handler = r
 		return &r.request
+	case message.SnapshotRequest_EXPIRE_IDS:
+		r := &idExpiry{horizonMs: body.IdHorizonMs}
+		r.handler = r
+		return &r.request
+	case message.SnapshotRequest_AWAIT_OUTCOMES:
+		r := &outcomeWait{snapshotTs: body.SnapshotTs}
+		r.handler = r
+		return &r.request
 	}
 	r := &pinRequest{body: body}
 	r.handler = r

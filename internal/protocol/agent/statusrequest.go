@@ -95,6 +95,7 @@ func (r *beginRequest) examineRecord() {
 	}
 	status := a.getStatus(id)
 	isExpired, futureFailure := id.GetTimeMs() < a.storedShard.IdHorizonMs, a.checkFutureID(id)
+	isExpired = isExpired || a.mayBeImported(status)
 	// The record of a first attempt is nearly always absent, and the CAS validates that guess.
 	isAssumedAbsent := !status.isLoaded && !status.isBusy && r.attempt.Number == 1 && !isExpired && futureFailure == nil
 	if !isAssumedAbsent && !a.waitForStatus(&r.task, status) {
@@ -124,11 +125,12 @@ func (r *beginRequest) examineRecord() {
 // commitRequest implements C5 and C6.
 type commitRequest struct {
 	attemptRequest
-	body *message.CommitRequest
+	body          *message.CommitRequest
+	isFromRestore bool
 }
 
-func newCommitRequest(body *message.CommitRequest) *request {
-	r := &commitRequest{body: body}
+func newCommitRequest(body *message.CommitRequest, class message.TrafficClass) *request {
+	r := &commitRequest{body: body, isFromRestore: class == message.TrafficClass_RESTORE}
 	r.handler, r.attempt = r, body.Attempt.Decode()
 	return &r.request
 }
@@ -149,6 +151,10 @@ func (r *commitRequest) examineRecord() {
 	case !a.waitForStatus(&r.task, status):
 	case !status.isPending(r.attempt):
 		r.outcome = status.getOutcome(r.attempt)
+	case a.proposedShard.IsRestoring && r.isDelegated: // Only the writer's own Commit has a traffic class.
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_RESTORING})
+	case a.proposedShard.IsRestoring && !r.isFromRestore || a.mayBeImported(status): // S8, S10
+		a.writeStatus(&r.task, status, newStatusRecord(record.Status_ABORTED, r.attempt))
 	case status.isCommittable:
 		r.writeDecision(status)
 	case a.mayHaveExpired(r.attempt.ID):
@@ -238,6 +244,8 @@ func (r *statusRequest) examineRecord(query *message.StatusQuery) *message.Outco
 	switch {
 	case outcome.State != message.Outcome_UNDECIDED:
 		return outcome
+	case attempt.Number == record.FinalAttemptNumber && a.mayBeImported(status):
+		return &message.Outcome{State: message.Outcome_EXPIRED}
 	case canGuarantee:
 		a.countPath(pathStatusUndecided)
 		return outcome
