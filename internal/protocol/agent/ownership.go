@@ -96,7 +96,7 @@ func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 func copyShard(shard *record.Shard) *record.Shard {
 	return &record.Shard{
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
-		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring,
+		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan,
 	}
 }
