@@ -31,6 +31,7 @@ func (r *keyRequest) waitForPredecessor(l *lock, wait *lockWait) bool {
 // with no attempt (G3).
 func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 	a := r.agent
+	l.awaitedHolder = nil
 	if readPart := l.getExactReadPart(); !readPart.IsEmpty() {
 		for v := range l.key.iterateOverlapping(readPart) {
 			if v.attempt == nil || v.attempt.ID != l.id {
@@ -53,7 +54,7 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 // addBlocker notes that l waits, for holder unless that is nil. A younger holder inherits the priority of l if
 // passesPriority is set, and is otherwise wounded. It may fail the request.
 func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bool, wait *lockWait) {
-	if !wait.isBlocked || holder.hasLateQuery() {
+	if l.awaitedHolder = holder; !wait.isBlocked || holder.hasLateQuery() {
 		r.setBlocker(l.key, holder)
 		r.isLockWait = !holder.hasLateQuery()
 	}
@@ -70,6 +71,25 @@ func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bo
 		r.agent.woundHolder(holder)
 	}
 	r.superviseBlocker(holder)
+}
+
+// notifyWaiters must be called when the Prepare of p has replied. It wakes the requests that must start the blocker timeout
+// of its attempt (Q7), or send a report about it (Q2, Q8).
+func (p *prepareKey) notifyWaiters() {
+	holder := p.request.attempt
+	if len(p.key.locks) == 0 || len(holder.versions)+len(holder.guards) == 0 {
+		return
+	}
+	p.key.markSelectedWaiters(p.readPart, p.writtenPart, func(l *lock) bool {
+		switch {
+		case l.mayAwaitHolder(holder) || l.prepare == nil || l.prepare.request.body.IsClosure:
+			return true
+		case l.compareAge(p.priority) < 0:
+			return !holder.isWounded
+		}
+		return !l.getRequest().waitsForOlder || l.prepare.request.attempt.inheritedStartTimeUs != 0
+	})
+	p.request.agent.markChanged(p.key)
 }
 
 // woundHolder implements Q2. Only the writer knows whether holder waits on another shard.

@@ -1,7 +1,5 @@
 package agent
 
-import "slices"
-
 // capacityState is the progress of a queued write toward version capacity in a full data record.
 type capacityState uint8
 
@@ -18,10 +16,10 @@ func (l *lock) awaitsCapacity() bool {
 
 func (p *prepareKey) setCapacityState(state capacityState) {
 	if p.capacityState == capacityAwaited {
-		p.key.capacityWaiterCount--
+		p.key.capacityWaiters.removeLock(&p.lock)
 	}
 	if p.capacityState = state; state == capacityAwaited {
-		p.key.capacityWaiterCount++
+		p.key.capacityWaiters.insertLock(&p.lock)
 	}
 }
 
@@ -35,7 +33,9 @@ func (r *prepareRequest) waitForCapacity() bool {
 			continue
 		}
 		r.agent.countPath(pathRecordFull)
-		r.enqueueLocks()
+		if r.enqueueLocks(); r.isEnded {
+			return false
+		}
 		key.setCapacityState(capacityAwaited)
 		if r.setBlocker(k, nil); isFirst {
 			r.setBlocker(k, k.undecided[0].attempt)
@@ -48,9 +48,9 @@ func (r *prepareRequest) waitForCapacity() bool {
 
 func (p *prepareKey) isFirstForCapacity() bool {
 	if p.capacityState == capacityAwaited { // The request was woken by superviseBlocker or by another key.
-		return p == p.key.locks[slices.IndexFunc(p.key.locks, (*lock).awaitsCapacity)].prepare
+		return p == p.key.capacityWaiters[0].prepare
 	}
-	return p.capacityState == capacityOffered || p.key.capacityWaiterCount == 0
+	return p.capacityState == capacityOffered || len(p.key.capacityWaiters) == 0
 }
 
 func (p *prepareKey) hasCapacity() bool {
@@ -62,11 +62,8 @@ func (p *prepareKey) hasCapacity() bool {
 // offerCapacity wakes the oldest writes that await capacity in k: those that fit, and one more.
 func (a *Agent) offerCapacity(k *keyState) {
 	versionCount, versionBytes := len(k.undecided)+len(k.committed), k.versionBytes
-	for index := 0; k.capacityWaiterCount > 0; index++ {
-		if !k.locks[index].awaitsCapacity() {
-			continue
-		}
-		waiter := k.locks[index].prepare
+	for len(k.capacityWaiters) > 0 {
+		waiter := k.capacityWaiters[0].prepare
 		waiter.setCapacityState(capacityOffered)
 		a.wakeTask(&waiter.request.task)
 		if versionCount, versionBytes = versionCount+1, versionBytes+waiter.sizeBytes; versionCount > a.config.MaxKeyVersions || versionBytes > maxVersionBytes {

@@ -54,6 +54,10 @@ type Config struct {
 	// MaxPendingRequests bounds the Read, Prepare and Begin requests in progress.
 	// Further ones fail as OVERLOADED.
 	MaxPendingRequests int
+	// MaxTasksPerFlush bounds the steps of requests in one Flush, so that timers, store batches and new input are not delayed.
+	MaxTasksPerFlush int
+	// MaxOvertakingDistance is the number of conflicting older Prepares from which a Prepare waits for one of them (Q1).
+	MaxOvertakingDistance int
 	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
 	MaxKeyVersions int
 	// MaxUnresolvedVersions bounds the unresolved versions of G5. At the bound, resolvedTs stops advancing.
@@ -97,6 +101,8 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ScanPageInterval:         10 * time.Millisecond,
 		ScanPageSize:             256,
 		MaxPendingRequests:       16384,
+		MaxTasksPerFlush:         1024,
+		MaxOvertakingDistance:    128,
 		MaxKeyVersions:           1024,
 		MaxUnresolvedVersions:    1024,
 		CacheBytes:               64 << 20,

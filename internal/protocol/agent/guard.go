@@ -22,7 +22,7 @@ type guard struct {
 
 // blocksLock reports whether the writtenPart of l could make a condition false, when the clock reads clockTs.
 func (g *guard) blocksLock(l *lock, clockTs hlc.Timestamp) bool {
-	if g.attempt.ID == l.id || clockTs > g.maxCommitTs || !g.footprint.Overlaps(l.writtenPart) {
+	if !g.footprint.Overlaps(l.writtenPart) || g.attempt.ID == l.id || clockTs > g.maxCommitTs {
 		return false
 	}
 	if g.escrow == nil || l.prepare == nil || g.escrow.exactPart.Overlaps(l.writtenPart) {
@@ -49,6 +49,7 @@ func (a *Agent) removeGuards(attempt *attemptState, isRemoved func(*guard) bool)
 		}
 		g.key.pinCount--
 		g.key.guards = removeElement(g.key.guards, g)
+		g.key.markReleasedWaiters(g.footprint, &emptyFootprint, attempt)
 		a.markChanged(g.key)
 		return true
 	})

@@ -214,8 +214,7 @@ func (t transaction) getAttempt(number uint32) *record.AttemptRef {
 
 func (t transaction) sendMessage(m *message.Message) step {
 	return step{run: func(h *harness) {
-		h.lastRequestID++
-		h.agent.Receive(Address(t), &message.Message{RequestId: h.lastRequestID, Body: m.Body})
+		h.queueMessage(t, m)
 		h.runUntilIdle()
 	}}
 }

@@ -55,21 +55,21 @@ func (a *Agent) assertVersionInvariants(k *keyState) {
 }
 
 func (a *Agent) assertLockInvariants(k *keyState) {
-	readLockCount, capacityWaiterCount := 0, 0
+	capacityWaiterCount := 0
 	for index, l := range k.locks {
-		if !l.readPart.IsEmpty() {
-			readLockCount++
-		}
+		wasIndexed := l.isIndexed
+		l.updateIndexes()
+		a.assertTrue(l.isIndexed == wasIndexed, "the indexes of the lock queue are current", k.key)
 		if l.awaitsCapacity() {
 			capacityWaiterCount++
 		}
 		a.assertTrue(index == 0 || k.locks[index-1].compareAge(l.priority) <= 0, "locks is in priority order (Q1)", k.key)
 		a.assertTrue(l.isQueued && (l.isGranted() || !l.getRequest().isEnded), "a queued lock is granted or has a running request", k.key)
-		isWoken := l.isCandidate || l.predecessor != nil && l.predecessor.isQueued && slices.Contains(l.predecessor.successors, l)
-		a.assertTrue(l.isGranted() || isWoken, "a waiting lock is a candidate or a successor", k.key)
+		isWoken := l.isIndexed[headLocks] || l.predecessor != nil && l.predecessor.isQueued && slices.Contains(l.predecessor.successors, l)
+		a.assertTrue(l.isGranted() || isWoken, "a waiting lock is in headLocks or a successor", k.key)
 		a.assertTrue(l.predecessor == nil || l.predecessor.compareAge(l.priority) < 0, "a lock waits only for an older lock (Q1)", k.key)
 	}
-	a.assertTrue(readLockCount == k.readLockCount && capacityWaiterCount == k.capacityWaiterCount, "the counts of the lock queue match its locks", k.key)
+	a.assertTrue(capacityWaiterCount == len(k.capacityWaiters), "capacityWaiters matches the locks", k.key)
 	a.assertTrue(k.pinCount >= len(k.locks)+len(k.guards), "each lock and guard pins its key", k.key)
 	for _, g := range k.guards {
 		a.assertTrue(!g.attempt.isEnded, "a guard has a tracked attempt", k.key)

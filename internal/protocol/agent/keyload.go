@@ -53,6 +53,7 @@ func (a *Agent) reloadKey(k *keyState) {
 	k.base, k.undecided, k.committed, k.chunks = item.Base{}, nil, nil, nil
 	k.undecidedMasks, k.versionTotals, k.versionBytes = nil, item.Totals{}, 0
 	a.wakeTasks(&k.writeWatchers)
+	k.markWaiters(&wholeFootprint, &wholeFootprint)
 	a.markChanged(k)
 	a.loadKey(k)
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/item"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -34,11 +35,14 @@ type lock struct {
 
 	// predecessor is the latest result of findPredecessor, or nil if that must be called again.
 	predecessor *lock
+	// awaitedHolder is the last attempt whose version or guard blocked the lock at its latest examination, or nil.
+	awaitedHolder *attemptState
 	// successors has every lock whose predecessor is this one.
 	successors []*lock
 	// depth is the number of grants that the lock waits for, as of the latest review.
 	depth                 int32
 	isQueued, isCandidate bool
+	isIndexed             [lockIndexCount]bool
 	// isPreempted reports that an older conflicting lock arrived after the grant.
 	isPreempted bool
 	// isOptional reports that the agent chose to take the lock (Q5).
@@ -47,19 +51,20 @@ type lock struct {
 
 // lockQueue is the part of a keyState that orders conflicting transactions.
 type lockQueue struct {
-	locks []*lock // By priority.
-	// candidates has every waiting lock that may have no predecessor, so that a change of the key does not visit all.
+	locks   lockList
+	indexes [lockIndexCount]lockIndex
+	// candidates has the locks whose predecessor or holders have changed since the last review.
 	candidates []*lock
-	// readLockCount counts the locks that have a readPart.
-	readLockCount int
-	// capacityWaiterCount counts the locks that await version capacity.
-	capacityWaiterCount int
-	// load is nil until the key has had a reservation.
-	load *queueLoad
+	// capacityWaiters has the locks that await version capacity.
+	capacityWaiters lockList
+	// backlogEndsAt is shortly after the last Prepare that had waited too long. Until then, new calls cannot join the queue.
+	backlogEndsAt time.Duration
+	// load is nil until the key has had a reservation, and prepareLoad until the Prepare of an update has waited.
+	load, prepareLoad *queueLoad
 }
 
-// emptyFootprint must not be modified.
-var emptyFootprint item.Footprint
+// emptyFootprint and wholeFootprint must not be modified.
+var emptyFootprint, wholeFootprint = item.Footprint{}, item.NewWholeFootprint()
 
 func (l *lock) isGranted() bool { return l.reservation != nil && l.reservation.reader == nil }
 
@@ -68,42 +73,79 @@ func (l *lock) isUpdate() bool { return l.readPart.Overlaps(l.writtenPart) }
 
 // conflictsWith is false for two attempts of one ID, because at most one of them commits.
 func (l *lock) conflictsWith(other *lock) bool {
-	return (l.readPart.Overlaps(other.writtenPart) || l.writtenPart.Overlaps(other.readPart)) && l.id != other.id
+	return l.conflictsWithParts(other.readPart, other.writtenPart) && l.id != other.id
 }
 
-// countOlderLocks returns the index in the queue of the first lock that is not older than l.
-func (l *lock) countOlderLocks() int {
-	index, _ := slices.BinarySearchFunc(l.key.locks, l.priority, (*lock).compareAge)
-	return index
+func (l *lock) conflictsWithParts(readPart, writtenPart *item.Footprint) bool {
+	return l.readPart.Overlaps(writtenPart) || l.writtenPart.Overlaps(readPart)
 }
 
 func (l *lock) enqueueLock() {
 	if l.isQueued {
 		return
 	}
-	k, index := l.key, l.countOlderLocks()
-	if !l.readPart.IsEmpty() {
-		k.readLockCount++
-	}
-	for _, younger := range k.locks[index:] {
-		if !l.conflictsWith(younger) {
-			continue
-		}
-		if younger.isPreempted = younger.isGranted(); younger.isPreempted {
-			continue
-		}
-		if younger.resetPredecessor(); younger.reservation != nil && younger.isUpdate() {
-			break // The later locks keep valid predecessors, and count l through this one.
+	k := l.key
+	for locks := range k.indexes[reservationLocks].iterateLists(l.readPart, l.writtenPart) { // The younger Prepares overtake l.
+		for _, younger := range locks[locks.countOlderLocks(l):] {
+			if !l.conflictsWith(younger) {
+				continue
+			}
+			if younger.isPreempted = younger.isGranted(); younger.isPreempted {
+				continue
+			}
+			if younger.resetPredecessor(); younger.isUpdate() {
+				break // The later locks keep valid predecessors, and count l through this one.
+			}
 		}
 	}
 	k.pinCount++
-	k.locks, l.isQueued = slices.Insert(k.locks, index, l), true
+	k.locks.insertLock(l)
+	l.isQueued = true
 	l.resetPredecessor()
 }
 
 func (l *lock) resetPredecessor() {
-	if l.predecessor = nil; l.isQueued && !l.isCandidate {
+	l.predecessor = nil
+	l.updateIndexes()
+	l.markCandidate()
+}
+
+func (l *lock) markCandidate() {
+	if l.isQueued && !l.isCandidate {
 		l.isCandidate, l.key.candidates = true, append(l.key.candidates, l)
+	}
+}
+
+func (l *lock) resetSuccessors() {
+	for _, successor := range l.successors {
+		if successor.predecessor == l {
+			successor.resetPredecessor()
+		}
+	}
+	l.successors = nil
+}
+
+// markWaiters makes the next review of k wake the requests that may wait for a guard of readPart, or a version of writtenPart.
+func (k *keyState) markWaiters(readPart, writtenPart *item.Footprint) {
+	k.markSelectedWaiters(readPart, writtenPart, func(*lock) bool { return true })
+}
+
+// markReleasedWaiters is markWaiters for a guard or version of holder that has ended. It skips the requests that await another holder.
+func (k *keyState) markReleasedWaiters(readPart, writtenPart *item.Footprint, holder *attemptState) {
+	k.markSelectedWaiters(readPart, writtenPart, func(l *lock) bool { return l.mayAwaitHolder(holder) })
+}
+
+func (l *lock) mayAwaitHolder(holder *attemptState) bool {
+	return l.awaitedHolder == nil || l.awaitedHolder == holder || l.awaitedHolder.isEnded
+}
+
+func (k *keyState) markSelectedWaiters(readPart, writtenPart *item.Footprint, isSelected func(*lock) bool) {
+	for locks := range k.indexes[headLocks].iterateLists(readPart, writtenPart) {
+		for _, l := range locks {
+			if !l.isCandidate && isSelected(l) && l.conflictsWithParts(readPart, writtenPart) {
+				l.markCandidate()
+			}
+		}
 	}
 }
 
@@ -112,42 +154,45 @@ func (a *Agent) dequeueLock(l *lock) {
 		return
 	}
 	k := l.key
-	if !l.readPart.IsEmpty() {
-		k.readLockCount--
-	}
 	k.pinCount--
-	k.locks, l.isQueued, l.predecessor = removeElement(k.locks, l), false, nil
-	for _, successor := range l.successors {
-		if successor.predecessor == l {
-			successor.resetPredecessor()
-		}
-	}
-	l.successors = nil
+	k.locks.removeLock(l)
+	l.isQueued = false
+	l.resetPredecessor()
+	l.resetSuccessors()
 	a.markChanged(k)
 }
 
-// findPredecessor returns the youngest of the older locks that l must wait for, or nil. For a reservation it prefers
-// another reservation, so that depth counts them all.
+// findPredecessor returns an older lock that l must wait for, or nil. For a reservation it prefers the youngest
+// other reservation, so that depth counts them all.
 func (l *lock) findPredecessor() *lock {
-	if l.predecessor != nil || !l.mayConflict() {
+	if l.predecessor != nil || len(l.key.locks) == 0 {
 		return l.predecessor
 	}
-	for _, older := range slices.Backward(l.key.locks[:l.countOlderLocks()]) {
-		if (l.predecessor == nil || older.reservation != nil) && !l.mayOvertake(older) && l.conflictsWith(older) {
-			if l.predecessor = older; l.prepare != nil || older.reservation != nil {
-				break
-			}
+	if indexes := &l.key.indexes; l.prepare != nil {
+		if l.predecessor = l.findOvertakingLimit(); l.predecessor == nil {
+			l.predecessor = indexes[protectedLocks].findBlockingLock(l)
 		}
+	} else if l.predecessor = indexes[reservationLocks].findBlockingLock(l); l.predecessor == nil {
+		l.predecessor = indexes[prepareLocks].findBlockingLock(l)
 	}
 	if l.predecessor != nil {
 		l.predecessor.successors = append(l.predecessor.successors, l)
+		l.updateIndexes()
 	}
 	return l.predecessor
 }
 
-// mayConflict is false if l conflicts with no lock in the queue. It spares a queue of blind writes all searches.
-func (l *lock) mayConflict() bool {
-	return l.key.readLockCount > 0 || len(l.key.locks) > 0 && !l.readPart.IsEmpty()
+// findOvertakingLimit returns a conflicting Prepare that is MaxOvertakingDistance ahead of the Prepare of l, or nil. So the
+// end of a holder wakes a bounded number of Prepares that conflict with each other.
+func (l *lock) findOvertakingLimit() *lock {
+	r := l.prepare.request
+	for locks := range l.key.indexes[prepareLocks].iterateLists(l.readPart, l.writtenPart) {
+		index := locks.countOlderLocks(l) - r.agent.config.MaxOvertakingDistance
+		if index >= 0 && l.conflictsWith(locks[index]) && !r.attempt.hasPriorityOver(locks[index].priority) && !r.isRepeated() {
+			return locks[index]
+		}
+	}
+	return nil
 }
 
 // mayOvertake lets the conditions and the writes of a field alternate in batches, however they interleave. A waiting request is
@@ -168,37 +213,57 @@ func (l *lock) mayOvertake(older *lock) bool {
 // markOvertakenLocks must be called when the Prepare of l executes. It skips the locks that are not next in any
 // case, so a Prepare waits for one reservation, and not for a queue of them.
 func (a *Agent) markOvertakenLocks(l *lock) {
-	if !l.mayConflict() {
-		return
+	var overtaken []*lock
+	for locks := range l.key.indexes[headLocks].iterateLists(l.readPart, l.writtenPart) {
+		for _, older := range locks[:locks.countOlderLocks(l)] {
+			if !older.isIndexed[protectedLocks] && l.conflictsWith(older) {
+				overtaken = append(overtaken, older)
+			}
+		}
 	}
-	for _, older := range l.key.locks[:l.countOlderLocks()] {
-		if !older.isGranted() && older.getRequest().lastOvertakerSequence == 0 && l.conflictsWith(older) && older.findPredecessor() == nil {
+	for _, older := range overtaken {
+		if !older.isIndexed[protectedLocks] && older.findPredecessor() == nil {
 			a.countPath(pathWaiterOvertaken)
 			older.getRequest().lastOvertakerSequence = a.lastSequence
+			older.updateRequestIndexes()
 		}
 	}
 }
 
-// reviewLocks wakes the Prepares, and then the reads, whose locks on k have no predecessor.
+// updateRequestIndexes calls updateIndexes for each lock of the Prepare or reservation of l.
+func (l *lock) updateRequestIndexes() {
+	if l.reservation != nil {
+		for _, sibling := range l.reservation.locks {
+			sibling.updateIndexes()
+		}
+		return
+	}
+	for index := range l.prepare.request.keys {
+		l.prepare.request.keys[index].updateIndexes()
+	}
+}
+
+// reviewLocks wakes the Prepares, and then the reads, whose locks on k are candidates and have no predecessor.
 func (a *Agent) reviewLocks(k *keyState) {
 	if k.load != nil {
 		a.refuseExcessLocks(k)
 	}
-	if len(k.candidates) == 0 || len(k.locks) > 0 && len(k.locks) == k.capacityWaiterCount && len(k.candidates) < 2*len(k.locks) {
-		return
+	if k.prepareLoad != nil {
+		a.refuseExcessPrepares(k)
 	}
 	k.candidates = slices.DeleteFunc(k.candidates, func(l *lock) bool {
-		l.isCandidate = l.isQueued && !l.isGranted() && l.findPredecessor() == nil
-		return !l.isCandidate
+		l.isCandidate = false
+		return !l.isQueued || l.isGranted() || l.findPredecessor() != nil || l.awaitsCapacity()
 	})
 	slices.SortStableFunc(k.candidates, func(x, y *lock) int { return x.compareAge(y.priority) })
 	for _, isPrepare := range [...]bool{true, false} {
 		for _, l := range k.candidates {
-			if isPrepare == (l.prepare != nil) && !l.awaitsCapacity() {
+			if isPrepare == (l.prepare != nil) {
 				a.wakeTask(&l.getRequest().task)
 			}
 		}
 	}
+	k.candidates = resetSlice(k.candidates)
 }
 
 // getRequest returns the request that waits for l, which must not be granted.

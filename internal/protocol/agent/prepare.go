@@ -38,6 +38,8 @@ type prepareRequest struct {
 	delayEndsAt time.Duration
 	// refusal is the reply if a condition or a limit stopped the request.
 	refusal *message.Message
+	// fullKey is set if its queue has refused the request (Q6).
+	fullKey *keyState
 }
 
 // prepareKey is one key of a Prepare.
@@ -159,7 +161,7 @@ func (r *prepareRequest) startRefresh() {
 // startOrderingRefresh implements C2 for the versions of other names. The version of an item is its largest commitTs,
 // so a write below an acknowledged one would leave it unchanged.
 func (r *prepareRequest) startOrderingRefresh() {
-	whole, overlappingCount := item.NewWholeFootprint(), len(r.refreshes)
+	overlappingCount := len(r.refreshes)
 	for index := range r.keys {
 		key := &r.keys[index]
 		if key.version == nil || key.write.Footprint.IsWhole() {
@@ -169,7 +171,7 @@ func (r *prepareRequest) startOrderingRefresh() {
 		if key.canShareRefresh() {
 			shared = &key.key.orderingRefresh
 		}
-		r.awaitVersions(key.key, &whole, func(v *version) bool { return r.needsNoRefresh(v) || v.commitsBelow(r.refreshTs) }, shared)
+		r.awaitVersions(key.key, &wholeFootprint, func(v *version) bool { return r.needsNoRefresh(v) || v.commitsBelow(r.refreshTs) }, shared)
 	}
 	for _, f := range r.refreshes[overlappingCount:] {
 		f.isForOrdering = true
@@ -316,7 +318,7 @@ func (r *prepareRequest) confirmReply() {
 // getKeyLoadPercent returns PrepareReply.key_load_percent. Latency does not show a full record, since the
 // Prepares that find capacity are fast.
 func (a *Agent) getKeyLoadPercent(k *keyState) uint32 {
-	if percent := 100 * (len(k.undecided) + len(k.committed) + k.capacityWaiterCount) / a.config.MaxKeyVersions; percent >= 50 {
+	if percent := 100 * (len(k.undecided) + len(k.committed) + len(k.capacityWaiters)) / a.config.MaxKeyVersions; percent >= 50 {
 		return uint32(percent)
 	}
 	return 0
@@ -340,14 +342,13 @@ func (r *prepareRequest) releaseResources() {
 	if r.pins == nil {
 		return
 	}
+	r.countShedLocks()
 	r.dequeueLocks()
 	r.removeGuards()
 	r.attempt.prepares = removeElement(r.attempt.prepares, r)
 	r.attempt.markReplied(r.agent.now)
-	for _, pin := range r.pins {
-		if len(pin.key.locks) > 0 {
-			r.agent.markChanged(pin.key) // Their blocker timeout starts now.
-		}
+	for index := range r.keys {
+		r.keys[index].notifyWaiters()
 	}
 	r.unpinKeys()
 }

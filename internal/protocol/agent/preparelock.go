@@ -31,8 +31,12 @@ func (r *prepareRequest) dequeueLocks() {
 // waitForLocks reports whether nothing blocks the Prepare on any of its keys (C3, Q1). A repeated one waits for no
 // lock in the queue, because that may be waiting for its own attempt.
 func (r *prepareRequest) waitForLocks() bool {
+	if r.fullKey != nil {
+		r.refuseLock(r.fullKey)
+		return false
+	}
 	var wait lockWait
-	isRepeated := r.attempt.writer != requestKey{} || len(r.attempt.versions) > 0
+	isRepeated := r.isRepeated()
 	for index := range r.keys {
 		p := &r.keys[index]
 		if r.body.IsClosure && !isRepeated && p.isOverwritten() {
@@ -48,23 +52,39 @@ func (r *prepareRequest) waitForLocks() bool {
 			return false
 		}
 	}
-	if r.reportWait(wait); wait.isBlocked {
-		r.enqueueLocks()
+	if wait.isBlocked {
+		if r.enqueueLocks(); !r.isEnded {
+			r.reportWait(wait)
+		}
 		return false
 	}
-	if !r.waitForCapacity() {
+	if r.reportWait(wait); !r.waitForCapacity() || r.refuseStalePrepare() {
 		return false
 	}
 	for index := range r.keys {
-		r.agent.markOvertakenLocks(&r.keys[index].lock)
+		p := &r.keys[index]
+		if r.agent.markOvertakenLocks(&p.lock); p.isQueued && p.isUpdatePrepare() {
+			p.key.prepareLoad.grantCount++
+		}
 	}
 	return true
 }
 
-// enqueueLocks also ends the wait for version capacity.
+func (r *prepareRequest) isRepeated() bool {
+	return r.attempt.writer != requestKey{} || len(r.attempt.versions) > 0
+}
+
+// enqueueLocks also ends the wait for version capacity. It fails the request if a queue is full (Q6).
 func (r *prepareRequest) enqueueLocks() {
 	for index := range r.keys {
 		p := &r.keys[index]
+		if !p.isQueued && p.shouldRefuseWait() {
+			r.refuseLock(p.key)
+			return
+		}
+		if p.key.prepareLoad == nil && p.isUpdate() {
+			p.key.prepareLoad = &queueLoad{}
+		}
 		if p.enqueueLock(); p.capacityState == capacityAwaited {
 			p.setCapacityState(capacityUnclaimed)
 		}

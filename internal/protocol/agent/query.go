@@ -167,7 +167,10 @@ func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
 		}
 		a.scheduleRetransmission(id, a.getQueryTimeout(q))
 		for _, attempt := range waiting {
-			a.markAttemptKeysChanged(attempt) // Waiters may give up.
+			for _, v := range attempt.versions { // Waiters may give up.
+				v.key.markWaiters(&emptyFootprint, &v.Footprint)
+			}
+			a.markAttemptKeysChanged(attempt)
 		}
 	})
 }

@@ -3,6 +3,8 @@ package agent
 import (
 	"cmp"
 	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 // This file decides which reservations a lock queue admits (Q5, Q6). journal/lock-queue.md has the measurements.
@@ -33,7 +35,7 @@ const (
 	locksExaminedPerChange = 32
 )
 
-// queueLoad measures the exclusive reservations of one key.
+// queueLoad measures the exclusive reservations of one key, or its waiting Prepares of updates.
 type queueLoad struct {
 	// holdTime is a moving average of the time from a grant to its release.
 	holdTime   time.Duration
@@ -98,8 +100,8 @@ func (l *lock) needsExclusiveGrant() bool {
 	return l.reservation != nil && l.isUpdate() && (!l.isOptional || !l.key.load.firstRunsOnlyRead)
 }
 
-// observeLength detects overload from the number of exclusive reservations among locks, by a cumulative sum.
-func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
+// observeLength detects overload from the number of locks that isCounted selects, by a cumulative sum.
+func (q *queueLoad) observeLength(locks []*lock, isCounted func(*lock) bool, now, interval time.Duration) {
 	grantCount := q.grantCount - q.sampledGrantCount
 	elapsed := now - q.sampledAt
 	if elapsed < interval || grantCount == 0 && elapsed < stallIntervals*interval {
@@ -108,7 +110,7 @@ func (q *queueLoad) observeLength(locks []*lock, now, interval time.Duration) {
 	length := 0
 	q.changeCount = len(locks) // The queue is examined at least once per interval.
 	for _, l := range locks {
-		if l.needsExclusiveGrant() {
+		if isCounted(l) {
 			length++
 		}
 	}
@@ -146,14 +148,45 @@ func (q *queueLoad) getRetryAfterUs(now time.Duration) uint32 {
 	return uint32(q.holdTime.Microseconds() / 2)
 }
 
+// isExaminationDue counts a change of the key, and reports whether the changes since the last examination of its lockCount locks justify another.
+func (q *queueLoad) isExaminationDue(lockCount int) bool {
+	if q.changeCount++; q.changeCount*locksExaminedPerChange < lockCount {
+		return false
+	}
+	q.changeCount = 0
+	return true
+}
+
+// exceedsQueueLimit reports whether index is beyond the end of a lock queue. One key leaves as many of
+// MaxPendingRequests free as it has taken, since the holder's Prepare and other keys need requests too.
+func (a *Agent) exceedsQueueLimit(k *keyState, index int) bool {
+	otherRequestCount := max(a.requests.length-len(k.locks)-1, 0)
+	return index+otherRequestCount/2 >= a.config.MaxPendingRequests/2
+}
+
+// exceedsOverloadedWait reports whether q is overloaded, and depth grants take longer than maxWait. That prolongs the overload.
+func (a *Agent) exceedsOverloadedWait(q *queueLoad, depth int, maxWait time.Duration) bool {
+	isExcess := a.now < q.overloadEndsAt && depth > minOverloadedDepth && time.Duration(depth)*q.holdTime > maxWait
+	if isExcess {
+		q.overloadEndsAt = a.now + recoveryIntervals*a.config.QueueSampleInterval
+	}
+	return isExcess
+}
+
+// refuseLock fails the request, because of the queue of k.
+func (r *keyRequest) refuseLock(k *keyState) {
+	r.agent.countPath(pathLockQueueFull)
+	r.hasWaited = true
+	r.finishWithFailure(&message.Failure{Reason: message.Failure_LOCK_QUEUE_FULL, Key: k.key, RetryAfterUs: k.load.getRetryAfterUs(r.agent.now)})
+}
+
 // refuseExcessLocks refuses the reservations that are too far behind in the queue of k (Q6).
 func (a *Agent) refuseExcessLocks(k *keyState) {
 	q := k.load
-	q.observeLength(k.locks, a.now, a.config.QueueSampleInterval)
-	if q.changeCount++; q.changeCount*locksExaminedPerChange < len(k.locks) {
+	q.observeLength(k.locks, (*lock).needsExclusiveGrant, a.now, a.config.QueueSampleInterval)
+	if !q.isExaminationDue(len(k.locks)) {
 		return
 	}
-	q.changeCount = 0
 	for index, l := range k.locks {
 		if l.depth = 0; l.isGranted() || l.findPredecessor() == nil {
 			continue
@@ -168,16 +201,11 @@ func (a *Agent) refuseExcessLocks(k *keyState) {
 	}
 }
 
-// shouldRefuseLock implements Q6 for the lock of a waiting reservation, which is at index in its queue. One key leaves half of
-// MaxPendingRequests to others, since the holder's Prepare needs a request too.
+// shouldRefuseLock implements Q6 for the lock of a waiting reservation, which is at index in its queue.
 func (a *Agent) shouldRefuseLock(l *lock, index int) bool {
 	q := l.key.load
 	expectedWait := time.Duration(l.depth) * q.holdTime
-	switch {
-	case index >= a.config.MaxPendingRequests/2:
-		return true
-	case a.now < q.overloadEndsAt && l.depth > minOverloadedDepth && expectedWait > a.config.OverloadedLockWait:
-		q.overloadEndsAt = a.now + recoveryIntervals*a.config.QueueSampleInterval
+	if a.exceedsQueueLimit(l.key, index) || a.exceedsOverloadedWait(q, int(l.depth), a.config.OverloadedLockWait) {
 		return true
 	}
 	// Without a margin, each lock of a long queue would go to a call that times out before it commits.

@@ -55,9 +55,7 @@ func (r *readRequest) waitForReservation() bool {
 	case own == nil || own.reader == nil:
 		return true
 	case own.fullKey != nil:
-		a.countPath(pathLockQueueFull)
-		r.hasWaited = true
-		r.finishWithFailure(&message.Failure{Reason: message.Failure_LOCK_QUEUE_FULL, Key: own.fullKey.key, RetryAfterUs: own.fullKey.load.getRetryAfterUs(a.now)})
+		r.refuseLock(own.fullKey)
 		return false
 	case own.locks == nil && r.enqueueLocks():
 		r.waitForKey(own.locks[0].key, nil) // reviewLocks may refuse them first.
@@ -146,9 +144,8 @@ func (a *Agent) updateRange(l *readLock) {
 	unbounded := item.NewRangeFootprint(page.StartAfter, "")
 	_, end := l.key.getStateAt(hlc.Infinity, &unbounded).Item.ListRange(page.StartAfter, int(page.Limit))
 	if l.isQueued && end != l.rangeEnd {
-		for _, other := range l.key.locks {
-			other.resetPredecessor()
-		}
+		l.resetPredecessor()
+		l.resetSuccessors()
 		a.markChanged(l.key)
 	}
 	l.footprint, l.rangeEnd = item.NewRangeFootprint(page.StartAfter, end), end
@@ -158,8 +155,17 @@ func (a *Agent) updateRange(l *readLock) {
 func (l *lock) isContended() bool {
 	k := l.key
 	isUpdateGuard := func(g *guard) bool { return g.isUpdate && g.attempt.ID != l.id && g.footprint.Overlaps(l.readPart) }
-	isUpdateLock := func(other *lock) bool { return other.conflictsWith(l) && other.isUpdate() }
-	return !k.load.isReadMostly() && (k.isBeingWritten(l.readPart) || slices.ContainsFunc(k.guards, isUpdateGuard) || slices.ContainsFunc(k.locks, isUpdateLock))
+	return !k.load.isReadMostly() && (k.isBeingWritten(l.readPart) || slices.ContainsFunc(k.guards, isUpdateGuard) ||
+		k.indexes[reservationLocks].hasConflictingUpdate(l) || k.indexes[prepareLocks].hasConflictingUpdate(l))
+}
+
+func (x lockIndex) hasConflictingUpdate(l *lock) bool {
+	for locks := range x.iterateLists(l.readPart, l.writtenPart) {
+		if slices.ContainsFunc(locks, func(other *lock) bool { return other.conflictsWith(l) && other.isUpdate() }) {
+			return true
+		}
+	}
+	return false
 }
 
 // dequeueIfUncontended keeps the transactions that only read a key from holding each other in its queue (Q5).
@@ -176,6 +182,7 @@ func (a *Agent) grantReservation(own *reservation) {
 		return
 	}
 	own.writer, own.reader, own.grantedAt = own.reader.from, nil, a.now
+	own.locks[0].updateRequestIndexes()
 	holdTime := min(time.Duration(own.reserver.HoldMs)*time.Millisecond, a.config.MaxHoldTime)
 	a.scheduleAfter(scaleTimeout(a.getStallTimeout(), own.reserver.Attempt.Number)+holdTime, func() {
 		if len(own.locks) > 0 {

@@ -3,6 +3,7 @@ package agent
 import (
 	"container/heap"
 	"math"
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/prefetch"
@@ -73,17 +74,18 @@ func (a *Agent) wakeTaskAt(t *task, dueAt time.Duration) {
 	}
 }
 
-// runTasks runs until no task is runnable and no key has an unprocessed change.
+// runTasks runs until no task is runnable and no key has an unprocessed change, or for MaxTasksPerFlush tasks.
 func (a *Agent) runTasks() {
-	for len(a.runnableTasks) > 0 || len(a.changedKeys) > 0 {
+	for remainingCount := a.config.MaxTasksPerFlush; remainingCount > 0 && len(a.runnableTasks)+len(a.changedKeys) > 0; {
 		a.processChangedKeys()
-		for index := 0; index < len(a.runnableTasks); index++ {
-			t := a.runnableTasks[index]
+		runCount := 0
+		for ; runCount < min(len(a.runnableTasks), remainingCount); runCount++ {
+			t := a.runnableTasks[runCount]
 			if t.isRunnable = false; !t.isEnded && a.err == nil {
 				t.runner.makeProgress()
 			}
 		}
-		a.runnableTasks = resetSlice(a.runnableTasks)
+		a.runnableTasks, remainingCount = slices.Delete(a.runnableTasks, 0, runCount), remainingCount-runCount
 	}
 }
 

@@ -129,6 +129,7 @@ func (k *keyState) removeUndecided(v *version, state versionState) {
 	if index := slices.Index(k.undecided, v); index >= 0 {
 		k.undecided, k.undecidedMasks = slices.Delete(k.undecided, index, index+1), slices.Delete(k.undecidedMasks, index, index+1)
 	}
+	k.markReleasedWaiters(&emptyFootprint, &v.Footprint, v.attempt)
 	v.state, v.attempt = state, nil
 }
 

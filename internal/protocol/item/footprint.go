@@ -103,6 +103,9 @@ func (f *Footprint) IsEmpty() bool { return f.mask == 0 }
 // IsWhole reports whether f touches the whole item.
 func (f *Footprint) IsWhole() bool { return f.isWhole }
 
+// HasOnlyNames reports whether ListNames returns all that f touches.
+func (f *Footprint) HasOnlyNames() bool { return !f.isWhole && f.ranges == nil }
+
 // ListNames returns the sorted names of a footprint that is not whole, without its ranges.
 func (f *Footprint) ListNames() []string { return f.names }
 

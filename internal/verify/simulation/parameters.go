@@ -137,5 +137,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.MaxInlineBytes = choose(s, 1, 12, 40, 4096)
 	config.ChunkBytes = choose(s, 1, 20, 4096)
 	config.MinLargeRecordBytes = choose(s, 60, unlimited, unlimited, unlimited)
+	config.MaxTasksPerFlush = choose(s, 1, unlimited, unlimited, unlimited)
+	config.MaxOvertakingDistance = choose(s, 1, unlimited, unlimited, unlimited)
 	return config
 }

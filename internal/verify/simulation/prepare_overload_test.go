@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+// commitCounts holds the results of the calls of offerCommits. A false condition counts as a success.
+type commitCounts struct{ startCount, successCount, refusalCount, failureCount int }
+
+// offerCommits starts requests at rate for duration, and does not wait for their results.
+func (m *latencyModel) offerCommits(rate float64, duration time.Duration, counts *commitCounts, newRequest func(index int) writer.CommitRequest) {
+	load := &modelLoad{latencyModel: m}
+	for end := m.now + duration; m.now < end; counts.startCount++ {
+		m.runUntil(m.now + m.drawExponential(time.Duration(float64(time.Second)/rate)))
+		request := newRequest(counts.startCount)
+		request.Writes = append(request.Writes, putCounter(fmt.Sprint("user/", m.random.Uint64()), 1))
+		commit, err := writer.NewCommit(len(m.agents), &writer.Session{}, request)
+		load.runOperation(commit, err, &load.commitLatencies, func() {
+			switch {
+			case commit.Err == nil || errors.Is(commit.Err, writer.ErrConditionFailed):
+				counts.successCount++
+			case errors.Is(commit.Err, writer.ErrOverloaded):
+				counts.refusalCount++
+			default:
+				counts.failureCount++
+			}
+		})
+	}
+}
+
+func newSeatRequest(index int) writer.CommitRequest {
+	addition := addCounter("team", []int64{1, 1, -1}[index%3])
+	addition.Bounds = &writer.CounterBounds{Max: 50}
+	return writer.CommitRequest{Writes: []writer.Write{addition}}
+}
+
+func newMemberRequest(index int) writer.CommitRequest {
+	return writer.CommitRequest{
+		Conditions: []writer.Condition{{Key: "team", Kind: record.Condition_KEY_EXISTS}}, Writes: []writer.Write{setField("team", fmt.Sprint(index%1500))},
+	}
+}
+
+func newManagedMemberRequest(index int) writer.CommitRequest {
+	if index%2500 == 0 {
+		return writer.CommitRequest{Writes: []writer.Write{deleteField("team", "manager")}}
+	}
+	request := newMemberRequest(index)
+	request.Conditions[0].Kind, request.Conditions[0].Name = record.Condition_FIELD_ABSENT, "manager"
+	return request
+}
+
+func TestConditionalCommitsKeepHalfOfCapacityInOverload(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		newRequest     func(int) writer.CommitRequest
+		capacity, rate float64
+	}{
+		"bounded additions":     {newSeatRequest, 600, 2000},
+		"conditions on the key": {newMemberRequest, 28, 200},
+		"full record":           {newManagedMemberRequest, 900, 3000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const measuredSeconds = 3
+			m, counts := newLatencyModel(9, 4, func(config *agent.Config) { config.MaxKeyVersions = 48 }), commitCounts{}
+			m.offerCommits(100, 200*time.Millisecond, &counts, newSeatRequest) // It creates the key.
+			m.offerCommits(c.rate, 4*time.Second, &counts, c.newRequest)
+			counts = commitCounts{}
+			m.offerCommits(c.rate, measuredSeconds*time.Second, &counts, c.newRequest)
+			t.Logf("%+v", counts)
+			require.Greater(t, float64(counts.successCount)/measuredSeconds, c.capacity/2)
+			require.Greater(t, counts.refusalCount, 10*counts.failureCount)
+		})
+	}
+}
