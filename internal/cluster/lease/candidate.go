@@ -33,10 +33,11 @@ const (
 
 // Config configures a Candidate. Every field is required.
 type Config struct {
-	Store   kv.Store
-	Cluster *topology.Config
-	Shard   int
-	NodeID  topology.NodeID
+	// Guard and Peers are shared by the candidates of a process.
+	Guard  *GuardedStore
+	Peers  *Peers
+	Shard  int
+	NodeID topology.NodeID
 	// Incarnation is a random number that identifies this process.
 	Incarnation uint64
 	// Rank is the node's index among the candidates of Shard. Rank 0 is preferred.
@@ -71,6 +72,8 @@ type Candidate struct {
 	// duplicateRenewals counts the renewals by another incarnation of this node in the current term.
 	duplicateRenewals int
 	renewedAt         time.Time
+	// writePolls is the next leaseRecord.WritePolls.
+	writePolls uint8
 }
 
 // NewCandidate returns a Candidate that does nothing until Run.
@@ -109,30 +112,54 @@ func (c *Candidate) isHolder() bool {
 }
 
 func (c *Candidate) runPoll(ctx context.Context) error {
+	if err := c.config.Guard.getHaltCause(); err != nil {
+		c.handleFailure(err)
+		c.markHalt(ctx)
+		return err
+	}
 	if c.version == 0 || !c.isHolder() {
 		if err := c.readLease(ctx); err != nil {
 			return err
 		}
+	}
+	isSilent, isIsolated := c.config.Peers.getReachability(c.config.Shard, c.record.Holder)
+	if isSilent { // This node may be the one that is cut off.
+		c.healthyPolls = 0
 	}
 	switch {
 	case c.isHolder():
 		return c.writeLease(ctx, c.record, true)
 	case c.isLeaseAvailable():
 		return c.writeLease(ctx, c.newAcquisition(), true)
-	case c.config.Rank == 0 && c.healthyPolls >= c.failbackPolls:
+	case isIsolated || c.config.Rank == 0 && c.healthyPolls >= c.failbackPolls:
 		// The agent starts at the next poll, when the live holder has noticed. Two agents would depose each other.
 		return c.writeLease(ctx, c.newAcquisition(), false)
 	}
 	return nil
 }
 
+// markHalt stops the processes that do not know of the divergence, or that start while this one runs. After an error, the next poll repeats it.
+func (c *Candidate) markHalt(ctx context.Context) {
+	for guard := c.config.Guard; ; {
+		current, version, err := readRecord(ctx, guard.store, guard.cluster, c.config.Shard)
+		if err != nil {
+			return
+		}
+		wasHalted := current.IsHalted
+		current.Holder, current.IsHalted, current.WriteCount = 0, true, current.WriteCount+1
+		if result, _ := executeOperation(ctx, guard.store, c.config.Shard, current.newSwap(version)); !result.Mismatch || wasHalted {
+			return
+		}
+	}
+}
+
 // isLeaseAvailable gives each rank two polls more than the one before it, so that the preferred live
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
-	if c.record.Holder == 0 && (c.record.Term > 0 || c.config.Rank == 0) {
+	if c.record.Holder == 0 && !c.record.IsHalted && (c.record.Term > 0 || c.config.Rank == 0) {
 		return true
 	}
-	return c.unchangedPolls >= expiryPolls+2*max(c.config.Rank-1, 0)
+	return c.unchangedPolls >= expiryPolls+2*int(c.record.WritePolls)+2*max(c.config.Rank-1, 0)
 }
 
 func (c *Candidate) newAcquisition() leaseRecord {
@@ -142,7 +169,12 @@ func (c *Candidate) newAcquisition() leaseRecord {
 }
 
 func (c *Candidate) readLease(ctx context.Context) error {
-	current, version, err := readRecord(ctx, c.config.Store, c.config.Cluster, c.config.Shard)
+	guard := c.config.Guard
+	_, floor := guard.getPositions(c.config.Shard)
+	current, version, err := readRecord(ctx, guard.store, guard.cluster, c.config.Shard)
+	if err == nil {
+		err = guard.verifyRecord(c.config.Shard, floor, current)
+	}
 	if err != nil {
 		return err
 	}
@@ -174,13 +206,23 @@ func (c *Candidate) readLease(ctx context.Context) error {
 }
 
 func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgent bool) error {
-	result, err := executeOperation(ctx, c.config.Store, c.config.Shard, next.newSwap(c.version))
+	guard, startTime := c.config.Guard, time.Now()
+	_, floor := guard.getPositions(c.config.Shard)
+	next.leaseExtension = leaseExtension{WriteCount: next.WriteCount + 1, WritePolls: c.writePolls}
+	if !c.isHolder() { // The store is as slow for the successor.
+		next.WritePolls = c.record.WritePolls
+	}
+	result, err := executeOperation(ctx, guard.store, c.config.Shard, next.newSwap(c.version))
 	if err != nil {
 		return err
 	}
 	if result.Mismatch {
 		return c.readLease(ctx)
 	}
+	if err := guard.verifyRecord(c.config.Shard, floor, next); err != nil {
+		return err
+	}
+	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)
 	c.record, c.version, c.renewedAt = next, result.Version, time.Now()
 	if c.heldPolls++; c.heldPolls >= maxFailbackPolls {
 		c.failbackPolls = minFailbackPolls
@@ -195,7 +237,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 // the agent, so that clients look for a node that can reach the store.
 func (c *Candidate) handleFailure(err error) {
 	c.version, c.unchangedPolls, c.healthyPolls, c.heldPolls = 0, 0, 0, 0
-	if !c.GetStatus().IsHolder || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) {
+	if !c.GetStatus().IsHolder || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || errors.Is(err, errDiverged) {
 		c.publishStatus(Status{Term: c.record.Term, Err: err})
 	}
 }
@@ -221,5 +263,5 @@ func (c *Candidate) releaseLease() {
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	c.record.Holder = 0
-	_, _ = executeOperation(ctx, c.config.Store, c.config.Shard, c.record.newSwap(c.version)) // Otherwise the lease expires.
+	_, _ = executeOperation(ctx, c.config.Guard.store, c.config.Shard, c.record.newSwap(c.version)) // Otherwise the lease expires.
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -12,19 +13,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/memory"
 )
 
 // testNode is a candidate with its own connection to the store. The tests run in simulated time.
 type testNode struct {
-	kv.Store
-	candidate   *Candidate
-	stop        context.CancelFunc
-	isCutOff    atomic.Bool
-	writeDelay  atomic.Int64
-	changeCount atomic.Int32
+	kv.Store  // Nil: a candidate does not scan.
+	store     atomic.Pointer[memory.Store]
+	cluster   *topology.Config
+	peers     atomic.Pointer[Peers]
+	candidate *Candidate
+	stop      context.CancelFunc
+	// isCutOff separates the node from the store, and isPartitioned from the other nodes.
+	isCutOff, isPartitioned, hasLoss atomic.Bool
+	writeDelay                       atomic.Int64
+	changeCount                      atomic.Int32
 }
 
 func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
@@ -32,13 +36,44 @@ func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, erro
 	case n.isCutOff.Load():
 		done(nil, kv.ErrUnavailable)
 	case batch.Operations[0].Kind == kv.Get:
-		n.Store.Submit(shard, batch, done)
+		n.store.Load().Submit(shard, batch, done)
 	default:
-		time.AfterFunc(time.Duration(n.writeDelay.Load()), func() { n.Store.Submit(shard, batch, done) })
+		time.AfterFunc(time.Duration(n.writeDelay.Load()), func() { n.store.Load().Submit(shard, batch, done) })
 	}
 }
 
-func newCluster() *topology.Config { return topology.NewConfig(1, time.Minute, nil, nil) }
+func (n *testNode) GetLoss() error {
+	if n.hasLoss.Load() {
+		return errors.New("a write is missing")
+	}
+	return nil
+}
+
+// startProcess starts a candidate with no memory of earlier ones. n is nodes[rank].
+func (n *testNode) startProcess(nodes []*testNode, rank int) {
+	self, logger := topology.NodeID(rank+1), slog.New(slog.DiscardHandler)
+	guard := NewGuardedStore(n, n.cluster, logger)
+	peers := NewPeers(guard, self, func(to topology.NodeID, report []byte) {
+		if receiver := nodes[to-1].peers.Load(); receiver != nil && !n.isPartitioned.Load() && !nodes[to-1].isPartitioned.Load() {
+			if err := receiver.ReceiveReport(self, report); err != nil {
+				panic(err)
+			}
+		}
+	})
+	n.peers.Store(peers)
+	n.candidate = NewCandidate(Config{
+		Guard: guard, Peers: peers, NodeID: self, Incarnation: rand.Uint64(), Rank: rank,
+		OnChange: func(topology.NodeID, bool) { n.changeCount.Add(1) }, Logger: logger,
+	})
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
+	go n.candidate.Run(ctx)
+	go peers.Run(ctx)
+}
+
+func newCluster() *topology.Config {
+	return topology.NewConfig(1, time.Minute, []string{"a:1", "b:1", "c:1"}, nil)
+}
 
 // runWithNodes calls test once the preferred of three nodes holds the lease.
 func runWithNodes(t *testing.T, test func(t *testing.T, nodes []*testNode)) {
@@ -47,15 +82,11 @@ func runWithNodes(t *testing.T, test func(t *testing.T, nodes []*testNode)) {
 		require.NoError(t, initializeStore(t.Context(), store, cluster))
 		nodes := make([]*testNode, 3)
 		for rank := range nodes {
-			n := &testNode{Store: store}
-			n.candidate = NewCandidate(Config{
-				Store: n, Cluster: cluster, NodeID: topology.NodeID(rank + 1), Incarnation: rand.Uint64(), Rank: rank,
-				OnChange: func(topology.NodeID, bool) { n.changeCount.Add(1) }, Logger: slog.New(slog.DiscardHandler),
-			})
-			var ctx context.Context
-			ctx, n.stop = context.WithCancel(context.Background())
-			go n.candidate.Run(ctx)
-			nodes[rank] = n
+			nodes[rank] = &testNode{cluster: cluster}
+			nodes[rank].store.Store(store)
+		}
+		for rank, n := range nodes {
+			n.startProcess(nodes, rank)
 		}
 		defer func() {
 			for _, n := range nodes {
@@ -124,6 +155,17 @@ func TestOutageOrSlownessOfTheStoreMovesNoLease(t *testing.T) {
 	})
 }
 
+// The writes of the other nodes are faster, so a takeover would overtake the renewal.
+func TestSlowRenewalsKeepTheLease(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		for _, delay := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
+			nodes[0].writeDelay.Store(int64(delay))
+			requireHolders(t, nodes, time.Minute, 1)
+		}
+		require.EqualValues(t, 1, nodes[0].candidate.GetStatus().Term)
+	})
+}
+
 func TestIntermittentNodeTakesItsLeaseBackEverLessOften(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		for range 100 {
@@ -139,10 +181,7 @@ func TestIntermittentNodeTakesItsLeaseBackEverLessOften(t *testing.T) {
 
 func TestWrongStoreIsRefused(t *testing.T) {
 	store, cluster := memory.NewStore(2), newCluster()
-	readShard := func() error {
-		_, err := executeOperation(t.Context(), GuardedStore{store}, 0, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
-		return err
-	}
+	readShard := func() error { return checkOwnership(t, NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler))) }
 	require.ErrorIs(t, VerifyStore(t.Context(), store, cluster), ErrWrongStore)
 	require.ErrorIs(t, readShard(), kv.ErrUnavailable)
 

@@ -10,20 +10,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
 
 const (
 	// storeKey is outside the key ranges of package record.
 	storeKey      = "l"
-	formatVersion = 1
+	formatVersion = 2
 	// maxConcurrentShards bounds the requests of CreateCluster and VerifyStore.
 	maxConcurrentShards = 256
 )
@@ -41,6 +41,17 @@ type leaseRecord struct {
 	Incarnation uint64
 	// Term counts the acquisitions.
 	Term uint64
+	leaseExtension
+}
+
+// leaseExtension holds the fields that format version 1 lacks.
+type leaseExtension struct {
+	// WriteCount counts the writes of the record.
+	WriteCount uint64
+	// WritePolls is the recent duration of the holder's writes, in polls. It delays the expiry.
+	WritePolls uint8
+	// IsHalted is set, in every poll, by each process that knows of errDiverged.
+	IsHalted bool
 }
 
 func (r leaseRecord) newSwap(expected kv.Version) kv.Operation {
@@ -57,10 +68,13 @@ func decodeRecord(cluster *topology.Config, shard int, result kv.Result) (decode
 	if result.Version == 0 {
 		return decoded, newMissingShardError(shard)
 	}
+	if len(result.Value) > 0 && result.Value[0] == 1 {
+		result.Value = slices.Concat([]byte{formatVersion}, result.Value[1:], make([]byte, binary.Size(leaseExtension{})))
+	}
 	byteCount, err := binary.Decode(result.Value, binary.BigEndian, &decoded)
 	switch {
 	case err != nil || byteCount != len(result.Value) || decoded.FormatVersion != formatVersion:
-		return decoded, fmt.Errorf("%w: the lease record of shard %d does not have format version %d", ErrWrongStore, shard, formatVersion)
+		return decoded, fmt.Errorf("%w: the lease record of shard %d does not have format version 1 to %d", ErrWrongStore, shard, formatVersion)
 	case decoded.ClusterID.String() != cluster.ClusterID:
 		return decoded, fmt.Errorf("%w: shard %d belongs to cluster %s, not to %s; use that cluster's files, recreate them with `jubilee init --cluster-id`, or use another prefix", ErrWrongStore, shard, decoded.ClusterID, cluster.ClusterID)
 	case int(decoded.Shard) != shard || int(decoded.ShardCount) != cluster.ShardCount:
@@ -109,25 +123,5 @@ func VerifyStore(ctx context.Context, store kv.Store, cluster *topology.Config) 
 			return err
 		}
 		return nil
-	})
-}
-
-// GuardedStore fails every batch that ends with a Get of an absent shard record. An agent reads that
-// record before it serves and before each reply, so it never mistakes a store that was emptied or
-// replaced for a shard without keys.
-type GuardedStore struct{ kv.Store }
-
-// Submit implements kv.Store.
-func (g GuardedStore) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	last := len(batch.Operations) - 1
-	if last < 0 || batch.Operations[last].Kind != kv.Get || batch.Operations[last].Key != record.ShardKey {
-		g.Store.Submit(shard, batch, done)
-		return
-	}
-	g.Store.Submit(shard, batch, func(results []kv.Result, err error) {
-		if err == nil && results[last].Version == 0 {
-			results, err = nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, newMissingShardError(shard))
-		}
-		done(results, err)
 	})
 }

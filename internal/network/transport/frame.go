@@ -41,6 +41,8 @@ const (
 	ChannelStore
 	// ChannelRelay carries the envelopes of package relay. Every role may use it.
 	ChannelRelay
+	// ChannelLease carries the reports of package lease between agent nodes.
+	ChannelLease
 )
 
 // lane selects one of the connections to a node.
@@ -64,7 +66,7 @@ func (c Channel) isPermitted(sender, receiver credentials.Role) bool {
 	switch c {
 	case channelKeepalive, ChannelProtocol, ChannelPlacement, ChannelRelay:
 		return true
-	case ChannelGossip, ChannelRaft:
+	case ChannelGossip, ChannelRaft, ChannelLease:
 		return sender == credentials.RoleStorage && receiver == credentials.RoleStorage
 	case ChannelStore:
 		return sender == credentials.RoleAgent || receiver == credentials.RoleAgent

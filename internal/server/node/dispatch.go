@@ -38,6 +38,8 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 			}
 		case transport.ChannelGossip:
 			n.handleGossip(connection, frame.Payload)
+		case transport.ChannelLease:
+			n.handleLeaseReport(connection, frame.Payload)
 		case transport.ChannelStore:
 			n.handleStoreRequest(connection, frame.Payload)
 		case transport.ChannelPlacement:

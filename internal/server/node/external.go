@@ -49,10 +49,43 @@ func checkStoreKind(config Config) error {
 
 // getAgentStore returns the store that the agents use.
 func (n *Node) getAgentStore() kv.Store {
-	if store := n.config.External.Store; store != nil {
-		return lease.GuardedStore{Store: store}
+	if n.guardedStore != nil {
+		return n.guardedStore
 	}
 	return &n.store
+}
+
+// leaseState is zero unless the node is an agent node.
+type leaseState struct {
+	guardedStore *lease.GuardedStore
+	leasePeers   *lease.Peers
+	candidates   []shardCandidate
+}
+
+func (n *Node) initializeLeases() {
+	if config := &n.config; config.External.Store != nil {
+		n.guardedStore = lease.NewGuardedStore(config.External.Store, config.Cluster, config.Logger)
+		n.leasePeers = lease.NewPeers(n.guardedStore, config.NodeID, func(to topology.NodeID, report []byte) {
+			n.transport.Send(to, transport.ChannelLease, transport.Bytes(report), 0)
+		})
+	}
+}
+
+func (n *Node) startLeases(ctx context.Context) {
+	if n.leasePeers != nil {
+		n.workers.Go(func() { n.leasePeers.Run(ctx) })
+	}
+	for _, candidate := range n.candidates {
+		n.workers.Go(func() { candidate.Run(ctx) })
+	}
+}
+
+func (n *Node) handleLeaseReport(connection *transport.Connection, payload []byte) {
+	if n.leasePeers == nil {
+		connection.Refuse(errors.New("unexpected lease report: this is not an agent node"))
+	} else if err := n.leasePeers.ReceiveReport(connection.GetPeer().NodeID, payload); err != nil {
+		connection.Refuse(err)
+	}
 }
 
 func (n *Node) handleStoreRequest(connection *transport.Connection, payload []byte) {
@@ -80,7 +113,7 @@ func (n *Node) openExternalStore() error {
 	for _, shard := range placement.GetShards(config.NodeID) {
 		candidates := placement.GetReplicas(shard)
 		n.candidates = append(n.candidates, shardCandidate{shard, lease.NewCandidate(lease.Config{
-			Store: config.External.Store, Cluster: config.Cluster, Shard: shard, NodeID: config.NodeID, Incarnation: incarnation,
+			Guard: n.guardedStore, Peers: n.leasePeers, Shard: shard, NodeID: config.NodeID, Incarnation: incarnation,
 			Rank: slices.Index(candidates[:], config.NodeID), OnDuplicate: n.handleDuplicate, Logger: config.Logger,
 			OnChange: func(holder topology.NodeID, isHolder bool) {
 				n.handleLeaderChange(shard, storage.NodeID(holder), isHolder || config.External.IgnoreLeases)
@@ -102,6 +135,10 @@ func (n *Node) getStoreStatus() (status storage.Status) {
 	}
 	for _, candidate := range n.candidates {
 		current := candidate.GetStatus()
+		if reporter, isReporter := n.config.External.Store.(kv.SpaceReporter); isReporter && current.Err == nil {
+			current.Err = reporter.GetWriteRefusal(candidate.shard)
+			current.IsHolder = current.IsHolder && current.Err == nil // A shard that cannot commit does not count as serving.
+		}
 		shard := storage.ShardStatus{
 			Shard: candidate.shard, Role: storage.RoleFollower, Leader: storage.NodeID(current.Holder), Term: current.Term, IsReadyLeader: current.IsHolder,
 		}

@@ -73,7 +73,7 @@ type Node struct {
 	gossiper    *gossip.Gossiper
 	adminServer *admin.Server
 	membership  membership
-	candidates  []shardCandidate // Of an agent node.
+	leaseState
 
 	gossipHandlerCount atomic.Int32
 
@@ -119,9 +119,7 @@ func Start(config Config) (*Node, error) {
 	ctx := n.workerContext
 	n.workers.Go(func() { n.gossiper.Run(ctx) })
 	n.startMembership(ctx)
-	for _, candidate := range n.candidates {
-		n.workers.Go(func() { candidate.Run(ctx) })
-	}
+	n.startLeases(ctx)
 	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
 		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,
 		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
@@ -170,6 +168,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	})
 	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
 	n.routes = router.NewTable(placement, n.relays)
+	n.initializeLeases()
 	n.agents = agenthost.New(agenthost.Config{
 		Store:              n.getAgentStore(),
 		ShardCount:         cluster.ShardCount,

@@ -1,0 +1,146 @@
+package lease
+
+import (
+	"encoding/hex"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/memory"
+)
+
+// copyStore returns a store with the current records of n's store.
+func copyStore(t *testing.T, n *testNode) *memory.Store {
+	copied := memory.NewStore(1)
+	for _, key := range []string{storeKey, record.ShardKey} {
+		result, err := executeOperation(t.Context(), n, 0, kv.Operation{Kind: kv.Get, Key: key})
+		require.NoError(t, err)
+		_, err = executeOperation(t.Context(), copied, 0, kv.Operation{Kind: kv.CompareAndSwap, Key: key, Value: result.Value})
+		require.NoError(t, err)
+	}
+	return copied
+}
+
+func checkOwnership(t *testing.T, guard *GuardedStore) error {
+	_, err := executeOperation(t.Context(), guard, 0, kv.Operation{Kind: kv.Get, Key: record.ShardKey})
+	return err
+}
+
+func requireHalt(t *testing.T, nodes ...*testNode) {
+	t.Helper()
+	requireHolders(t, nodes, time.Minute)
+	for _, n := range nodes {
+		require.ErrorIs(t, n.candidate.GetStatus().Err, errDiverged)
+	}
+}
+
+func TestRollbackStopsTheAgentsUntilAllHaveStopped(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		older := copyStore(t, nodes[0])
+		requireHolders(t, nodes, time.Second+pollInterval/2, 1)
+		for _, n := range nodes {
+			n.store.Store(older)
+		}
+		require.ErrorIs(t, checkOwnership(t, nodes[0].candidate.config.Guard), errDiverged, "before the next poll")
+		requireHalt(t, nodes...)
+		for rank, n := range nodes {
+			n.stop()
+			time.Sleep(time.Second)
+			n.startProcess(nodes, rank)
+			requireHalt(t, nodes...)
+		}
+		for _, n := range nodes {
+			n.stop()
+		}
+		time.Sleep(time.Second)
+		for rank, n := range nodes {
+			n.startProcess(nodes, rank)
+		}
+		requireHolders(t, nodes, time.Minute, 1)
+		require.NoError(t, checkOwnership(t, nodes[0].candidate.config.Guard))
+	})
+}
+
+func TestLossThatOneAdapterDetectsStopsAllAgents(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		nodes[2].isPartitioned.Store(true)
+		nodes[2].hasLoss.Store(true)
+		requireHalt(t, nodes...)
+	})
+}
+
+func TestAgentThatStartsOnAnotherCopyNeverServes(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		nodes[1].stop()
+		time.Sleep(time.Second)
+		nodes[1].store.Store(copyStore(t, nodes[0]))
+		nodes[1].startProcess(nodes, 1)
+		for range 100 {
+			requireHolders(t, nodes, pollInterval/2, 1)
+		}
+		requireHalt(t, nodes[1])
+	})
+}
+
+func TestTwoPrimariesStopTheAgentsWhenThePartitionEnds(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		nodes[0].isPartitioned.Store(true)
+		nodes[0].isCutOff.Store(true) // No renewal falls between the copy and the change of the store.
+		time.Sleep(pollInterval)
+		second := copyStore(t, nodes[1])
+		nodes[1].store.Store(second)
+		nodes[2].store.Store(second)
+		nodes[0].isCutOff.Store(false)
+		requireHolders(t, nodes, 5*time.Second, 1, 2)
+		nodes[0].isPartitioned.Store(false)
+		requireHalt(t, nodes...)
+	})
+}
+
+func TestHolderThatOnlyTheStoreCanReachIsReplaced(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		nodes[2].isPartitioned.Store(true)
+		requireHolders(t, nodes, time.Minute, 1)
+		nodes[2].isPartitioned.Store(false)
+		requireHolders(t, nodes, time.Second, 1)
+		nodes[0].isPartitioned.Store(true)
+		for _, delay := range []time.Duration{5 * time.Second, 10 * time.Minute} {
+			time.Sleep(delay)
+			status := nodes[0].candidate.GetStatus()
+			require.EqualValues(t, 2, status.Term)
+			require.True(t, !status.IsHolder && nodes[status.Holder-1].candidate.GetStatus().IsHolder)
+		}
+		nodes[0].isPartitioned.Store(false)
+		requireHolders(t, nodes, time.Minute, 1)
+	})
+}
+
+func TestInvalidReportIsRefused(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		peers, valid := nodes[0].peers.Load(), nodes[1].peers.Load().buildReport(1)
+		require.NoError(t, peers.ReceiveReport(2, valid))
+		require.Error(t, peers.ReceiveReport(4, valid))
+		require.Error(t, peers.ReceiveReport(2, valid[1:]))
+		valid[0] = 0xff
+		require.ErrorContains(t, peers.ReceiveReport(2, valid), "names shard")
+	})
+}
+
+// The values are fixtures, and never change.
+func TestRecordsOfEveryFormatAreRead(t *testing.T) {
+	cluster := newCluster()
+	cluster.ClusterID = "01234567-89ab-4def-8123-456789abcdef"
+	const common = "0123456789ab4def8123456789abcdef 00000000 00000001 00000002 0000000000000007 0000000000000005"
+	for encoded, expected := range map[string]leaseExtension{"01" + common: {}, "02" + common + "0000000000000009 03 01": {9, 3, true}} {
+		value, err := hex.DecodeString(strings.ReplaceAll(encoded, " ", ""))
+		require.NoError(t, err)
+		decoded, err := decodeRecord(cluster, 0, kv.Result{Version: 1, Value: value})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{2, 7, 5}, []uint64{uint64(decoded.Holder), decoded.Incarnation, decoded.Term})
+		require.Equal(t, expected, decoded.leaseExtension)
+	}
+}

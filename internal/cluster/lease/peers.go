@@ -1,0 +1,117 @@
+package lease
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// silencePolls is the number of polls without a report after which an agent node counts as unreachable.
+const silencePolls = 15
+
+// shardReport is one element of a report, in big-endian order.
+type shardReport struct {
+	Shard    uint32
+	Observed position
+	// IsThirdSilent is set if the sender gets no reports from the candidate that is neither it nor the receiver.
+	IsThirdSilent bool
+}
+
+// peer is another candidate of some of this node's shards.
+type peer struct {
+	silentPolls int
+	// thirdCandidates and isThirdSilent are indexed by the shards that both nodes are candidates of.
+	thirdCandidates map[int]topology.NodeID
+	isThirdSilent   map[int]bool
+}
+
+// Peers exchanges reports with the other candidates of an agent node's shards. They reveal two copies
+// of the store, and a holder that only the store can reach. Its methods are safe for concurrent use.
+type Peers struct {
+	guard      *GuardedStore
+	sendReport func(to topology.NodeID, report []byte)
+	mutex      sync.Mutex
+	peers      map[topology.NodeID]*peer
+}
+
+// NewPeers returns the Peers of the node self. sendReport must not block, and may drop the report.
+func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topology.NodeID, report []byte)) *Peers {
+	p := &Peers{guard: guard, sendReport: sendReport, peers: map[topology.NodeID]*peer{}}
+	placement := topology.NewPlacement(guard.cluster)
+	for _, shard := range placement.GetShards(self) {
+		var others []topology.NodeID
+		for _, node := range placement.GetReplicas(shard) {
+			if node != self {
+				others = append(others, node)
+			}
+		}
+		for index, node := range others {
+			if p.peers[node] == nil {
+				p.peers[node] = &peer{thirdCandidates: map[int]topology.NodeID{}, isThirdSilent: map[int]bool{}}
+			}
+			p.peers[node].thirdCandidates[shard] = others[1-index]
+		}
+	}
+	return p
+}
+
+// Run sends a report to each peer in every poll, until ctx ends.
+func (p *Peers) Run(ctx context.Context) {
+	for wait.ForDuration(ctx, pollInterval) == nil {
+		for node := range p.peers {
+			p.sendReport(node, p.buildReport(node))
+		}
+	}
+}
+
+func (p *Peers) buildReport(node topology.NodeID) []byte {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.peers[node].silentPolls++
+	var reports []shardReport
+	for shard, third := range p.peers[node].thirdCandidates {
+		observed, _ := p.guard.getPositions(shard)
+		reports = append(reports, shardReport{uint32(shard), observed, p.peers[third].isSilent()})
+	}
+	encoded, _ := binary.Append(nil, binary.BigEndian, reports) // Every field has a fixed size.
+	return encoded
+}
+
+// ReceiveReport takes what the Peers of the node from has sent.
+func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
+	reports := make([]shardReport, len(encoded)/binary.Size(shardReport{}))
+	sender := p.peers[from]
+	if byteCount, err := binary.Decode(encoded, binary.BigEndian, reports); err != nil || byteCount != len(encoded) || sender == nil {
+		return fmt.Errorf("unexpected lease report of %d bytes from node %d", len(encoded), from)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, report := range reports {
+		shard := int(report.Shard)
+		if _, isShared := sender.thirdCandidates[shard]; !isShared {
+			return fmt.Errorf("the lease report of node %d names shard %d, of which the two nodes are not both candidates", from, shard)
+		}
+		p.guard.raiseFloor(shard, report.Observed)
+		sender.isThirdSilent[shard] = report.IsThirdSilent
+	}
+	sender.silentPolls = 0
+	return nil
+}
+
+// isSilent accepts nil, which stands for this node or for none.
+func (p *peer) isSilent() bool { return p != nil && p.silentPolls >= silencePolls }
+
+// getReachability reports whether this node gets no reports from holder, and whether the third candidate of shard says the same.
+func (p *Peers) getReachability(shard int, holder topology.NodeID) (isSilent, isIsolated bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.peers[holder].isSilent() {
+		return false, false
+	}
+	third := p.peers[p.peers[holder].thirdCandidates[shard]]
+	return true, third != nil && !third.isSilent() && third.isThirdSilent[shard]
+}
