@@ -106,3 +106,26 @@ func TestUnknownCommitMovesToAnotherSession(t *testing.T) {
 	_, err := session.Commit(t.Context(), newIncrement(uuid.Nil, "card"))
 	requirePredecessorAborted(t, err, removalID)
 }
+
+func TestClosureRunsAfterItsPredecessorsAreSettled(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session, runCount := cluster.Client.NewSession(), 0
+	countRun := func(context.Context, *jubilee.Transaction) error {
+		runCount++
+		return nil
+	}
+	id := commitWithUnknownOutcome(t, cluster, session)
+	_, err := session.RunTransaction(t.Context(), jubilee.TransactionOptions{}, countRun)
+	requirePredecessorAborted(t, err, id)
+
+	options := jubilee.TransactionOptions{AfterTransactionIDs: []jubilee.TransactionID{commitWithUnknownOutcome(t, cluster, session)}}
+	_, err = cluster.Client.NewSession().RunTransaction(t.Context(), options, countRun)
+	require.ErrorIs(t, err, jubilee.ErrConditionFailed)
+	require.Zero(t, runCount)
+
+	options.AfterTransactionIDs[0] = commitWrites(t, cluster.Client.NewSession(), jubilee.PutValue("key", nil)).ID
+	_, err = cluster.Client.NewSession().RunTransaction(t.Context(), options, countRun)
+	require.NoError(t, err)
+	require.Equal(t, 1, runCount)
+}

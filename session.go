@@ -2,6 +2,7 @@ package jubilee
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"jubilee.example/jubilee/internal/client/writerhost"
@@ -63,7 +64,8 @@ func (s *Session) WaiveUnknownCommit(id TransactionID) {
 }
 
 // Commit applies request atomically. It returns nil only if the request is committed, by this call
-// or by another with the same ID. On failure the result has only its ID set, if there is one.
+// or by another with the same ID. On failure the result has only an ID: that of request, or
+// with [ErrOutcomeUnknown] the generated one.
 func (s *Session) Commit(ctx context.Context, request CommitRequest) (result CommitResult, err error) {
 	if _, span := s.startSpan(ctx, "Commit"); span != nil {
 		defer func() { endCommitSpan(span, result, err) }()
@@ -88,7 +90,7 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (result Com
 		return CommitResult{ID: request.ID}, s.wrapError("commit", err)
 	}
 	call.Run(ctx, commit)
-	return convertCommitResult(commit.Result), s.wrapError("commit", commit.Err)
+	return convertCommitResult(commit, request.ID), s.wrapError("commit", commit.Err)
 }
 
 // Settle returns the outcome of id, first aborting it permanently if it is undecided.
@@ -159,6 +161,10 @@ func convertConditions(conditions []Condition) []writer.Condition {
 	return converted
 }
 
-func convertCommitResult(result writer.CommitResult) CommitResult {
-	return CommitResult{ID: result.ID.UUID(), Version: Version(result.CommitTs)}
+// convertCommitResult omits a generated ID that is not committed. It has no final abort (C9), so a request with it could commit.
+func convertCommitResult(commit *writer.Commit, requestID TransactionID) CommitResult {
+	if errors.Is(commit.Err, ErrNotCommitted) {
+		return CommitResult{ID: requestID}
+	}
+	return CommitResult{ID: commit.Result.ID.UUID(), Version: Version(commit.Result.CommitTs)}
 }

@@ -72,7 +72,8 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 
 // RunTransaction runs closure and commits its writes, provided that nothing it read has changed.
 // Otherwise it runs the closure again, until the deadline; so the closure must have no external
-// side effects. It is never run again after a commit with an unknown outcome.
+// side effects. It is never run again after a commit with an unknown outcome. The session's unknown
+// commits and options.AfterTransactionIDs are settled before the first run.
 //
 // If the closure returns an error, nothing is written, and the returned error matches both that
 // error and [ErrNotCommitted]; options.ID is then permanently aborted. A call whose options.ID is
@@ -90,6 +91,11 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 		return CommitResult{ID: options.ID}, s.wrapError("run transaction", err)
 	}
 	defer call.End()
+	if settlement := state.NewSettlement(); settlement != nil {
+		if call.Run(ctx, settlement); !settlement.ShouldRestart() {
+			return convertCommitResult(settlement, options.ID), s.wrapError("run transaction", settlement.Err)
+		}
+	}
 	for runCount := 1; ; runCount++ {
 		recordClosureRun(span, runCount)
 		transaction := &Transaction{Snapshot{session: s, call: &call, state: state}}
@@ -100,7 +106,7 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 			commit = state.NewCommit()
 		}
 		if call.Run(ctx, commit); !commit.ShouldRestart() {
-			return convertCommitResult(commit.Result), s.wrapError("run transaction", commit.Err)
+			return convertCommitResult(commit, options.ID), s.wrapError("run transaction", commit.Err)
 		}
 		state.Restart()
 	}

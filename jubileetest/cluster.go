@@ -53,6 +53,7 @@ func StartCluster(options Options) (*Cluster, error) {
 		return nil, fmt.Errorf("%w: IDRetention %s is negative", jubilee.ErrInvalidArgument, options.IDRetention)
 	}
 	c := &Cluster{tokens: token.NewCodec([]byte(rand.Text()), "jubileetest"), isCutOff: make([]atomic.Bool, shardCount)}
+	c.faults.injectedRequests = map[uint64]bool{}
 	c.agents = agenthost.NewInProcess(agenthost.Config{
 		Store:         memory.NewStore(shardCount),
 		ShardCount:    shardCount,
@@ -127,14 +128,9 @@ func (c *Cluster) Close() error {
 // InjectUnknownOutcome makes the next transaction that reaches its commit point end with
 // jubilee.ErrOutcomeUnknown, at once but as if its deadline had passed. It is committed only if
 // shouldCommit is set; otherwise it stays undecided until it is retried or settled. Each call
-// affects one transaction, of any client.
-func (c *Cluster) InjectUnknownOutcome(shouldCommit bool) {
-	if shouldCommit {
-		c.faults.lostReply.scheduleLoss()
-	} else {
-		c.faults.lostRequest.scheduleLoss()
-	}
-}
+// affects one transaction, of any client, in the order of the calls. The retry of a committed ID
+// does not reach the commit point.
+func (c *Cluster) InjectUnknownOutcome(shouldCommit bool) { c.faults.addInjection(shouldCommit) }
 
 // GetKeyShard returns the shard of key.
 func (c *Cluster) GetKeyShard(key string) int { return record.GetKeyShard(key, len(c.isCutOff)) }

@@ -78,3 +78,24 @@ func BenchmarkStartCluster(b *testing.B) {
 		})
 	}
 }
+
+func TestInjectedOutcomesApplyInOrder(t *testing.T) {
+	cluster := jubileetest.NewCluster(t, jubileetest.Options{Client: jubilee.Options{DefaultTimeout: time.Hour}})
+	request := jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("key", nil)}}
+	committed, err := cluster.Client.NewSession().Commit(t.Context(), request)
+	require.NoError(t, err)
+	injections := []bool{true, false, false, true}
+	for _, shouldCommit := range injections {
+		cluster.InjectUnknownOutcome(shouldCommit)
+	}
+	for index, shouldCommit := range injections {
+		_, err = cluster.Client.NewSession().Commit(t.Context(), jubilee.CommitRequest{ID: committed.ID, Writes: request.Writes})
+		require.NoError(t, err, "a retry of a committed ID does not reach the commit point")
+		session := cluster.Client.NewSession()
+		result, err := session.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue(fmt.Sprint(index), nil)}})
+		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+		settled, err := session.Settle(t.Context(), result.ID)
+		require.NoError(t, err)
+		require.Equal(t, shouldCommit, settled.Outcome == jubilee.OutcomeCommitted, "injection %d", index)
+	}
+}

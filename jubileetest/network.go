@@ -3,36 +3,49 @@ package jubileetest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// outcomeFaults loses Commit messages, or the replies that report success, of all clients.
-type outcomeFaults struct{ lostRequest, lostReply messageLoss }
-
-// messageLoss loses, for each call of scheduleLoss, every copy of one message.
-type messageLoss struct {
-	scheduledCount atomic.Int64
-	requestIDs     sync.Map
+// outcomeFaults loses every copy of a Commit message, or of its reply, for each injection. It serves all clients.
+type outcomeFaults struct {
+	mutex sync.Mutex
+	// injections holds the shouldCommit of each unused injection, oldest first.
+	injections []bool
+	// injectedRequests holds the shouldCommit of each Commit message that has used one, by request ID.
+	injectedRequests map[uint64]bool
 }
 
-func (l *messageLoss) scheduleLoss() { l.scheduledCount.Add(1) }
+func (f *outcomeFaults) addInjection(shouldCommit bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.injections = append(f.injections, shouldCommit)
+}
 
-func (l *messageLoss) shouldDrop(m *message.Message) bool {
-	if _, isLost := l.requestIDs.Load(m.RequestId); isLost {
-		return true
+// shouldDropCommit gives a Commit message the oldest injection.
+func (f *outcomeFaults) shouldDropCommit(request *message.Message) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if _, isInjected := f.injectedRequests[request.RequestId]; !isInjected && len(f.injections) > 0 {
+		f.injectedRequests[request.RequestId], f.injections = f.injections[0], f.injections[1:]
 	}
-	for count := l.scheduledCount.Load(); count > 0; count = l.scheduledCount.Load() {
-		if l.scheduledCount.CompareAndSwap(count, count-1) {
-			l.requestIDs.Store(m.RequestId, true)
-			return true
-		}
+	shouldCommit, isInjected := f.injectedRequests[request.RequestId]
+	return isInjected && !shouldCommit
+}
+
+// shouldDropOutcome returns the injection of an attempt that did not commit to the queue.
+func (f *outcomeFaults) shouldDropOutcome(reply *message.Message) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.injectedRequests[reply.RequestId] && reply.GetOutcome().GetState() != message.Outcome_COMMITTED {
+		delete(f.injectedRequests, reply.RequestId)
+		f.injections = slices.Insert(f.injections, 0, true)
 	}
-	return false
+	return f.injectedRequests[reply.RequestId]
 }
 
 // expireCall ends the call that waits for a lost message, so that a test need not wait for its deadline.
@@ -48,7 +61,7 @@ type faultyRouter struct {
 }
 
 func (r faultyRouter) Send(request *message.Message, isRetry bool) bool {
-	if request.GetCommit() != nil && r.faults.lostRequest.shouldDrop(request) {
+	if request.GetCommit() != nil && r.faults.shouldDropCommit(request) {
 		expireCall(r.host, request)
 		return true
 	}
@@ -62,7 +75,7 @@ type faultyReceiver struct {
 
 func (r faultyReceiver) ReceiveReplies(replies []*message.Message) {
 	for _, reply := range replies {
-		if reply.GetOutcome().GetState() == message.Outcome_COMMITTED && r.faults.lostReply.shouldDrop(reply) {
+		if reply.GetOutcome() != nil && r.faults.shouldDropOutcome(reply) {
 			expireCall(r.Host, reply)
 			continue
 		}

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,6 +73,8 @@ type Commit struct {
 	// transaction is nil for a one-shot commit.
 	transaction *Transaction
 	phase       commitPhase
+	// isSettlement means that the operation ends after phaseSettling: see Transaction.NewSettlement.
+	isSettlement bool
 	// unknownIDs are the session's unknown commits that phaseSettling settles.
 	unknownIDs []record.ID
 	// knownAbortedID is the session's lastAbortedID at the start of the call.
@@ -132,14 +135,14 @@ func NewRefusalError(session *Session, id record.ID, cause error) error {
 	case id == record.ID{}:
 		return markNotCommitted(cause)
 	case slices.Contains(session.GetUnknownIDs(), id):
-		return &OutcomeUnknownError{ID: id.UUID(), Cause: errors.New("retry refused: " + cause.Error())}
+		return newUnknownError(id, fmt.Errorf("retry refused: %w", cause))
 	}
-	return cause
+	return hideClasses(cause, ErrNotCommitted, ErrOutcomeUnknown)
 }
 
 func (c *Commit) startOperation() {
 	c.startTimeUs = c.writer.getTimeUs()
-	if c.transaction != nil && c.startClosureCommit() {
+	if c.transaction != nil && !c.isSettlement && c.startClosureCommit() {
 		return
 	}
 	c.unknownIDs = slices.DeleteFunc(c.session.GetUnknownIDs(), func(id record.ID) bool { return id == c.id })
@@ -151,8 +154,18 @@ func (c *Commit) startOperation() {
 		c.sendStatusQuery(record.GetFinalAttempt(id), true, index)
 	}
 	if c.liveCount == 0 {
-		c.startAttempt()
+		c.finishSettling()
 	}
+}
+
+// finishSettling continues once every predecessor is committed, and so is covered by the session's token.
+func (c *Commit) finishSettling() {
+	if !c.isSettlement {
+		c.startAttempt()
+		return
+	}
+	c.transaction.afterIDs = nil
+	c.finishOperation(ErrRestart)
 }
 
 func (c *Commit) handleReply(r *request, reply *message.Message) {
@@ -184,7 +197,7 @@ func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
 	case state != message.Outcome_COMMITTED:
 		c.finishRefused(&UnsettledCommitError{ID: id.UUID(), Cause: errPredecessorOutOfRange})
 	case c.liveCount == 0:
-		c.startAttempt()
+		c.finishSettling()
 	}
 }
 
@@ -285,7 +298,7 @@ func (c *Commit) handleIDOutOfRange(clusterTimeMs int64, isFromFuture bool) {
 	switch {
 	case !c.isGenerated:
 		// The session could never settle this ID, and this call sent no Commit that is undecided.
-		c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
+		c.finishOperation(newUnknownError(c.id, cause))
 	case c.regenerationCount == maxRegenerationCount:
 		c.finishOperation(markNotCommitted(errors.New("generate an ID: " + cause.Error())))
 	default:
@@ -341,14 +354,18 @@ func (c *Commit) enterPhase(phase commitPhase) {
 func (c *Commit) finishUnknown(cause error) {
 	c.writer.countPath("C9 outcome unknown")
 	c.session.AddUnknownID(c.id)
-	c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})
+	c.finishOperation(newUnknownError(c.id, cause))
 }
 
+// finishRefused ends a call that has committed nothing. Only the documented refusals have no outcome class.
 func (c *Commit) finishRefused(cause error) {
-	if c.isGenerated {
+	switch {
+	case c.isGenerated:
 		c.finishOperation(markNotCommitted(cause))
-	} else {
+	case matchesAny(cause, ErrInvalidArgument, ErrOverloaded, ErrUnsettledCommit):
 		c.finishOperation(NewRefusalError(c.session, c.id, cause))
+	default:
+		c.finishUnknown(cause)
 	}
 }
 

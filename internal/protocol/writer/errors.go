@@ -3,9 +3,12 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
+
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // The error classes. Package jubilee exports and documents them.
@@ -150,11 +153,43 @@ func newInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidArgument, fmt.Sprintf(format, arguments...))
 }
 
-// markNotCommitted adds the class to cause. A closure's error may have the opposite class, from
-// another transaction; only its text is kept then.
-func markNotCommitted(cause error) error {
-	if errors.Is(cause, ErrOutcomeUnknown) {
-		cause = errors.New(cause.Error())
+// maskedError matches what cause matches, except for hiddenClasses.
+type maskedError struct {
+	cause         error
+	hiddenClasses []error
+}
+
+// hideClasses returns cause as an error that matches none of classes.
+func hideClasses(cause error, classes ...error) error {
+	if !matchesAny(cause, classes...) {
+		return cause
 	}
-	return fmt.Errorf("%w: %w", ErrNotCommitted, cause)
+	return &maskedError{cause, slices.Clone(classes)}
+}
+
+func matchesAny(err error, classes ...error) bool {
+	return slices.ContainsFunc(classes, func(class error) bool { return errors.Is(err, class) })
+}
+
+func (e *maskedError) Error() string { return e.cause.Error() }
+
+func (e *maskedError) Is(target error) bool {
+	return !slices.Contains(e.hiddenClasses, target) && errors.Is(e.cause, target)
+}
+
+// As finds no OutcomeUnknownError, which would be that of another transaction.
+func (e *maskedError) As(target any) bool {
+	_, isOutcome := target.(**OutcomeUnknownError)
+	return !isOutcome && errors.As(e.cause, target)
+}
+
+// markNotCommitted adds the class to cause. A closure's error may have the opposite class, from another transaction.
+func markNotCommitted(cause error) error {
+	return fmt.Errorf("%w: %w", ErrNotCommitted, hideClasses(cause, ErrOutcomeUnknown))
+}
+
+// newUnknownError hides the classes of cause that state that nothing was written.
+func newUnknownError(id record.ID, cause error) error {
+	return &OutcomeUnknownError{ID: id.UUID(), Cause: hideClasses(cause,
+		ErrNotCommitted, ErrOverloaded, ErrInvalidArgument, ErrConditionFailed, ErrAborted, ErrIDReused, ErrPredecessorAborted)}
 }

@@ -30,6 +30,8 @@ type Read struct {
 	// isValidating means that the current round is a validation (V2).
 	isValidating    bool
 	validationCount int
+	// isCheckingToken means that the current round is that of sendTokenCheck.
+	isCheckingToken bool
 }
 
 // ReadResult has one state per key, in request order. The caller owns the states.
@@ -118,6 +120,8 @@ func (r *Read) startOperation() {
 	}
 	if r.transaction == nil || !r.transaction.hasRead {
 		r.snapshot.timestamp = r.session.GetToken()
+	} else if r.sendTokenCheck() {
+		return
 	}
 	if r.transaction != nil {
 		if backoff := r.transaction.startRead(r.writer); backoff > 0 {
@@ -128,6 +132,22 @@ func (r *Read) startOperation() {
 	r.startRound()
 }
 
+// sendTokenCheck reads, at the session's token, the requested selections whose known state ends below it, and reports
+// whether there is one. If one has changed, the snapshot rises to the token (R5).
+func (r *Read) sendTokenCheck() bool {
+	token, outdated := r.session.GetToken(), map[*lookup]bool{}
+	for _, index := range r.keyLookups {
+		if requested := &r.snapshot.lookups[index]; requested.state != nil && requested.validUntilTs < token {
+			outdated[requested] = true
+		}
+	}
+	if r.isCheckingToken = r.selectLookups(func(candidate *lookup) bool { return outdated[candidate] }); r.isCheckingToken {
+		r.writer.clock = max(r.writer.clock, token)
+		r.sendRound(token)
+	}
+	return r.isCheckingToken
+}
+
 func (r *Read) wakeUp() { r.startRound() }
 
 // startRound sends Read for the lookups that have no state, or else for those that need a validation, or else
@@ -135,7 +155,7 @@ func (r *Read) wakeUp() { r.startRound() }
 func (r *Read) startRound() {
 	s := r.snapshot
 	r.retireRequests()
-	r.isValidating = false
+	r.isValidating, r.isCheckingToken = false, false
 	switch {
 	case r.selectLookups(func(candidate *lookup) bool { return candidate.state == nil }):
 		r.sendFirstReads()
@@ -250,6 +270,10 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 			s.timestamp = max(s.timestamp, state.Version)
 			replyBytes += state.SizeVT()
 			target.state, target.validUntilTs = state, validUntilTs
+		case r.isCheckingToken: // Equal fields do not extend validUntilTs, since they may have differed in between.
+			if !target.isUnchanged(state, r.transaction.isReadOnly) {
+				s.timestamp = snapshotTs
+			}
 		case !target.isExposed:
 			target.state, target.validUntilTs = state, validUntilTs
 		case target.isUnchanged(state, r.transaction.isReadOnly):

@@ -20,7 +20,7 @@ type TransactionOptions struct {
 
 // Transaction is the state of a closure across its runs. Its operations run one at a time, on one
 // Writer. When one ends with ErrRestart, the host calls Restart and runs the closure again. A
-// read-write Transaction always ends with the operation of NewCommit or NewRollback.
+// read-write Transaction always ends with the operation of NewSettlement, NewCommit or NewRollback.
 //
 // It keeps one ID and one priority across its runs, so it eventually wins every conflict.
 type Transaction struct {
@@ -72,6 +72,17 @@ func NewTransaction(shardCount int, session *Session, options TransactionOptions
 
 func (t *Transaction) newTask() task {
 	return task{session: t.session, waitTracker: waitTracker{longestWait: &t.longestWait}}
+}
+
+// NewSettlement returns the operation that precedes the first run of a read-write closure, or nil if none is needed. It settles the
+// after IDs and the session's unknown commits, so that the closure reads their writes (T2). Unless it ends with ErrRestart, it has the call's result.
+func (t *Transaction) NewSettlement() *Commit {
+	if len(t.afterIDs)+len(t.session.GetUnknownIDs()) == 0 {
+		return nil
+	}
+	c := t.NewRollback(nil)
+	c.isSettlement = true
+	return c
 }
 
 // Err returns the first error of a read or write in this run, which may be ErrRestart.
@@ -212,7 +223,9 @@ func (c *Commit) startClosureCommit() bool {
 		c.confirmFailure()
 	case errors.Is(c.failure, ErrRestart):
 		c.finishOperation(ErrRestart)
-	case errors.Is(c.failure, ErrInvalidArgument) || errors.Is(c.failure, ErrOverloaded):
+	case errors.Is(c.failure, ErrInvalidArgument):
+		c.confirmFailure() // The closure may have exceeded a limit because it saw its own earlier commit.
+	case errors.Is(c.failure, ErrOverloaded):
 		c.finishRefused(c.failure)
 	case c.failure != nil:
 		c.cancelOperation(c.failure)

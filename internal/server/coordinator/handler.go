@@ -68,5 +68,5 @@ func registerUnary[Request, Response any](handlers map[string]http.Handler, s *s
 		}
 		return connect.NewResponse(response), nil
 	}
-	handlers[procedure] = connect.NewUnaryHandler(procedure, serveCall, handlerOptions)
+	handlers[procedure] = addContentLength(connect.NewUnaryHandler(procedure, serveCall, handlerOptions))
 }

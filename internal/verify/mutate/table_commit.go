@@ -104,7 +104,7 @@ var commitMutations = []mutation{
 	newMutation("C9.final", "all", "protocol/writer/reply.go",
 		"outcome.RecordAttemptNumber == record.FinalAttemptNumber", "true"),
 	newMutation("C9.unknown", "all", "protocol/writer/commit.go",
-		"c.finishOperation(&OutcomeUnknownError{ID: c.id.UUID(), Cause: cause})\n}", "c.finishOperation(markNotCommitted(cause))\n}"),
+		"c.finishOperation(newUnknownError(c.id, cause))\n}", "c.finishOperation(markNotCommitted(cause))\n}"),
 	newMutation("C9.confirmFailure", "all", "protocol/writer/commit.go",
 		"if c.isGenerated {\n\t\tc.finishOperation(markNotCommitted(c.failure))",
 		"if true {\n\t\tc.finishOperation(markNotCommitted(c.failure))"),

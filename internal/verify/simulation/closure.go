@@ -48,8 +48,31 @@ func (c *client) runClosure(body closure, done func(*writer.Commit)) {
 	transaction, err := writer.NewTransaction(c.shardCount, c.session, body.options)
 	if c.requireValid(err) {
 		run := &closureRun{client: c, closure: body, transaction: transaction, done: done}
-		run.runStep(0)
+		run.startClosure()
 	}
+}
+
+// startClosure settles the predecessors of a read-write closure. Its first read must then cover their commits (T2).
+func (r *closureRun) startClosure() {
+	settlement := r.transaction.NewSettlement()
+	if r.options.IsReadOnly || settlement == nil {
+		r.runStep(0)
+		return
+	}
+	submitted := r.newSubmission(&writer.CommitRequest{AfterIDs: r.options.AfterIDs})
+	r.runCommit(settlement, r.options.ID, submitted, func() {
+		if !settlement.ShouldRestart() {
+			r.checkCommitError(submitted.callContext, settlement.Err)
+			r.done(settlement)
+			return
+		}
+		for _, earlier := range append(submitted.afterTransactions, submitted.unknownTransactions...) {
+			if earlier.id != r.options.ID && (earlier.committed == nil || earlier.commitTs > r.session.GetToken()) {
+				r.reportViolation("session-order", "a closure of %s starts before a commit of its predecessor %v", r.name, earlier)
+			}
+		}
+		r.runStep(0)
+	})
 }
 
 func (r *closureRun) runStep(index int) {

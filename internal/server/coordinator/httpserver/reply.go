@@ -97,7 +97,7 @@ func (w *replyWriter) sendBuffer(endsWithHeader bool) {
 func appendFields(fields []hpack.HeaderField, header http.Header, isTrailer bool) []hpack.HeaderField {
 	for key, values := range header {
 		name, hasPrefix := strings.CutPrefix(key, http.TrailerPrefix)
-		if hasPrefix != isTrailer || name == "Connection" || name == "Content-Length" || name == "Trailer" {
+		if hasPrefix != isTrailer || name == "Connection" || name == "Trailer" {
 			continue
 		}
 		name = strings.ToLower(name)

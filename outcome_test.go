@@ -1,0 +1,87 @@
+package jubilee_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+)
+
+func TestGeneratedIDIsNotReturnedWithErrNotCommitted(t *testing.T) {
+	t.Parallel()
+	session := startCluster(t).Client.NewSession()
+	write := jubilee.AddCounterWithin("key", "count", 2, 0, 1)
+	result, err := session.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{write}})
+	require.ErrorIs(t, err, jubilee.ErrNotCommitted)
+	require.Zero(t, result)
+	result, err = session.RunTransaction(t.Context(), jubilee.TransactionOptions{}, func(_ context.Context, tx *jubilee.Transaction) error {
+		return tx.AddWrites(write)
+	})
+	require.ErrorIs(t, err, jubilee.ErrNotCommitted)
+	require.Zero(t, result)
+}
+
+func TestUnknownOutcomeHidesTheClassOfANestedCall(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := cluster.Client.NewSession().RunTransaction(ctx, jubilee.TransactionOptions{ID: generateID(t, cluster)}, func(ctx context.Context, _ *jubilee.Transaction) error {
+		cancel()
+		_, err := cluster.Client.NewSession().Commit(ctx, newIncrement(uuid.Nil, "key"))
+		return err
+	})
+	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+	require.ErrorIs(t, err, context.Canceled)
+	require.NotErrorIs(t, err, jubilee.ErrNotCommitted)
+}
+
+func TestInvalidClosureUnderACommittedIDSucceeds(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	options := jubilee.TransactionOptions{ID: generateID(t, cluster)}
+	putKey := func(key string) error {
+		_, err := cluster.Client.NewSession().RunTransaction(t.Context(), options, func(_ context.Context, tx *jubilee.Transaction) error {
+			return tx.AddWrites(jubilee.PutValue(key, nil))
+		})
+		return err
+	}
+	require.ErrorIs(t, putKey(""), jubilee.ErrInvalidArgument)
+	require.NoError(t, putKey("key"))
+	require.NoError(t, putKey(""))
+}
+
+func TestRefusedRetryOfAnUnknownCommitKeepsItsCause(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session := cluster.Client.NewSession()
+	id := commitWithUnknownOutcome(t, cluster, session)
+	require.NoError(t, cluster.Client.Close())
+	_, err := session.Commit(t.Context(), newIncrement(id, "removal"))
+	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+	require.ErrorIs(t, err, jubilee.ErrClosed)
+}
+
+func TestClosureReadsTheCommitsOfItsSession(t *testing.T) {
+	t.Parallel()
+	session := startCluster(t).Client.NewSession()
+	var card jubilee.Item
+	runCount := 0
+	_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) (err error) {
+		if _, err := snapshot.GetItems(ctx, jubilee.SelectKeys("card", "busy")...); err != nil {
+			return err
+		}
+		if runCount++; runCount == 1 {
+			commitWrites(t, session, jubilee.PutValue("card", []byte("new")))
+		}
+		commitWrites(t, session, jubilee.AddCounter("busy", "count", 1)) // It is not read again, so it causes no restart.
+		card, err = snapshot.GetItem(ctx, "card")
+		return err
+	})
+	require.NoError(t, err)
+	require.Equal(t, "new", string(card.Value))
+	require.Equal(t, 2, runCount)
+}
