@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +30,10 @@ func TestItemsSurviveImportBackupRestoreAndExport(t *testing.T) {
 	runBinary(t, exitSuccess, "", "verify-backup", backupPath)
 	require.Contains(t, source.runClient(t, exitUsage, "", "restore", backupPath).stderr, "not empty")
 	target.runClient(t, exitSuccess, "", "restore", backupPath)
-	require.Equal(t, line, target.runClient(t, exitSuccess, "", "export", "-").stdout)
+	export := target.runClient(t, exitSuccess, "", "export", "-").stdout
+	require.Equal(t, line, strings.Replace(export, fmt.Sprintf(`,"id_horizon":%q`, decodeObject(t, export)["id_horizon"]), "", 1))
+	require.NoError(t, os.WriteFile(inputPath, []byte(export), 0o600))
+	require.NoError(t, os.Rename(filepath.Join(filepath.Dir(source.Config), "credentials", "admin.key"), filepath.Join(directory, "admin.key")))
+	source.runClient(t, exitSuccess, "", "import", "--on-conflict=skip", inputPath)
 	require.Contains(t, target.runClient(t, exitUsage, "", "export", inputPath).stderr, "already exists")
 }

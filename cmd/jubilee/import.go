@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/tools/backup"
 )
 
@@ -25,10 +26,11 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, errors.New("import reads its input twice, so it needs a file instead of standard input"))
 	}
 	defer memlimit.AllocateBallast(loadBallastBytes)()
-	config, err := c.loadConfig()
+	cluster, config, err := c.connectCluster(router.NewClient)
 	if err != nil {
 		return err
 	}
+	defer cluster.Close()
 	client, err := c.connectAsClient(config)
 	if err != nil {
 		return err
@@ -38,7 +40,7 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	result, err := backup.Import(ctx, client, c.File, c.OnConflict, options)
+	result, err := cluster.Import(ctx, client, c.File, c.OnConflict, options)
 	if errors.Is(err, backup.ErrConflict) {
 		return fmt.Errorf("import %s: %w; continue with --resume and --on-conflict=skip or --on-conflict=overwrite", c.File, err)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"jubilee.example/jubilee"
@@ -65,12 +66,16 @@ func (f *snapshotFlags) getSnapshotOptions(env *environment, config *topology.Co
 
 // connectAsAdmin loads --config and the admin certificate. The caller closes the Cluster.
 func (f *transferFlags) connectAsAdmin() (*backup.Cluster, *topology.Config, error) {
+	return f.connectCluster(router.NewAdminClient)
+}
+
+func (f *transferFlags) connectCluster(newRouter func(*topology.Config, router.Receiver, *slog.Logger) (*router.Client, error)) (*backup.Cluster, *topology.Config, error) {
 	config, err := f.loadConfig()
 	if err != nil {
 		return nil, nil, err
 	}
 	cluster, err := backup.Connect(config.ClusterID, config.ShardCount, f.traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) {
-		return router.NewAdminClient(config, receiver, nil)
+		return newRouter(config, receiver, nil)
 	}))
 	return cluster, config, withExitCode(exitUsage, err)
 }

@@ -133,8 +133,9 @@ func TestRestoreClosesShardsAfterRestoreWithLaterTime(t *testing.T) {
 	earlierEnd := &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: time.Now().Add(time.Hour).UnixMilli()}
 	_, err := cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)
 	require.NoError(t, err)
-	_, err = cluster.supersedeSource(t.Context(), Snapshot{Time: time.Now()}, 0, newOptions().Options)
+	restoreTimeMs, err := cluster.chooseRestoreTime(t.Context(), 0, newOptions().Options)
 	require.NoError(t, err)
+	require.NoError(t, cluster.supersedeSource(t.Context(), Snapshot{Time: time.Now()}, restoreTimeMs, newOptions().Options))
 	_, err = cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)
 	require.ErrorContains(t, err, "cannot open it")
 	_, err = c.client.NewSession().Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys("key")})
@@ -152,10 +153,7 @@ func TestResumedRestoreCompletes(t *testing.T) {
 	}
 	interruptWhen(t, isAnyCommitted, func(ctx context.Context) error { return target.restoreBackup(ctx, path, newSlowOptions()) })
 	target.requireClosed()
-	for shard := range target.shardCount {
-		target.agents.StopAgent(shard)
-		target.agents.StartAgent(shard)
-	}
+	target.restartAgents()
 	target.requireClosed()
 	require.ErrorContains(t, target.restoreBackup(t.Context(), path, newOptions()), "--resume")
 	require.ErrorContains(t, target.restoreBackup(t.Context(), source.writeBackup(), newResumeOptions()), "no unfinished restore")

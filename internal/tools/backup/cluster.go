@@ -32,7 +32,7 @@ type Cluster struct {
 	pendingReplies sync.Map
 }
 
-// Connect returns the Cluster of the Router that connect creates, which needs the admin role.
+// Connect returns the Cluster of the Router that connect creates, which needs the admin role except for Import.
 func Connect(clusterID string, shardCount int, connect Connector) (*Cluster, error) {
 	c := &Cluster{id: clusterID, shardCount: shardCount}
 	var err error

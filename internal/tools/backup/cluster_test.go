@@ -1,12 +1,12 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -92,22 +92,30 @@ func generateLines(count int) (lines string) {
 	return lines
 }
 
+var idHorizonPattern = regexp.MustCompile(`^(.*),"id_horizon":"[^"]+"`)
+
+// sortLines returns the items of an export in key order.
 func sortLines(text string) string {
+	text = idHorizonPattern.ReplaceAllString(text, "$1")
 	return strings.Join(slices.Sorted(strings.Lines(text)), "")
 }
 
 func (c *testCluster) importLines(lines string) Result {
-	result, err := Import(c.t.Context(), c.client, writeTemporaryFile(c.t, lines), ConflictFail, newOptions().Options)
+	result, err := c.Import(c.t.Context(), c.client, writeTemporaryFile(c.t, lines), ConflictFail, newOptions().Options)
 	require.NoError(c.t, err)
 	return result
 }
 
 // exportLines returns the content of the cluster in key order.
 func (c *testCluster) exportLines() string {
-	var output bytes.Buffer
-	_, err := c.ExportToStream(c.t.Context(), &output, newOptions())
-	require.NoError(c.t, err)
-	return sortLines(output.String())
+	return sortLines(c.exportContent())
+}
+
+func (c *testCluster) restartAgents() {
+	for shard := range c.shardCount {
+		c.agents.StopAgent(shard)
+		c.agents.StartAgent(shard)
+	}
 }
 
 func (c *testCluster) commitWrites(writes ...jubilee.Write) jubilee.CommitResult {
@@ -136,7 +144,11 @@ func (c *testCluster) restoreBackup(ctx context.Context, path string, options Sn
 }
 
 func (c *testCluster) connectTraffic(traffic *Traffic) (*Cluster, *jubilee.Client) {
-	connect := traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) { return c.agents.Connect(receiver), nil })
+	return c.connectThrough(traffic, func(receiver router.Receiver) (router.Router, error) { return c.agents.Connect(receiver), nil })
+}
+
+func (c *testCluster) connectThrough(traffic *Traffic, connect Connector) (*Cluster, *jubilee.Client) {
+	connect = traffic.MarkRequests(connect)
 	cluster, err := Connect("test", c.shardCount, connect)
 	require.NoError(c.t, err)
 	client, err := OpenClient(c.shardCount, connect)

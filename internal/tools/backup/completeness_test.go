@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,7 +69,7 @@ func TestLineLimitAdmitsLargestItem(t *testing.T) {
 		for index := range lineBytes {
 			name := strings.Repeat(fmt.Sprintf("%c", index+1), nameBytes)
 			item.Entries = append(item.Entries, &record.Entry{Name: name, HasField: true, HasCounter: true, Counter: -1 << 63})
-			line, err := formatLines([]*record.Item{item})
+			line, err := formatLines([]*record.Item{item}, time.Now())
 			require.NoError(t, err)
 			lineBytes[index] = len(line)
 		}
@@ -86,4 +87,28 @@ func TestExportWithoutFirstCheckpointReleasesSnapshot(t *testing.T) {
 	reply, err := c.callShard(t.Context(), testTimeout, 0, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
 	require.NoError(t, err)
 	require.Empty(t, reply.Pins)
+}
+
+// The commit is acknowledged, and its key's shard has not been told.
+func TestStartedBackupSurvivesOutageOfStatusShard(t *testing.T) {
+	t.Parallel()
+	c, target, path := startCluster(t, 2), startCluster(t, 1), t.TempDir()
+	keyShard, statusKey := record.GetKeyShard("key", 2), "status"
+	for record.GetKeyShard(statusKey, 2) == keyShard {
+		statusKey += "+"
+	}
+	isResolve := func(m *message.Message) bool { return m.GetResolve() != nil }
+	require.NoError(t, <-c.startPartialCommit(isResolve, jubilee.PutValue(statusKey, nil), jubilee.AddCounter("key", "n", 1)))
+	_, err := c.WriteBackup(t.Context(), path, ShardRange{1 - keyShard, 1 - keyShard}, newOptions())
+	require.NoError(t, err)
+
+	c.isCutOff[1-keyShard].Store(true)
+	for range 16 { // Unfolded, these would fill three quarters of the record (S6).
+		c.commitWrites(jubilee.SetField("key", "large", make([]byte, record.MaxValueBytes)))
+	}
+	c.isCutOff[1-keyShard].Store(false)
+	_, err = c.WriteBackup(t.Context(), path, c.getAllShards(), newResumeOptions())
+	require.NoError(t, err)
+	require.NoError(t, target.restoreBackup(t.Context(), path, newOptions()))
+	target.requireCounter(1)
 }

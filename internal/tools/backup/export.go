@@ -26,6 +26,8 @@ type checkpoint struct {
 	Offset   int64    `json:"offset"`
 	// StartAfter has an element for each shard that is not complete.
 	StartAfter map[int]string `json:"start_after"`
+	// IDHorizon belongs in the first line.
+	IDHorizon time.Time `json:"id_horizon"`
 }
 
 type exporter struct {
@@ -89,8 +91,11 @@ func (e *exporter) startSnapshot(ctx context.Context) error {
 	for shard := range e.shardCount {
 		e.position.StartAfter[shard] = ""
 	}
-	err := e.saveCheckpoint()
-	if err != nil { // No run can resume without it.
+	var err error
+	if e.position.IDHorizon, err = e.findIDHorizon(ctx); err == nil {
+		err = e.saveCheckpoint()
+	}
+	if err != nil { // No run can resume without a checkpoint.
 		e.releaseSnapshot(ctx)
 	}
 	return err
@@ -142,12 +147,15 @@ func (e *exporter) copyRemainingShards(ctx context.Context) error {
 		e.mutex.Unlock()
 		remainingCount := 0
 		err := e.scanShard(ctx, shard, startAfter, func(page *message.SnapshotReply) error {
-			lines, err := formatLines(page.Items)
+			lines, err := formatLines(page.Items, time.Time{})
 			if err != nil {
 				return err
 			}
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
+			if e.writeErr == nil && e.position.Offset == 0 {
+				lines, e.writeErr = formatLines(page.Items, e.position.IDHorizon)
+			}
 			if e.writeErr == nil {
 				e.writeErr = e.writePage(shard, lines, page.NextStartAfter)
 			}

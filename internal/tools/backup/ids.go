@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -33,4 +34,39 @@ func (c *Cluster) restoreIDs(ctx context.Context, decidedIDs []*record.DecidedId
 		_, err := c.callShard(ctx, options.Timeout, shard, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_IDS, DecidedIds: byShard[shard]})
 		return err
 	})
+}
+
+// findIDHorizon returns a time above that of every ID that is decided in the snapshot (S10).
+func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
+	timesMs := make([]int64, r.shardCount)
+	err := visitShards(ctx, listShards(0, r.shardCount), r.options.Concurrency, func(ctx context.Context, shard int) error {
+		return r.scanIDs(ctx, shard, func(block *record.ItemBlock) error {
+			timesMs[shard] = max(timesMs[shard], block.IdHorizonMs)
+			for _, decided := range block.DecidedIds {
+				timesMs[shard] = max(timesMs[shard], decided.Attempt.Decode().ID.GetTimeMs())
+			}
+			return nil
+		})
+	})
+	return time.UnixMilli(slices.Max(timesMs) + 1).UTC(), err
+}
+
+// expireIDs raises the importHorizon of every shard to idHorizonMs, unless that is 0. The shards wait until that time (S10).
+func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, options Options) error {
+	if idHorizonMs == 0 {
+		return nil
+	}
+	highest, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_IDS})
+	if err != nil {
+		return err
+	}
+	delay := max(time.UnixMilli(idHorizonMs).Sub(time.UnixMilli(highest.ClusterTimeMs)), 0)
+	if delay > unlistedIDLookahead {
+		return fmt.Errorf("%w: id_horizon is %s ahead of the cluster time, limit %s; correct the clocks, or delete that member if no commit will be retried", ErrInvalidInput, delay, unlistedIDLookahead)
+	}
+	if delay > time.Second {
+		options.Logger.Warn("waiting until the cluster time has passed the transaction IDs of the export, so that none can commit again", "delay", delay)
+	}
+	_, err = c.callAllShards(ctx, delay+options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_IDS, IdHorizonMs: idHorizonMs})
+	return err
 }

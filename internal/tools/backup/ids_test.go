@@ -108,8 +108,9 @@ func TestBackupWithoutIDListExpiresEveryIDThatItMayHold(t *testing.T) {
 
 	c := startCluster(t, 2)
 	cluster, _ := c.connectTraffic(&Traffic{IsRestore: true})
-	restoreTimeMs, err := cluster.supersedeSource(t.Context(), source.Snapshot, time.Now().Add(9*time.Minute).UnixMilli(), newOptions().Options)
+	restoreTimeMs, err := cluster.chooseRestoreTime(t.Context(), time.Now().Add(9*time.Minute).UnixMilli(), newOptions().Options)
 	require.NoError(t, err)
+	require.NoError(t, cluster.supersedeSource(t.Context(), source.Snapshot, restoreTimeMs, newOptions().Options))
 	_, err = cluster.callAllShards(t.Context(), testTimeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: restoreTimeMs})
 	require.NoError(t, err)
 	increment := newIncrement(time.Now().Add(30*time.Second), 0)

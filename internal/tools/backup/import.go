@@ -26,11 +26,13 @@ const (
 // importFile is an input of JSON Lines that has been validated.
 type importFile struct {
 	*os.File
-	digest []byte
+	digest      []byte
+	idHorizonMs int64
 }
 
-// Import validates the whole file at path, which may be compressed with gzip, and then commits its items.
-func Import(ctx context.Context, client *jubilee.Client, path string, policy ConflictPolicy, options Options) (Result, error) {
+// Import validates the whole file at path, which may be compressed with gzip, and then commits its items through
+// client, which belongs to the same cluster. The client role suffices for c.
+func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path string, policy ConflictPolicy, options Options) (Result, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrInvalidInput, err)
@@ -45,7 +47,7 @@ func Import(ctx context.Context, client *jubilee.Client, path string, policy Con
 		return Result{}, fmt.Errorf("%w: the file has no items", ErrInvalidInput)
 	}
 	l := newLoader(client, "import", input.digest, policy, options)
-	return l.runLoad(ctx, validation, func() error { return nil }, func() error { return l.loadLines(ctx, input) })
+	return l.runLoad(ctx, validation, func() error { return c.expireIDs(ctx, input.idHorizonMs, options) }, func() error { return l.loadLines(ctx, input) })
 }
 
 // visitItems parses the file from its start, and returns its digest.
@@ -72,6 +74,7 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	meter.totalSteps.Store(info.Size())
 	f.digest, err = f.visitItems(ctx, partitioning{}, func(group *lineGroup) error {
 		meter.countItems(group.itemCount, int(group.byteCount))
+		f.idHorizonMs = max(f.idHorizonMs, group.idHorizonMs)
 		offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
 		meter.completedSteps.Store(offset)
 		return nil

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -74,13 +75,13 @@ func TestImportNamesTheInvalidLineAndWritesNothing(t *testing.T) {
 		`{"key":"a","value":"` + strings.Repeat("secret", 1<<18) + `"}`:   "1048576",
 		`{"key":"a","fields":{"` + strings.Repeat("f", 1025) + `":"no"}}`: "1024",
 	} {
-		_, err := Import(t.Context(), c.client, writeTemporaryFile(t, generateLines(50)+"\n"+line), ConflictFail, newOptions().Options)
+		_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, generateLines(50)+"\n"+line), ConflictFail, newOptions().Options)
 		require.ErrorIs(t, err, ErrInvalidInput, "%.80s", line)
 		require.ErrorContains(t, err, "line 52: ")
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "secret")
 	}
-	_, err := Import(t.Context(), c.client, writeTemporaryFile(t, "\n"), ConflictFail, newOptions().Options)
+	_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, "\n"), ConflictFail, newOptions().Options)
 	require.ErrorContains(t, err, "no items")
 	require.Empty(t, c.listStoreKeys(record.DataKeyPrefix))
 }
@@ -127,11 +128,11 @@ func TestImportOverwritesOnlyOnRequest(t *testing.T) {
 	for policy, expectedValue := range map[ConflictPolicy]string{ConflictSkip: "live", ConflictOverwrite: "value17"} {
 		c, path := startCluster(t, 2), writeTemporaryFile(t, generateLines(100))
 		c.commitWrites(jubilee.PutValue("key0017", []byte("live")))
-		_, err := Import(t.Context(), c.client, path, ConflictFail, newOptions().Options)
+		_, err := c.Import(t.Context(), c.client, path, ConflictFail, newOptions().Options)
 		require.ErrorIs(t, err, ErrConflict)
 		require.ErrorContains(t, err, `line 18: key "key0017"`)
 
-		result, err := Import(t.Context(), c.client, path, policy, newResumeOptions().Options)
+		result, err := c.Import(t.Context(), c.client, path, policy, newResumeOptions().Options)
 		require.NoError(t, err)
 		require.Equal(t, policy == ConflictSkip, result.SkippedCount == 1)
 		require.Equal(t, strings.Replace(generateLines(100), `"value17"`, `"`+expectedValue+`"`, 1), c.exportLines())
@@ -142,9 +143,9 @@ func TestImportAppliesTheLinesOfOneKeyInOrder(t *testing.T) {
 	t.Parallel()
 	c, last := startCluster(t, 2), `{"key":"a","counters":{"n":"2"}}`+"\n"
 	path := writeTemporaryFile(t, `{"key":"a","counters":{"n":1}}`+"\n"+last)
-	_, err := Import(t.Context(), c.client, path, ConflictFail, newOptions().Options)
+	_, err := c.Import(t.Context(), c.client, path, ConflictFail, newOptions().Options)
 	require.ErrorContains(t, err, `line 2: key "a"`)
-	_, err = Import(t.Context(), c.client, path, ConflictOverwrite, newResumeOptions().Options)
+	_, err = c.Import(t.Context(), c.client, path, ConflictOverwrite, newResumeOptions().Options)
 	require.NoError(t, err)
 	require.Equal(t, last, c.exportLines())
 }
@@ -153,10 +154,10 @@ func TestResumedImportAppliesNoLineTwice(t *testing.T) {
 	t.Parallel()
 	c, lines := startCluster(t, 70), generateLines(900)
 	path := writeTemporaryFile(t, lines)
-	_, err := Import(t.Context(), c.client, path, ConflictOverwrite, newResumeOptions().Options)
+	_, err := c.Import(t.Context(), c.client, path, ConflictOverwrite, newResumeOptions().Options)
 	require.ErrorContains(t, err, "no unfinished import")
 	interruptWhen(t, func() bool { return len(c.listExistingKeys()) >= 10 }, func(ctx context.Context) error {
-		_, err := Import(ctx, c.client, path, ConflictOverwrite, newSlowOptions().Options)
+		_, err := c.Import(ctx, c.client, path, ConflictOverwrite, newSlowOptions().Options)
 		return err
 	})
 
@@ -171,7 +172,7 @@ func TestResumedImportAppliesNoLineTwice(t *testing.T) {
 		}
 	}
 	require.NotContains(t, c.exportLines(), "progress")
-	_, err = Import(t.Context(), c.client, path, ConflictOverwrite, newOptions().Options)
+	_, err = c.Import(t.Context(), c.client, path, ConflictOverwrite, newOptions().Options)
 	require.ErrorContains(t, err, "--resume")
 
 	// Two processes resume at once, with different batches.
@@ -180,7 +181,7 @@ func TestResumedImportAppliesNoLineTwice(t *testing.T) {
 		options := newResumeOptions().Options
 		options.BatchSize = batchSize
 		go func() {
-			_, err := Import(t.Context(), c.client, path, ConflictOverwrite, options)
+			_, err := c.Import(t.Context(), c.client, path, ConflictOverwrite, options)
 			errs <- err
 		}()
 	}
@@ -234,10 +235,10 @@ func TestLinesRoundTripAnyBytes(t *testing.T) {
 				Name: fmt.Sprint(index), HasField: hasField, Field: drawBytes(), HasCounter: !hasField || random.IntN(2) == 0, Counter: int64(random.Uint64()),
 			})
 		}
-		line, err := formatLines([]*record.Item{item})
+		line, err := formatLines([]*record.Item{item}, time.Time{})
 		require.NoError(t, err)
 		require.Equal(t, 1, strings.Count(string(line), "\n"))
-		actual, err := parseLine(line)
+		actual, err := new(jsonItem).parseLine(line)
 		require.NoError(t, err, "%s", line)
 		require.Equal(t, fmt.Sprint(newPut(item)), fmt.Sprint(actual))
 	}
@@ -267,7 +268,7 @@ func TestImportSkipsExistingItemsThatExceedOneReply(t *testing.T) {
 		}
 	}
 	options.BatchSize = itemCount
-	result, err := Import(t.Context(), c.client, writeTemporaryFile(t, strings.Join(lines, "\n")), ConflictSkip, options)
+	result, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, strings.Join(lines, "\n")), ConflictSkip, options)
 	require.NoError(t, err)
 	require.EqualValues(t, itemCount, result.SkippedCount)
 }
@@ -296,7 +297,7 @@ func TestOverwriteLeavesIdenticalItemsUnchanged(t *testing.T) {
 	c, lines := startCluster(t, 1), generateLines(100)
 	c.importLines(lines)
 	version := c.commitWrites(jubilee.PutValue("key0000", []byte("value0")), jubilee.PutValue("key0001", nil)).Version
-	result, err := Import(t.Context(), c.client, writeTemporaryFile(t, lines), ConflictOverwrite, newOptions().Options)
+	result, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), ConflictOverwrite, newOptions().Options)
 	require.NoError(t, err)
 	require.EqualValues(t, 99, result.UnchangedCount)
 	require.NoError(t, c.commitRequest(jubilee.CommitRequest{Conditions: []jubilee.Condition{jubilee.RequireVersion("key0000", version)}}))

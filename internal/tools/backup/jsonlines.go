@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -26,6 +27,8 @@ type jsonItem struct {
 	Fields       map[string]jsonText    `json:"fields,omitempty"`
 	FieldsBase64 map[string][]byte      `json:"fields_base64,omitempty"`
 	Counters     map[string]jsonCounter `json:"counters,omitempty"`
+	// IDHorizon is in the first line of an export. It is above the time of every transaction ID in the snapshot (S10).
+	IDHorizon time.Time `json:"id_horizon,omitzero"`
 }
 
 // jsonText is a string that, unlike a Go string, is not decoded from null.
@@ -61,10 +64,15 @@ func (c *jsonCounter) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return nil
 }
 
-func formatLines(items []*record.Item) ([]byte, error) {
+// formatLines puts idHorizon, unless it is zero, in the first line.
+func formatLines(items []*record.Item, idHorizon time.Time) ([]byte, error) {
 	var lines bytes.Buffer
-	for _, item := range items {
-		if err := json.MarshalWrite(&lines, newJSONItem(item), json.Deterministic(true)); err != nil {
+	for index, item := range items {
+		line := newJSONItem(item)
+		if index == 0 {
+			line.IDHorizon = idHorizon
+		}
+		if err := json.MarshalWrite(&lines, line, json.Deterministic(true)); err != nil {
 			return nil, fmt.Errorf("encode key %q: %w", item.Key, err)
 		}
 		lines.WriteByte('\n')
@@ -99,16 +107,15 @@ func setElement[Value any](elements *map[string]Value, name string, value Value)
 	(*elements)[name] = value
 }
 
-// parseLine returns the put of one line. Its errors contain no value.
-func parseLine(line []byte) (jubilee.Write, error) {
+// parseLine decodes one line into a zero item, and returns its put. Its errors contain no value.
+func (item *jsonItem) parseLine(line []byte) (jubilee.Write, error) {
 	if line[0] != '{' {
 		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
 			return jubilee.Write{}, errors.New("expected JSON text, not binary data; extract an archive first, and decompress any format but gzip")
 		}
 		return jubilee.Write{}, errors.New(`expected one JSON object per line, such as {"key":"a","value":"b"}, with no enclosing array, header or comment`)
 	}
-	var item jsonItem
-	if err := json.Unmarshal(line, &item, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(line, item, json.RejectUnknownMembers(true)); err != nil {
 		if bytes.Contains(line, []byte("}\r")) {
 			return jubilee.Write{}, errors.New("lines must end with LF or CRLF, not with CR alone")
 		}

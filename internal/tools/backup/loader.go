@@ -50,6 +50,10 @@ type loader struct {
 	batchSizer    *batchSizer
 	// startPositions holds the fields of the progress item when the run began.
 	startPositions map[string][]byte
+	// lockKey, if set, is created and deleted with the progress item, and excludes the loads of other inputs.
+	lockKey string
+	// initialFields are further fields of a new progress item.
+	initialFields map[string][]byte
 }
 
 type loadItem struct {
@@ -125,14 +129,27 @@ func (l *loader) startLoad(ctx context.Context, prepare func() error) error {
 	if err := prepare(); err != nil {
 		return err
 	}
-	err = l.commitRequest(ctx, jubilee.CommitRequest{
-		Conditions: []jubilee.Condition{jubilee.RequireKeyAbsent(l.progressKey)},
-		Writes:     []jubilee.Write{newStartedWrite(l.progressKey)},
-	})
-	if errors.Is(err, jubilee.ErrConditionFailed) { // An attempt with an unknown outcome has committed.
-		return nil
+	conditions, writes := []jubilee.Condition{jubilee.RequireKeyAbsent(l.progressKey)}, []jubilee.Write{jubilee.PutItem(l.progressKey, nil, l.initialFields, nil), newStartedWrite(l.progressKey)}
+	if l.lockKey != "" {
+		conditions, writes = append(conditions, jubilee.RequireKeyAbsent(l.lockKey)), append(writes, newStartedWrite(l.lockKey))
 	}
-	return err
+	return l.commitUnlessChanged(ctx, conditions, writes...)
+}
+
+// commitUnlessChanged ignores a failed condition, whose cause is an attempt with an unknown outcome, or another process.
+func (l *loader) commitUnlessChanged(ctx context.Context, conditions []jubilee.Condition, writes ...jubilee.Write) error {
+	if err := l.commitRequest(ctx, jubilee.CommitRequest{Conditions: conditions, Writes: writes}); !errors.Is(err, jubilee.ErrConditionFailed) {
+		return err
+	}
+	return nil
+}
+
+func (l *loader) deleteProgress(ctx context.Context, conditions ...jubilee.Condition) error {
+	writes := []jubilee.Write{jubilee.DeleteKey(l.progressKey)}
+	if l.lockKey != "" {
+		writes = append(writes, jubilee.DeleteKey(l.lockKey))
+	}
+	return l.commitUnlessChanged(ctx, conditions, writes...)
 }
 
 // runLoad calls load while the progress item exists, and deletes that item if load succeeds.
@@ -140,10 +157,12 @@ func (l *loader) runLoad(ctx context.Context, validation Result, prepare, load f
 	l.meter.totalSteps.Store(validation.ItemCount)
 	err := l.startLoad(ctx, prepare)
 	if err == nil {
-		err = markInterrupted(load())
+		if err = load(); !errors.Is(err, errRestoreRefused) {
+			err = markInterrupted(err)
+		}
 	}
 	if err == nil {
-		err = markInterrupted(l.commitRequest(ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.DeleteKey(l.progressKey)}}))
+		err = markInterrupted(l.deleteProgress(ctx, jubilee.RequireKeyExists(l.progressKey)))
 	}
 	result := l.meter.finishRun()
 	result.ElapsedSeconds += validation.ElapsedSeconds

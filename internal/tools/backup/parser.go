@@ -38,7 +38,9 @@ type lineGroup struct {
 	shares    [][]*loadItem
 	itemCount int
 	byteCount int64
-	err       error
+	// idHorizonMs is the highest id_horizon, or 0.
+	idHorizonMs int64
+	err         error
 }
 
 // parseItems parses the lines of input in parallel, and passes their groups to visit in order. It returns
@@ -131,7 +133,8 @@ func (g *lineGroup) parseLines(partitioning partitioning) {
 		if line = bytes.TrimSpace(line); len(line) == 0 {
 			continue
 		}
-		write, err := parseLine(line)
+		var item jsonItem
+		write, err := item.parseLine(line)
 		byteCount := 0
 		if err == nil {
 			byteCount, err = writer.ValidateWrite((*writer.Write)(&write))
@@ -141,6 +144,7 @@ func (g *lineGroup) parseLines(partitioning partitioning) {
 			return
 		}
 		g.itemCount, g.byteCount = g.itemCount+1, g.byteCount+int64(byteCount)
+		g.idHorizonMs = max(g.idHorizonMs, item.IDHorizon.UnixMilli())
 		if len(g.shares) > 0 {
 			index := partitioning.getPartition(write.Key)
 			g.shares[index] = append(g.shares[index], &loadItem{Write: write, position: lineNumber, byteCount: byteCount})

@@ -35,23 +35,20 @@ func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *D
 	if err != nil {
 		return Result{}, err
 	}
-	restoreTimeMs := highest.RestoreTimeMs
 	digest := source.getFirstChecksum(0)
 	l := newLoader(client, "restore", digest[:], ConflictFail, options)
-	return l.runLoad(ctx, verification, func() (err error) {
-		if err := c.checkEmpty(ctx, options); err != nil {
+	l.lockKey = restoreLockKey
+	lock := &restoreLock{cluster: c, loader: l, source: source.Snapshot, restoreTimeMs: highest.RestoreTimeMs}
+	return l.runLoad(ctx, verification, func() error { return lock.prepareLock(ctx, idHorizonMs) }, func() error {
+		if err := lock.closeEmptyCluster(ctx); err != nil {
 			return err
 		}
-		restoreTimeMs, err = c.supersedeSource(ctx, source.Snapshot, idHorizonMs, options)
-		return err
-	}, func() error {
-		err := visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
+		if err := visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
 			return c.loadShard(ctx, l, source, shard)
-		})
-		if err == nil { // Before the progress item is deleted, so that a resumption can repeat it.
-			_, err = c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: restoreTimeMs})
+		}); err != nil {
+			return err
 		}
-		return err
+		return lock.openShards(ctx) // Before the progress item is deleted, so that a resumption can repeat it.
 	})
 }
 
@@ -117,23 +114,32 @@ func (c *Cluster) probeShards(ctx context.Context, timeout time.Duration) (*mess
 	}
 }
 
-// supersedeSource implements S7: no version of the source, and no transaction ID below idHorizonMs, is valid afterwards.
-// It also closes the shards, and returns the time that identifies this restore (S8).
-func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, idHorizonMs int64, options Options) (restoreTimeMs int64, err error) {
+// chooseRestoreTime returns the time that identifies a new restore (S8). It is at least idHorizonMs.
+func (c *Cluster) chooseRestoreTime(ctx context.Context, idHorizonMs int64, options Options) (restoreTimeMs int64, err error) {
 	highest, err := c.probeShards(ctx, options.Timeout)
 	if err != nil {
 		return 0, err
-	}
-	age := min(max(time.UnixMilli(highest.ClusterTimeMs).Sub(source.Time), 0), maxBackupAge)
-	clockTs := source.Timestamp + hlc.ConvertDuration(age+clockMargin)
-	if clockTs > hlc.MaxValid-hlc.ConvertDuration(maxBackupAge) {
-		return 0, fmt.Errorf("%w: timestamp %d of the backup is within two years of the limit %d", ErrInvalidInput, source.Timestamp, hlc.MaxValid)
 	}
 	restoreTimeMs = max(highest.ClusterTimeMs, highest.RestoreTimeMs+1, idHorizonMs)
 	if restoreTimeMs > highest.ClusterTimeMs+time.Second.Milliseconds() {
 		options.Logger.Warn("the backup may hold transaction IDs that are ahead of the cluster time; earlier IDs are refused, but those that Jubilee generates are valid",
 			"first_valid_id_time", time.UnixMilli(restoreTimeMs).UTC())
 	}
-	_, err = c.callAllShards(ctx, options.Timeout, clockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: restoreTimeMs})
-	return restoreTimeMs, err
+	return restoreTimeMs, nil
+}
+
+// estimateClock returns a timestamp above those that the cluster of s can have issued until timeMs.
+func (s Snapshot) estimateClock(timeMs int64) hlc.Timestamp {
+	return s.Timestamp + hlc.ConvertDuration(min(max(time.UnixMilli(timeMs).Sub(s.Time), 0), maxBackupAge)+clockMargin)
+}
+
+// supersedeSource implements S7: no version of the source, and no transaction ID below restoreTimeMs, is valid afterwards.
+// It also closes the shards (S8), and is idempotent.
+func (c *Cluster) supersedeSource(ctx context.Context, source Snapshot, restoreTimeMs int64, options Options) error {
+	request := &message.SnapshotRequest{Action: message.SnapshotRequest_BEGIN_RESTORE, IdHorizonMs: restoreTimeMs}
+	highest, err := c.callAllShards(ctx, options.Timeout, source.estimateClock(restoreTimeMs), request)
+	if err == nil && highest.RestoreTimeMs > restoreTimeMs {
+		return fmt.Errorf("%w: another restore has run since this one began", ErrInvalidInput)
+	}
+	return err
 }

@@ -84,8 +84,11 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 }
 
 // pinShards pins the snapshot behind a barrier, which it ends once every clock has reached the snapshot (V6).
+// It then waits until no outage of a status shard can end the pin (S6), and verifies that none has.
 func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration) error {
-	for _, action := range []message.SnapshotRequest_Action{message.SnapshotRequest_PIN, message.SnapshotRequest_ADVANCE, message.SnapshotRequest_END_BARRIER} {
+	for _, action := range []message.SnapshotRequest_Action{
+		message.SnapshotRequest_PIN, message.SnapshotRequest_ADVANCE, message.SnapshotRequest_END_BARRIER, message.SnapshotRequest_AWAIT_OUTCOMES, message.SnapshotRequest_RENEW,
+	} {
 		request := r.newLeaseRequest(action, lookahead)
 		request.BarrierTimeoutMs = uint32(min(lookahead, maxBarrierTimeout).Milliseconds())
 		if _, err := r.callAllShards(ctx, r.options.Timeout, 0, request); err != nil {

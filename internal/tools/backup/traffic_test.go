@@ -17,7 +17,7 @@ func TestRateAppliesOnlyUnderForegroundLoad(t *testing.T) {
 	options.Rate, options.IsClusterIdle = 1, traffic.IsClusterIdle
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout) // At Rate, each run would need 1,000 s.
 	defer cancel()
-	_, err := Import(ctx, client, writeTemporaryFile(t, lines), ConflictFail, options.Options)
+	_, err := cluster.Import(ctx, client, writeTemporaryFile(t, lines), ConflictFail, options.Options)
 	require.NoError(t, err)
 	_, err = cluster.ExportToFile(ctx, t.TempDir()+"/export", options)
 	require.NoError(t, err)

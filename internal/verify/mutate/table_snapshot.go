@@ -57,6 +57,10 @@ var snapshotMutations = []mutation{
 		addEdit("protocol/agent/snapshotpin.go", " && a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs", ""),
 	newMutation("S8.lateDuplicate", "TestRestoreSurvivesTakeoverAndLateDuplicate", "protocol/agent/snapshotpin.go",
 		"if body.IdHorizonMs > a.proposedShard.RestoreTimeMs {", "if true {"),
+	newMutation("S8.commit", "TestRaceClosedShardAbortsPreparedTransaction", "protocol/agent/statusrequest.go",
+		"a.proposedShard.IsRestoring && !r.isFromRestore || ", ""),
+	newMutation("S10.commit", "TestRaceImportHorizonAbortsPreparedTransaction", "protocol/agent/statusrequest.go",
+		" || a.mayBeImported(status):", ":"),
 	newMutation("S9.fence", "TestRaceIDScanFencesCommitCASOfEarlierOwner", "protocol/agent/snapshotids.go",
 		"if !a.canGuaranteeUndecided(status, r.body.SnapshotTs) {", "if false {"),
 }

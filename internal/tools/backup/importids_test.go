@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+func (c *testCluster) exportContent() string {
+	var output bytes.Buffer
+	_, err := c.ExportToStream(c.t.Context(), &output, newOptions())
+	require.NoError(c.t, err)
+	return output.String()
+}
+
+func TestRetryAfterImportDoesNotApplyAgain(t *testing.T) {
+	t.Parallel()
+	source, target, idTime := startCluster(t, 2), startCluster(t, 3), time.Now().Add(-time.Second)
+	exported, own, ownAborted := newTransfer(idTime, 0), newTransfer(idTime, 1), newTransfer(idTime, 2)
+	own.Writes = own.Writes[1:]
+	require.NoError(t, source.commitRequest(exported))
+	require.NoError(t, target.commitRequest(own))
+	_, err := target.client.NewSession().Settle(t.Context(), ownAborted.ID)
+	require.NoError(t, err)
+
+	target.importLines(source.exportContent())
+	target.restartAgents()
+	for range 2 {
+		err := target.commitRequest(exported)
+		require.ErrorIs(t, err, jubilee.ErrIDOutOfRange)
+		require.NotErrorIs(t, err, jubilee.ErrNotCommitted)
+		outcome, err := target.client.NewSession().Settle(t.Context(), exported.ID)
+		require.NoError(t, err)
+		require.Equal(t, jubilee.OutcomeExpired, outcome.Outcome)
+	}
+	target.requireCounter(1)
+	require.NoError(t, target.commitRequest(own))
+	require.ErrorIs(t, target.commitRequest(ownAborted), jubilee.ErrAborted)
+	require.NoError(t, target.commitRequest(newIncrement(time.Now(), 3)))
+}
+
+func TestImportOfOtherFileExpiresNoID(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	c.importLines(generateLines(1))
+	require.NoError(t, c.commitRequest(newIncrement(time.Now().Add(-time.Minute), 0)))
+}
+
+func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
+	t.Parallel()
+	var offsetMs atomic.Int64
+	source, target := startCluster(t, 2), startClusterWithClock(t, 3, func() int64 { return time.Now().UnixMilli() + offsetMs.Load() })
+	increment := newIncrement(time.Now().Add(5*time.Minute), 0)
+	require.NoError(t, source.commitRequest(increment))
+	content := source.exportContent()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err := target.Import(ctx, target.client, writeTemporaryFile(t, content), ConflictFail, newOptions().Options)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Empty(t, target.listStoreKeys(record.DataKeyPrefix))
+	require.NoError(t, target.commitRequest(jubilee.CommitRequest{ID: newIncrement(time.Now(), 1).ID, Writes: []jubilee.Write{jubilee.PutValue("live", nil)}}))
+
+	offsetMs.Store((6 * time.Minute).Milliseconds())
+	target.importLines(content)
+	require.ErrorIs(t, target.commitRequest(increment), jubilee.ErrIDOutOfRange)
+	target.requireCounter(1)
+
+	content = fmt.Sprintf(`{"key":"a","value":"","id_horizon":%q}`, time.Now().Add(time.Hour).Format(time.RFC3339))
+	_, err = target.Import(t.Context(), target.client, writeTemporaryFile(t, content), ConflictFail, newOptions().Options)
+	require.ErrorContains(t, err, "ahead of the cluster time")
+}
