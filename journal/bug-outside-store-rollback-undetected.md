@@ -1,11 +1,13 @@
 # Agents served a store that had gone back, or two copies of it
 
-State: fixed.
+State: open after an attempt.
 
 A model found it among the manual's limits. After a restore, a failover to a lagging standby, or with two primaries, agents kept
 serving from their caches and from the older state. Acknowledged removals came back, and later commits could lose keys.
 
 Versions are not ordered, so nothing told an older state from a newer one.
+
+Every case but those under "What cannot be detected" is fixed.
 
 ## Fix
 
@@ -33,3 +35,4 @@ Restarting only the shard's agent was rejected: it would serve the older state a
 ## Tests
 
 `guard_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
+`TestOnlyOneOfTwoPrimariesServesDuringAPartition` is expected to fail.

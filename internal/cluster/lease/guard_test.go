@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/memory"
 )
@@ -86,18 +87,33 @@ func TestAgentThatStartsOnAnotherCopyNeverServes(t *testing.T) {
 	})
 }
 
+// splitStore cuts the first node off from the others, which continue on a complete copy of the store.
+func splitStore(t *testing.T, nodes []*testNode) {
+	nodes[0].isPartitioned.Store(true)
+	nodes[0].isCutOff.Store(true)
+	time.Sleep(pollInterval * 3 / 2)
+	second := copyStore(t, nodes[1])
+	nodes[1].store.Store(second)
+	nodes[2].store.Store(second)
+	nodes[0].isCutOff.Store(false)
+}
+
 func TestTwoPrimariesStopTheAgentsWhenThePartitionEnds(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
-		nodes[0].isPartitioned.Store(true)
-		nodes[0].isCutOff.Store(true) // No renewal falls between the copy and the change of the store.
-		time.Sleep(pollInterval)
-		second := copyStore(t, nodes[1])
-		nodes[1].store.Store(second)
-		nodes[2].store.Store(second)
-		nodes[0].isCutOff.Store(false)
+		splitStore(t, nodes)
 		requireHolders(t, nodes, 5*time.Second, 1, 2)
 		nodes[0].isPartitioned.Store(false)
 		requireHalt(t, nodes...)
+	})
+}
+
+func TestOnlyOneOfTwoPrimariesServesDuringAPartition(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		splitStore(t, nodes)
+		time.Sleep(time.Minute)
+		knownbug.ExpectFailure(t, "outside-store-rollback-undetected", func(t require.TestingT) {
+			require.False(t, nodes[0].candidate.GetStatus().IsHolder && nodes[1].candidate.GetStatus().IsHolder)
+		})
 	})
 }
 

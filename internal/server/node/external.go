@@ -96,7 +96,7 @@ func (n *Node) handleStoreRequest(connection *transport.Connection, payload []by
 		return n.leaders[shard].Load()
 	}}
 	if n.config.External.ServesRawStore {
-		server.Store = &n.store
+		server.Store, server.GetHistoryID = &n.store, func(shard int) uint64 { return n.store.Load().GetHistoryID(shard) }
 	}
 	server.HandleRequest(connection, payload)
 }

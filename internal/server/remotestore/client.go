@@ -34,6 +34,7 @@ type Client struct {
 	lastRequestID atomic.Uint64
 	resendCount   atomic.Uint64
 	calls         sync.Map // From request ID to call.
+	loss          atomic.Pointer[error]
 }
 
 // call is a request that waits for its reply.
@@ -73,6 +74,14 @@ func (c *Client) Close() {
 
 // GetResendCount returns the number of times that a request was sent again.
 func (c *Client) GetResendCount() uint64 { return c.resendCount.Load() }
+
+// GetLoss implements kv.LossDetector. A new history may lack any write of the one before it.
+func (c *Client) GetLoss() error {
+	if loss := c.loss.Load(); loss != nil {
+		return *loss
+	}
+	return nil
+}
 
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	for _, frame := range frames {
@@ -138,6 +147,8 @@ type shardClient struct {
 	client *Client
 	shard  uint32
 	route  atomic.Pointer[route]
+	// historyID is that of the first reply.
+	historyID atomic.Pointer[uint64]
 }
 
 // callLeader repeats request until the leader answers it, or ctx ends. It uses no reply from an earlier route.
@@ -156,6 +167,9 @@ func (s *shardClient) callLeader(ctx context.Context, request *remotestorepb.Req
 		case reply.IsRefused:
 			return nil, fmt.Errorf("%w: storage node %d runs agents itself; start it with --external-agents", kv.ErrMisconfigured, current.target)
 		case reply.Error == "" && s.route.Load() == current:
+			if s.historyID.CompareAndSwap(nil, new(reply.HistoryId)); *s.historyID.Load() != reply.HistoryId {
+				s.client.loss.CompareAndSwap(nil, new(fmt.Errorf("accept-loss or a bootstrap has started a new history of shard %d", s.shard)))
+			}
 			current.isConfirmed.Store(true)
 			return reply, nil
 		case reply.Error == "":

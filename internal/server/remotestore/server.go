@@ -16,6 +16,8 @@ type Server struct {
 	Store kv.Store
 	// GetLeader returns 0 if the leader of shard is unknown, or if there is no such shard.
 	GetLeader func(shard int) uint32
+	// GetHistoryID is called only for a shard that has completed a request.
+	GetHistoryID func(shard int) uint64
 }
 
 // HandleRequest starts the request in payload and does not block.
@@ -32,6 +34,9 @@ func (s Server) HandleRequest(connection *transport.Connection, payload []byte) 
 		}
 		if reply.Id = request.Id; reply.SizeVT() > transport.MaxPayloadBytes {
 			reply = &remotestorepb.Reply{Id: request.Id, IsTooLarge: true}
+		}
+		if err == nil && !reply.IsRefused {
+			reply.HistoryId = s.GetHistoryID(shard)
 		}
 		connection.Send(transport.ChannelStore, reply, 0) // If it is lost, the call times out.
 	}

@@ -2,6 +2,7 @@ package remotestore
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,10 @@ import (
 
 // startServer runs node 1 of a new cluster over store. Its other nodes are down.
 func startServer(t *testing.T, store kv.Store) *topology.Config {
+	return startServerWithHistory(t, store, &atomic.Uint64{})
+}
+
+func startServerWithHistory(t *testing.T, store kv.Store, historyID *atomic.Uint64) *topology.Config {
 	listener, err := transport.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	addresses := []string{listener.Addr().String(), transporttest.ReserveAddress(t), transporttest.ReserveAddress(t)}
@@ -26,7 +31,7 @@ func startServer(t *testing.T, store kv.Store) *topology.Config {
 	require.NoError(t, err)
 	cluster, err := topology.Load(configPath)
 	require.NoError(t, err)
-	server := Server{Store: store, GetLeader: func(int) uint32 { return 1 }}
+	server := Server{Store: store, GetLeader: func(int) uint32 { return 1 }, GetHistoryID: func(int) uint64 { return historyID.Load() }}
 	newTransport(t, cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: 1}, func(connection *transport.Connection, frames []transport.Frame) {
 		for _, frame := range frames {
 			server.HandleRequest(connection, frame.Payload)
@@ -61,6 +66,21 @@ func TestOnlyTheAgentRoleMayUseTheStore(t *testing.T) {
 		require.Len(t, page.Entries, 1)
 		require.Equal(t, string(credentials.RoleAgent), page.Entries[0].Key)
 	})
+}
+
+func TestNewHistoryIsReportedAsALoss(t *testing.T) {
+	var historyID atomic.Uint64
+	client, err := NewClient(startServerWithHistory(t, memory.NewStore(1), &historyID), nil)
+	require.NoError(t, err)
+	defer client.Close()
+	server := &shardClient{client: client}
+	server.route.Store(&route{target: 1})
+	for _, id := range []uint64{5, 5, 6} {
+		historyID.Store(id)
+		_, err := server.Execute(t.Context(), []adapter.Operation{{Operation: kv.Operation{Kind: kv.Get, Key: "key"}}}, nil)
+		require.NoError(t, err)
+		require.Equal(t, id == 6, client.GetLoss() != nil)
+	}
 }
 
 func TestReadsBeyondTheFrameSizeAreSplit(t *testing.T) {

@@ -102,7 +102,7 @@ var collectionMutations = []mutation{
 	newMutation("G10.reply", "TestPrepareWaitsForIntentRecordInAnotherBatch", "protocol/agent/prepare.go",
 		" || key.requiredWrite != 0 && key.key.hasPendingIntent()", ""),
 	newMutation("G10.overwrite", "all", "protocol/agent/intent.go",
-		"		a.freeUnusedIntent(written)", "if !result.Mismatch { written.keyCount += 1 << 20; a.freeIntents = append(a.freeIntents, written) }"),
+		"		a.freeUnusedIntent(written)", "written.keyCount += 1 << 20; a.freeIntents = append(a.freeIntents, written)"),
 	newMutation("G10.mismatch", "all", "protocol/agent/ownership.go",
 		"if !result.Mismatch {", "if !result.Mismatch || storeKey != record.ShardKey {"),
 	newMutation("G10.inUse", "all", "protocol/agent/intent.go",

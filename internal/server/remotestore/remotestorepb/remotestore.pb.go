@@ -128,7 +128,9 @@ type Reply struct {
 	// The results exceed the size of a frame.
 	IsTooLarge bool `protobuf:"varint,6,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
 	// The node runs agents itself.
-	IsRefused     bool `protobuf:"varint,7,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsRefused bool `protobuf:"varint,7,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// The history of the shard. accept-loss and a bootstrap change it.
+	HistoryId     uint64 `protobuf:"varint,8,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Reply) GetIsRefused() bool {
 		return x.IsRefused
 	}
 	return false
+}
+
+func (x *Reply) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 // Item is an operation, a result or an entry.
@@ -305,7 +314,7 @@ const file_jubilee_remotestore_v1_remotestore_proto_rawDesc = "" +
 	"scan_start\x18\x05 \x01(\fR\tscanStart\x12\x19\n" +
 	"\bscan_end\x18\x06 \x01(\fR\ascanEnd\x12\x1d\n" +
 	"\n" +
-	"scan_limit\x18\a \x01(\rR\tscanLimit\"\xd5\x01\n" +
+	"scan_limit\x18\a \x01(\rR\tscanLimit\"\xf4\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x05items\x18\x02 \x03(\v2\x1c.jubilee.remotestore.v1.ItemR\x05items\x12\x19\n" +
@@ -315,7 +324,9 @@ const file_jubilee_remotestore_v1_remotestore_proto_rawDesc = "" +
 	"\fis_too_large\x18\x06 \x01(\bR\n" +
 	"isTooLarge\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\a \x01(\bR\tisRefused\"x\n" +
+	"is_refused\x18\a \x01(\bR\tisRefused\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\b \x01(\x04R\thistoryId\"x\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

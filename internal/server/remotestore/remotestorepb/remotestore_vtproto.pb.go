@@ -132,6 +132,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsRefused {
 		i--
 		if m.IsRefused {
@@ -327,6 +332,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.IsRefused {
 		n += 2
+	}
+	if m.HistoryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -782,6 +790,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
