@@ -37,7 +37,7 @@ func (r *prepareRequest) waitForCapacity() bool {
 			return false
 		}
 		key.setCapacityState(capacityAwaited)
-		if r.setBlocker(k, nil); isFirst {
+		if r.setBlocker(k, nil); isFirst && len(k.undecided) > 0 { // Otherwise the versions wait for a pre-image (S2).
 			r.setBlocker(k, k.undecided[0].attempt)
 			r.superviseBlocker(k.undecided[0].attempt)
 		}
@@ -55,7 +55,7 @@ func (p *prepareKey) isFirstForCapacity() bool {
 
 func (p *prepareKey) hasCapacity() bool {
 	k := p.key
-	return len(k.undecided) == 0 ||
+	return len(k.undecided)+len(k.committed) == 0 ||
 		len(k.undecided)+len(k.committed) < p.request.agent.config.MaxKeyVersions && k.versionBytes+p.sizeBytes <= maxVersionBytes
 }
 

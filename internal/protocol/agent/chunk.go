@@ -77,9 +77,10 @@ func restoreEntries(state *item.Item, data *record.Data, chunks []record.Chunk) 
 	return restored
 }
 
-// splitEntries returns the chunk runs and the inline entries that together give the entries of state.
-func (c *chunkState) splitEntries(state *item.Item) ([]*record.ChunkRun, []*record.Entry) {
-	if c == nil || len(c.runs) == 0 {
+// splitEntries returns the chunk runs and the inline entries that together give the entries of state. The deletions
+// in the overlay have no bound during a spill, so the item itself replaces an overlay that exceeds both it and chunkBytes.
+func (c *chunkState) splitEntries(state *item.Item, chunkBytes int) ([]*record.ChunkRun, []*record.Entry) {
+	if c == nil || len(c.runs) == 0 || c.overlay.sizeBytes > max(sumEncodedBytes(state), chunkBytes) {
 		return nil, state.ListEntries()
 	}
 	return c.runs, c.overlay.entries.Values()

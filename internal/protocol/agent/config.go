@@ -7,6 +7,8 @@ type Config struct {
 	Shard, ShardCount int
 	// Owner is a random non-zero number that no other Agent has.
 	Owner uint64
+	// ReportRefusal is told when the store refuses a data record permanently. It must not block.
+	ReportRefusal func(error)
 
 	// IDRetention is how far idHorizon trails the cluster time (G7).
 	IDRetention time.Duration
@@ -79,6 +81,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		Shard:                    shard,
 		ShardCount:               shardCount,
 		Owner:                    owner,
+		ReportRefusal:            func(error) {},
 		IDRetention:              idRetention,
 		IDFutureTolerance:        min(max(idRetention, time.Minute), 10*time.Minute),
 		CeilingLookahead:         time.Second,

@@ -38,6 +38,8 @@ type harness struct {
 	// events describes the messages that the agent has sent since the last step.
 	events    []string
 	lastReply *message.Message
+	// interceptBatch, if set, reports whether it has taken the batch.
+	interceptBatch func(kv.Batch, func([]kv.Result, error)) bool
 }
 
 func newHarness(adjustConfig func(*Config)) *harness {
@@ -51,12 +53,23 @@ func newHarness(adjustConfig func(*Config)) *harness {
 	return h
 }
 
+// replaceAgent lets a new agent with an empty cache take the shard.
+func (h *harness) replaceAgent() {
+	config := h.agent.config
+	config.Owner++
+	h.agent.StopServing()
+	h.agent = New(config, h)
+	h.advanceTime(time.Millisecond)
+}
+
 func (h *harness) GetElapsed() time.Duration                  { return h.now }
 func (h *harness) GetClusterTimeMs() int64                    { return testTimeMs + h.now.Milliseconds() }
 func (h *harness) GetResolvedState(int) *record.ResolvedState { return nil }
 
 func (h *harness) Submit(batch kv.Batch, done func([]kv.Result, error)) {
-	h.store.Submit(0, batch, deferCompletion(h, done))
+	if h.interceptBatch == nil || !h.interceptBatch(batch, done) {
+		h.store.Submit(0, batch, deferCompletion(h, done))
+	}
 }
 
 func (h *harness) Scan(request kv.ScanRequest, done func(kv.ScanResult, error)) {

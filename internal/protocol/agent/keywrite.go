@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/prefetch"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -120,7 +122,7 @@ func (a *Agent) buildDataRecord(k *keyState) *record.Data {
 	state := k.base.GetItem()
 	data := &a.scratchData
 	data.Epoch, data.BaseTs, data.Exists, data.Value = a.getEpoch(), k.base.GetTs(), state != nil, state.GetValue()
-	data.ChunkRuns, data.Entries = k.chunks.splitEntries(state)
+	data.ChunkRuns, data.Entries = k.chunks.splitEntries(state, a.config.ChunkBytes)
 	data.Versions = resetSlice(data.Versions)
 	for _, v := range k.committed {
 		data.Versions = append(data.Versions, v.stored)
@@ -168,4 +170,21 @@ func (a *Agent) canDeleteTombstone(k *keyState) bool {
 	resolvedState := a.GetResolvedState()
 	isListed := slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), func(unresolved *record.UnresolvedVersion) bool { return unresolved.Key == k.key })
 	return k.base.GetTs() <= resolvedState.GetResolvedTs() && !isListed
+}
+
+// handleRefusal handles an operation that the store will never execute. For the CAS of a data record, it fails the Prepares of the
+// new versions, and continues from the stored record. Otherwise, or if an earlier copy may apply, only a takeover is safe.
+func (a *Agent) handleRefusal(operation kv.Operation, refused completion, cause error) {
+	k, err := refused.key, fmt.Errorf("access store key %q of shard %d: %w", operation.Key, a.config.Shard, cause)
+	if k == nil || operation.Kind == kv.GetRelaxed || refused.isRepeated {
+		a.stopWithError(err)
+		return
+	}
+	a.config.ReportRefusal(err)
+	for _, v := range k.unsettled[:k.writingVersionCount] {
+		for !v.isStored && v.attempt != nil && len(v.attempt.prepares) > 0 {
+			v.attempt.prepares[0].finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Key: k.key, Detail: err.Error()})
+		}
+	}
+	a.handleCASResult(k, kv.Result{Mismatch: true})
 }

@@ -139,7 +139,7 @@ func (a *Agent) verifyOwnRecord(storeKey string, expected []byte, done func(kv.V
 		} else {
 			a.stopAfterLostWrite(storeKey)
 		}
-	}, func() { a.verifyOwnRecord(storeKey, expected, done) })
+	}, func() { a.verifyOwnRecord(storeKey, expected, done) }, nil)
 }
 
 // verifyEpoch stops the agent if a record was written in a higher epoch (O5).

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ type completion struct {
 	// handleKey and key replace done for the Get or CAS of a data record. That needs no closure, and allows a prefetch.
 	handleKey func(*Agent, *keyState, kv.Result)
 	key       *keyState
+	// isRepeated reports that an earlier copy of the operation has no result, and may still apply.
+	isRepeated bool
 }
 
 // operationList holds operations that are repeated unchanged until the store gives a result.
@@ -137,7 +140,13 @@ func (a *Agent) submitNextBatch(queue *operationList, start int, isChecked bool)
 		sizeBytes += len(queue.operations[end].Key) + len(queue.operations[end].Value)
 	}
 	operations := append(make([]kv.Operation, 0, end-start+1), queue.operations[start:end]...)
-	completions, submittedAt := slices.Clone(queue.completions[start:end]), a.now
+	a.submitQueuedBatch(queue, operations, slices.Clone(queue.completions[start:end]), isChecked)
+	return end
+}
+
+// submitQueuedBatch submits operations, which return to queue if the store is unavailable.
+func (a *Agent) submitQueuedBatch(queue *operationList, operations []kv.Operation, completions []completion, isChecked bool) {
+	submittedAt := a.now
 	a.submitBatch(operations, isChecked, func(results []kv.Result) {
 		if a.endBatch(queue); isChecked {
 			addLatencySample(&a.writeLatency, a.now-submittedAt, time.Millisecond)
@@ -147,14 +156,23 @@ func (a *Agent) submitNextBatch(queue *operationList, start int, isChecked bool)
 		a.endBatch(queue)
 		for index, operation := range operations {
 			operation.Headroom = nil // The store may still be using it.
+			completions[index].isRepeated = true
 			if operation.Kind == kv.CompareAndDelete {
 				a.retriedDeletions.addOperation(operation, completions[index])
 			} else if operation.Kind != kv.GetRelaxed || !a.abandonLoad(completions[index].key) {
 				queue.addOperation(operation, completions[index])
 			}
 		}
+	}, func(err error) {
+		if a.endBatch(queue); len(operations) == 1 {
+			a.handleRefusal(operations[0], completions[0], err)
+			return
+		}
+		for index, operation := range operations {
+			operation.Headroom = nil
+			a.submitQueuedBatch(queue, []kv.Operation{operation}, completions[index:index+1], isChecked)
+		}
 	})
-	return end
 }
 
 // abandonLoad forgets k, which may be nil, if it has never been loaded and nothing waits for it. Its Get must not be in flight.
@@ -203,12 +221,12 @@ func (a *Agent) submitCheck(tasks []*task) {
 				a.queuedChecks = append(a.queuedChecks, t)
 			}
 		}
-	})
+	}, nil)
 }
 
 // submitBatch submits operations, followed by an ownership check if isChecked is set. It calls
-// done with the results, or retry some time after an error.
-func (a *Agent) submitBatch(operations []kv.Operation, isChecked bool, done func([]kv.Result), retry func()) {
+// done with the results, or retry some time after an error. handleRefusal, unless it is nil, gets a permanent error.
+func (a *Agent) submitBatch(operations []kv.Operation, isChecked bool, done func([]kv.Result), retry func(), handleRefusal func(error)) {
 	batch := kv.Batch{Operations: operations, HasFinalGet: isChecked}
 	var check checkStart
 	if isChecked {
@@ -217,7 +235,10 @@ func (a *Agent) submitBatch(operations []kv.Operation, isChecked bool, done func
 		check = checkStart{a.startedCheckCount, a.unverifiedStatusCount, a.clock.Read()}
 	}
 	a.environment.Submit(batch, func(results []kv.Result, err error) {
-		if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(results)-1])) {
+		if handleRefusal != nil && a.err == nil && errors.Is(err, kv.ErrInvalidRequest) {
+			a.updateTime()
+			handleRefusal(err)
+		} else if a.acceptCompletion(err, retry) && (!isChecked || a.verifyOwnership(results[len(results)-1])) {
 			if check.number > a.passedCheck.number {
 				a.passedCheck = check
 			}
@@ -230,7 +251,7 @@ func (a *Agent) submitBatch(operations []kv.Operation, isChecked bool, done func
 func (a *Agent) executeOperation(operation kv.Operation, done func(kv.Result)) {
 	a.submitBatch([]kv.Operation{operation}, false,
 		func(results []kv.Result) { done(results[0]) },
-		func() { a.executeOperation(operation, done) })
+		func() { a.executeOperation(operation, done) }, nil)
 }
 
 // scanPage reads one page, repeating the request until it succeeds.
@@ -242,13 +263,15 @@ func (a *Agent) scanPage(request kv.ScanRequest, done func(kv.ScanResult)) {
 	})
 }
 
-// acceptCompletion reports whether a store result should be used. After an error it schedules retry.
+// acceptCompletion reports whether a store result should be used. After an error it schedules retry, or stops the agent if that cannot succeed.
 func (a *Agent) acceptCompletion(err error, retry func()) bool {
 	if a.err != nil {
 		return false
 	}
 	a.updateTime()
-	if err != nil {
+	if errors.Is(err, kv.ErrInvalidRequest) {
+		a.stopWithError(fmt.Errorf("use the store of shard %d: %w", a.config.Shard, err))
+	} else if err != nil {
 		a.countPath(pathStoreRetry)
 		a.scheduleAfter(a.config.RetryInterval, retry)
 	}
