@@ -40,6 +40,17 @@ func newSource[T any](load func() (*T, error), paths ...string) (*Source[T], err
 // GetCurrent returns the latest valid value, which must not be modified.
 func (s *Source[T]) GetCurrent() *T { return s.current.Load() }
 
+// ReadLatest returns the value that the files hold now, or GetCurrent if they are invalid. It precedes the refusal of a
+// secret, which another process may have loaded first. It does not replace the current value, since a copy may be in progress.
+func (s *Source[T]) ReadLatest() *T {
+	s.mutex.Lock() // Bounds the threads and file descriptors that invalid secrets take.
+	defer s.mutex.Unlock()
+	if value, err := s.load(); err == nil {
+		return value
+	}
+	return s.GetCurrent()
+}
+
 // Watch follows the files until ctx ends. Invalid files are logged, and the previous value stays in
 // use. afterPoll, if not nil, is called after every poll.
 func (s *Source[T]) Watch(ctx context.Context, logger *slog.Logger, afterPoll func()) {

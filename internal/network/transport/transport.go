@@ -5,7 +5,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -13,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/anonymous"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -26,7 +26,7 @@ type NodeID = topology.NodeID
 var ErrClosed = errors.New("connection closed locally")
 
 const (
-	// maxPendingHandshakes bounds unauthenticated connections. Further ones wait in the listen backlog.
+	// maxPendingHandshakes bounds unauthenticated connections. A further one replaces one that has exceeded its grace period, or waits.
 	maxPendingHandshakes = 512
 	acceptRetryDelay     = 50 * time.Millisecond
 	refusalLogInterval   = time.Second
@@ -216,8 +216,7 @@ func Listen(address string) (net.Listener, error) {
 
 // Serve accepts connections from a TCP listener in the background, until Close closes it.
 func (t *Transport) Serve(listener net.Listener) {
-	tlsConfig := withFullRecords(t.config.Credentials.NewServerConfig())
-	pendingHandshakes := make(chan struct{}, min(maxPendingHandshakes, filelimit.GetMaxHandshakes()))
+	pendingHandshakes := anonymous.NewLimiter(func() int { return min(maxPendingHandshakes, filelimit.GetMaxHandshakes()) })
 	t.goroutines.Go(func() {
 		<-t.ctx.Done()
 		listener.Close()
@@ -233,10 +232,9 @@ func (t *Transport) Serve(listener net.Listener) {
 				}
 				continue
 			}
-			pendingHandshakes <- struct{}{}
+			slot, _ := pendingHandshakes.AcquireSlot(t.ctx, socket, clientHelloGracePeriod)
 			t.goroutines.Go(func() {
-				session, err := t.openSession(t.ctx, socket, func(socket net.Conn) *tls.Conn { return tls.Server(socket, tlsConfig) }, t.acceptHello)
-				<-pendingHandshakes
+				session, err := t.acceptSession(socket, slot)
 				if err != nil {
 					t.logRefusal(err)
 					return

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,9 @@ var ErrInvalid = errors.New("invalid session token")
 
 // Codec formats and parses the tokens of one cluster. It is safe for concurrent use.
 type Codec struct {
+	// ReadLatestSecrets, if set before the first use, supplies further secrets for a token that those of SetSecrets refuse.
+	ReadLatestSecrets func() [][]byte
+
 	clusterID string
 	signers   atomic.Pointer[[]*signer]
 }
@@ -52,7 +56,9 @@ func NewCodec(secret []byte, clusterID string) *Codec {
 }
 
 // SetSecrets makes Format use the first of secrets, and Parse accept all of them.
-func (c *Codec) SetSecrets(secrets [][]byte) {
+func (c *Codec) SetSecrets(secrets [][]byte) { c.signers.Store(new(c.newSigners(secrets))) }
+
+func (c *Codec) newSigners(secrets [][]byte) []*signer {
 	signers := make([]*signer, len(secrets))
 	for index, secret := range secrets {
 		derivation := hmac.New(sha256.New, secret)
@@ -60,7 +66,7 @@ func (c *Codec) SetSecrets(secrets [][]byte) {
 		key := derivation.Sum(nil)
 		signers[index] = &signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
 	}
-	c.signers.Store(&signers)
+	return signers
 }
 
 // Format returns the token of timestamp.
@@ -108,10 +114,11 @@ func (c *Codec) parseElement(text string) (hlc.Timestamp, error) {
 		return 0, fmt.Errorf("%w: format version %d is not the supported version %d", ErrInvalid, decoded[0], formatVersion)
 	}
 	timestamp := binary.BigEndian.Uint64(decoded[1:])
-	for _, signer := range *c.signers.Load() {
-		if hmac.Equal([]byte(signer.formatToken(timestamp)), []byte(text)) && timestamp <= hlc.MaxValid {
-			return timestamp, nil
-		}
+	hasSigned := func(s *signer) bool {
+		return hmac.Equal([]byte(s.formatToken(timestamp)), []byte(text)) && timestamp <= hlc.MaxValid
+	}
+	if slices.ContainsFunc(*c.signers.Load(), hasSigned) || c.ReadLatestSecrets != nil && slices.ContainsFunc(c.newSigners(c.ReadLatestSecrets()), hasSigned) {
+		return timestamp, nil
 	}
 	return 0, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
 }

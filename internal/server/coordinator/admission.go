@@ -12,6 +12,7 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -81,11 +82,27 @@ func (h *admissionHandler) admitRequest(next http.Handler, contentType string) h
 	return h.newCallHandler(next, call)
 }
 
+// findTokenIndex returns the index in tokens of the bearer token in authorization, or -1.
+func findTokenIndex(tokens *credentials.Secrets, authorization string) int {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return -1
+	}
+	return tokens.FindIndex(token)
+}
+
+func (h *admissionHandler) isAuthenticated(authorization string) bool {
+	return findTokenIndex(h.options.APITokens.GetCurrent(), authorization) >= 0
+}
+
 // authenticateCaller checks the header Authorization against the tokens that are accepted now.
 func (h *admissionHandler) authenticateCaller(header http.Header) error {
-	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
-	switch index := h.options.APITokens.GetCurrent().FindIndex(token); {
-	case index < 0 || !strings.EqualFold(scheme, "Bearer"):
+	index := findTokenIndex(h.options.APITokens.GetCurrent(), header.Get("Authorization"))
+	if index < 0 {
+		index = findTokenIndex(h.options.APITokens.ReadLatest(), header.Get("Authorization"))
+	}
+	switch {
+	case index < 0:
 		h.metrics.unauthenticated.Inc()
 		return newAPIError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token`))
 	case index > 0:

@@ -87,7 +87,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer stopProbing()
 	server := &httpserver.Server{
-		SelectHandler: s.newHandlerSelector(ctx), Workers: s.service.workers, Logger: s.options.Logger,
+		SelectHandler: s.newHandlerSelector(ctx), IsAuthenticated: s.admission.isAuthenticated, Workers: s.service.workers, Logger: s.options.Logger,
 		HandlerTimeout:  max(maxCallTimeout, s.options.DefaultTimeout) + s.options.DefaultTimeout,
 		TransferTimeout: transferTimeout, IdleTimeout: idleTimeout, ShutdownTimeout: s.options.ShutdownTimeout, MaxDiscardedBytes: maxDiscardedBytes,
 	}

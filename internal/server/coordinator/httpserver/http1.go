@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"strings"
 
@@ -12,11 +13,14 @@ import (
 func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 2 {
 		if socket, buffers, err := http.NewResponseController(writer).Hijack(); err == nil {
-			defer s.releaseConnection()
+			defer s.releaseConnection(socket)
 			firstLine, _, _ := strings.Cut(http2.ClientPreface, "SM")
 			s.serveHTTP2(socket, io.MultiReader(strings.NewReader(firstLine), buffers.Reader))
 		}
 		return
+	}
+	if s.IsAuthenticated(request.Header.Get("Authorization")) {
+		s.releaseAnonymousSlot(request.Context().Value(socketKey{}).(net.Conn))
 	}
 	body, selected := &http1Body{source: request.Body}, *request
 	selected.Body = body

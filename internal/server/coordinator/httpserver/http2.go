@@ -3,7 +3,6 @@ package httpserver
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"math"
@@ -46,10 +45,11 @@ type http2Connection struct {
 	mutex sync.Mutex
 	http2Output
 	// streams holds each stream until its handler returns, so resets cannot raise the number of handlers.
-	streams                   map[uint32]*http2Stream
-	lastStreamID, lastResetID uint32
-	receiveWindow             receiveWindow
-	initialSendWindow         int
+	streams                                map[uint32]*http2Stream
+	lastStreamID, lastResetID              uint32
+	receiveWindow                          receiveWindow
+	initialSendWindow                      int
+	outputLimitBytes, anonymousStreamCount int
 	// isClosing is set by GOAWAY. The output is closed after the last stream.
 	isClosing bool
 }
@@ -62,7 +62,7 @@ func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
 	_ = socket.SetDeadline(time.Now().Add(headerTimeout)) // If a deadline cannot be set, reads and writes fail too.
 	c := &http2Connection{
 		server: s, socket: socket, input: input, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{},
-		receiveWindow: receiveWindow{sizeBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes,
+		receiveWindow: receiveWindow{sizeBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes, outputLimitBytes: maxAnonymousOutputBytes,
 	}
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(c.input, preface); err != nil || string(preface) != http2.ClientPreface {
@@ -82,20 +82,13 @@ func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
 	c.mutex.Unlock()
 	c.handlers.Wait()
 	writer.Wait()
-	_, _ = io.Copy(io.Discard, c.getTCPSocket())
-}
-
-func (c *http2Connection) getTCPSocket() net.Conn {
-	if secured, isTLS := c.socket.(*tls.Conn); isTLS {
-		return secured.NetConn()
-	}
-	return c.socket
+	_, _ = io.Copy(io.Discard, unwrapTLS(c.socket))
 }
 
 // closeOutput makes reads fail after lingerTimeout.
 func (c *http2Connection) closeOutput() {
 	_ = c.socket.(interface{ CloseWrite() error }).CloseWrite() // The peer may have closed the connection.
-	time.AfterFunc(lingerTimeout, func() { c.getTCPSocket().Close() })
+	time.AfterFunc(lingerTimeout, func() { unwrapTLS(c.socket).Close() })
 }
 
 // Read implements IdleTimeout.
@@ -114,7 +107,7 @@ func (c *http2Connection) readFrames() error {
 			err = c.header.decodeFrame(frame)
 		}
 		c.mutex.Lock()
-		for c.output.Len() > maxOutputBytes && c.outputErr == nil { // A peer that does not read gets no further replies queued.
+		for c.output.Len() > c.outputLimitBytes && c.outputErr == nil { // A peer that does not read gets no further replies queued.
 			c.outputTaken.Wait()
 		}
 		if err == nil {

@@ -17,9 +17,10 @@ import (
 
 // http2Stream is the body of one request, and sends its reply.
 type http2Stream struct {
-	connection *http2Connection
-	id         uint32
-	cancel     context.CancelFunc
+	connection  *http2Connection
+	id          uint32
+	cancel      context.CancelFunc
+	isAnonymous bool
 	// changed follows every change that can end a wait of Read or sendBody.
 	changed sync.Cond
 	// err is set when the stream was reset, or its handler has returned.
@@ -41,19 +42,23 @@ type http2Stream struct {
 
 // openStream refuses the request that c.header holds, or starts its handler.
 func (c *http2Connection) openStream(id uint32) error {
-	if c.lastStreamID = id; c.isClosing || len(c.streams) >= maxStreamCount {
+	isAnonymous := !c.authenticateRequest()
+	if c.lastStreamID = id; c.isClosing || len(c.streams) >= maxStreamCount || isAnonymous && !c.tryAcquireAnonymousStream() {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	fields := c.header.fields
 	path, _, _ := strings.Cut(fields.findValue(":path"), "?")
 	handler := c.server.SelectHandler(path, fields.findValue("content-type"))
 	if reply, isFixed := handler.(*FixedReply); isFixed && fields.findValue(":method") != http.MethodHead && c.tryEncodeFixedReply(id, reply) {
+		if isAnonymous {
+			c.releaseAnonymousStream()
+		}
 		return nil
 	}
 	request, isValid := fields.newRequest()
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &http2Stream{
-		connection: c, id: id, cancel: cancel, sendWindow: c.initialSendWindow, receiveWindow: receiveWindow{sizeBytes: minStreamWindowBytes},
+		connection: c, id: id, cancel: cancel, isAnonymous: isAnonymous, sendWindow: c.initialSendWindow, receiveWindow: receiveWindow{sizeBytes: minStreamWindowBytes},
 		missingBytes: request.ContentLength, hasLength: request.ContentLength >= 0, readDeadline: time.Now().Add(c.server.TransferTimeout),
 	}
 	s.changed.L, c.streams[id], request.Body = &c.mutex, s, s
@@ -128,7 +133,9 @@ func (s *http2Stream) closeStream(isReplyComplete bool) {
 		c.resetStream(s.id, http2.ErrCodeNo)
 	}
 	s.abortStream(http.ErrBodyReadAfterClose)
-	delete(c.streams, s.id)
+	if delete(c.streams, s.id); s.isAnonymous {
+		c.releaseAnonymousStream()
+	}
 }
 
 // waitForChange releases the mutex of the connection while it waits. A zero deadline means none.

@@ -16,8 +16,10 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"jubilee.example/jubilee/internal/base/anonymous"
 	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/base/workerpool"
 )
@@ -36,6 +38,8 @@ type Server struct {
 	// SelectHandler runs on the goroutine that reads the connection, so it must not block. The Server calls the
 	// result exactly once, unless it is a *FixedReply. path has no query, and is not unescaped.
 	SelectHandler func(path, contentType string) http.Handler
+	// IsAuthenticated checks the header Authorization of a request, to limit anonymous callers. It must not block.
+	IsAuthenticated func(authorization string) bool
 	// Workers runs the handlers of HTTP/2 requests.
 	Workers   *workerpool.Pool
 	TLSConfig *tls.Config
@@ -57,6 +61,11 @@ type Server struct {
 	// unusedConnections maps each connection without a request to the result of its context.AfterFunc.
 	unusedConnections sync.Map
 	logLimiter        rate.Sometimes
+
+	anonymousLimiter *anonymous.Limiter
+	// anonymousSlots maps the TCP socket of each anonymous connection to its *anonymous.Slot.
+	anonymousSlots         sync.Map
+	sharedAnonymousStreams *semaphore.Weighted
 }
 
 // Serve serves a TCP listener until ctx ends or listener is closed. It then completes the requests in progress.
@@ -66,9 +75,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	lifetime, closeConnections := context.WithCancel(context.Background())
 	defer closeConnections()
 	s.lifetime, s.shutdown, s.logLimiter.Interval = lifetime, shutdown, time.Second
+	s.anonymousLimiter = anonymous.NewLimiter(func() int { return min(maxAnonymousConnections, filelimit.GetMaxHandshakes()) })
+	s.sharedAnonymousStreams = semaphore.NewWeighted(maxSharedAnonymousStreams)
 	server := &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP1), ConnState: s.trackConnection, ErrorLog: log.New(errorLog{s}, "", 0),
 		BaseContext: func(net.Listener) context.Context { return lifetime },
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			return context.WithValue(ctx, socketKey{}, socket)
+		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, _ http.Handler) { s.serveHTTP2(socket, socket) },
 		},
@@ -103,7 +117,7 @@ func (s *Server) trackConnection(socket net.Conn, state http.ConnState) {
 		return
 	}
 	if s.markConnectionUsed(socket); state == http.StateClosed {
-		s.releaseConnection()
+		s.releaseConnection(socket)
 	}
 }
 
@@ -113,7 +127,8 @@ func (s *Server) markConnectionUsed(socket net.Conn) {
 	}
 }
 
-func (s *Server) releaseConnection() {
+func (s *Server) releaseConnection(socket net.Conn) {
+	s.releaseAnonymousSlot(socket)
 	s.connectionCount.Add(-1)
 	s.connections.Done()
 }
@@ -127,9 +142,13 @@ type limitedListener struct {
 func (l limitedListener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
 		maxCount := filelimit.GetMaxConnections()
-		if err != nil || l.server.connectionCount.Load() < int64(maxCount) {
-			return socket, err
+		if int(l.server.connectionCount.Load())-l.server.anonymousLimiter.GetSlotCount() < maxCount {
+			l.server.acquireAnonymousSlot(socket)
+			return socket, nil
 		}
 		socket.Close()
 		l.server.logWarning("connection refused; raise the limit on open files", "max_connections", maxCount)

@@ -80,6 +80,7 @@ func startServer(t *testing.T, changeOptions ...func(*Server)) *testServer {
 	handlers := s.newHandlers()
 	server := &Server{
 		SelectHandler: func(path, _ string) http.Handler { return cmp.Or(handlers[path], http.NotFoundHandler()) }, Workers: workerpool.New(ctx.Done()), Logger: slog.New(slog.DiscardHandler),
+		IsAuthenticated: func(string) bool { return true },
 		TransferTimeout: time.Hour, IdleTimeout: time.Hour, ShutdownTimeout: time.Hour, MaxDiscardedBytes: testMaxDiscardedBytes,
 	}
 	for _, change := range changeOptions {
