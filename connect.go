@@ -2,6 +2,7 @@ package jubilee
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -21,9 +22,11 @@ func describeCluster(config *topology.Config, logger *slog.Logger) (writerhost.C
 	installedKeys := keys.GetCurrent()
 	tokens := token.NewCodec((*installedKeys)[0], config.ClusterID)
 	tokens.SetSecrets(*installedKeys)
+	tokens.ReadLatestSecrets = func() [][]byte { return *keys.ReadLatest() }
 	return writerhost.Cluster{
-		ShardCount: config.ShardCount,
-		Tokens:     tokens,
+		CredentialsID: credentials.FormatID(config),
+		ShardCount:    config.ShardCount,
+		Tokens:        tokens,
 		WatchTokens: func(ctx context.Context) {
 			keys.Watch(ctx, logger, func() {
 				if current := keys.GetCurrent(); current != installedKeys {
@@ -55,7 +58,7 @@ func followConfig(ctx context.Context, configs *credentials.Source[topology.Conf
 		if err == nil {
 			logger.Info("client reconnected", "cluster_id", next.ClusterID, "previous_cluster_id", applied.ClusterID)
 			applied, loggedError = next, ""
-		} else if err.Error() != loggedError {
+		} else if err.Error() != loggedError && !errors.Is(err, writerhost.ErrCredentialsPinned) {
 			logger.Error("client keeps its previous configuration", "error", err)
 			loggedError = err.Error()
 		}

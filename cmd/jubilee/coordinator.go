@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/coordinator"
@@ -63,22 +64,29 @@ func (c *coordinatorCommand) serveUntilClusterChanges(ctx context.Context, env *
 	defer watcher.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cluster := configs.GetCurrent()
+	cluster, loggedError := configs.GetCurrent(), ""
 	watcher.Go(func() {
 		configs.Watch(ctx, slog.New(slog.DiscardHandler), func() { // The library logs the changes.
-			if next := configs.GetCurrent(); (next.ClusterID != cluster.ClusterID || next.CredentialsDirectory != cluster.CredentialsDirectory) && c.hasCredentials(next) {
+			next := configs.GetCurrent()
+			if credentials.FormatID(next) == credentials.FormatID(cluster) {
+				return
+			}
+			if err := c.checkCredentials(next); err == nil {
 				cancel()
+			} else if err.Error() != loggedError {
+				env.Logger.Error("coordinator keeps its previous cluster", "cluster_id", cluster.ClusterID, "next_cluster_id", next.ClusterID, "error", err)
+				loggedError = err.Error()
 			}
 		})
 	})
 	return c.serveCluster(ctx, env, cluster)
 }
 
-func (c *coordinatorCommand) hasCredentials(cluster *topology.Config) bool {
+func (c *coordinatorCommand) checkCredentials(cluster *topology.Config) error {
 	_, _, optionsErr := c.loadOptions(cluster)
 	_, certificateErr := credentials.Load(cluster, credentials.Identity{Role: credentials.RoleClient})
 	_, keyErr := credentials.LoadSessionTokenKeys(cluster)
-	return errors.Join(optionsErr, certificateErr, keyErr) == nil
+	return errors.Join(optionsErr, certificateErr, keyErr)
 }
 
 func (c *coordinatorCommand) serveCluster(ctx context.Context, env *environment, cluster *topology.Config) error {
@@ -102,6 +110,10 @@ func (c *coordinatorCommand) serveCluster(ctx context.Context, env *environment,
 		return withExitCode(exitUsage, err)
 	}
 	defer client.Close()
+	// The API tokens in options authorize only this cluster.
+	if actual, expected := (*writerhost.Handle)(client).PinCredentials(), credentials.FormatID(cluster); actual != expected {
+		return fmt.Errorf("%s changed during the start, from %s to %s", c.Config, expected, actual)
+	}
 	server, err := coordinator.NewServer(client, options)
 	if err != nil {
 		return err

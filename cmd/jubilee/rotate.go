@@ -31,9 +31,9 @@ type rotateCommand struct {
 var nextRotationActions = map[[2]string]string{
 	{"certificates", "begin"}:       "Include the coordinators, the library clients, and the callers of TLS coordinators. Then run the step switch.",
 	{"certificates", "switch"}:      "Then run the step finish.",
-	{"api-token", "begin"}:          "Wait until every coordinator logs \"credentials reloaded\". Then run the step switch.",
+	{"api-token", "begin"}:          "Include every coordinator. Then run the step switch.",
 	{"api-token", "switch"}:         "Give api-token to every caller. Run the step finish once jubilee_coordinator_alternate_token_requests_total stops increasing.",
-	{"session-token-key", "begin"}:  "Wait until every coordinator and library client logs \"credentials reloaded\". Then run the step switch.",
+	{"session-token-key", "begin"}:  "Include every coordinator and library client. Then run the step switch.",
 	{"session-token-key", "switch"}: "Run the step finish once no stored session token, such as a cookie, is older than this step.",
 }
 
@@ -64,18 +64,25 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 	return env.printResult(map[string]any{"credentials_directory": cluster.CredentialsDirectory, "changed_files": files}, strings.TrimSpace(text))
 }
 
-// waitForNodes returns the IDs of the storage nodes once the step can disconnect none of them.
+// waitForNodes returns the IDs of the storage nodes once the step can disconnect none of them. With
+// --force it waits only for one node, whose placement table lists the nodes that need a certificate.
 func (c *rotateCommand) waitForNodes(ctx context.Context, fingerprint string) (nodes []topology.NodeID, err error) {
-	if c.Force {
+	if c.Force && c.Step == credentials.StepFinish {
 		return nil, nil
 	}
 	err = c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		var status *admin.ClusterStatus
 		if err := wait.ForSuccess(ctx, rotationPollInterval, func() error {
 			status = client.GetClusterStatus(ctx, nil)
-			return status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish)
+			if c.Step == credentials.StepSwitch && status.ReachableNodeCount == 0 {
+				return fmt.Errorf("no storage node answers, so the nodes that need a certificate are unknown; start one: %s", status.Nodes[0].Error)
+			}
+			if err := status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish); err != nil && !c.Force {
+				return fmt.Errorf("%w (--force skips this check)", err)
+			}
+			return nil
 		}); err != nil {
-			return fmt.Errorf("step %s changed nothing within --timeout %s (--force skips this check): %w", c.Step, c.Timeout, err)
+			return fmt.Errorf("step %s changed nothing within --timeout %s: %w", c.Step, c.Timeout, err)
 		}
 		for _, node := range status.Nodes {
 			nodes = append(nodes, node.ID)

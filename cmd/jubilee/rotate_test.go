@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -152,4 +153,50 @@ func TestRetiredCertificateLosesItsConnection(t *testing.T) {
 	_, err = network.Dial(t.Context(), 1, nil)
 	require.ErrorContains(t, err, "unknown certificate authority")
 	up.runClient(t, exitSuccess, "", "put", "card", "text")
+}
+
+func TestNewSecretsAreAcceptedBeforeTheirReload(t *testing.T) {
+	t.Parallel()
+	up := startUp(t, t.TempDir(), "--shards=1", "--coordinators=1")
+	cluster, err := topology.Load(up.Config)
+	require.NoError(t, err)
+	for _, step := range []credentials.Step{credentials.StepBegin, credentials.StepSwitch} {
+		_, err = credentials.RotateAPIToken(cluster, step)
+		require.NoError(t, err)
+		_, err = credentials.RotateSessionTokenKey(cluster, step)
+		require.NoError(t, err)
+	}
+	client, err := jubilee.Open(up.Config, jubilee.Options{})
+	require.NoError(t, err)
+	defer client.Close()
+	options, err := apiclient.LoadClientOptions(cluster, cluster.Coordinators[0])
+	require.NoError(t, err)
+	apiClient := apiclient.NewClient(options)
+	defer apiClient.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), processTimeout)
+	defer cancel()
+	_, err = apiClient.Read(ctx, connect.NewRequest(&jubileev1.ReadRequest{
+		SessionToken: string(client.NewSession().GetToken()), Keys: []*jubileev1.KeySelector{{Key: "key"}},
+	}))
+	require.NoError(t, err)
+}
+
+func TestForcedSwitchIssuesCertificatesForAddedNodes(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	up := startUp(t, directory, "--shards=1", "--coordinators=0")
+	runBinary(t, exitSuccess, "", "node", "add", "--config", up.Config, transporttest.ReserveAddress(t))
+	for _, name := range []string{"storage-4.crt", "storage-4.key"} { // Another host has issued them.
+		require.NoError(t, os.Remove(filepath.Join(directory, "credentials", name)))
+	}
+	up.runClient(t, exitSuccess, "", "rotate", "certificates", "begin")
+	signalNodes := func(signal syscall.Signal) {
+		for _, node := range up.StorageNodes {
+			require.NoError(t, syscall.Kill(node.PID, signal))
+		}
+	}
+	signalNodes(syscall.SIGSTOP)
+	require.Contains(t, up.runClient(t, exitFailure, "", "rotate", "certificates", "switch", "--force", "--timeout=1s").stderr, "no storage node answers")
+	signalNodes(syscall.SIGCONT)
+	require.Contains(t, up.runClient(t, exitSuccess, "", "rotate", "certificates", "switch", "--force").stdout, "storage-4.key")
 }

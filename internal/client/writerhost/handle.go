@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,9 @@ import (
 // drainPollInterval is the time between two checks of whether a replaced Host still has calls.
 const drainPollInterval = time.Second
 
+// ErrCredentialsPinned is the error of a replacement that PinCredentials excludes.
+var ErrCredentialsPinned = errors.New("the client is pinned to its credentials")
+
 // Handle is the representation of jubilee.Client. It refers to the Host of the current configuration.
 // Its methods are safe for concurrent use.
 type Handle struct {
@@ -19,6 +23,9 @@ type Handle struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+
+	replacementMutex     sync.Mutex
+	areCredentialsPinned bool
 }
 
 // NewHandle returns a Handle of a new Host.
@@ -42,8 +49,21 @@ func (h *Handle) StartWatcher(watch func(ctx context.Context, replace func(clust
 	h.workers.Go(func() { watch(h.ctx, h.replaceHost) })
 }
 
+// PinCredentials refuses each later replacement with another Cluster.CredentialsID, and returns the current one.
+func (h *Handle) PinCredentials() string {
+	h.replacementMutex.Lock()
+	defer h.replacementMutex.Unlock()
+	h.areCredentialsPinned = true
+	return h.GetHost().cluster.CredentialsID
+}
+
 func (h *Handle) replaceHost(cluster Cluster) error {
+	h.replacementMutex.Lock()
+	defer h.replacementMutex.Unlock()
 	previous := h.GetHost()
+	if h.areCredentialsPinned && cluster.CredentialsID != previous.cluster.CredentialsID {
+		return ErrCredentialsPinned
+	}
 	next, err := New(cluster, previous.options)
 	if err != nil {
 		return err

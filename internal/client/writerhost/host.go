@@ -50,6 +50,9 @@ type Options struct {
 
 // Cluster describes the cluster that a Host uses.
 type Cluster struct {
+	// CredentialsID identifies the cluster and the files of its credentials.
+	CredentialsID string
+
 	ShardCount int
 	Tokens     *token.Codec
 	Connect    func(router.Receiver) (router.Router, error)

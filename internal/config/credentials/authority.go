@@ -6,12 +6,15 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"jubilee.example/jubilee/internal/config/topology"
 )
+
+var errClusterMismatch = errors.New("credentials of another cluster")
 
 // authorities is the content of ca.crt: one CA certificate, or the old and the new one during a rotation.
 type authorities []*x509.Certificate
@@ -33,7 +36,7 @@ func readAuthorities(config *topology.Config) (authorities, error) {
 	}
 	for _, certificate := range certificates {
 		if clusterID := certificate.Subject.SerialNumber; clusterID != config.ClusterID {
-			return nil, fmt.Errorf("CA certificate %s belongs to cluster %q, but cluster_id is %q", path, clusterID, config.ClusterID)
+			return nil, fmt.Errorf("%w: CA certificate %s belongs to cluster %q, but cluster_id is %q", errClusterMismatch, path, clusterID, config.ClusterID)
 		}
 	}
 	return certificates, nil

@@ -18,3 +18,8 @@ func LoadConfig(path string) (*Source[topology.Config], error) {
 	}
 	return source, err
 }
+
+// FormatID returns a text that two configurations share only if they name the same credentials of the same cluster.
+func FormatID(config *topology.Config) string {
+	return "cluster " + config.ClusterID + " with the credentials in " + config.CredentialsDirectory
+}

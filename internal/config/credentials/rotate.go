@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"jubilee.example/jubilee/internal/base/atomicfile"
@@ -55,24 +53,22 @@ func rotateSecret(directory, name string, step Step) ([]string, error) {
 	}
 	isBegun := len(accepted) > 0
 	isSwitched := isBegun && current == accepted[len(accepted)-1]
-	var files fileSet
 	switch {
 	case step == StepBegin && isSwitched:
 		return nil, newStepOrderError(step, StepFinish)
 	case step == StepBegin && isBegun:
 		return []string{name + acceptedSuffix}, nil
 	case step == StepBegin:
-		files = fileSet{name + acceptedSuffix: append([]byte(current+"\n"), generateSecret()...)}
+		return replaceFile(directory, name+acceptedSuffix, append([]byte(current+"\n"), generateSecret()...))
 	case !isBegun:
 		return nil, newStepOrderError(step, StepBegin)
 	case step == StepSwitch:
-		files = fileSet{name: []byte(accepted[len(accepted)-1] + "\n")}
+		return replaceFile(directory, name, []byte(accepted[len(accepted)-1]+"\n"))
 	case !isSwitched:
 		return nil, newStepOrderError(step, StepSwitch)
 	default: // An empty file reaches other hosts by the same copy command as every other change.
-		files = fileSet{name + acceptedSuffix: nil}
+		return replaceFile(directory, name+acceptedSuffix, nil)
 	}
-	return files.replaceFiles(directory)
 }
 
 // RotateCertificates takes one step of replacing the CA and every certificate, and returns the names of
@@ -99,6 +95,10 @@ func RotateCertificates(config *topology.Config, step Step, checkCluster func(fi
 	case step == StepFinish && !isSwitched:
 		return nil, newStepOrderError(step, StepSwitch)
 	}
+	// After an interrupted StepSwitch, checkCluster may lack a matching certificate and key.
+	if err := installStagedFiles(directory); err != nil {
+		return nil, err
+	}
 	nodes, err := checkCluster(getFingerprint(newest))
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func RotateCertificates(config *topology.Config, step Step, checkCluster func(fi
 	if step == StepSwitch {
 		return reissueCertificates(config, trusted, nodes)
 	}
-	return fileSet{authorityName + certificateSuffix: encodeCertificate(newest.Raw)}.replaceFiles(directory)
+	return replaceFile(directory, authorityName+certificateSuffix, encodeCertificate(newest.Raw))
 }
 
 func addAuthority(config *topology.Config, trusted authorities) ([]string, error) {
@@ -116,12 +116,11 @@ func addAuthority(config *topology.Config, trusted authorities) ([]string, error
 		return nil, err
 	}
 	// The key is durable before the certificate is listed.
-	delete(files, nextAuthorityName+certificateSuffix)
-	if _, err := files.replaceFiles(config.CredentialsDirectory); err != nil {
+	if _, err := replaceFile(config.CredentialsDirectory, nextAuthorityName+keySuffix, files[nextAuthorityName+keySuffix]); err != nil {
 		return nil, err
 	}
 	bundle := append(encodeCertificate(trusted[0].Raw), encodeCertificate(next.Leaf.Raw)...)
-	return fileSet{authorityName + certificateSuffix: bundle}.replaceFiles(config.CredentialsDirectory)
+	return replaceFile(config.CredentialsDirectory, authorityName+certificateSuffix, bundle)
 }
 
 func reissueCertificates(config *topology.Config, trusted authorities, nodes []topology.NodeID) ([]string, error) {
@@ -158,24 +157,4 @@ func reissueCertificates(config *topology.Config, trusted authorities, nodes []t
 		return nil, err
 	}
 	return names, atomicfile.Rename(nextKeyPath, filepath.Join(directory, authorityName+keySuffix))
-}
-
-// replaceFiles durably replaces each file by a rename, and returns the sorted names. All are written
-// first, so that a certificate and its key disagree only between two renames.
-func (f fileSet) replaceFiles(directory string) ([]string, error) {
-	staging, err := os.MkdirTemp(directory, ".rotation-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(staging)
-	if err := f.writeFiles(staging, 0o600); err != nil {
-		return nil, err
-	}
-	names := slices.Sorted(maps.Keys(f))
-	for _, name := range names {
-		if err := os.Rename(filepath.Join(staging, name), filepath.Join(directory, name)); err != nil {
-			return nil, err
-		}
-	}
-	return names, atomicfile.SyncDirectory(directory)
 }

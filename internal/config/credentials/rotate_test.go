@@ -91,3 +91,35 @@ func TestSourceLoadsOnlyStableAndValidFiles(t *testing.T) {
 	}
 	require.Equal(t, &Secrets{[]byte("0123456789abcdef"), []byte("fedcba9876543210")}, tokens.GetCurrent())
 }
+
+func TestSwitchInterruptedBetweenCertificateAndKeyCanBeRepeated(t *testing.T) {
+	config := initializeTestCluster(t)
+	_, err := RotateCertificates(config, StepBegin, nil)
+	require.NoError(t, err)
+	keyPath := filepath.Join(config.CredentialsDirectory, "admin.key")
+	require.NoError(t, errors.Join(os.Rename(keyPath, keyPath+".old"), os.Mkdir(keyPath, 0o700))) // The rename of this key fails.
+	_, err = RotateCertificates(config, StepSwitch, acceptCluster)
+	require.ErrorContains(t, err, "admin.key")
+	require.NoError(t, errors.Join(os.Remove(keyPath), os.Rename(keyPath+".old", keyPath)))
+
+	_, err = RotateCertificates(config, StepSwitch, func(string) ([]topology.NodeID, error) {
+		_, err := Load(config, Identity{Role: RoleAdmin})
+		return nil, err
+	})
+	require.NoError(t, err)
+	remainingPaths, _ := filepath.Glob(filepath.Join(config.CredentialsDirectory, ".rotation*"))
+	require.Empty(t, remainingPaths)
+}
+
+func TestSourceIgnoresTheSecretsOfAnotherCluster(t *testing.T) {
+	config, otherConfig := initializeTestCluster(t), initializeTestCluster(t)
+	tokens, err := LoadAPITokens(config)
+	require.NoError(t, err)
+	original := tokens.GetCurrent()
+	require.NoError(t, errors.Join(os.RemoveAll(config.CredentialsDirectory), os.Symlink(otherConfig.CredentialsDirectory, config.CredentialsDirectory)))
+	for range 2 {
+		_, err = tokens.pollFiles()
+	}
+	require.ErrorIs(t, err, errClusterMismatch)
+	require.Same(t, original, tokens.ReadLatest())
+}

@@ -73,6 +73,10 @@ func loadSecrets(config *topology.Config, name string, parse func(text, path str
 		if err != nil {
 			return nil, err
 		}
+		// The directory may have been replaced by that of another cluster. A caller of the API may have no ca.crt.
+		if _, err := readAuthorities(config); errors.Is(err, errClusterMismatch) {
+			return nil, err
+		}
 		secrets, sourcePath := make(Secrets, 1+len(accepted)), path
 		for index, text := range append([]string{current}, accepted...) {
 			if secrets[index], err = parse(text, sourcePath); err != nil {

@@ -2,10 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"regexp"
-	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
@@ -24,10 +20,6 @@ func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
 			}
 		}
 		kind, step := steps[0][0], steps[0][1]
-		logs, err := c.readCoordinatorLogs()
-		if err != nil {
-			return err
-		}
 		// A step waits for nodes that are down, so it can need several attempts.
 		for {
 			_, err := c.runCommand(ctx, "rotate", kind, step, "--timeout=5s")
@@ -42,37 +34,6 @@ func rotateCredentials(ctx, trafficContext context.Context, c *cluster) error {
 				return nil
 			}
 		}
-		if step == "begin" && kind != "certificates" {
-			if err := c.waitForReload(ctx, kind, logs); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
-}
-
-func (c *cluster) readCoordinatorLogs() ([][]byte, error) {
-	logs := make([][]byte, len(c.coordinators))
-	for index, coordinator := range c.coordinators {
-		var err error
-		if logs[index], err = os.ReadFile(coordinator.LogPath); err != nil {
-			return nil, err
-		}
-	}
-	return logs, nil
-}
-
-// waitForReload waits until each coordinator has logged, after previousLogs, a reload of kind or its own start.
-// `jubilee rotate` requires that before the step switch, and a paused coordinator reloads nothing.
-func (c *cluster) waitForReload(ctx context.Context, kind string, previousLogs [][]byte) error {
-	pattern := regexp.MustCompile(`msg="(credentials reloaded".*` + strings.TrimSuffix(kind, "-key") + `|coordinator started")`)
-	return waitUntil(ctx, func(context.Context) error {
-		logs, err := c.readCoordinatorLogs()
-		for index, text := range logs {
-			if !pattern.Match(text[len(previousLogs[index]):]) {
-				return fmt.Errorf("%s shows no reload of %s", c.coordinators[index].LogPath, kind)
-			}
-		}
-		return err
-	})
 }
