@@ -183,6 +183,6 @@ func (a *Agent) sendReply(key requestKey, reply *message.Message) {
 		return
 	}
 	reply.Shard, reply.RequestId, reply.Clock = uint32(a.config.Shard), key.id, a.clock.Read()
-	reply.WatermarkTs, reply.MonotonicNs = a.getWatermark(), a.config.Owner+uint64(a.now)
+	reply.Owner, reply.WatermarkTs, reply.MonotonicNs = a.config.Owner, a.getWatermark(), a.config.Owner+uint64(a.now)
 	a.environment.SendReply(key.from, reply)
 }

@@ -441,6 +441,8 @@ type Message struct {
 	// In a reply: the agent's clock, within its ceiling. Every write to the shard with an originTs at or
 	// below it has its origin before this reply (V1).
 	WatermarkTs uint64 `protobuf:"fixed64,42,opt,name=watermark_ts,json=watermarkTs,proto3" json:"watermark_ts,omitempty"`
+	// In a reply: the random ID of the agent. Its watermarks apply only to its own replies (V1).
+	Owner uint64 `protobuf:"fixed64,50,opt,name=owner,proto3" json:"owner,omitempty"`
 	// In a reply: the agent's monotonic time in nanoseconds, from a random origin and modulo 2^64 (V7).
 	MonotonicNs uint64 `protobuf:"fixed64,43,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
 	// In a reply with an origin_ts: how long ago the watermark had reached it, at least (V7).
@@ -544,6 +546,13 @@ func (x *Message) GetHasForegroundLoad() bool {
 func (x *Message) GetWatermarkTs() uint64 {
 	if x != nil {
 		return x.WatermarkTs
+	}
+	return 0
+}
+
+func (x *Message) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -1311,6 +1320,8 @@ type PrepareRequest struct {
 	Keys    []*KeyPrepare          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The reply need not report an originTs at or below this watermark (V4).
 	KnownTs uint64 `protobuf:"fixed64,3,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
+	// If not 0, only the agent with this ID may use known_ts (V1).
+	KnownOwner uint64 `protobuf:"fixed64,15,opt,name=known_owner,json=knownOwner,proto3" json:"known_owner,omitempty"`
 	// The attempt has had a reply to an equal Prepare (V4). It affects only progress.
 	IsValidation bool `protobuf:"varint,4,opt,name=is_validation,json=isValidation,proto3" json:"is_validation,omitempty"`
 	// The priority (Q1): the start of the call, in Unix microseconds.
@@ -1369,6 +1380,13 @@ func (x *PrepareRequest) GetKeys() []*KeyPrepare {
 func (x *PrepareRequest) GetKnownTs() uint64 {
 	if x != nil {
 		return x.KnownTs
+	}
+	return 0
+}
+
+func (x *PrepareRequest) GetKnownOwner() uint64 {
+	if x != nil {
+		return x.KnownOwner
 	}
 	return 0
 }
@@ -2548,7 +2566,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa6\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xbc\n" +
 	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -2559,7 +2577,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"has_waited\x18\x0f \x01(\bR\thasWaited\x12E\n" +
 	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12.\n" +
 	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12!\n" +
-	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x12!\n" +
+	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x12\x14\n" +
+	"\x05owner\x182 \x01(\x06R\x05owner\x12!\n" +
 	"\fmonotonic_ns\x18+ \x01(\x06R\vmonotonicNs\x12\"\n" +
 	"\rorigin_age_us\x18, \x01(\rR\voriginAgeUs\x12\x1f\n" +
 	"\vqueueing_ms\x18- \x01(\rR\n" +
@@ -2639,11 +2658,13 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xc0\x02\n" +
+	"operations\"\xe1\x02\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
-	"\bknown_ts\x18\x03 \x01(\x06R\aknownTs\x12#\n" +
+	"\bknown_ts\x18\x03 \x01(\x06R\aknownTs\x12\x1f\n" +
+	"\vknown_owner\x18\x0f \x01(\x06R\n" +
+	"knownOwner\x12#\n" +
 	"\ris_validation\x18\x04 \x01(\bR\fisValidation\x12\"\n" +
 	"\rstart_time_us\x18\n" +
 	" \x01(\x06R\vstartTimeUs\x12\x1d\n" +

@@ -60,6 +60,14 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Owner != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.QueueingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingMs))
 		i--
@@ -1031,6 +1039,12 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownOwner != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownOwner))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.Delegation != nil {
 		size, err := m.Delegation.MarshalToSizedBufferVT(dAtA[:i])
@@ -2305,6 +2319,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.QueueingMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueingMs))
 	}
+	if m.Owner != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2761,6 +2778,9 @@ func (m *PrepareRequest) SizeVT() (n int) {
 	if m.Delegation != nil {
 		l = m.Delegation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KnownOwner != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4026,6 +4046,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+			}
+			m.Owner = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5364,6 +5394,16 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownOwner", wireType)
+			}
+			m.KnownOwner = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownOwner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

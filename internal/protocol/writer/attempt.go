@@ -85,7 +85,8 @@ func (c *Commit) sendPrepares(isValidation bool) {
 			if c.views[index].isRetained {
 				continue
 			}
-			call.prepare.KnownTs, call.prepare.IsValidation = c.views[index].known.watermarkTs, isValidation
+			known := &c.views[index].known
+			call.prepare.KnownOwner, call.prepare.KnownTs, call.prepare.IsValidation = known.owner, known.watermarkTs, isValidation
 		} else if c.plan.hasConditions {
 			call.prepare.KnownTs = hlc.Infinity
 		}

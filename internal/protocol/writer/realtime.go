@@ -18,29 +18,54 @@ const (
 )
 
 // ShardClocks holds what the latest replies have shown of each shard's clocks.
-type ShardClocks []struct{ watermarkTs, offsetNs atomic.Uint64 }
+type ShardClocks []atomic.Pointer[agentClocks]
+
+// agentClocks belongs to one agent. The clock of its successor can be lower, if the store has lost writes in between.
+type agentClocks struct {
+	owner                 uint64
+	watermarkTs, offsetNs atomic.Uint64
+}
 
 // clockSample is what a client knew of one shard at sampledAt.
 type clockSample struct {
+	owner       uint64
 	watermarkTs hlc.Timestamp
 	// offsetNs, plus discountDrift of a later time of the client, is at most the agent's monotonic time then (V7).
 	offsetNs  uint64
 	sampledAt time.Duration
 }
 
+// setOwner discards the watermark of another agent (V1).
+func (s *clockSample) setOwner(owner uint64) {
+	if s.owner != owner {
+		s.owner, s.watermarkTs = owner, 0
+	}
+}
+
 func discountDrift(duration time.Duration) uint64 { return uint64(duration - duration/driftDivisor) }
 
 // recordClocks may lose an update to that of another Writer, which is safe.
 func (w *Writer) recordClocks(reply *message.Message) {
-	if clocks := &w.config.ShardClocks[reply.Shard]; reply.WatermarkTs > clocks.watermarkTs.Load() {
+	if reply.WatermarkTs == 0 {
+		return
+	}
+	clocks := w.config.ShardClocks[reply.Shard].Load()
+	if clocks == nil || clocks.owner != reply.Owner {
+		clocks = &agentClocks{owner: reply.Owner}
+		w.config.ShardClocks[reply.Shard].Store(clocks)
+	}
+	if reply.WatermarkTs > clocks.watermarkTs.Load() {
 		clocks.watermarkTs.Store(reply.WatermarkTs)
 		clocks.offsetNs.Store(reply.MonotonicNs - discountDrift(w.now))
 	}
 }
 
 func (w *Writer) sampleClocks(shard int) clockSample {
-	clocks := &w.config.ShardClocks[shard]
-	return clockSample{clocks.watermarkTs.Load(), clocks.offsetNs.Load(), w.now}
+	clocks := w.config.ShardClocks[shard].Load()
+	if clocks == nil {
+		return clockSample{sampledAt: w.now}
+	}
+	return clockSample{clocks.owner, clocks.watermarkTs.Load(), clocks.offsetNs.Load(), w.now}
 }
 
 // sampleAllClocks returns a recent sample of each shard. The caller must not modify the result.
@@ -57,6 +82,10 @@ func (w *Writer) sampleAllClocks() []clockSample {
 // recordOrigin adds the originTs of reply to view. It counts as known if its age exceeds the time since
 // the sample, both by the client's clock and by the agent's (V7). The origin of another agent's clock fails that.
 func (w *Writer) recordOrigin(view *shardView, originTs hlc.Timestamp, reply *message.Message) {
+	if view.known.owner != reply.Owner && view.originTs != 0 {
+		view.originTs = hlc.Infinity
+	}
+	view.known.setOwner(reply.Owner)
 	view.originTs = max(view.originTs, originTs)
 	known, age := &view.known, time.Duration(reply.OriginAgeUs)*time.Microsecond
 	isOldForClient := discountDrift(age) > uint64(w.now-known.sampledAt)
@@ -70,7 +99,7 @@ func (w *Writer) recordOrigin(view *shardView, originTs hlc.Timestamp, reply *me
 // shardView is what a snapshot, or the conditions of an attempt, have seen of one shard.
 type shardView struct {
 	shard int
-	// originTs is the largest in the shard's replies.
+	// originTs is the largest in the shard's replies. It is hlc.Infinity from a change of their agent until the next validation.
 	originTs hlc.Timestamp
 	// known dates from before the latest requests for all keys on other shards were sent.
 	known clockSample
@@ -78,6 +107,17 @@ type shardView struct {
 	readTs hlc.Timestamp
 	// isRetained means that the next round does not request all keys on the shard.
 	isRetained bool
+}
+
+// renewSample sets known to sample, and adds the origins in all replies so far.
+func (view *shardView) renewSample(sample clockSample) {
+	if view.originTs == hlc.Infinity {
+		view.originTs = 0
+	} else if view.originTs != 0 {
+		sample.setOwner(view.known.owner)
+		sample.watermarkTs = max(sample.watermarkTs, view.originTs)
+	}
+	view.known = sample
 }
 
 type shardViews []shardView
@@ -111,8 +151,7 @@ func (views shardViews) startRound(w *Writer) (retainedCount int) {
 	for index := range views {
 		view := &views[index]
 		if retainedCount == 0 || retainedCount == 1 && view.isRetained {
-			view.known = w.sampleClocks(view.shard)
-			view.known.watermarkTs = max(view.known.watermarkTs, view.originTs)
+			view.renewSample(w.sampleClocks(view.shard))
 		}
 		if !view.isRetained {
 			view.readTs = hlc.Infinity

@@ -3,6 +3,8 @@ package main
 var realTimeMutations = []mutation{
 	newMutation("V1.ceiling", "TestRealTimeOrderAfterClockOfDeposedAgent", "protocol/agent/realtime.go",
 		"min(a.clock.Read(), a.storedShard.GetCeilingTs())", "a.clock.Read()"),
+	newMutation("V1.owner", "TestRealTimeOrderAfterClockOfShardGoesBack", "protocol/writer/realtime.go",
+		"s.owner, s.watermarkTs = owner, 0", "s.owner = owner"),
 	newMutation("V1.unfolded", "real-time", "protocol/agent/realtime.go",
 		"minTs = max(minTs, v.OriginTs)", ""),
 	newMutation("V1.folded", "real-time", "protocol/item/base.go",

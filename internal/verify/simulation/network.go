@@ -71,7 +71,7 @@ func (s *simulation) sendMessage(e envelope) {
 		e.message = s.encodeAndDecode(e.message)
 	}
 	if m := e.message; s.drawFault(s.clockLossRate) {
-		e.message = &message.Message{Shard: m.Shard, RequestId: m.RequestId, Body: m.Body}
+		e.message = &message.Message{Shard: m.Shard, RequestId: m.RequestId, Owner: m.Owner, Body: m.Body}
 		e.message.WatermarkTs, e.message.MonotonicNs, e.message.OriginAgeUs = m.WatermarkTs, m.MonotonicNs, m.OriginAgeUs
 	}
 	if s.interceptMessage != nil && s.interceptMessage(e) {

@@ -88,6 +88,32 @@ func TestRealTimeOrderAfterClockOfDeposedAgent(t *testing.T) {
 	})
 }
 
+// addClientOfEarlierHistory returns a client whose watermark of the card's shard is far above that shard's clock, as
+// after a bootstrap, an accepted loss or a return to old copies of all disks.
+func (s *scenario) addClientOfEarlierHistory() *client {
+	c, earlierAgent := s.addInformedClient(), s.getNewestHost(1)
+	s.holdMessages(func(e envelope) bool {
+		if e.sender == earlierAgent.process && e.message.GetReadReply() != nil {
+			e.message.WatermarkTs = hlc.ConvertDuration(time.Hour)
+		}
+		return false
+	})
+	s.NoError(s.startRead(c, s.keys[1])().Err)
+	s.restartAgent(1)
+	s.NoError(s.startRead(s.addClient(), s.keys[1])().Err) // Settling the loaded version exchanges clocks with shard 0.
+	return c
+}
+
+func TestRealTimeOrderAfterClockOfShardGoesBack(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.Equal([]int64{2, 2}, s.readAround(s.addClientOfEarlierHistory(), func() { s.commitInversion(putCounter(s.keys[1], 2)) }))
+	})
+}
+
+func TestRealTimeOrderOfConditionsAfterClockOfShardGoesBack(t *testing.T) {
+	runScenario(t, func(s *scenario) { s.checkOrderOfConditions(s.addClientOfEarlierHistory()) })
+}
+
 func TestRealTimeOrderWhileClockOfReaderStops(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		reader := s.addInformedClient()
@@ -120,21 +146,22 @@ func TestQuietClientReadsOldWritesInOneRound(t *testing.T) {
 	})
 }
 
-// The guard on the access list expires, and the status shard is slow enough to commit below its maxCommitTs.
 func TestRealTimeOrderOfConditions(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		c := s.addInformedClient()
-		cardPrepares := s.holdCardRequests(c)
-		waitForCommit := s.startCommit(c, writer.CommitRequest{
-			ID:         s.newID(2),
-			Conditions: []writer.Condition{requireCounter(s.keys[0], 1), requireCounter(s.keys[1], 2)},
-			Writes:     []writer.Write{putCounter(s.keys[2], 2)},
-		})
-		s.runFor(10 * time.Millisecond)
-		s.commitInversion(putCounter(s.keys[1], 2))
-		cardPrepares.deliverAll()
-		s.ErrorIs(waitForCommit().Err, writer.ErrConditionFailed)
+	runScenario(t, func(s *scenario) { s.checkOrderOfConditions(s.addInformedClient()) })
+}
+
+// The guard on the access list expires, and the status shard is slow enough to commit below its maxCommitTs.
+func (s *scenario) checkOrderOfConditions(c *client) {
+	cardPrepares := s.holdCardRequests(c)
+	waitForCommit := s.startCommit(c, writer.CommitRequest{
+		ID:         s.newID(2),
+		Conditions: []writer.Condition{requireCounter(s.keys[0], 1), requireCounter(s.keys[1], 2)},
+		Writes:     []writer.Write{putCounter(s.keys[2], 2)},
 	})
+	s.runFor(10 * time.Millisecond)
+	s.commitInversion(putCounter(s.keys[1], 2))
+	cardPrepares.deliverAll()
+	s.ErrorIs(waitForCommit().Err, writer.ErrConditionFailed)
 }
 
 func requireCounter(key string, value int64) writer.Condition {
