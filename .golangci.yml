@@ -109,7 +109,7 @@ linters:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
-            - "**/internal/{base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
             - "**/internal/protocol/{hlc,message,record,token,writer}/*"
             - "!$test"
           list-mode: strict
@@ -126,6 +126,7 @@ linters:
             - golang.org/x/sync/semaphore
             - golang.org/x/sys
             - google.golang.org/protobuf
+            - jubilee.example/jubilee/internal/base/anonymous$
             - jubilee.example/jubilee/internal/base/atomicfile$
             - jubilee.example/jubilee/internal/base/bulk$
             - jubilee.example/jubilee/internal/base/delay$
