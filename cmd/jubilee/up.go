@@ -110,9 +110,10 @@ func (c *upCommand) checkFlags() error {
 		checkFlagUnchanged("coordinators", c.Coordinators, len(config.Coordinators)),
 		checkFlagUnchanged("shards", c.Shards, config.ShardCount),
 		checkFlagUnchanged("id-retention", c.IDRetention, config.IDRetention))
-	firstAddress, parseErr := netip.ParseAddrPort(slices.Concat(config.Coordinators, config.StorageNodes)[0].Address)
-	if parseErr == nil && getFlagValue(c.BasePort, 0) != 0 {
-		err = errors.Join(err, checkFlagUnchanged("base-port", c.BasePort, int(firstAddress.Port())))
+	if nodes := slices.Concat(config.Coordinators, config.StorageNodes); len(nodes) > 0 && getFlagValue(c.BasePort, 0) != 0 {
+		if firstAddress, parseErr := netip.ParseAddrPort(nodes[0].Address); parseErr == nil {
+			err = errors.Join(err, checkFlagUnchanged("base-port", c.BasePort, int(firstAddress.Port())))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("reopen the cluster in %s: %w", c.DataDir, err)

@@ -167,3 +167,22 @@ func TestTemporaryClusterKeepsDataThroughNodeFaults(t *testing.T) {
 		require.False(t, node.IsRunning(), node.Name)
 	}
 }
+
+func TestUpReopensConfigurationWithOnlySeeds(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	first := startUp(t, directory, "--shards=3", "--coordinators=0")
+	first.runClient(t, exitSuccess, "", "put", "card", "before")
+	printed := runBinary(t, exitSuccess, "", "node", "print-config", "--config", first.Config).stdout
+	killProcessGroup(t, first.process)
+	require.NoError(t, os.WriteFile(first.Config, []byte(printed), 0o600))
+	second := startUp(t, directory)
+	require.Contains(t, second.runClient(t, exitSuccess, "", "get", "card").stdout, "before")
+
+	require.NoError(t, second.process.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, second.process.Wait())
+	for _, node := range second.StorageNodes {
+		require.NoError(t, os.RemoveAll(node.DataDir))
+	}
+	require.Contains(t, runBinary(t, exitUsage, "", "up", "--data-dir", directory).stderr, "lists no storage node")
+}

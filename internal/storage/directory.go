@@ -37,10 +37,12 @@ type dataDirectory struct {
 	fs   vfs.FS
 	path string
 	lock io.Closer
+	// syncRecordVersion is the format version that the directory had when its sync records were last written.
+	syncRecordVersion int
 }
 
 func openDataDirectory(config *Config) (*dataDirectory, error) {
-	d := &dataDirectory{fs: config.FS, path: config.DataDirectory}
+	d := &dataDirectory{fs: config.FS, path: config.DataDirectory, syncRecordVersion: FormatVersion}
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
 		return nil, err
 	}
@@ -109,6 +111,7 @@ func (d *dataDirectory) upgradeIdentity(config *Config) error {
 	names, err := d.fs.List(d.path)
 	for version := oldestFormatVersion; version < FormatVersion; version++ {
 		if oldName := formatIdentity(version, config); err == nil && slices.Contains(names, oldName) {
+			d.syncRecordVersion = version
 			err = d.fs.Rename(d.getPath(oldName), d.getPath(formatIdentity(FormatVersion, config)))
 		}
 	}

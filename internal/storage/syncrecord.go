@@ -54,8 +54,7 @@ func (r *replica) verifyDisk(record syncRecord) {
 type syncRecordFile struct {
 	config *Config
 	// path is empty if no records are kept.
-	path string
-	// checksumSeed is a hash of the data directory's path, so that a clone on the same machine has no use for the records.
+	path         string
 	checksumSeed uint64
 	records      map[uint32]syncRecord
 	isModified   bool
@@ -71,8 +70,7 @@ func (inc *incarnation) loadSyncRecords() error {
 		return nil
 	}
 	f.path = config.RuntimeFS.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d-cluster-%016x", config.NodeID, xxhash.Sum64String(config.ClusterID)))
-	dataPath, _ := filepath.Abs(config.DataDirectory)
-	f.checksumSeed = xxhash.Sum64String(dataPath)
+	f.checksumSeed = computeChecksumSeed(config, inc.node.directory.syncRecordVersion)
 	for shard, record := range f.readRecords() {
 		if r := inc.replicas[shard]; r != nil {
 			// The record of an old disk stays until the replica's first write, so that another restart detects it too.
@@ -81,8 +79,16 @@ func (inc *incarnation) loadSyncRecords() error {
 			f.records[shard] = record
 		}
 	}
-	f.isModified = true
+	f.checksumSeed, f.isModified, inc.node.directory.syncRecordVersion = computeChecksumSeed(config, FormatVersion), true, FormatVersion
 	return f.saveRecords()
+}
+
+// computeChecksumSeed makes the records invalid for a clone on the same machine, which has another path, and for the copy
+// that reverts an upgrade, which has another formatVersion.
+func computeChecksumSeed(config *Config, formatVersion int) uint64 {
+	const firstVersionWithRecords = 4
+	dataPath, _ := filepath.Abs(config.DataDirectory)
+	return xxhash.Sum64String(dataPath) + uint64(formatVersion-firstVersionWithRecords)
 }
 
 // readRecords returns nil unless the file is intact.

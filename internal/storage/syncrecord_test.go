@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -163,6 +164,52 @@ func TestCurrentDiskKeepsItsSyncRecordDuringRecovery(t *testing.T) {
 		s.crashNodes(s.nodes[0])
 		s.runForDuration(time.Second)
 		require.False(s.t, s.nodes[1].getReplica().recovery.isCaughtUp)
+		s.restartNodes(s.nodes[:2]...)
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
+// restartWithFormatVersion starts the nodes with data directories that have the given version.
+func (s *simulation) restartWithFormatVersion(version int, nodes ...*simulatedNode) {
+	for _, node := range nodes {
+		config := &Config{ClusterID: "simulation", NodeID: node.id}
+		require.NoError(s.t, node.disk.GetFS().Rename("/data/"+formatIdentity(FormatVersion, config), "/data/"+formatIdentity(version, config)))
+		node.startProcess()
+	}
+}
+
+func TestUpgradeIgnoresSyncRecordsOfARevertedUpgrade(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilConverged()
+		s.crashNodes(s.nodes...)
+		s.copyDisks()
+		s.restartWithFormatVersion(FormatVersion-1, s.nodes...)
+		s.demoteThirdNode()
+		s.waitForWrite(progressTimeout)
+		s.crashNodes(s.nodes...)
+		for _, node := range s.nodes[:2] {
+			current := node.disk.TakeImage()
+			require.NotEmpty(s.t, node.listRuntimeFiles())
+			node.disk.Restore(node.images[0])
+			s.restartWithFormatVersion(FormatVersion-1, node)
+			require.Zero(s.t, node.getReplica().recovery.rebuildFloor)
+			s.crashNodes(node)
+			node.disk.Restore(current) // The oracle does not permit the loss of a revert.
+		}
+	})
+}
+
+func TestUpgradeUsesSyncRecordsOfTheEarlierRelease(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		files := []*syncRecordFile{s.nodes[0].incarnation.syncRecords, s.nodes[1].incarnation.syncRecords}
+		s.crashNodes(s.nodes...)
+		for _, f := range files {
+			f.checksumSeed = xxhash.Sum64String("/data") // As in the release with version 4.
+			require.NoError(s.t, f.writeRecords())
+			f.closeFile()
+		}
+		s.restartWithFormatVersion(4, s.nodes[:2]...)
 		s.restartNodes(s.nodes[:2]...)
 		s.waitForWrite(5 * time.Second)
 	})

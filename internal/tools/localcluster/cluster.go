@@ -115,7 +115,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.admin, err = admin.NewClient(c.Config); err != nil {
 		return err
 	}
-	c.createNodes()
+	if c.createNodes(); len(c.StorageNodes) == 0 {
+		return fmt.Errorf("%w: %s lists no storage node, and no data directory storage-N beside it has a placement table", ErrInvalidOptions, c.ConfigPath)
+	}
 	for _, node := range c.GetNodes() {
 		if err := node.Start(); err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// listStorageNodes returns the nodes of cluster.yaml, and each later member that has a directory storage-N.
+// listStorageNodes returns the nodes of cluster.yaml that have not been removed, and each later member that has a directory storage-N.
 func (c *Cluster) listStorageNodes() []topology.Node {
 	nodes, newest := slices.Clone(c.Config.StorageNodes), topology.NewPlacement(c.Config)
 	entries, _ := os.ReadDir(c.Directory) // The caller has just written to it.
@@ -20,6 +20,10 @@ func (c *Cluster) listStorageNodes() []topology.Node {
 			newest = cached
 		}
 	}
+	nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool {
+		_, err := newest.GetNode(node.ID)
+		return err != nil
+	})
 	for _, node := range newest.GetNodes() {
 		_, lookupErr := c.Config.GetStorageNode(node.ID)
 		if lookupErr != nil && slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == fmt.Sprint("storage-", node.ID) }) {
