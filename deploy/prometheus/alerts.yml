@@ -10,7 +10,11 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
           runbook: docs/runbook.md#a-lost-node
       - alert: JubileeAllNodesDown
-        expr: absent(jubilee_cluster_shards)
+        # A cluster is expected for an hour after its last sample, and then as long as a target is down.
+        expr: |
+          max by (cluster_id) (max_over_time(jubilee_cluster_shards[1h]) or ALERTS{alertname="JubileeAllNodesDown", cluster_id!=""} and on () up{job="jubilee"} == 0)
+            unless on (cluster_id) jubilee_cluster_shards
+          or on () absent(jubilee_cluster_shards)
         for: 30s
         labels: {severity: critical}
         annotations:

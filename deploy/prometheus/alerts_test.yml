@@ -49,3 +49,13 @@ tests:
   - name: a cluster without nodes raises an alert
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="JubileeAllNodesDown", alertstate="firing"})', eval_time: 5m, exp_samples: [{value: 1}]}
+  - name: another cluster does not mask the loss of all nodes
+    interval: 1m
+    input_series:
+      - {series: 'jubilee_cluster_shards{cluster_id="a"}', values: 15x10}
+      - {series: 'jubilee_cluster_shards{cluster_id="b"}', values: 15x300}
+      - {series: 'up{job="jubilee", instance="a1"}', values: 1x10 0x200}
+    promql_expr_test:
+      - {expr: &lost_clusters 'count by (cluster_id) (ALERTS{alertname="JubileeAllNodesDown", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{cluster_id="a"}', value: 1}]}
+      - {expr: *lost_clusters, eval_time: 3h, exp_samples: [{labels: '{cluster_id="a"}', value: 1}]}
+      - {expr: *lost_clusters, eval_time: 4h, exp_samples: []}
