@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -37,9 +38,25 @@ func GetErrorCode(err error) connect.Code {
 	return connect.CodeUnavailable
 }
 
+// maxErrorMessageBytes keeps an error within the 8 KiB of metadata that gRPC clients accept by default. The details have the full names.
+const maxErrorMessageBytes = 1000
+
+// shortenedError omits the middle of a message above maxErrorMessageBytes.
+type shortenedError struct{ cause error }
+
+func (e shortenedError) Unwrap() error { return e.cause }
+
+func (e shortenedError) Error() string {
+	message := e.cause.Error()
+	if len(message) <= maxErrorMessageBytes {
+		return message
+	}
+	return strings.ToValidUTF8(message[:maxErrorMessageBytes/2]+"..."+message[len(message)-maxErrorMessageBytes/2:], "")
+}
+
 // newAPIError creates every error of a call. It adds the detail Rejection if code states an outcome.
 func newAPIError(code connect.Code, err error) *connect.Error {
-	apiError := connect.NewError(code, err)
+	apiError := connect.NewError(code, shortenedError{err})
 	failed, unavailable := getErrorDetails(apiError)
 	return apiwire.AddErrorDetails(apiError, failed, unavailable, apiwire.NewRejection(code))
 }

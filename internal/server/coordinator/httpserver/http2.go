@@ -85,10 +85,11 @@ func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
 	_, _ = io.Copy(io.Discard, unwrapTLS(c.socket))
 }
 
-// closeOutput makes reads fail after lingerTimeout.
-func (c *http2Connection) closeOutput() {
+// closeOutput makes reads fail after timeout.
+func (c *http2Connection) closeOutput(timeout time.Duration) {
 	_ = c.socket.(interface{ CloseWrite() error }).CloseWrite() // The peer may have closed the connection.
-	time.AfterFunc(lingerTimeout, func() { unwrapTLS(c.socket).Close() })
+	socket := unwrapTLS(c.socket)
+	time.AfterFunc(timeout, func() { socket.Close() })
 }
 
 // Read implements IdleTimeout.

@@ -177,3 +177,21 @@ func TestTransferTimeoutEndsAStalledRequestOrReply(t *testing.T) {
 func TestHTTP2IdleTimeoutClosesTheConnection(t *testing.T) {
 	startServer(t, func(s *Server) { s.IdleTimeout = time.Millisecond }).dialHTTP2().requireFrames("goaway 0 NO_ERROR", "EOF")
 }
+
+func TestShutdownWaitsForAPeerThatIsReadingItsReply(t *testing.T) {
+	s := startServer(t)
+	c := s.dialHTTP2()
+	c.openStream(1, "/text", true)
+	c.requireFrames("1 status 200", `1 data "a reply of several bytes"`, `1 data ""`)
+	go s.stop()
+	c.requireFrames("goaway 1 NO_ERROR", "EOF")
+	// A closed socket answers input with a reset, which discards the data that a slow link has not carried yet.
+	for range 4 {
+		time.Sleep(lingerTimeout)
+		require.NoError(t, c.WriteWindowUpdate(0, 1))
+	}
+}
+
+func TestEmptyGRPCEncodingIsOmitted(t *testing.T) {
+	require.Empty(t, appendFields(nil, map[string][]string{"Grpc-Encoding": {""}}, false))
+}

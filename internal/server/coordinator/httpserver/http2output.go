@@ -25,6 +25,8 @@ type http2Output struct {
 	// outputErr is set when the writer has ended.
 	outputErr  error
 	sendWindow int
+	// lastReplyDeadline ends the TransferTimeout of the latest reply body.
+	lastReplyDeadline time.Time
 	// senders holds the streams with pending data and room in their windows, in the order of their next frames.
 	senders []*http2Stream
 }
@@ -63,8 +65,12 @@ func (c *http2Connection) writeOutput() {
 	c.mutex.Lock()
 	c.outputErr = cmp.Or(err, net.ErrClosed)
 	c.outputTaken.Signal()
+	timeout := lingerTimeout
+	if err == nil { // The last reply may still be in the socket. The peer closes the connection once it has read it.
+		timeout = max(timeout, time.Until(c.lastReplyDeadline))
+	}
 	c.mutex.Unlock()
-	c.closeOutput()
+	c.closeOutput(timeout)
 }
 
 // takeOutput exchanges the output with the empty batch. It returns false if there will be no more.

@@ -215,7 +215,7 @@ func (s *http2Stream) sendBody(data []byte) error {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
 	if s.err == nil {
-		s.pendingData = data
+		s.pendingData, c.lastReplyDeadline = data, deadline
 		c.queueSender(s)
 		c.encodePendingData()
 	}

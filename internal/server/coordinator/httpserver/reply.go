@@ -104,7 +104,8 @@ func appendFields(fields []hpack.HeaderField, header http.Header, isTrailer bool
 		// Other values rarely repeat, and would evict these from the compression table.
 		isIndexed := strings.HasPrefix(name, "grpc-") || name == "content-type" || name == "accept-encoding"
 		for _, value := range values {
-			if httpguts.ValidHeaderFieldValue(value) {
+			// Connect refuses a compression with an empty grpc-encoding. In the compression table, that fails later calls of the C library.
+			if httpguts.ValidHeaderFieldValue(value) && (value != "" || name != "grpc-encoding") {
 				fields = append(fields, hpack.HeaderField{Name: name, Value: value, Sensitive: !isIndexed})
 			}
 		}
