@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
@@ -137,7 +138,7 @@ func (c *coordinatorCommand) loadOptions(config *topology.Config) (address strin
 		if err != nil {
 			return "", options, err
 		}
-		address = node.GetListenAddress()
+		address = transport.SelectListenAddress(node, config, net.LookupIP)
 	}
 	if c.TLS || !topology.IsLoopback(address) {
 		if options.Certificate, err = credentials.Load(config, credentials.Identity{Role: credentials.RoleCoordinator}); err != nil {

@@ -81,8 +81,7 @@ func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*t
 }
 
 func (t *Transport) dialAddress(ctx context.Context, address string, lane lane, purpose purpose, tlsConfig *tls.Config) (*tlsSession, error) {
-	dialer := net.Dialer{Timeout: t.config.DeadPeerTimeout, KeepAlive: tcpKeepaliveInterval}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := t.dialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -80,6 +80,8 @@ type Transport struct {
 	identity             *identity
 	nodes                atomic.Pointer[map[NodeID]*destination] // Copied on write.
 	connections          sync.Map                                // From ID to *Connection.
+	resolver             *net.Resolver                           // nil except in tests.
+	slowLookups          sync.Map                                // From host name to *[]string, the addresses.
 	connectionCount      atomic.Int64
 	lastConnectionID     atomic.Uint64
 	loop                 *eventloop.Loop

@@ -111,7 +111,8 @@ func Start(config Config) (*Node, error) {
 	n.store.Store(store)
 	listener := config.Listener
 	if listener == nil {
-		if listener, err = transport.Listen(cmp.Or(config.ListenAddress, self.GetListenAddress())); err != nil {
+		self.ListenAddress = cmp.Or(config.ListenAddress, self.ListenAddress)
+		if listener, err = transport.Listen(transport.SelectListenAddress(self, config.Cluster, net.LookupIP)); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
 	}
