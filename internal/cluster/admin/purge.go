@@ -5,14 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 )
-
-// maxRewriteDelay bounds the wait for the agents to rewrite the records of earlier commits and to delete
-// their tombstones. Under load, the counts of those never reach zero.
-const maxRewriteDelay = 20 * time.Second
 
 // Purger is a Node with the bundled store.
 type Purger interface {
@@ -21,24 +16,22 @@ type Purger interface {
 }
 
 // Purge returns once the data that was deleted or overwritten before the call is in no file of any storage
-// node. It waits for nodes that are down, because their disks hold such data.
-func (c *Client) Purge(ctx context.Context) (nodeCount int, err error) {
+// node. It waits for nodes that are down, because their disks hold such data. purgeRecords must remove that data from the current records.
+func (c *Client) Purge(ctx context.Context, purgeRecords func() error) (nodeCount int, err error) {
 	if c.cluster.Store != nil {
 		return 0, fmt.Errorf("%w: only the outside store can purge its files", ErrRefused)
 	}
+	if err := purgeRecords(); err != nil {
+		return 0, err
+	}
 	var rewritten *ClusterStatus
-	startTime := time.Now()
 	if err := repeatUntilSuccess(ctx, func() error {
 		status := c.GetClusterStatus(ctx, nil)
 		if len(status.UnavailableShards) > 0 {
-			startTime = time.Now()
 			return fmt.Errorf("%d of %d shards are serving", status.ServingShardCount, len(status.Shards))
 		}
 		if rewritten == nil {
-			if (!status.AreCountsComplete || status.TentativeVersions+status.Tombstones > 0) && time.Since(startTime) < maxRewriteDelay {
-				return fmt.Errorf("the agents hold %d tentative versions and %d tombstones", status.TentativeVersions, status.Tombstones)
-			}
-			rewritten = c.GetClusterStatus(ctx, nil) // Its commit indexes cover the writes that the counts reflect.
+			rewritten = status // Its commit indexes cover the writes of purgeRecords.
 		}
 		return checkAppliedIndexes(status, rewritten)
 	}); err != nil {

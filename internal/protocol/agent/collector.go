@@ -13,6 +13,7 @@ type collector struct {
 	intentLog
 	periodicScans
 	statusCollector
+	purgeState
 	// hasLoadedIntents reports that the keys in the intent records of earlier owners have been loaded.
 	hasLoadedIntents bool
 }

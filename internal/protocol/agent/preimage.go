@@ -114,12 +114,14 @@ func (a *Agent) collectPreImages() {
 }
 
 func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
-	snapshotTs, _, err := record.ParsePreImageKey(entry.Key)
+	snapshotTs, key, err := record.ParsePreImageKey(entry.Key)
 	switch {
 	case err != nil:
 		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
 	case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || snapshotTs > a.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
 		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
+	case !s.waitUntilListed(key): // Its tombstone may have left the cache (S4).
+		return false
 	default:
 		a.countPath(pathPreImageDeleted)
 		s.deleteEntry(entry, nil)

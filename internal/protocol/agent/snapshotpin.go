@@ -39,6 +39,10 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 		r := &idExpiry{horizonMs: body.IdHorizonMs}
 		r.handler = r
 		return &r.request
+	case message.SnapshotRequest_PURGE:
+		r := &purgeRequest{purgeTs: body.SnapshotTs}
+		r.handler = r
+		return &r.request
 	case message.SnapshotRequest_AWAIT_OUTCOMES:
 		r := &outcomeWait{snapshotTs: body.SnapshotTs}
 		r.handler = r
@@ -211,7 +215,7 @@ func (a *Agent) isTombstonePinned(k *keyState) bool {
 }
 
 // collectReleasedPins starts the collection of what the pins that have left the stored record kept.
-// The next scan of the data records finds the tombstones that were evicted (G8).
+// The scan of the pre-images finds the tombstones that were evicted.
 func (a *Agent) collectReleasedPins(previousPins []*record.SnapshotPin) {
 	if !slices.ContainsFunc(previousPins, func(pin *record.SnapshotPin) bool { return !hasPin(a.storedShard, pin.SnapshotTs) }) {
 		return

@@ -113,7 +113,7 @@ func (c *Cluster) explainTimeout(shard int, timeout time.Duration, lastFailure *
 	return err
 }
 
-// callAllShards sends body to every shard, and returns the highest clock, cluster time and restore time of the replies.
+// callAllShards sends body to every shard, and returns the highest clock, cluster time and restore time of the replies, and all their pins.
 func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, clockTs uint64, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
 	replies := make([]*message.SnapshotReply, c.shardCount)
 	err := visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) (err error) {
@@ -123,7 +123,7 @@ func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, cloc
 	highest := &message.SnapshotReply{}
 	for _, reply := range replies {
 		highest.ClockTs, highest.ClusterTimeMs = max(highest.ClockTs, reply.GetClockTs()), max(highest.ClusterTimeMs, reply.GetClusterTimeMs())
-		highest.RestoreTimeMs = max(highest.RestoreTimeMs, reply.GetRestoreTimeMs())
+		highest.RestoreTimeMs, highest.Pins = max(highest.RestoreTimeMs, reply.GetRestoreTimeMs()), append(highest.Pins, reply.GetPins()...)
 	}
 	return highest, err
 }

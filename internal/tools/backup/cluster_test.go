@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
@@ -159,14 +160,22 @@ func (c *testCluster) connectThrough(traffic *Traffic, connect Connector) (*Clus
 
 // listStoreKeys returns the store keys of all shards that begin with prefix, without it.
 func (c *testCluster) listStoreKeys(prefix string) (keys []string) {
-	for shard := range c.shardCount {
-		pages := make(chan kv.ScanResult, 1)
-		c.store.Scan(shard, kv.ScanRequest{Start: prefix, End: prefix + "\xff", Limit: 10_000}, func(page kv.ScanResult, _ error) { pages <- page })
-		for _, entry := range (<-pages).Entries {
-			keys = append(keys, entry.Key[len(prefix):])
-		}
+	for _, entry := range c.listStoreEntries(prefix) {
+		keys = append(keys, entry.Key[len(prefix):])
 	}
 	return keys
+}
+
+func (c *testCluster) listStoreEntries(prefix string) (entries []kv.Entry) {
+	for shard := range c.shardCount {
+		pages := make(chan kv.ScanResult, 1)
+		c.store.Scan(shard, kv.ScanRequest{Start: prefix, End: prefix + "\xff", Limit: 10_000}, func(page kv.ScanResult, err error) {
+			assert.NoError(c.t, err)
+			pages <- page
+		})
+		entries = append(entries, (<-pages).Entries...)
+	}
+	return entries
 }
 
 // listExistingKeys returns the keys of generateLines that exist.
