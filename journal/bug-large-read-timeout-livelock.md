@@ -11,6 +11,7 @@ loads, also when no request waited. Ownership checks shared their queue.
 - A batch of reads that times out continues in a queue of its own, in parts that start at one key and double while they are fast.
   Finished parts are kept. A scan that times out is repeated with a shorter page. This is in `kv/adapter`, so it covers every store.
 - One key gets up to 40 s, but only while the server answers other calls.
+- A batch of writes gets one timeout per `MaxOperations`, since a store with one call per key had the same fault with 1,024 small writes.
 - Ownership checks and reads of leases have their own queue.
 - The agent does not repeat a failed load of a key that nothing waits for.
 

@@ -49,8 +49,8 @@ type Config struct {
 	ReadConcurrency, WriteConcurrency int
 	// MaxOperations bounds the operations and final Gets of a call that combines batches. The default is 1024.
 	MaxOperations int
-	// Timeout bounds a call, and the wait before it. A call gets 1 s more per MiB that it writes. A read
-	// that exceeds it is repeated in smaller calls, and that of one key gets up to 8 times as long. The default is 5 s.
+	// Timeout bounds a call, and the wait before it. A batch of writes gets it once per MaxOperations, plus 1 s per MiB.
+	// A read that exceeds it is repeated in smaller calls, and that of one key gets up to 8 times as long. The default is 5 s.
 	Timeout time.Duration
 }
 

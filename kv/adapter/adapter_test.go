@@ -3,6 +3,7 @@ package adapter
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -159,4 +160,14 @@ func TestInvalidConfigFailsEveryRequest(t *testing.T) {
 		require.ErrorIs(t, readKeys(t, New(config), kv.GetRelaxed, "key", 1), kv.ErrInvalidRequest)
 	}
 	require.ErrorIs(t, readKeys(t, NewSingleKey(nil, -1), kv.Get, "key", 1), kv.ErrInvalidRequest)
+}
+
+func TestWriteBatchAboveMaxOperationsGetsMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := New(Config{Servers: []Server{slowLinkServer{10 * time.Millisecond}}, ShardCount: 1, MaxOperations: 128})
+		defer store.Close()
+		batch := kv.Batch{Operations: slices.Repeat([]kv.Operation{{Kind: kv.CompareAndSwap, Key: "large"}}, 1024)}
+		_, err := wait.ForCallback(t.Context(), func(done func([]kv.Result, error)) { store.Submit(0, batch, done) })
+		require.NoError(t, err)
+	})
 }

@@ -93,7 +93,11 @@ func (q *queue) runWorker() {
 		case q == q.siblings.largeReads:
 			err = q.executeInParts(&requests[0])
 		default:
-			err = q.runCall(q.store.config.Timeout+time.Duration(sizeBytes)*timeoutPerByte, func(ctx context.Context) error { return q.executeRequests(ctx, requests) })
+			timeout := q.store.config.Timeout
+			if q != q.siblings.reads { // A write is not repeated in parts. A batch above MaxOperations shares no call.
+				timeout *= time.Duration(max(len(requests[0].batch.Operations)/q.store.config.MaxOperations, 1))
+			}
+			err = q.runCall(timeout+time.Duration(sizeBytes)*timeoutPerByte, func(ctx context.Context) error { return q.executeRequests(ctx, requests) })
 		}
 		for index := 0; err != nil && index < len(requests); index++ {
 			if q == q.siblings.reads && isTimeout(err) {
