@@ -16,7 +16,7 @@ of the command line did not remember unknown commits.
 
 ## Fix
 
-The commit that finds an unknown commit aborted fails with `ErrPredecessorAborted`, and names it.
+The commit that finds an unknown commit aborted fails with `ErrPredecessorAborted`, in TypeScript `predecessor_aborted`, and names it.
 
 - It aborts its own ID, as after a failed `AfterTransactionIDs`. A refusal would not do: the refused retry of an unknown commit is reported as unknown, so a
   retry loop would discard the error and then commit.
@@ -33,5 +33,5 @@ The cost is one failed commit for each aborted unknown commit, and two atomic lo
 
 ## Tests
 
-`predecessor_test.go` and `TestCommandsRememberAnUnknownCommit`. The simulation's check `session-order` now requires that each unreported unknown commit has committed: 6 of 50 seeds
+`predecessor_test.go`, `clients/typescript/test/fault.test.ts` and `TestCommandsRememberAnUnknownCommit`. The simulation's check `session-order` now requires that each unreported unknown commit has committed: 6 of 50 seeds
 violated it before the fix. The mutation is `T2.abortedUnknown`.

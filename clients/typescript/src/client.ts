@@ -2,7 +2,8 @@ import { Coordinator } from "./coordinator.js";
 import { CredentialSource, type Reloadable } from "./credentials.js";
 import { checkInteger, checkProperties, JubileeError } from "./errors.js";
 import { type CallOptions, CoordinatorPool, maxTimeoutMs } from "./pool.js";
-import { fetchTransactionId, Session } from "./session.js";
+import { Session } from "./session.js";
+import { TransactionIdSource } from "./transactionid.js";
 
 export interface ClientOptions {
   /** The coordinators: `https://` URLs, or `http://` on loopback. */
@@ -20,6 +21,7 @@ export interface ClientOptions {
 /** The connections to one cluster. Create one per process; it connects on its first call. */
 export class Client {
   readonly #pool: CoordinatorPool;
+  readonly #idSource: TransactionIdSource;
 
   constructor(options: ClientOptions) {
     checkProperties("client options", options, ["urls", "apiToken", "caCertificate", "timeoutMs", "maxInFlight"]);
@@ -32,18 +34,19 @@ export class Client {
       checkInteger("timeoutMs", options.timeoutMs ?? 10_000, maxTimeoutMs),
       checkInteger("maxInFlight", options.maxInFlight ?? 8192, Number.MAX_SAFE_INTEGER),
     );
+    this.#idSource = new TransactionIdSource(this.#pool);
   }
 
   /** Returns a session with the history of `token`, or with none. It needs no closing. */
   newSession(token = ""): Session {
-    const session = new Session(this.#pool);
+    const session = new Session(this.#pool, this.#idSource);
     session.mergeToken(token);
     return session;
   }
 
   /** Returns an ID to store before the commit that uses it. It has the cluster's time, and its status on the shard of `homeKey`. */
   async newTransactionId(homeKey = "", options: CallOptions = {}): Promise<string> {
-    return fetchTransactionId(this.#pool, homeKey, this.#pool.newContext(options));
+    return this.#idSource.fetchId(homeKey, this.#pool.newContext(options));
   }
 
   /** Ends the calls in progress with `canceled`. An idle client does not keep the process alive, so this is optional. */

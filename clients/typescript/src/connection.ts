@@ -1,8 +1,9 @@
 import type { UnknownField } from "@bufbuild/protobuf";
 import { type Client, createClient } from "@connectrpc/connect";
-import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { createConnectTransport } from "@connectrpc/connect-node";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
-import { batchBytes, CallStream } from "./stream.js";
+import { SingleSessionManager } from "./http2session.js";
+import { type Attempt, batchBytes, CallStream } from "./stream.js";
 
 /** Below the timeout of a first attempt, so that the second attempt already uses a new connection. */
 const maxSilenceMs = 1500;
@@ -13,7 +14,7 @@ const maxSilenceMs = 1500;
  */
 export class Connection {
   readonly #headers: Headers;
-  readonly #sessionManager: Http2SessionManager;
+  readonly #sessionManager: SingleSessionManager;
   readonly #service: Client<typeof api.TransactionService>;
   #stream: CallStream | undefined;
   #callCount = 0;
@@ -23,40 +24,49 @@ export class Connection {
 
   constructor(url: string, headers: Headers, caCertificate: string | Buffer | undefined) {
     this.#headers = headers;
-    this.#sessionManager = new Http2SessionManager(url, {}, { ca: caCertificate });
+    this.#sessionManager = new SingleSessionManager(url, caCertificate);
     const transport = createConnectTransport({ baseUrl: url, httpVersion: "2", sessionManager: this.#sessionManager });
     this.#service = createClient(api.TransactionService, transport);
   }
 
-  /** True once a call has failed after `maxSilenceMs` with no result for any call. Calls in progress may still complete. */
+  /**
+   * True once the session has ended, a call has failed after `maxSilenceMs` with no result for any call, or a large request
+   * has failed, whose unsent data Node.js may retain. Calls in progress may still complete.
+   */
   get isUnresponsive(): boolean {
-    return this.#isUnresponsive;
+    return this.#isUnresponsive || this.#sessionManager.isClosed;
   }
 
   get isIdle(): boolean {
     return this.#callCount === 0;
   }
 
-  async sendCall(request: UnknownField, timeoutMs: number, signal: AbortSignal | undefined): Promise<api.CallResult> {
+  async sendCall(request: UnknownField, attempt: Attempt): Promise<api.CallResult> {
     const isShared = !needsOwnStream(request);
     const stream = isShared && this.#stream?.isClosed === false ? this.#stream : new CallStream(this.#service, this.#headers);
     if (isShared) this.#stream = stream;
     this.#silenceStartTime ??= performance.now();
     this.#callCount++;
     try {
-      const result = await stream.sendCall(request, timeoutMs, signal);
+      const result = await stream.sendCall(request, attempt);
       this.#silenceStartTime = this.#callCount > 1 ? performance.now() : undefined;
       return result;
     } catch (error) {
-      this.#isUnresponsive ||= performance.now() - (this.#silenceStartTime ?? Infinity) >= maxSilenceMs;
+      this.#isUnresponsive ||= !isShared || performance.now() - (this.#silenceStartTime ?? Infinity) >= maxSilenceMs;
       throw error;
     } finally {
       this.#callCount--;
+      if (this.#isAbandoned) setTimeout(() => this.#isAbandoned && this.close(), maxSilenceMs).unref();
     }
   }
 
+  /** A connection attempt keeps the process alive, even if no call waits for it. */
+  get #isAbandoned(): boolean {
+    return this.isIdle && this.#sessionManager.isConnecting;
+  }
+
   close(): void {
-    this.#sessionManager.abort();
+    this.#sessionManager.close();
   }
 }
 

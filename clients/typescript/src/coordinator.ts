@@ -4,8 +4,9 @@ import { Connection, needsOwnStream } from "./connection.js";
 import type { Credentials, CredentialSource } from "./credentials.js";
 import { type ErrorCode, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
+import type { Attempt } from "./stream.js";
 
-/** After a transport failure, other coordinators are preferred for this long. */
+/** After a transport failure, or the failure of a call that another coordinator then serves, other coordinators are preferred for this long. */
 const avoidanceMs = 5000;
 const loopbackPattern = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -28,22 +29,26 @@ export class Coordinator {
   }
 
   /** Makes one attempt. Without a result it throws `unavailable`, unless the coordinator refused the whole stream. */
-  async sendCall(request: UnknownField, timeoutMs: number, signal: AbortSignal | undefined): Promise<api.CallResult> {
+  async sendCall(request: UnknownField, attempt: Attempt): Promise<api.CallResult> {
     const connection = this.#getConnection();
     try {
-      return await connection.sendCall(request, timeoutMs, signal);
+      return await connection.sendCall(request, attempt);
     } catch (cause) {
       const error = ConnectError.from(cause);
       // A proxy or connect-node can produce any `error.code` after the call has executed. Only a coordinator adds this detail.
       const rejectionCode = error.findDetails(api.RejectionSchema)[0]?.code;
       let code: ErrorCode = "unavailable";
-      if (signal?.aborted) code = "canceled";
+      if (attempt.signal?.aborted) code = "canceled";
       else if (rejectionCode === "unauthenticated" || (rejectionCode === "invalid_argument" && needsOwnStream(request))) code = rejectionCode;
-      else this.avoidedUntil = performance.now() + avoidanceMs;
+      else this.startAvoidance();
       throw new JubileeError(code, `coordinator ${this.#url}: ${error.rawMessage}`, { cause });
     } finally {
       if (connection.isUnresponsive || connection !== this.#currentConnection) this.#closeIfIdle(connection);
     }
+  }
+
+  startAvoidance(): void {
+    this.avoidedUntil = performance.now() + avoidanceMs;
   }
 
   #closeIfIdle(connection: Connection): void {

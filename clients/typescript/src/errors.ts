@@ -1,4 +1,4 @@
-/** The cause of an error: a code of the coordinator API, or one of the last three, which the client adds. */
+/** The cause of an error: a code of the coordinator API, or one of the last four, which the client adds. */
 export type ErrorCode =
   | "failed_precondition"
   | "aborted"
@@ -10,7 +10,8 @@ export type ErrorCode =
   | "unavailable"
   | "deadline_exceeded"
   | "canceled"
-  | "unsettled_commit";
+  | "unsettled_commit"
+  | "predecessor_aborted";
 
 /** The false condition, or with `afterTransactionId` the element of `afterTransactionIds` that is not committed. */
 export interface FailedCondition {
@@ -26,6 +27,7 @@ interface ErrorDetails {
   readonly cause?: unknown;
   readonly failedCondition?: FailedCondition | undefined;
   readonly unavailableShard?: number | undefined;
+  readonly abortedTransactionId?: string | undefined;
 }
 
 /**
@@ -36,15 +38,18 @@ export class JubileeError extends Error {
   override readonly name: string = "JubileeError";
   readonly failedCondition: FailedCondition | undefined;
   readonly unavailableShard: number | undefined;
+  /** With `predecessor_aborted`, the session's earlier commit that is aborted. */
+  readonly abortedTransactionId: string | undefined;
 
   constructor(readonly code: ErrorCode, message: string, details: ErrorDetails = {}) {
     super(message, details.cause === undefined ? {} : { cause: details.cause });
     this.failedCondition = details.failedCondition;
     this.unavailableShard = details.unavailableShard;
+    this.abortedTransactionId = details.abortedTransactionId;
   }
 }
 
-/** The writes are not committed, and never will be under this ID. */
+/** The writes are not committed, and never will be under this ID. `transactionId` is empty if the client generated it and discards it. */
 export class NotCommittedError extends JubileeError {
   override readonly name = "NotCommittedError";
 

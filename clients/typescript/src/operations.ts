@@ -44,6 +44,9 @@ export function convertKeyRead(read: KeyRead): MessageInitShape<typeof api.KeySe
   if (typeof read === "string") return { key: checkName(read) };
   if ("fields" in read) {
     checkProperties("key read", read, ["key", "fields"]);
+    if (read.fields.length === 0) { // The API cannot tell an empty list from none.
+      throw new JubileeError("invalid_argument", `fields of key ${JSON.stringify(read.key)} is empty; a string selects the whole item`);
+    }
     return { key: checkName(read.key), fields: read.fields.map(checkName) };
   }
   checkProperties("key read", read, ["key", "fieldRange"]);

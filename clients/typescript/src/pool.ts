@@ -4,6 +4,7 @@ import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type { Coordinator } from "./coordinator.js";
 import { checkInteger, checkProperties, type ErrorCode, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
+import type { Attempt } from "./stream.js";
 
 export const maxTimeoutMs = 2 ** 31 - 1;
 /** Above every valid request, and below the 32 MiB at which a coordinator ends the stream. */
@@ -32,7 +33,8 @@ export interface CallContext {
   readonly signal: AbortSignal | undefined;
   /** Receives the session token of each reply, failures included. */
   readonly onToken?: (token: string) => void;
-  /** Called for each attempt that has, or may have, taken effect. */
+  readonly onAttempt?: () => void;
+  /** Called for each attempt that was sent, and ended without a coordinator's verdict. */
   readonly onPossibleEffect?: () => void;
 }
 
@@ -101,22 +103,27 @@ export class CoordinatorPool {
     const request = { no: api.CallSchema.field[method].number, wireType: WireType.LengthDelimited, data };
     let attemptTimeoutMs = firstAttemptTimeoutMs;
     let lastError: JubileeError | undefined;
+    const unavailableCoordinators = new Set<Coordinator>();
     for (let attemptCount = 1; ; attemptCount++) {
       const startTime = performance.now();
       const remainingMs = Math.floor(context.deadline - startTime);
       if (this.#isClosed) throw new JubileeError("canceled", `${method}: the client is closed`);
       if (context.signal?.aborted) throw new JubileeError("canceled", `${method}: the signal is aborted`, { cause: context.signal.reason });
       if (remainingMs < 1) throw lastError ?? new JubileeError("deadline_exceeded", `${method}: the timeout has passed`);
+      const coordinator = this.#chooseCoordinator(unavailableCoordinators);
+      const attempt: Attempt = { timeoutMs: Math.min(attemptTimeoutMs, remainingMs), signal: context.signal, isSent: false };
+      context.onAttempt?.();
       try {
-        const { response } = await this.#chooseCoordinator().sendCall(request, Math.min(attemptTimeoutMs, remainingMs), context.signal);
+        const { response } = await coordinator.sendCall(request, attempt);
         if (response.case === undefined) throw new JubileeError("unavailable", `${method}: the result is empty`);
-        if (response.case !== "error") context.onPossibleEffect?.();
         if ("sessionToken" in response.value) context.onToken?.(response.value.sessionToken);
         if (response.case === "error") throw convertCallError(response.value);
+        for (const other of unavailableCoordinators) if (other !== coordinator) other.startAvoidance();
         return response.value;
       } catch (error) {
         if (!(error instanceof JubileeError)) throw error;
-        if (!definiteCodes.includes(error.code)) context.onPossibleEffect?.();
+        if (attempt.isSent && !definiteCodes.includes(error.code)) context.onPossibleEffect?.();
+        if (error.code === "unavailable") unavailableCoordinators.add(coordinator);
         if (!retryableCodes.includes(error.code)) throw error;
         // The last attempt is often too short to learn which shard is unavailable.
         if (error.unavailableShard !== undefined || lastError?.unavailableShard === undefined) lastError = error;
@@ -127,11 +134,13 @@ export class CoordinatorPool {
     }
   }
 
-  /** Returns the next coordinator without a recent failure, or else the one whose failure is oldest. */
-  #chooseCoordinator(): Coordinator {
+  /** Returns the next coordinator without a recent failure, if possible none of `tried`, or else the one whose failure is oldest. */
+  #chooseCoordinator(tried: ReadonlySet<Coordinator>): Coordinator {
     const now = performance.now();
     const healthy = this.coordinators.filter((coordinator) => coordinator.avoidedUntil <= now);
-    return healthy[this.#nextIndex++ % healthy.length] ?? this.coordinators.reduce((oldest, other) => (other.avoidedUntil < oldest.avoidedUntil ? other : oldest));
+    const untried = healthy.filter((coordinator) => !tried.has(coordinator));
+    const candidates = untried.length > 0 ? untried : healthy;
+    return candidates[this.#nextIndex++ % candidates.length] ?? this.coordinators.reduce((oldest, other) => (other.avoidedUntil < oldest.avoidedUntil ? other : oldest));
   }
 
   close(): void {

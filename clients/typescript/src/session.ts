@@ -1,10 +1,10 @@
-import { v7 as generateUuidV7 } from "uuid";
 import { checkProperties, type ErrorCode, JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { convertItem, type Item } from "./item.js";
-import { checkName, type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
+import { type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
 import { mergeTokens } from "./token.js";
+import { getIdTime, type TransactionIdSource } from "./transactionid.js";
 
 export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[]> {
   /** Evaluated in the same snapshot. If one is false, the read throws `failed_precondition`. */
@@ -35,20 +35,29 @@ export type OutcomeResult = { readonly outcome: "committed"; readonly version: s
 /** The codes that prove that no attempt commits the request. */
 const finalCodes: readonly ErrorCode[] = ["failed_precondition", "aborted", "already_exists"];
 
-export async function fetchTransactionId(pool: CoordinatorPool, homeKey: string, context: CallContext): Promise<string> {
-  const encoded = encodeRequest(api.NewTransactionIdRequestSchema, { homeKey: checkName(homeKey) });
-  return (await pool.sendRequest("newTransactionId", [encoded], context)).transactionId;
+/** The state of one call of `commit`. */
+interface CommitCall {
+  transactionId: string;
+  readonly isGenerated: boolean;
+  /** Set from the first attempt on. A refusal then proves nothing, because a proxy may have sent another copy. */
+  isAttempted: boolean;
+  /** Set if a copy may have executed, whatever the later replies say. */
+  mayBeCommitted: boolean;
+  /** Set once the call has aborted its own ID. */
+  isAborted: boolean;
 }
 
 /** Whoever sees a session's commit also sees all that the session had read or written before. Its calls may overlap. */
 export class Session {
   readonly #pool: CoordinatorPool;
+  readonly #idSource: TransactionIdSource;
   /** Bounded by the number of concurrent commits, since a commit first empties it. */
   readonly #unknownIds = new Set<string>();
   #token = "";
 
-  constructor(pool: CoordinatorPool) {
+  constructor(pool: CoordinatorPool, idSource: TransactionIdSource) {
     this.#pool = pool;
+    this.#idSource = idSource;
   }
 
   /** Returns the session's history, safe in a cookie. A failed call can extend it too. It omits unknown commits. */
@@ -88,30 +97,21 @@ export class Session {
    * plain `JubileeError` if a call with the caller's `transactionId` was refused.
    */
   async commit(request: CommitRequest, options: CallOptions = {}): Promise<CommitResult> {
-    const isGenerated = request.transactionId === undefined;
-    // Without msecs the generator is monotonic, and would keep the time of a clock that was once ahead.
-    let transactionId = request.transactionId?.toLowerCase() ?? generateUuidV7({ msecs: Date.now() });
-    let mayBeCommitted = false;
+    const call: CommitCall = {
+      transactionId: request.transactionId?.toLowerCase() ?? this.#idSource.generateId(), isGenerated: request.transactionId == null,
+      isAttempted: false, mayBeCommitted: false, isAborted: false,
+    };
     try {
       checkProperties("commit request", request, ["transactionId", "afterTransactionIds", "conditions", "writes"]);
-      const context = this.#newContext(options);
-      const content = encodeRequest(api.CommitRequestSchema, {
-        afterTransactionIds: [...(request.afterTransactionIds ?? [])], conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])],
-      });
-      await Promise.all(this.getUnknownCommits().filter((id) => id !== transactionId).map((id) => this.#settlePredecessor(id, context)));
-      const sendCommit = (): Promise<api.CommitResponse> => {
-        const identity = encodeRequest(api.CommitRequestSchema, { transactionId, sessionToken: this.#token });
-        return this.#pool.sendRequest("commit", [identity, content], { ...context, onPossibleEffect: () => (mayBeCommitted = true) });
-      };
-      const { version } = await sendCommit().catch(async (error: unknown) => {
-        if (!(error instanceof JubileeError && error.code === "out_of_range" && isGenerated && !mayBeCommitted)) throw error;
-        transactionId = await fetchTransactionId(this.#pool, "", context); // The local clock is wrong.
-        return sendCommit();
-      });
-      this.#unknownIds.delete(transactionId);
-      return { transactionId, version };
+      const [context, afterTransactionIds] = [this.#newContext(options), [...(request.afterTransactionIds ?? [])]];
+      const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
+      const abortedId = await this.#settlePredecessors(call, context);
+      if (abortedId !== undefined) await this.#abortAfterPredecessor(call, abortedId, afterTransactionIds, context);
+      const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, context) : this.#sendCommit(call, content, context));
+      this.#unknownIds.delete(call.transactionId);
+      return { transactionId: call.transactionId, version };
     } catch (error) {
-      throw error instanceof JubileeError ? this.#classifyFailure(error, transactionId, isGenerated, mayBeCommitted) : error;
+      throw error instanceof JubileeError ? this.#classifyFailure(error, call) : error;
     }
   }
 
@@ -126,36 +126,106 @@ export class Session {
   }
 
   #newContext(options: CallOptions): CallContext {
-    return { ...this.#pool.newContext(options), onToken: (token) => this.mergeToken(token) };
+    // A reply's token wins at an equal timestamp, because it has the current key.
+    return { ...this.#pool.newContext(options), onToken: (token) => (this.#token = mergeTokens("", `${token},${this.#token}`)) };
   }
 
-  #classifyFailure(error: JubileeError, transactionId: string, isGenerated: boolean, mayBeCommitted: boolean): JubileeError {
-    if (finalCodes.includes(error.code)) {
+  /** Returns the version of the commit. */
+  async #sendCommit(call: CommitCall, content: Uint8Array, context: CallContext): Promise<string> {
+    const identity = encodeRequest(api.CommitRequestSchema, { transactionId: call.transactionId, sessionToken: this.#token });
+    const observers = { onAttempt: () => (call.isAttempted = true), onPossibleEffect: () => (call.mayBeCommitted = true) };
+    return (await this.#pool.sendRequest("commit", [identity, content], { ...context, ...observers })).version;
+  }
+
+  async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, context: CallContext, mayReplaceId = true): Promise<string> {
+    const startTime = performance.now();
+    try {
+      return await this.#sendCommit(call, content, context);
+    } catch (error) {
+      const code = error instanceof JubileeError ? error.code : undefined;
+      if (code === "out_of_range" && mayReplaceId && (await this.#replaceId(call, startTime, context))) {
+        return this.#commitWithGeneratedId(call, content, context, false);
+      }
+      if (code === "invalid_argument") {
+        call.mayBeCommitted = true;
+        const result = await this.#abortOwnId(call, context).catch(() => undefined);
+        if (result?.outcome === "committed") return result.version;
+      }
+      throw error;
+    }
+  }
+
+  /** Replaces an ID from a wrong clock, unless a copy that was sent since `startTime` may commit it. It reports whether it did. */
+  async #replaceId(call: CommitCall, startTime: number, context: CallContext): Promise<boolean> {
+    const transactionId = await this.#idSource.synchronizeClock(context);
+    if (getIdTime(call.transactionId) <= getIdTime(transactionId)) {
+      call.mayBeCommitted = true; // The query may fail.
+      call.mayBeCommitted = !(await this.#idSource.wasExpiredAt(call.transactionId, startTime, context));
+    }
+    if (call.mayBeCommitted) return false;
+    [call.transactionId, call.isAttempted] = [transactionId, false];
+    return true;
+  }
+
+  /** It sends no session token, which may be the reason for the failure. */
+  async #abortOwnId(call: CommitCall, context: CallContext): Promise<OutcomeResult> {
+    const result = await this.#fetchOutcome("settle", call.transactionId, "", context);
+    call.isAborted = result.outcome === "aborted";
+    return result;
+  }
+
+  #classifyFailure(error: JubileeError, call: CommitCall): JubileeError {
+    const { transactionId } = call;
+    if (call.isAborted || finalCodes.includes(error.code)) {
       this.#unknownIds.delete(transactionId);
       return new NotCommittedError(transactionId, error);
     }
-    if (mayBeCommitted) this.#unknownIds.add(transactionId);
-    if (this.#unknownIds.has(transactionId)) return new OutcomeUnknownError(transactionId, error);
-    if (isGenerated) return new NotCommittedError(transactionId, error);
-    return error.code === "out_of_range" ? new OutcomeUnknownError(transactionId, error) : error;
+    // The session could never settle an ID that is malformed or out of range.
+    if (call.mayBeCommitted || (call.isAttempted && error.code !== "invalid_argument" && error.code !== "out_of_range")) this.#unknownIds.add(transactionId);
+    if (this.#unknownIds.has(transactionId) || error.code === "out_of_range") return new OutcomeUnknownError(transactionId, error);
+    return call.isGenerated ? new NotCommittedError("", error) : error;
   }
 
-  async #settlePredecessor(transactionId: string, context: CallContext): Promise<void> {
+  /** Settles the session's unknown commits, and returns the first that is aborted. It stays unknown until an error reports it. */
+  async #settlePredecessors(call: CommitCall, context: CallContext): Promise<string | undefined> {
+    const ids = this.getUnknownCommits().filter((id) => id !== call.transactionId);
+    const outcomes = await Promise.all(ids.map((id) => this.#settlePredecessor(id, context)));
+    return ids[outcomes.indexOf("aborted")];
+  }
+
+  async #settlePredecessor(transactionId: string, context: CallContext): Promise<OutcomeResult["outcome"]> {
     try {
-      const { outcome } = await this.#queryOutcome("settle", transactionId, context);
-      if (outcome === "expired") throw new JubileeError("out_of_range", "its ID has expired");
+      const { outcome } = await this.#fetchOutcome("settle", transactionId, this.#token, context);
+      if (outcome === "committed") this.#unknownIds.delete(transactionId);
+      else if (outcome !== "aborted") throw new JubileeError("out_of_range", "its ID has expired");
+      return outcome;
     } catch (error) {
       if (!(error instanceof JubileeError)) throw error;
       throw new JubileeError("unsettled_commit", `commit: settle the session's earlier transaction ${transactionId}: ${error.message}`, error);
     }
   }
 
+  /** Throws the error that reports `abortedId`, unless the caller's ID is committed or expired. Its request then writes nothing. */
+  async #abortAfterPredecessor(call: CommitCall, abortedId: string, afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
+    if (!call.isGenerated && (await this.#abortOwnId(call, context)).outcome !== "aborted") return;
+    this.#unknownIds.delete(abortedId);
+    const message = `commit: the session's earlier transaction ${abortedId}, whose outcome was unknown, is aborted`;
+    const index = afterTransactionIds.findIndex((id) => id.toLowerCase() === abortedId);
+    if (index < 0) throw new JubileeError("predecessor_aborted", message, { abortedTransactionId: abortedId });
+    throw new JubileeError("failed_precondition", message, { failedCondition: { index, key: "", field: "", afterTransactionId: abortedId } });
+  }
+
   async #queryOutcome(method: "settle" | "getOutcome", transactionId: string, context: CallContext): Promise<OutcomeResult> {
+    const result = await this.#fetchOutcome(method, transactionId, this.#token, context);
+    if (result.outcome === "committed" || result.outcome === "aborted") this.waiveUnknownCommit(transactionId);
+    return result;
+  }
+
+  async #fetchOutcome(method: "settle" | "getOutcome", transactionId: string, sessionToken: string, context: CallContext): Promise<OutcomeResult> {
     const schema = method === "settle" ? api.SettleRequestSchema : api.GetOutcomeRequestSchema;
-    const { outcome, version } = await this.#pool.sendRequest(method, [encodeRequest(schema, { transactionId, sessionToken: this.#token })], context);
-    if (outcome === api.Outcome.UNDECIDED) return { outcome: "undecided" };
-    if (outcome !== api.Outcome.COMMITTED && outcome !== api.Outcome.ABORTED) return { outcome: "expired" };
-    this.waiveUnknownCommit(transactionId);
-    return outcome === api.Outcome.COMMITTED ? { outcome: "committed", version } : { outcome: "aborted" };
+    const { outcome, version } = await this.#pool.sendRequest(method, [encodeRequest(schema, { transactionId, sessionToken })], context);
+    if (outcome === api.Outcome.COMMITTED) return { outcome: "committed", version };
+    if (outcome === api.Outcome.ABORTED) return { outcome: "aborted" };
+    return { outcome: outcome === api.Outcome.UNDECIDED ? "undecided" : "expired" };
   }
 }

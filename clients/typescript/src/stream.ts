@@ -5,10 +5,19 @@ import * as api from "./generated/jubilee/v1/transaction_pb.js";
 
 /** A message takes no further call once it has this size. */
 export const batchBytes = 256 << 10;
-/** An open stream keeps the process alive, so it ends after this time without a call. */
+/** An open stream counts as a call at its coordinator, so it ends after this time without a call. */
 const idleTimeoutMs = 100;
 
+/** One transmission of a request. */
+export interface Attempt {
+  readonly timeoutMs: number;
+  readonly signal: AbortSignal | undefined;
+  /** Set when an open stream takes the request. Otherwise it never leaves the process. */
+  isSent: boolean;
+}
+
 interface PendingCall {
+  readonly attempt: Attempt;
   resolve(result: api.CallResult): void;
   reject(reason: unknown): void;
 }
@@ -36,10 +45,11 @@ export class CallStream {
   }
 
   /** Sends `request`, an encoded field of `Call`. It rejects after `timeoutMs`, or when `signal` aborts. */
-  async sendCall(request: UnknownField, timeoutMs: number, signal: AbortSignal | undefined): Promise<api.CallResult> {
+  async sendCall(request: UnknownField, attempt: Attempt): Promise<api.CallResult> {
+    const { timeoutMs, signal } = attempt;
     const call = create(api.CallSchema, { callId: this.#nextCallId++, timeoutMs });
     call.$unknown = [request];
-    const result = new Promise<api.CallResult>((resolve, reject) => this.#pendingCalls.set(call.callId, { resolve, reject }));
+    const result = new Promise<api.CallResult>((resolve, reject) => this.#pendingCalls.set(call.callId, { attempt, resolve, reject }));
     const rejectCall = (reason: unknown): void => this.#pendingCalls.get(call.callId)?.reject(reason);
     const cancelCall = (): void => rejectCall(signal?.reason);
     const timer = setTimeout(() => rejectCall(new Error(`no reply within ${timeoutMs} ms`)), timeoutMs);
@@ -69,6 +79,8 @@ export class CallStream {
       let byteCount = 0;
       for (const call of this.#unsentCalls.values()) {
         this.#unsentCalls.delete(call.callId);
+        const pending = this.#pendingCalls.get(call.callId);
+        if (pending !== undefined) pending.attempt.isSent = true;
         calls.push(call);
         byteCount += call.$unknown?.[0]?.data.length ?? 0;
         if (byteCount >= batchBytes) break;

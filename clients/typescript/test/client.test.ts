@@ -171,8 +171,8 @@ test("bad input is refused, and is not committed", async () => {
   }
   await assert.rejects(client.newSession("AQ" + "A".repeat(34)).commit({ writes }), refusal);
   await assert.rejects(session.commit({ transactionId: "1", writes }), { ...refusal, name: "JubileeError" });
-  await assert.rejects(session.commit({ writes }, { signal: AbortSignal.abort() }), { ...refusal, code: "canceled" });
-  await assert.rejects(new jubilee.Client({ ...options, apiToken: "wrong" }).newSession().commit({ writes }), { ...refusal, code: "unauthenticated" });
+  await assert.rejects(session.commit({ writes }, { signal: AbortSignal.abort() }), { ...refusal, code: "canceled", transactionId: "" });
+  await assert.rejects(new jubilee.Client({ ...options, apiToken: "wrong" }).newSession().commit({ writes }), { name: "OutcomeUnknownError", code: "unauthenticated" });
   for (const makeMistake of [
     () => client.newSession("cookie"),
     () => jubilee.putValue("\ud800", ""),
@@ -190,6 +190,10 @@ test("a mistake in fieldRange is refused, and does not select another page", asy
   for (const fieldRange of [{ startafter: "m" }, { startAfter: "\ud800" }, undefined]) {
     await assert.rejects(client.newSession().read({ keys: [{ key: "k", fieldRange } as jubilee.KeyRead] }), { code: "invalid_argument" });
   }
+});
+
+test("an empty list of fields does not select the whole item", async () => {
+  await assert.rejects(client.newSession().read({ keys: [{ key: "k", fields: [] }] }), { code: "invalid_argument" });
 });
 
 test("an error quotes no credentials of a URL", () => {

@@ -64,6 +64,13 @@ for (const mode of ["resetOnReply", "dropReplies", "dropRequests"] as const) {
     const proxy = await startProxy(t, cluster.urls[0]);
     const session = newClient([proxy.url]).newSession();
     const transactionId = await loseCommit(proxy, session, mode, `settle/${mode}`);
+    if (!isCommitted) {
+      const failure = { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionId: transactionId };
+      const post = { ...newIncrement("card"), transactionId: generateUuidV7() };
+      await Promise.all([post, newIncrement("card")].map((request) => assert.rejects(session.commit(request), failure)));
+      await assert.rejects(session.commit(post), { name: "NotCommittedError", code: "aborted" });
+      assert.equal(await readCount("card"), 0n);
+    }
     const next = await session.commit(newIncrement("next"));
     assert.deepEqual(session.getUnknownCommits(), []);
     const first = await newClient(cluster.urls).newSession().getOutcome(transactionId);
@@ -83,6 +90,25 @@ for (const mode of ["resetOnReply", "dropReplies", "dropRequests"] as const) {
     assert.equal(await readCount(key), 1n);
   });
 }
+
+test("an abort fails one commit, unless another result has reported it", async (t) => {
+  const committed = { ...newIncrement("reported"), transactionId: generateUuidV7() };
+  await newClient(cluster.urls).newSession().commit(committed);
+  for (const reportAbort of [
+    (session: Session, id: string) => session.settle(id),
+    (session: Session, id: string) => assert.rejects(session.commit({ ...newIncrement("reported"), afterTransactionIds: [id] }), { code: "failed_precondition" }),
+    async (session: Session) => {
+      await session.commit(committed);
+      await assert.rejects(session.commit(newIncrement("reported")), { code: "predecessor_aborted" });
+    },
+  ]) {
+    const proxy = await startProxy(t, cluster.urls[0]);
+    const session = newClient([proxy.url]).newSession();
+    await reportAbort(session, await loseCommit(proxy, session, "dropRequests", "reported"));
+    await session.commit(newIncrement("next"));
+  }
+  assert.equal(await readCount("reported"), 1n);
+});
 
 test("a commit does not start while an earlier one cannot be settled", async (t) => {
   const proxy = await startProxy(t, cluster.urls[0]);
