@@ -37,6 +37,7 @@ func (inc *incarnation) openFiles() (err error) {
 	verification.Go(inc.verifyTables)
 	inc.log, err = raftlog.Open(raftlog.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, AfterReplay: verification.Wait,
+		MustExist: inc.engine.HasState(), // The first segment is durable before the first flush.
 	})
 	if err := cmp.Or(verification.Wait(), err); err != nil {
 		return err

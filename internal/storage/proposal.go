@@ -23,6 +23,14 @@ type proposal struct {
 	records  []engine.Record
 	// latest holds the last element of records for each key.
 	latest map[string]engine.Record
+	// patchChanges take effect once Raft has accepted the entry. The next proposal reuses the versions of a refused one.
+	patchChanges []patchChange
+}
+
+// patchChange sets an element of pipeline.patchOffsets, or deletes it if offset is 0.
+type patchChange struct {
+	version kv.Version
+	offset  int
 }
 
 func (r *replica) isLargeBatch(batch *request) bool {
@@ -79,7 +87,22 @@ func (r *replica) proposeCommand(p *proposal, command []byte) {
 		r.hosted.requests.failRequests(p.requests, "leadership is being transferred")
 		return
 	}
-	r.leadership.proposals = append(r.leadership.proposals, p)
+	r.leadership.addProposal(p)
+}
+
+// addProposal records a proposal that Raft has accepted.
+func (p *pipeline) addProposal(accepted *proposal) {
+	for _, change := range accepted.patchChanges {
+		if change.offset == 0 {
+			delete(p.patchOffsets, change.version)
+			continue
+		}
+		if p.patchOffsets == nil || len(p.patchOffsets) == maxPatchCount {
+			p.patchOffsets = map[kv.Version]int{}
+		}
+		p.patchOffsets[change.version] = change.offset
+	}
+	p.proposals, accepted.patchChanges = append(p.proposals, accepted), accepted.patchChanges[:0]
 }
 
 // newProposal returns the proposal that follows those in progress. lastIndex is the end of the log
@@ -97,7 +120,7 @@ func (p *pipeline) newProposal(lastIndex uint64) *proposal {
 	return next
 }
 
-// evaluateBatch adds batch, whose keys have been found, to current.
+// evaluateBatch adds batch, whose keys have been found, to current. It does not modify p.
 func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *commandEncoder) {
 	batch.results = make([]kv.Result, len(batch.operations))
 	encoder.command = slices.Grow(encoder.command, batch.sizeBytes)
@@ -126,7 +149,7 @@ func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *com
 		} else {
 			record = engine.NewRecord(operation.Key, 0, 0)
 		}
-		p.encodeWrite(encoder, record, found, isRecentWrite)
+		p.encodeWrite(current, encoder, record, found, isRecentWrite)
 		current.records, current.latest[operation.Key] = append(current.records, record), record
 	}
 	current.requests = append(current.requests, batch)
@@ -136,21 +159,20 @@ func (p *pipeline) evaluateBatch(current *proposal, batch *request, encoder *com
 const maxPatchCount = 1 << 14
 
 // encodeWrite chooses a form of the write that a follower can apply without a disk read. base may be nil.
-func (p *pipeline) encodeWrite(encoder *commandEncoder, record, base engine.Record, isRecentWrite bool) {
+func (p *pipeline) encodeWrite(current *proposal, encoder *commandEncoder, record, base engine.Record, isRecentWrite bool) {
 	switch valueBytes := len(record.GetResult().Value); {
 	case base == nil || base.GetVersion() == 0:
 		encoder.appendWrite(record, nil, 0)
 	case isRecentWrite:
-		encoder.appendWrite(record, base, p.patchOffsets[base.GetVersion()])
-		delete(p.patchOffsets, base.GetVersion())
+		offset := p.patchOffsets[base.GetVersion()]
+		if encoder.appendWrite(record, base, offset); offset > 0 {
+			current.patchChanges = append(current.patchChanges, patchChange{version: base.GetVersion()})
+		}
 	case valueBytes > engine.MaxPatchedBytes:
 		encoder.appendWrite(record, nil, 0)
 	default:
 		if encoded := encoder.appendWrite(record, base, 0); encoded != nil {
-			if p.patchOffsets == nil || len(p.patchOffsets) == maxPatchCount {
-				p.patchOffsets = map[kv.Version]int{}
-			}
-			p.patchOffsets[record.GetVersion()] = valueBytes - len(delta.FindSuffix(encoded))
+			current.patchChanges = append(current.patchChanges, patchChange{version: record.GetVersion(), offset: valueBytes - len(delta.FindSuffix(encoded))})
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Open reads the manifests. It changes no file, so that the caller can verify the contents first.
-// Only GetState and VerifyTables may precede StartWriting.
+// Only GetState, HasState and VerifyTables may precede StartWriting.
 func Open(options Options) (*Engine, error) {
 	options.fileBytes = cmp.Or(options.fileBytes, defaultFileBytes)
 	e := &Engine{
@@ -84,6 +84,11 @@ func (e *Engine) GetState(number uint32) []byte {
 		return state
 	}
 	return e.getShard(number).getManifest().state
+}
+
+// HasState reports whether the files of any shard have a state.
+func (e *Engine) HasState() bool {
+	return slices.ContainsFunc(e.listShards(), func(shard *Shard) bool { return e.GetState(shard.number) != nil })
 }
 
 // StartWriting converts the files of an earlier release, deletes the files that no manifest lists, and starts the background work.

@@ -56,6 +56,8 @@ func openDirectory(options Options) (*directory, error) {
 	switch {
 	case len(markerNames) == 0 && len(numbers) > 0:
 		return nil, fmt.Errorf("%w: %d segment files but no range marker", ErrCorrupt, len(numbers))
+	case d.last == 0 && options.MustExist:
+		return nil, fmt.Errorf("%w: the log files are missing", ErrCorrupt)
 	case len(markerNames) == 0:
 		d.first = 1
 		if err := dirsync.SyncDirectory(d.fs, d.fs.PathDir(d.path)); err != nil {

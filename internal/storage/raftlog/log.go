@@ -30,6 +30,8 @@ type Options struct {
 	// MaxSpareSegments is the number of obsolete files that are kept for reuse. Further ones are
 	// deleted. The default is 8.
 	MaxSpareSegments int
+	// MustExist makes Open fail with ErrCorrupt instead of creating a log.
+	MustExist bool
 	// AfterReplay, unless it is nil, is called before Open deletes or starts a segment. Its error makes Open fail.
 	AfterReplay func() error
 }
