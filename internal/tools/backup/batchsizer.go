@@ -34,14 +34,16 @@ func (s *batchSizer) getSize() int {
 	return int(s.size)
 }
 
-// addLatency records how long one batch took to commit.
-func (s *batchSizer) addLatency(latency time.Duration) {
+// addLatency records how long one batch took to commit, and reports whether it has queued for too long.
+func (s *batchSizer) addLatency(latency time.Duration) (isSlow bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.minLatency = min(s.minLatency, latency); latency > targetQueueDelay+2*s.minLatency {
+	s.minLatency = min(s.minLatency, latency)
+	if isSlow = latency > targetQueueDelay+2*s.minLatency; isSlow {
 		s.size /= batchSizeFactor
 	} else {
 		s.size *= batchSizeFactor
 	}
 	s.size = min(max(s.size, minBatchSize), s.maxSize)
+	return isSlow
 }

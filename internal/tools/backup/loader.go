@@ -48,6 +48,7 @@ type loader struct {
 	// commitPermits bounds the batches in progress.
 	commitPermits *semaphore.Weighted
 	batchSizer    *batchSizer
+	byteWindow    *byteWindow
 	// startPositions holds the fields of the progress item when the run began.
 	startPositions map[string][]byte
 	// lockKey, if set, is created and deleted with the progress item, and excludes the loads of other inputs.
@@ -68,7 +69,7 @@ type loadItem struct {
 func newLoader(client *jubilee.Client, operation string, digest []byte, policy ConflictPolicy, options Options) *loader {
 	return &loader{
 		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options), batchSizer: newBatchSizer(options.BatchSize),
-		progressKey: formatProgressKey(operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)),
+		progressKey: formatProgressKey(operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)), byteWindow: newByteWindow(options.Concurrency),
 	}
 }
 
@@ -226,13 +227,18 @@ func (p *partition) commitBatch(ctx context.Context) error {
 		return err
 	}
 	defer p.commitPermits.Release(1)
+	releaseBytes, err := p.byteWindow.admitBatch(ctx, p.byteCount)
+	if err != nil {
+		return err
+	}
+	defer releaseBytes()
 	for firstPosition, endPosition := p.batch[0].position, p.batch[len(p.batch)-1].position; p.position < endPosition; {
 		startTime := time.Now()
 		err := p.commitRequest(ctx, p.buildRequest(endPosition))
 		switch {
 		case err == nil:
 			p.position = endPosition
-			p.batchSizer.addLatency(time.Since(startTime))
+			p.byteWindow.addCommit(p.byteCount, p.batchSizer.addLatency(time.Since(startTime)))
 		case errors.Is(err, jubilee.ErrConditionFailed):
 			err = p.reconcileBatch(ctx)
 		default:

@@ -2,12 +2,19 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 func TestRateAppliesOnlyUnderForegroundLoad(t *testing.T) {
@@ -70,4 +77,34 @@ func TestBatchSizeFollowsLatency(t *testing.T) {
 	sizer = newBatchSizer(1)
 	sizer.addLatency(time.Millisecond)
 	require.Equal(t, 1, sizer.getSize())
+}
+
+func TestLargeItemsInProgressAreBoundedUntilOneCommits(t *testing.T) {
+	t.Parallel()
+	c, options, lines := startCluster(t, 4), newOptions().Options, ""
+	for index := range 16 {
+		lines += fmt.Sprintf(`{"key":"key%d","value":%q}`+"\n", index, strings.Repeat("v", record.MaxValueBytes))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var sentKeys sync.Map
+	var keyCount atomic.Int64
+	cluster, client := c.connectThrough(&Traffic{}, func(receiver router.Receiver) (router.Router, error) {
+		return filteringRouter{c.agents.Connect(receiver), func(m *message.Message) bool {
+			if m.SizeVT() < record.MaxValueBytes {
+				return false
+			}
+			keys := m.GetPrepare().Keys
+			if _, isRetransmitted := sentKeys.Swap(keys[len(keys)-1].Key, true); isRetransmitted {
+				cancel()
+			} else {
+				keyCount.Add(1)
+			}
+			return true
+		}}, nil
+	})
+	options.Concurrency = 64
+	_, err := cluster.Import(ctx, client, writeTemporaryFile(t, lines), ConflictFail, options)
+	require.ErrorIs(t, err, context.Canceled)
+	require.LessOrEqual(t, keyCount.Load(), int64(2))
 }
