@@ -58,7 +58,8 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 		i.startNodes(nodes[2:3])
 		i.unmountDisks(nodes[:2])
 	},
-	"old-copy": func(i *injector, nodes []*node) { i.restoreOldCopies(nodes[:1]) },
+	"given-up-disks": (*injector).returnGivenUpDisks,
+	"old-copy":       func(i *injector, nodes []*node) { i.restoreOldCopies(nodes[:1]) },
 	"old-majority": func(i *injector, nodes []*node) {
 		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
 		i.startOutdatedMajority(nodes[0:1], nodes[1:2], nodes[2:3])
@@ -127,6 +128,7 @@ func selectFaults(names []string) ([]string, error) {
 // injector applies faults one at a time. After the first error its steps do nothing.
 type injector struct {
 	cluster      *cluster
+	load         *traffic
 	random       *rand.Rand
 	maxStepTime  time.Duration
 	logger       *log.Logger

@@ -103,7 +103,7 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 	}
 	defer load.closeEndpoints()
 	run := &auditRun{flags: flags, directory: directory, load: load, faultNames: faultNames, injector: &injector{
-		cluster: cluster, random: rand.New(rand.NewPCG(flags.Seed, 0)), maxStepTime: flags.FaultTime,
+		cluster: cluster, load: load, random: rand.New(rand.NewPCG(flags.Seed, 0)), maxStepTime: flags.FaultTime,
 		logger: log.New(output, "", log.Ltime|log.Lmicroseconds),
 	}}
 	runErr := run.runPhases(ctx)

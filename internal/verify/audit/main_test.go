@@ -22,6 +22,10 @@ func TestAuditPassesUnderToleratedFaults(t *testing.T) {
 	require.Empty(t, runShortAudit(t, "kill", "wipe", "pause-coordinator"))
 }
 
+func TestAuditPassesWhenGivenUpDisksReturn(t *testing.T) {
+	require.Empty(t, runShortAudit(t, "given-up-disks"))
+}
+
 func TestAuditFailsWhenEveryDiskIsAnOldCopy(t *testing.T) {
 	kinds := convertSlice(runShortAudit(t, untoleratedFault), func(v violation) string { return v.Kind })
 	require.Contains(t, kinds, "stale-read")

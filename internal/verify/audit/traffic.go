@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,8 @@ type traffic struct {
 	sharedCommit atomic.Pointer[submission]
 	setFamilies  []*setFamily
 	boardGuests  [boardCount]atomic.Int32
+	// pauseMutex is held shared during each step of a client.
+	pauseMutex sync.RWMutex
 }
 
 // session is a token and the calls whose history it holds.
@@ -112,6 +115,7 @@ func (t *traffic) newClient(index int) *client {
 func (t *traffic) runClient(ctx context.Context, index int) {
 	c := t.newClient(index)
 	for ctx.Err() == nil {
+		t.pauseMutex.RLock()
 		switch {
 		case index < boardCount:
 			c.manageBoard(ctx, index)
@@ -122,6 +126,7 @@ func (t *traffic) runClient(ctx context.Context, index int) {
 		default:
 			c.runSetStep(ctx)
 		}
+		t.pauseMutex.RUnlock()
 		time.Sleep(time.Duration(c.random.IntN(4)) * time.Millisecond)
 	}
 }
