@@ -26,6 +26,9 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		status := c.GetClusterStatus(statusContext, nil)
+		if ctx.Err() != nil {
+			return ctx.Err() // Running nodes may have had no time to answer.
+		}
 		if status.ReachableNodeCount == 0 {
 			return fmt.Errorf("%w: no storage node answers: %s", ErrRefused, status.Nodes[0].Error)
 		}

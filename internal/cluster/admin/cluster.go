@@ -8,15 +8,15 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
 const (
+	// At most maxConcurrentNodes queries are in progress, besides those that have had no answer for slowQueryThreshold.
 	maxConcurrentNodes = 64
+	slowQueryThreshold = 100 * time.Millisecond
 	maxHotKeys         = 20
 	readyPollInterval  = 50 * time.Millisecond
 )
@@ -135,23 +135,26 @@ func (c *Client) queryNodes(ctx context.Context, options *adminpb.StatusOptions,
 func (c *Client) querySomeNodes(ctx context.Context, nodes []topology.Node, options *adminpb.StatusOptions, onStatus func(*adminpb.NodeStatus)) []NodeReport {
 	reports := make([]NodeReport, len(nodes))
 	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentNodes)
+	var group sync.WaitGroup
+	permits := make(chan struct{}, maxConcurrentNodes)
 	for index, node := range nodes {
-		group.Go(func() error {
+		permits <- struct{}{}
+		releasePermit := sync.OnceFunc(func() { <-permits })
+		time.AfterFunc(slowQueryThreshold, releasePermit)
+		group.Go(func() {
+			defer releasePermit()
 			status, err := c.GetNodeStatus(ctx, node.ID, options)
 			reports[index] = NodeReport{ID: node.ID, Status: status}
 			if err != nil {
 				reports[index].Error = err.Error()
-				return nil
+				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			onStatus(status)
-			return nil
 		})
 	}
-	_ = group.Wait()
+	group.Wait()
 	return reports
 }
 
