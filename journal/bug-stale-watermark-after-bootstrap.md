@@ -10,4 +10,4 @@ State: fixed.
   no other one votes on it.
 - **Rejected.** An ID of the store's history would miss a revert and an outside store, where nothing records the loss.
 - **Cost.** 10 bytes in each reply, and 9 in a Prepare with conditions. After a change of leader, a client's first call on that shard and another can take one more round.
-- **Tests.** `TestRealTimeOrderAfterClockOfShardGoesBack` and `TestRealTimeOrderOfConditionsAfterClockOfShardGoesBack`; the mutation `V1.owner`.
+- **Tests.** `TestRealTimeOrderAfterClockOfShardGoesBack` and `TestRealTimeOrderOfConditionsAfterClockOfShardGoesBack`; the mutation `V1.owner`. `V1.ceiling` and `V1.loaded` are now redundant.

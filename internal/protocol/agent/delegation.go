@@ -30,7 +30,7 @@ func (a *Agent) shouldSuggestDelegation(granted *reservation) bool {
 // sendVote passes reply to the status agent, if the attempt is delegated and reply cannot cause a validation (V4).
 func (r *prepareRequest) sendVote(reply *message.PrepareReply) {
 	a, delegation := r.agent, r.body.Delegation
-	if delegation == nil || reply.OriginTs > r.body.KnownTs {
+	if delegation == nil || reply.OriginTs > r.getKnownTs() {
 		return
 	}
 	vote := &message.Vote{

@@ -29,6 +29,11 @@ func TestPrepareVotes(t *testing.T) {
 			t2.sendPrepare(requireAbsent("a"), markDelegated).expect("T2 prepared"),
 			t3.sendPrepare(requireAbsent("a"), markDelegated, func(r *message.PrepareRequest) { r.KnownTs = hlc.Infinity }).expect("T3 voted", "T3 prepared"),
 		}},
+		{name: "the watermark of another agent does not count", steps: []step{
+			t1.sendPrepare(deleteField("a")).expect("T1 prepared"),
+			t1.sendCommit(),
+			t2.sendPrepare(requireAbsent("a"), markDelegated, func(r *message.PrepareRequest) { r.KnownTs, r.KnownOwner = hlc.MaxValid, 1<<63 }).expect("T2 prepared"),
+		}},
 	})
 }
 

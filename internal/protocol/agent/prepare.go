@@ -205,7 +205,7 @@ func (r *prepareRequest) executeKeys() {
 		if !key.conditionFootprint.IsEmpty() {
 			r.maxCommitTs = guardEndTs
 			key.addGuard(r.maxCommitTs)
-			r.originTs = key.findOriginTs(max(r.originTs, r.body.KnownTs)) // V4
+			r.originTs = key.findOriginTs(max(r.originTs, r.getKnownTs())) // V4
 		}
 		if len(key.write.Operations) == 0 {
 			continue

@@ -71,6 +71,14 @@ func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, mask item.Mask, minTs 
 	return k.base.FindOriginTs(snapshotTs, mask, minTs)
 }
 
+// getKnownTs ignores the watermark of another agent (V1).
+func (r *prepareRequest) getKnownTs() hlc.Timestamp {
+	if r.body.KnownOwner != 0 && r.body.KnownOwner != r.agent.config.Owner {
+		return 0
+	}
+	return r.body.KnownTs
+}
+
 // renewsOrigin reports whether a repeated Prepare may follow a later origin than its first copy (V4). A mere
 // retransmission must keep originTs. It can arrive just before the commit, and would then fail the validations of readers.
 func (r *prepareRequest) renewsOrigin() bool {

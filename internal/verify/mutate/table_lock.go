@@ -106,7 +106,7 @@ var lockMutations = []mutation{
 	newMutation("C11.token", "TestDelegatedAttemptCommitsAboveLateToken", "protocol/writer/delegation.go",
 		"c.session.GetToken() + 1", "0"),
 	newMutation("C11.validation", "TestRealTimeOrderThroughDelegatedAttempt", "protocol/agent/delegation.go",
-		" || reply.OriginTs > r.body.KnownTs", ""),
+		" || reply.OriginTs > r.getKnownTs()", ""),
 	newMutation("C11.revoke", "delegation", "protocol/writer/delegation.go",
 		"if c.phase != phasePreparing || c.delegation == nil {", "if true {"),
 	newMutation("C11.unknownOutcome", "delegation", "protocol/writer/delegation.go",

@@ -1,7 +1,7 @@
 package main
 
 var realTimeMutations = []mutation{
-	newMutation("V1.ceiling", "TestRealTimeOrderAfterClockOfDeposedAgent", "protocol/agent/realtime.go",
+	newRedundantMutation("V1.ceiling", "no reader applies a watermark to the replies of a later agent", "protocol/agent/realtime.go",
 		"min(a.clock.Read(), a.storedShard.GetCeilingTs())", "a.clock.Read()"),
 	newMutation("V1.owner", "TestRealTimeOrderAfterClockOfShardGoesBack", "protocol/writer/realtime.go",
 		"s.owner, s.watermarkTs = owner, 0", "s.owner = owner"),
@@ -13,7 +13,7 @@ var realTimeMutations = []mutation{
 		"originTs := max(minTs, b.floorTs)", "originTs := minTs"),
 	newMutation("V1.deleted", "TestRealTimeOrderOfCollectedDeletion", "protocol/item/base.go",
 		"originTs := max(minTs, b.floorTs)", "originTs := max(minTs, b.floorVersion)"),
-	newMutation("V1.loaded", "TestRealTimeOrderThroughThirdTransaction", "protocol/agent/version.go",
+	newRedundantMutation("V1.loaded", "a loaded version had its origin before this agent issued any watermark", "protocol/agent/version.go",
 		"v.OriginTs = hlc.Infinity", "v.OriginTs = stored.PrepareTs"),
 	newMutation("V1.otherNames", "real-time", "protocol/agent/read.go",
 		"findOriginTs(r.refreshTs, item.WholeMask,", "findOriginTs(r.refreshTs, footprint.GetMask(),"),
