@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -51,6 +53,18 @@ func checkRepeatedFlags(parsed *kong.Context) error {
 			return fmt.Errorf("--%s has the same key more than once", flag.Name)
 		case !flag.IsMap() && counts[flag] > 1:
 			return fmt.Errorf("--%s is given more than once", flag.Name)
+		}
+	}
+	return nil
+}
+
+// checkVariableEncoding refuses a flag's environment variable in which kong would replace invalid bytes.
+func checkVariableEncoding(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		for _, name := range flag.Envs {
+			if !utf8.ValidString(os.Getenv(name)) {
+				return fmt.Errorf("environment variable %s is not valid UTF-8", name)
+			}
 		}
 	}
 	return nil

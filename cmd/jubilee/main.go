@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -81,7 +82,7 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 		return exitSuccess
 	}
 	if err == nil {
-		err = checkRepeatedFlags(parsed)
+		err = errors.Join(checkRepeatedFlags(parsed), checkVariableEncoding(parsed))
 	}
 	// kong replaces invalid bytes by U+FFFD, which would alter a value and merge distinct keys.
 	if index := slices.IndexFunc(arguments, func(argument string) bool { return !utf8.ValidString(argument) }); index >= 0 {

@@ -63,3 +63,8 @@ func TestCommandsReportWhatTheyCommitted(t *testing.T) {
 		require.Regexp(t, "transaction [0-9a-f-]{36} is committed", stderr.String())
 	})
 }
+
+func TestInvalidUTF8InAVariableIsRefused(t *testing.T) {
+	t.Setenv("JUBILEE_FIELD", "carl\xff")
+	require.Contains(t, runInProcess(t, exitUsage, "delete", "acl", "--config=absent").stderr, "JUBILEE_FIELD")
+}

@@ -54,8 +54,14 @@ export class SingleSessionManager {
 
   notifyResponseByteRead(): void {}
 
+  /**
+   * A call can end inside a callback of nghttp2. If the session were destroyed there, Node.js would reenter nghttp2, which
+   * corrupts its memory.
+   */
   close(): void {
-    this.#session.destroy(new Error("the client closed the connection"));
-    this.#socket.destroy();
+    setImmediate(() => {
+      this.#session.destroy(new Error("the client closed the connection"));
+      this.#socket.destroy();
+    });
   }
 }

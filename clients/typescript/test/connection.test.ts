@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { type AddressInfo, createServer } from "node:net";
+import { type AddressInfo, createServer, Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { promisify } from "node:util";
@@ -36,6 +36,16 @@ test("large commits succeed after uploads were abandoned", async (t) => {
   await Promise.all(Array.from({ length: 4 }, () => assert.rejects(client.newSession().commit(large, { signal: controller.signal }), OutcomeUnknownError)));
   mock.onStalledStream = undefined;
   await Promise.all(Array.from({ length: 4 }, () => client.newSession().commit(large, { signal: AbortSignal.timeout(30_000) })));
+});
+
+test("a connection is not destroyed in its caller's task, which may be a callback of nghttp2", async (t) => {
+  const [client] = await connectClient(t);
+  const { mock: destroyCalls } = t.mock.method(Socket.prototype, "destroy");
+  client.close();
+  await new Promise((resolve) => process.nextTick(resolve));
+  assert.equal(destroyCalls.callCount(), 0);
+  await setImmediate();
+  assert.ok(destroyCalls.callCount() > 0);
 });
 
 test("the receive windows hold several MiB", async (t) => {
