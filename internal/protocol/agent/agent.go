@@ -116,6 +116,7 @@ func (a *Agent) Flush() time.Duration {
 	a.writeShard()
 	a.sendQueries()
 	a.submitBatches()
+	a.releaseCharges(a.isChargeEnded)
 	a.evictKeys()
 	if len(a.runnableTasks) > 0 || len(a.changedKeys) > 0 {
 		return a.now
@@ -151,6 +152,7 @@ func (a *Agent) stopWithError(err error) {
 		return
 	}
 	a.err = err
+	a.releaseCharges(func(*keyState) bool { return true })
 	for r := range a.requestsByAge.iterateValues() {
 		a.sendFailure(r.requestKey, &message.Failure{Reason: message.Failure_NOT_OWNER})
 	}

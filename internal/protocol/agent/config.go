@@ -67,6 +67,8 @@ type Config struct {
 	// CacheBytes bounds the memory of idle keys that have entries; others get a 32nd of it.
 	// Those not recently used are evicted.
 	CacheBytes int
+	// LoadBudget is shared by the agents of one process.
+	LoadBudget *LoadBudget
 	// MaxInlineBytes is the size of entries above which a data record moves them to chunks.
 	MaxInlineBytes int
 	// ChunkBytes is the target size of a chunk.

@@ -24,6 +24,7 @@ type keyState struct {
 	generation uint32
 	// loadCheckCount is the number of ownership checks that had started when the key was loaded (O7).
 	loadCheckCount uint64
+	loadCharge
 
 	base      item.Base
 	undecided []*version // In arrival order. It includes expired versions (G3).
@@ -119,6 +120,7 @@ type keyCache struct {
 	// of them keeps the heap that the garbage collector traverses small.
 	idlePlainKeys, idleMapKeys                idleList
 	changedKeys                               []*keyState
+	chargedKeys                               []*keyState
 	keysToWrite                               []*keyState
 	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[keyState]
 	scratchData                               record.Data
@@ -133,6 +135,13 @@ func (a *Agent) findKey(key string) *keyState {
 
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.
 func (a *Agent) pinKey(key string) *keyState {
+	k := a.pinKeyWithoutLoad(key)
+	a.startLoad(k)
+	return k
+}
+
+// pinKeyWithoutLoad is pinKey for a request that calls waitForLoads.
+func (a *Agent) pinKeyWithoutLoad(key string) *keyState {
 	k := a.findKey(key)
 	if k == nil {
 		storeKey := record.GetDataKey(key)
@@ -141,7 +150,6 @@ func (a *Agent) pinKey(key string) *keyState {
 		k.resetSlices()
 		a.activeKeys.pushBack(&k.position, k)
 		a.keys.addValue(k.hash, k)
-		a.loadKey(k)
 	} else {
 		k.wasReused = true
 	}

@@ -18,6 +18,8 @@ type keyLoad struct {
 	chunks            []record.Chunk
 	unreadChunkCount  int
 	isAnyChunkMissing bool
+	// sizeBytes estimates the memory of what has been decoded.
+	sizeBytes int
 }
 
 func (a *Agent) loadKey(k *keyState) {
@@ -32,6 +34,9 @@ func (a *Agent) handleGetResult(k *keyState, result kv.Result) {
 	load.agent, load.key, load.storeVersion = a, k, result.Version
 	load.runner = load
 	if result.Version != 0 && (!a.decodeRecord(k.storeKey, result.Value, &load.data) || !a.verifyEpoch(load.data.Epoch)) {
+		return
+	}
+	if !load.chargeRecord(result.Value, load.data.Entries) {
 		return
 	}
 	load.readChunks()
@@ -64,9 +69,11 @@ func (l *keyLoad) readChunks() {
 			storeKey, index := getChunkKey(l.key.key, run, chunkIndex), l.unreadChunkCount
 			l.unreadChunkCount++
 			l.agent.readRecord(storeKey, func(result kv.Result) {
-				if result.Version == 0 {
+				if l.isEnded {
+					return
+				} else if result.Version == 0 {
 					l.isAnyChunkMissing = true
-				} else if !l.agent.decodeRecord(storeKey, result.Value, &l.chunks[index]) {
+				} else if !l.agent.decodeRecord(storeKey, result.Value, &l.chunks[index]) || !l.chargeRecord(result.Value, l.chunks[index].Entries) {
 					return
 				}
 				l.unreadChunkCount--

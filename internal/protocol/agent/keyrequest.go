@@ -33,6 +33,7 @@ func (r *keyRequest) waitForLoads() bool {
 		pin := &r.pins[index]
 		if !pin.key.isLoaded {
 			r.waitForKey(pin.key, nil)
+			r.startLoads(index)
 			return false
 		}
 		pin.generation = pin.key.generation
@@ -71,6 +72,8 @@ func (r *keyRequest) setBlocker(k *keyState, blocker *attemptState) {
 
 func (r *keyRequest) unpinKeys() {
 	for _, pin := range r.pins {
-		pin.key.pinCount--
+		if pin.key.pinCount--; !pin.key.isLoadStarted {
+			r.agent.abandonLoad(pin.key)
+		}
 	}
 }

@@ -245,6 +245,9 @@ func (r *request) retireRequest() {
 func (r *request) convertRefusal(failure *message.Failure) error {
 	switch failure.Reason {
 	case message.Failure_OVERLOADED:
+		if failure.Key != "" {
+			return fmt.Errorf("%w: shard %d cannot load key %q: %s", ErrOverloaded, r.getShard(), failure.Key, failure.Detail)
+		}
 		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
 	case message.Failure_LOCK_QUEUE_FULL:
 		return newLockQueueError(failure.Key)

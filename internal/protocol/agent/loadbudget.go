@@ -1,0 +1,129 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+const (
+	// maxChargedKeys bounds the keys that a LoadBudget tracks. Smaller keys than that share of it are not charged.
+	maxChargedKeys = 2048
+	// budgetPollsPerRetry is how often a postponed load tries to get memory within RetryInterval.
+	budgetPollsPerRetry = 10
+)
+
+// LoadBudget bounds the memory of the large keys that the agents of one process have recently loaded, and cannot evict yet.
+// A nil LoadBudget has no bound. It is safe for concurrent use.
+type LoadBudget struct {
+	limitBytes int
+	usedBytes  atomic.Int64
+}
+
+// NewLoadBudget returns a budget of limitBytes. One key alone may exceed it.
+func NewLoadBudget(limitBytes int) *LoadBudget { return &LoadBudget{limitBytes: limitBytes} }
+
+// loadCharge is the part of a keyState that the LoadBudget concerns.
+type loadCharge struct {
+	// chargedBytes is the key's part of the budget since chargedAt.
+	chargedBytes int
+	chargedAt    time.Duration
+	// isPostponed reports that the load waits for the budget.
+	isLoadStarted, isPostponed bool
+}
+
+// chargeLoad raises the charge of k to sizeBytes, and reports whether the budget allows that. A reload replaces what was in memory.
+func (a *Agent) chargeLoad(k *keyState, sizeBytes int) bool {
+	budget, addedBytes := a.config.LoadBudget, int64(sizeBytes-k.chargedBytes)
+	if budget == nil || a.err != nil || k.generation > 0 || addedBytes <= 0 || sizeBytes < budget.limitBytes/maxChargedKeys {
+		return true
+	}
+	if budget.usedBytes.Add(addedBytes) > int64(max(budget.limitBytes, sizeBytes)) {
+		budget.usedBytes.Add(-addedBytes)
+		return false
+	}
+	if k.chargedBytes == 0 {
+		a.chargedKeys = append(a.chargedKeys, k)
+	}
+	k.chargedBytes, k.chargedAt = sizeBytes, a.now
+	return true
+}
+
+// releaseCharges returns the charges of the keys that isReleased selects to the budget.
+func (a *Agent) releaseCharges(isReleased func(*keyState) bool) {
+	a.chargedKeys = slices.DeleteFunc(a.chargedKeys, func(k *keyState) bool {
+		if isReleased(k) {
+			a.config.LoadBudget.usedBytes.Add(-int64(k.chargedBytes))
+			k.chargedBytes = 0
+		}
+		return k.chargedBytes == 0
+	})
+}
+
+// isChargeEnded reports whether k can be evicted, or has outlasted its request. A key in constant use must not stop all other loads.
+func (a *Agent) isChargeEnded(k *keyState) bool {
+	return k.pinCount == 0 && !k.hasWork() || a.now-k.chargedAt > a.config.RequestTimeout
+}
+
+// chargeRecord adds a decoded data record or chunk to the memory of the load. If that exceeds the budget, it
+// discards the load, and starts another once the budget has room. It reports whether the load continues.
+func (l *keyLoad) chargeRecord(encoded []byte, entries []*record.Entry) bool {
+	a, k := l.agent, l.key
+	if l.sizeBytes += len(encoded) + entryOverheadBytes*len(entries); a.chargeLoad(k, l.sizeBytes) {
+		return true
+	}
+	a.releaseCharges(func(charged *keyState) bool { return charged == k })
+	l.isEnded, k.isPostponed = true, true
+	a.resumeLoad(k, l.sizeBytes+min(l.unreadChunkCount, 1)*l.sizeBytes)
+	return false
+}
+
+// resumeLoad loads k again once the budget has sizeBytes, unless nothing waits for it by then.
+func (a *Agent) resumeLoad(k *keyState, sizeBytes int) {
+	a.wakeTasks(&k.watchers)
+	a.scheduleAfter(a.config.RetryInterval/budgetPollsPerRetry, func() {
+		switch {
+		case a.abandonLoad(k):
+		case a.chargeLoad(k, sizeBytes):
+			k.isPostponed = false
+			a.loadKey(k)
+		default:
+			a.resumeLoad(k, sizeBytes)
+		}
+	})
+}
+
+// startLoad starts the first load of k, once.
+func (a *Agent) startLoad(k *keyState) {
+	if !k.isLoadStarted {
+		k.isLoadStarted = true
+		a.loadKey(k)
+	}
+}
+
+// startLoads loads the next keys of the request, whose first loadedCount are loaded. Their sizes are unknown, so it starts with
+// few, and takes more at a time while all are small. It fails a request that has large keys, and gets no memory for the next.
+func (r *keyRequest) startLoads(loadedCount int) {
+	a, unloaded := r.agent, r.pins[loadedCount:]
+	if budget := a.config.LoadBudget; budget != nil {
+		const initialDivisor, timeoutDivisor = 4, 2
+		maxCount := max(budget.limitBytes/record.MaxItemBytes, 1)
+		count := max(maxCount/initialDivisor, 1)
+		if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return pin.key.chargedBytes > 0 }) {
+			count = min(count+loadedCount, maxCount)
+		} else if unloaded[0].key.isPostponed && a.now-r.arrivedAt >= a.config.RequestTimeout/timeoutDivisor {
+			a.countPath(pathOverloaded)
+			detail := fmt.Sprintf("the items of the request exceed the node's %d bytes for loading keys", budget.limitBytes)
+			r.finishWithFailure(&message.Failure{Reason: message.Failure_OVERLOADED, Key: unloaded[0].key.key, Detail: detail})
+			return
+		}
+		unloaded = unloaded[:min(count, len(unloaded))]
+	}
+	for _, pin := range unloaded {
+		a.startLoad(pin.key)
+	}
+}

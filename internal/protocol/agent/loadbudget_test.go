@@ -1,0 +1,94 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+const (
+	largeItemBytes  = 100_000
+	budgetItemCount = 4
+)
+
+// newLargeItemHarness stores an item of largeItemBytes under each of keys, and returns a harness that has none in memory.
+func newLargeItemHarness(t *testing.T, keys []string, kind record.Operation_Kind) *harness {
+	h := newHarness(func(c *Config) { c.CacheBytes = 0 })
+	for index, key := range keys {
+		operation := &record.Operation{Kind: kind, Name: "a", Value: make([]byte, largeItemBytes)}
+		transaction(index+1).requireCommit(t, h, operation, func(r *message.PrepareRequest) { r.Keys[0].Key = key })
+	}
+	h.advanceTime(2 * time.Minute)
+	h.agent.config.LoadBudget = NewLoadBudget(budgetItemCount*largeItemBytes + largeItemBytes/2)
+	h.events = nil
+	return h
+}
+
+func newMetadataRead(keys ...string) *message.Message {
+	read := &message.ReadRequest{}
+	for _, key := range keys {
+		read.Keys = append(read.Keys, &message.KeyRead{Key: key, Selection: message.KeyRead_METADATA})
+	}
+	return &message.Message{Body: &message.Message_Read{Read: read}}
+}
+
+// requireLoadsWithinBudget runs the agent until its requests have ended.
+func (h *harness) requireLoadsWithinBudget(t *testing.T) {
+	for h.agent.requests.length > 0 {
+		h.advanceTime(time.Millisecond)
+		loadedCount := 0
+		for k := range h.agent.keys.iterateValues() {
+			if k.isLoaded {
+				loadedCount++
+			}
+		}
+		require.LessOrEqual(t, loadedCount, budgetItemCount)
+	}
+	h.advanceTime(time.Second)
+	require.Zero(t, h.agent.keys.length)
+	require.Zero(t, h.agent.config.LoadBudget.usedBytes.Load())
+}
+
+func TestWideRequestBeyondLoadBudgetIsRefused(t *testing.T) {
+	keys := listTestKeys(3 * budgetItemCount)
+	prepare := t1.newPrepare(func(r *message.PrepareRequest) {
+		r.Keys = nil
+		for _, key := range keys {
+			r.Keys = append(r.Keys, &message.KeyPrepare{Key: key, Operations: []*record.Operation{setField("b")}})
+		}
+	})
+	for _, kind := range []record.Operation_Kind{record.Operation_PUT, record.Operation_SET_FIELD} { // Inline, and in chunks.
+		for _, request := range []*message.Message{newMetadataRead(keys...), prepare} {
+			h := newLargeItemHarness(t, keys, kind)
+			h.queueMessage(t1, request)
+			h.requireLoadsWithinBudget(t)
+			t2.sendMessage(newMetadataRead(keys[:budgetItemCount]...)).run(h)
+			require.Equal(t, []string{"T1 OVERLOADED", "T2 answered"}, h.events)
+		}
+	}
+}
+
+func TestConcurrentReadsWaitForLoadBudget(t *testing.T) {
+	keys := listTestKeys(3 * budgetItemCount)
+	h := newLargeItemHarness(t, keys, record.Operation_SET_FIELD)
+	for _, key := range keys {
+		h.queueMessage(t1, newMetadataRead(key))
+	}
+	h.runUntilIdle()
+	require.Len(t, h.listReceivers("answered"), budgetItemCount)
+	h.requireLoadsWithinBudget(t)
+	require.Len(t, h.listReceivers("answered"), len(keys))
+}
+
+func TestStoppedAgentReleasesLoadBudget(t *testing.T) {
+	keys := listTestKeys(2 * budgetItemCount)
+	h := newLargeItemHarness(t, keys, record.Operation_PUT)
+	t1.sendMessage(newMetadataRead(keys...)).run(h)
+	require.Positive(t, h.agent.config.LoadBudget.usedBytes.Load())
+	h.agent.StopServing()
+	require.Zero(t, h.agent.config.LoadBudget.usedBytes.Load())
+}
