@@ -56,7 +56,16 @@ func (p *prepareKey) isFirstForCapacity() bool {
 func (p *prepareKey) hasCapacity() bool {
 	k := p.key
 	return len(k.undecided)+len(k.committed) == 0 ||
-		len(k.undecided)+len(k.committed) < p.request.agent.config.MaxKeyVersions && k.versionBytes+p.sizeBytes <= maxVersionBytes
+		len(k.undecided)+len(k.committed) < p.request.agent.getVersionLimit(k) && k.versionBytes+p.sizeBytes <= maxVersionBytes
+}
+
+// getVersionLimit doubles MaxKeyVersions while the oldest undecided version of k has an unreachable status shard. Such versions may
+// have filled the key, and only further writes can free it (G9).
+func (a *Agent) getVersionLimit(k *keyState) int {
+	if len(k.undecided) > 0 && a.isStatusUnreachable(k.undecided[0].attempt) {
+		return 2 * a.config.MaxKeyVersions
+	}
+	return a.config.MaxKeyVersions
 }
 
 // offerCapacity wakes the oldest writes that await capacity in k: those that fit, and one more.
@@ -66,7 +75,7 @@ func (a *Agent) offerCapacity(k *keyState) {
 		waiter := k.capacityWaiters[0].prepare
 		waiter.setCapacityState(capacityOffered)
 		a.wakeTask(&waiter.request.task)
-		if versionCount, versionBytes = versionCount+1, versionBytes+waiter.sizeBytes; versionCount > a.config.MaxKeyVersions || versionBytes > maxVersionBytes {
+		if versionCount, versionBytes = versionCount+1, versionBytes+waiter.sizeBytes; versionCount > a.getVersionLimit(k) || versionBytes > maxVersionBytes {
 			return
 		}
 	}

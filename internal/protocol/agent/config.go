@@ -31,7 +31,7 @@ type Config struct {
 	RetryInterval time.Duration
 	// MinBlockerTimeout is the least time that a waiter gives a blocker before it asks for its outcome (Q7).
 	MinBlockerTimeout time.Duration
-	// MaxHoldTime bounds the time that a reserver may add to its lease (Q4).
+	// MaxHoldTime bounds the lease that a reserver may request (Q4).
 	MaxHoldTime time.Duration
 	// QueueSampleInterval is the period in which the growth of a lock queue is measured. OverloadedLockWait is
 	// the longest expected wait that an overloaded key admits (Q6).

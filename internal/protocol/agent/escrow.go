@@ -11,7 +11,7 @@ import (
 // escrow shows that the counter bounds of one attempt on one key hold under every outcome of the additions that may be
 // ordered before it (C10): those that were undecided at the evaluation, and those that its guard has admitted since.
 type escrow struct {
-	slacks []item.CounterSlack
+	slacks item.CounterSlacks
 	// exactPart is the footprint of the attempt's other conditions on the key.
 	exactPart item.Footprint
 	// originTs covers the committed writes that the evaluation saw (V4). It is 0 until the Prepare executes.
@@ -20,25 +20,6 @@ type escrow struct {
 
 func isCounterBound(condition *record.Condition) bool {
 	return condition.Kind == record.Condition_COUNTER_IN_RANGE
-}
-
-func (e *escrow) admitsWrite(write *item.Write) bool {
-	for _, slack := range e.slacks {
-		if _, isSufficient := slack.SubtractWrite(write); !isSufficient {
-			return false
-		}
-	}
-	return true
-}
-
-// chargeWrite subtracts write from the slacks, and reports whether they were sufficient.
-func (e *escrow) chargeWrite(write *item.Write) (isSufficient bool) {
-	for index, slack := range e.slacks {
-		if e.slacks[index], isSufficient = slack.SubtractWrite(write); !isSufficient {
-			return false
-		}
-	}
-	return true
 }
 
 // getExactReadPart returns the part of readPart that no undecided write may overlap.
@@ -58,7 +39,7 @@ func (p *prepareKey) updateEscrow() {
 	// A repeated Prepare continues the earlier evaluation. A new one would see newer additions, so validations (V4) would not end.
 	for _, g := range p.request.attempt.guards {
 		if g.key == p.key && g.escrow != nil && p.request.agent.clock.Read() <= g.maxCommitTs {
-			p.escrow = &escrow{slices.Clone(g.escrow.slacks), g.escrow.exactPart, g.escrow.originTs}
+			p.escrow = &escrow{g.escrow.slacks.CloneSlacks(), g.escrow.exactPart, g.escrow.originTs}
 			return
 		}
 	}
@@ -66,7 +47,7 @@ func (p *prepareKey) updateEscrow() {
 }
 
 func (p *prepareKey) evaluateBounds() *escrow {
-	e := &escrow{exactPart: item.NewConditionsFootprint(p.body.Conditions, record.Condition_COUNTER_IN_RANGE)}
+	e := &escrow{slacks: item.NewCounterSlacks(), exactPart: item.NewConditionsFootprint(p.body.Conditions, record.Condition_COUNTER_IN_RANGE)}
 	state := p.key.getStateAt(hlc.Infinity, p.readPart)
 	for _, condition := range p.body.Conditions {
 		if !isCounterBound(condition) {
@@ -75,10 +56,10 @@ func (p *prepareKey) evaluateBounds() *escrow {
 		if !state.SatisfiesCondition(condition) {
 			return nil
 		}
-		e.slacks = append(e.slacks, item.NewCounterSlack(state.Item, condition))
+		e.slacks.AddCondition(state.Item, condition)
 	}
 	for v := range p.key.iterateOverlapping(p.readPart) {
-		if v.attempt == nil || v.attempt.ID != p.id && !e.chargeWrite(&v.Write) {
+		if v.attempt == nil || v.attempt.ID != p.id && !e.slacks.SubtractWrite(&v.Write) {
 			return nil
 		}
 	}
@@ -98,7 +79,7 @@ func (p *prepareKey) chargeEscrows() {
 	}
 	for _, g := range p.key.guards {
 		if g.escrow != nil && g.attempt.ID != p.id {
-			g.escrow.chargeWrite(&p.write) // Only an expired guard can be insufficient.
+			g.escrow.slacks.SubtractWrite(&p.write) // Only an expired guard can be insufficient.
 		}
 	}
 }
@@ -107,9 +88,9 @@ func (p *prepareKey) chargeEscrows() {
 func (p *prepareKey) findOriginTs(minTs hlc.Timestamp) hlc.Timestamp {
 	if e := p.escrow; e != nil {
 		if e.originTs == 0 {
-			e.originTs = p.key.findOriginTs(hlc.Infinity, p.readPart.GetMask(), 1)
+			e.originTs = p.key.findOriginTs(hlc.Infinity, p.readPart, 1)
 		}
 		minTs = max(minTs, e.originTs)
 	}
-	return p.key.findOriginTs(hlc.Infinity, p.getExactReadPart().GetMask(), minTs)
+	return p.key.findOriginTs(hlc.Infinity, p.getExactReadPart(), minTs)
 }

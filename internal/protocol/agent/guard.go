@@ -16,8 +16,6 @@ type guard struct {
 	maxCommitTs hlc.Timestamp
 	// escrow is set if a condition is a counter bound (C10).
 	escrow *escrow
-	// isUpdate reports that the attempt writes what it has read.
-	isUpdate bool
 }
 
 // blocksLock reports whether the writtenPart of l could make a condition false, when the clock reads clockTs.
@@ -28,13 +26,14 @@ func (g *guard) blocksLock(l *lock, clockTs hlc.Timestamp) bool {
 	if g.escrow == nil || l.prepare == nil || g.escrow.exactPart.Overlaps(l.writtenPart) {
 		return true
 	}
-	return !g.escrow.admitsWrite(&l.prepare.write) && !l.prepare.isCharged()
+	return !g.escrow.slacks.AdmitsWrite(&l.prepare.write) && !l.prepare.isCharged()
 }
 
 func (p *prepareKey) addGuard(maxCommitTs hlc.Timestamp) {
 	k, attempt := p.key, p.request.attempt
 	p.guard = &guard{key: k, attempt: attempt, request: p.request, footprint: p.readPart, maxCommitTs: maxCommitTs, escrow: p.escrow}
-	if p.guard.isUpdate = p.getExactReadPart().Overlaps(p.writtenPart); p.guard.isUpdate {
+	if p.getExactReadPart().Overlaps(p.writtenPart) {
+		p.markUsedLocks()
 		k.load.observeUpdate(p.request.agent.now)
 	}
 	k.pinCount++

@@ -71,7 +71,8 @@ func (l *keyLoad) readChunks() {
 			l.agent.readRecord(storeKey, func(result kv.Result) {
 				if l.isEnded {
 					return
-				} else if result.Version == 0 {
+				}
+				if result.Version == 0 {
 					l.isAnyChunkMissing = true
 				} else if !l.agent.decodeRecord(storeKey, result.Value, &l.chunks[index]) || !l.chargeRecord(result.Value, l.chunks[index].Entries) {
 					return

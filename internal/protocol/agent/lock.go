@@ -47,6 +47,8 @@ type lock struct {
 	isPreempted bool
 	// isOptional reports that the agent chose to take the lock (Q5).
 	isOptional bool
+	// isUsed reports that the transaction has written a name of the lock that its successors, if any, read too (Q5).
+	isUsed bool
 }
 
 // lockQueue is the part of a keyState that orders conflicting transactions.

@@ -57,6 +57,8 @@ type queueLoad struct {
 	// changeCount counts the changes of the key since refuseExcessLocks examined its queue.
 	changeCount    int
 	overloadEndsAt time.Duration
+	// leaseExpiredAt is when the lease of a one-shot read last expired, or 0 if a later grant has ended otherwise (Q7).
+	leaseExpiredAt time.Duration
 }
 
 func (q *queueLoad) observeUpdate(now time.Duration) {
@@ -68,7 +70,7 @@ func (q *queueLoad) observeUpdate(now time.Duration) {
 // observeUse learns from the exclusive lock l, which ends, whether the key is mostly read (Q5).
 func (q *queueLoad) observeUse(l *lock) {
 	switch {
-	case q.updatedAt >= l.reservation.grantedAt:
+	case q.updatedAt >= l.reservation.grantedAt && (l.isUsed || !l.readPart.HasOnlyNames()):
 		if l.isOptional || q.unusedGrantCount < maxUnusedGrants {
 			q.unusedGrantCount, q.firstRunsOnlyRead = 0, q.firstRunsOnlyRead && (!l.isOptional || q.unusedGrantCount > 0)
 		}
@@ -85,6 +87,7 @@ func (q *queueLoad) observeUse(l *lock) {
 // observeRelease counts the exclusive lock l.
 func (q *queueLoad) observeRelease(l *lock, now time.Duration) {
 	q.observeUse(l)
+	q.leaseExpiredAt = 0
 	grantedAt := l.reservation.grantedAt
 	if q.grantCount++; q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
 		q.holdTime = min(cmp.Or(q.holdTime, never), now-grantedAt)

@@ -62,13 +62,13 @@ func (a *Agent) getOriginAgeUs(reply *message.Message) uint32 {
 }
 
 // findOriginTs is item.Base.FindOriginTs, including the committed versions that are not folded.
-func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, mask item.Mask, minTs hlc.Timestamp) hlc.Timestamp {
+func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, footprint *item.Footprint, minTs hlc.Timestamp) hlc.Timestamp {
 	for _, v := range k.committed {
-		if v.CommitTs <= snapshotTs && v.Footprint.GetMask().MayOverlap(mask) {
+		if v.CommitTs <= snapshotTs && v.Footprint.Overlaps(footprint) {
 			minTs = max(minTs, v.OriginTs)
 		}
 	}
-	return k.base.FindOriginTs(snapshotTs, mask, minTs)
+	return k.base.FindOriginTs(snapshotTs, footprint, minTs)
 }
 
 // getKnownTs ignores the watermark of another agent (V1).

@@ -23,8 +23,8 @@ type reservation struct {
 	// reader is nil once the reservation is granted or released.
 	reader *readRequest
 	// locks is empty before the keys are loaded, and after the release.
-	locks     []*readLock
-	grantedAt time.Duration
+	locks                  []*readLock
+	requestedAt, grantedAt time.Duration
 	// fullKey is set if its queue has refused the reservation (Q6).
 	fullKey *keyState
 	// isInterrupted reports that the reservation ended by its lease, or by a failed read of its transaction.
@@ -42,7 +42,7 @@ type readLock struct {
 
 func (a *Agent) addReservation(r *readRequest) *reservation {
 	reserver := r.body.Reserver
-	added := &reservation{id: reserver.Attempt.Decode().ID, reserver: reserver, reader: r}
+	added := &reservation{id: reserver.Attempt.Decode().ID, reserver: reserver, reader: r, requestedAt: a.now}
 	r.lockDeadline = a.now + time.Duration(reserver.TimeoutMs)*time.Millisecond
 	a.reservations[added.id] = append(a.reservations[added.id], added)
 	return added
@@ -154,18 +154,33 @@ func (a *Agent) updateRange(l *readLock) {
 // isContended reports whether another transaction is writing or updating what l reads, so that a run without the lock would fail (Q5).
 func (l *lock) isContended() bool {
 	k := l.key
-	isUpdateGuard := func(g *guard) bool { return g.isUpdate && g.attempt.ID != l.id && g.footprint.Overlaps(l.readPart) }
-	return !k.load.isReadMostly() && (k.isBeingWritten(l.readPart) || slices.ContainsFunc(k.guards, isUpdateGuard) ||
+	return !k.load.isReadMostly() && (k.isBeingWritten(l.readPart) ||
 		k.indexes[reservationLocks].hasConflictingUpdate(l) || k.indexes[prepareLocks].hasConflictingUpdate(l))
 }
 
+// hasConflictingUpdate reports whether the update of another transaction writes what l reads.
 func (x lockIndex) hasConflictingUpdate(l *lock) bool {
-	for locks := range x.iterateLists(l.readPart, l.writtenPart) {
-		if slices.ContainsFunc(locks, func(other *lock) bool { return other.conflictsWith(l) && other.isUpdate() }) {
+	isConflicting := func(other *lock) bool {
+		return other.id != l.id && other.writtenPart.Overlaps(l.readPart) && other.isUpdate()
+	}
+	for locks := range x.iterateLists(l.readPart, &emptyFootprint) {
+		if slices.ContainsFunc(locks, isConflicting) {
 			return true
 		}
 	}
 	return false
+}
+
+// markUsedLocks sets isUsed in the reservations of the transaction of p, which executes.
+func (p *prepareKey) markUsedLocks() {
+	readsWrittenPart := func(l *lock) bool { return l.readPart.Overlaps(p.writtenPart) }
+	for _, own := range p.request.agent.reservations[p.id] {
+		for _, l := range own.locks {
+			if l.key == p.key && readsWrittenPart(&l.lock) {
+				l.isUsed = len(l.successors) == 0 || slices.ContainsFunc(l.successors, readsWrittenPart)
+			}
+		}
+	}
 }
 
 // dequeueIfUncontended keeps the transactions that only read a key from holding each other in its queue (Q5).
@@ -183,32 +198,11 @@ func (a *Agent) grantReservation(own *reservation) {
 	}
 	own.writer, own.reader, own.grantedAt = own.reader.from, nil, a.now
 	own.locks[0].updateRequestIndexes()
-	holdTime := min(time.Duration(own.reserver.HoldMs)*time.Millisecond, a.config.MaxHoldTime)
-	a.scheduleAfter(scaleTimeout(a.getStallTimeout(), own.reserver.Attempt.Number)+holdTime, func() {
+	a.scheduleAfter(a.getLease(own.reserver), func() {
 		if len(own.locks) > 0 {
 			a.expireLease(own)
 		}
 	})
-}
-
-// expireLease releases expired. If its writer has sent nothing since another of its leases expired, that also fails the writer's
-// waiting reads (Q7). A live writer repeats them and keeps their priority. Each read of a dead one would block the key for a lease.
-func (a *Agent) expireLease(expired *reservation) {
-	const maxSuspectedWriters = 16
-	a.countPath(pathLeaseExpired)
-	k := expired.locks[0].key
-	isSuspected := slices.Contains(a.suspectedWriters, expired.writer)
-	expired.isInterrupted = true
-	a.releaseReservation(expired)
-	if !isSuspected {
-		a.suspectedWriters = append(a.suspectedWriters[len(a.suspectedWriters)/maxSuspectedWriters:], expired.writer)
-		return
-	}
-	for _, l := range slices.Clone(k.locks) {
-		if l.isQueued && l.reservation != nil && !l.isGranted() && l.reservation.reader.from == expired.writer {
-			l.reservation.reader.finishWithFailure(l.reservation.reader.describeWait(message.Failure_BLOCKED))
-		}
-	}
 }
 
 // releaseReservation lets the reader, if it still waits, continue without locks.

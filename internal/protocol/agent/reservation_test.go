@@ -17,6 +17,12 @@ func selectFirstEntry(request *message.ReadRequest) {
 	request.Keys[0].Selection, request.Keys[0].Limit = message.KeyRead_RANGE, 1
 }
 
+func newOneShotRead(reserver transaction) *message.Message {
+	m := reserver.newRead(exclusive)
+	m.GetRead().Reserver.LocksContendedKeys = false
+	return m
+}
+
 func TestReservations(t *testing.T) {
 	runScripts(t, []scriptCase{
 		{name: "exclusive locks are granted oldest first", steps: []step{
@@ -91,6 +97,21 @@ func TestReservations(t *testing.T) {
 			t1.sendExclusiveRead(func(r *message.ReadRequest) { r.Reserver.HoldMs = 1 << 31 }).expect("T1 granted"),
 			t2.sendRead(exclusive).expect("T2 waits for older"),
 			advanceTime(5040 * time.Millisecond).expect("T2 granted"),
+		}},
+		{name: "the lease is limited after slow commits", steps: []step{
+			{run: func(h *harness) { h.agent.commitLatency = 2 * time.Second }},
+			t1.sendExclusiveRead(func(r *message.ReadRequest) { r.Reserver.Attempt, r.Reserver.HoldMs = t1.getAttempt(5), 5000 }).expect("T1 granted"),
+			t2.sendRead(exclusive).expect("T2 waits for older"),
+			advanceTime(5 * time.Second).expect("T2 granted"),
+		}},
+		{name: "a paused caller of a live writer costs two leases, however many reads it has queued", steps: []step{
+			t1.sendMessage(newOneShotRead(t1)).expect("T1 granted"),
+			t1.sendMessage(newOneShotRead(t2)).expect("T1 waits for older"),
+			t1.sendMessage(newOneShotRead(t3)).expect("T1 waits for older"),
+			t1.sendMessage(newOneShotRead(t4)).expect("T1 waits for older"),
+			advanceTime(41 * time.Millisecond).expect("T1 granted"),
+			t1.sendMessage(newOneShotRead(t5)).expect("T1 waits for older"),
+			advanceTime(39*time.Millisecond).expect("T1 answered", "T1 answered", "T1 granted"),
 		}},
 		{name: "a first run locks a key only while it is being updated", steps: []step{
 			t1.sendRead(noLock).expect("T1 answered"),

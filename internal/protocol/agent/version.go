@@ -168,6 +168,7 @@ func (a *Agent) foldVersions(k *keyState) {
 	if a.waitForPreImage(k) {
 		return
 	}
+	a.splitBlockedVersions(k)
 	for a.foldUnblockedVersions(k); len(k.committed) > 0 && a.dropOverwrittenVersions(k); {
 		a.foldUnblockedVersions(k)
 		k.base.TrimHistory(a.now) // The older states may lack a committed write.

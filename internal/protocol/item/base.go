@@ -22,10 +22,9 @@ type Base struct {
 // undoRecord reverts one folded version.
 type undoRecord struct {
 	commitTs, originTs hlc.Timestamp
-	mask               Mask
+	footprint          Footprint
 	foldedAt           time.Duration
-	isWhole            bool
-	item               *Item           // With isWhole: the previous item.
+	item               *Item           // If footprint is whole: the previous item.
 	entries            []*record.Entry // Otherwise: the previous entries.
 }
 
@@ -49,8 +48,8 @@ func (b *Base) GetFloorTs() hlc.Timestamp { return b.floorTs }
 
 // Fold applies a committed write. Writes that overlap must be folded in commit timestamp order.
 func (b *Base) Fold(write *Write, now time.Duration) {
-	undo := undoRecord{commitTs: write.CommitTs, originTs: write.OriginTs, mask: write.Footprint.GetMask(), foldedAt: now, isWhole: write.Footprint.IsWhole()}
-	if undo.isWhole {
+	undo := undoRecord{commitTs: write.CommitTs, originTs: write.OriginTs, footprint: write.Footprint, foldedAt: now}
+	if undo.footprint.IsWhole() {
 		undo.item, b.item = b.item, nil
 	}
 	for _, name := range write.Footprint.ListNames() {
@@ -83,15 +82,34 @@ func (b *Base) TrimHistory(cutoff time.Duration) bool {
 }
 
 // FindOriginTs returns the largest of minTs and the originTs of each folded write that committed at or below
-// snapshotTs and may overlap mask (V1). floorTs stands for the writes that have left the undo log.
-func (b *Base) FindOriginTs(snapshotTs hlc.Timestamp, mask Mask, minTs hlc.Timestamp) hlc.Timestamp {
+// snapshotTs and overlaps footprint (V1). floorTs stands for the writes that have left the undo log.
+func (b *Base) FindOriginTs(snapshotTs hlc.Timestamp, footprint *Footprint, minTs hlc.Timestamp) hlc.Timestamp {
 	originTs := max(minTs, b.floorTs)
 	for index := len(b.undoLog) - 1; index >= 0 && b.undoLog[index].commitTs > originTs; index-- {
-		if undo := &b.undoLog[index]; undo.commitTs <= snapshotTs && undo.mask.MayOverlap(mask) {
+		if undo := &b.undoLog[index]; undo.commitTs <= snapshotTs && undo.footprint.Overlaps(footprint) {
 			originTs = max(originTs, undo.originTs)
 		}
 	}
 	return originTs
+}
+
+// ListWrittenNames returns the sorted names that the writes above startTs and up to endTs have changed. unfolded is as for GetStateAt.
+// isKnown is false if one of them replaced the item, or if the undo log does not reach startTs.
+func (b *Base) ListWrittenNames(startTs, endTs hlc.Timestamp, unfolded []*Write) (names []string, isKnown bool) {
+	isKnown = b.floorTs <= startTs && startTs <= endTs
+	addWrite := func(commitTs hlc.Timestamp, footprint *Footprint) {
+		if commitTs > startTs && commitTs <= endTs {
+			names, isKnown = append(names, footprint.ListNames()...), isKnown && !footprint.IsWhole()
+		}
+	}
+	for index := len(b.undoLog) - 1; isKnown && index >= 0 && b.undoLog[index].commitTs > startTs; index-- {
+		addWrite(b.undoLog[index].commitTs, &b.undoLog[index].footprint)
+	}
+	for _, write := range unfolded {
+		addWrite(write.CommitTs, &write.Footprint)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), isKnown
 }
 
 // State is the state of a key in one snapshot.
@@ -159,7 +177,7 @@ func (v *itemView) makePrivate() {
 }
 
 func (v *itemView) revertWrite(undo *undoRecord) {
-	if undo.isWhole {
+	if undo.footprint.IsWhole() {
 		v.item, v.isPrivate = undo.item, false
 	}
 	for _, entry := range undo.entries {

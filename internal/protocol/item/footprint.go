@@ -143,5 +143,9 @@ func (f *Footprint) overlapsRange(other *nameRange) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(f.names, other.containsName)
+	index, isFound := slices.BinarySearch(f.names, other.startAfter)
+	if isFound {
+		index++
+	}
+	return index < len(f.names) && other.containsName(f.names[index])
 }

@@ -23,6 +23,8 @@ type Write struct {
 	growthBytes int
 	// largeDeltaCount counts the counter additions beyond maxSmallDelta.
 	largeDeltaCount int
+	// additionSums caches getAdditionSums.
+	additionSums *additionSums
 }
 
 // maxSmallDelta is so small that record.MaxItemEntries such additions change a counter by less than 2^62.

@@ -825,7 +825,9 @@ type KeyRead struct {
 	StartAfter string                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	Limit      uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// With ReadRequest.reserver (Q4).
-	LockMode      KeyRead_LockMode `protobuf:"varint,6,opt,name=lock_mode,json=lockMode,proto3,enum=jubilee.message.v1.KeyRead_LockMode" json:"lock_mode,omitempty"`
+	LockMode KeyRead_LockMode `protobuf:"varint,6,opt,name=lock_mode,json=lockMode,proto3,enum=jubilee.message.v1.KeyRead_LockMode" json:"lock_mode,omitempty"`
+	// With ALL: the reader has the item's state at this timestamp, unless it is 0, so the reply may be a difference (V2).
+	KnownTs       uint64 `protobuf:"fixed64,7,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +902,13 @@ func (x *KeyRead) GetLockMode() KeyRead_LockMode {
 		return x.LockMode
 	}
 	return KeyRead_NO_LOCK
+}
+
+func (x *KeyRead) GetKnownTs() uint64 {
+	if x != nil {
+		return x.KnownTs
+	}
+	return 0
 }
 
 // Reserver is the transaction for which a Read takes locks (Q4). It affects only progress.
@@ -1076,7 +1085,9 @@ type KeyState struct {
 	// For RANGE: entries remain after the last one.
 	HasMore bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// With has_more: the name of the first of them.
-	NextName      string `protobuf:"bytes,6,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
+	NextName string `protobuf:"bytes,6,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
+	// The value and the other entries are those at known_ts. An entry with no field and no counter is deleted.
+	IsDifference  bool `protobuf:"varint,7,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1162,13 @@ func (x *KeyState) GetNextName() string {
 		return x.NextName
 	}
 	return ""
+}
+
+func (x *KeyState) GetIsDifference() bool {
+	if x != nil {
+		return x.IsDifference
+	}
+	return false
 }
 
 // ReadReply holds the states at valid_until_ts (R3), in request order.
@@ -2600,7 +2618,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0esnapshot_reply\x18\x1f \x01(\v2!.jubilee.message.v1.SnapshotReplyH\x00R\rsnapshotReply\x12C\n" +
 	"\vinheritance\x18  \x01(\v2\x1f.jubilee.message.v1.InheritanceH\x00R\vinheritance\x12.\n" +
 	"\x04vote\x18! \x01(\v2\x18.jubilee.message.v1.VoteH\x00R\x04voteB\x06\n" +
-	"\x04body\"\xde\x02\n" +
+	"\x04body\"\xf9\x02\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
 	"\tselection\x18\x02 \x01(\x0e2%.jubilee.message.v1.KeyRead.SelectionR\tselection\x12\x14\n" +
@@ -2608,7 +2626,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vstart_after\x18\x04 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12A\n" +
-	"\tlock_mode\x18\x06 \x01(\x0e2$.jubilee.message.v1.KeyRead.LockModeR\blockMode\"8\n" +
+	"\tlock_mode\x18\x06 \x01(\x0e2$.jubilee.message.v1.KeyRead.LockModeR\blockMode\x12\x19\n" +
+	"\bknown_ts\x18\a \x01(\x06R\aknownTs\"8\n" +
 	"\tSelection\x12\a\n" +
 	"\x03ALL\x10\x00\x12\t\n" +
 	"\x05NAMES\x10\x01\x12\t\n" +
@@ -2632,14 +2651,15 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x128\n" +
 	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12)\n" +
-	"\x10validation_count\x18\x05 \x01(\rR\x0fvalidationCount\"\xbe\x01\n" +
+	"\x10validation_count\x18\x05 \x01(\rR\x0fvalidationCount\"\xe3\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
-	"\tnext_name\x18\x06 \x01(\tR\bnextName\"\x97\x02\n" +
+	"\tnext_name\x18\x06 \x01(\tR\bnextName\x12#\n" +
+	"\ris_difference\x18\a \x01(\bR\fisDifference\"\x97\x02\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +

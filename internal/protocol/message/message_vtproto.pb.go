@@ -538,6 +538,12 @@ func (m *KeyRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownTs))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.LockMode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockMode))
 		i--
@@ -765,6 +771,16 @@ func (m *KeyState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDifference {
+		i--
+		if m.IsDifference {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.NextName) > 0 {
 		i -= len(m.NextName)
@@ -2565,6 +2581,9 @@ func (m *KeyRead) SizeVT() (n int) {
 	if m.LockMode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockMode))
 	}
+	if m.KnownTs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2664,6 +2683,9 @@ func (m *KeyState) SizeVT() (n int) {
 	l = len(m.NextName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDifference {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4260,6 +4282,16 @@ func (m *KeyRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownTs", wireType)
+			}
+			m.KnownTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4809,6 +4841,26 @@ func (m *KeyState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDifference", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDifference = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,7 +61,7 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) {
 	}
 	peer, timeout := w.findPeer(int(reply.Shard))
 	peer.repliedAt.setValue(w.now)
-	sample := LatencySample{IsRefused: failure.GetReason() == message.Failure_OVERLOADED}
+	sample := LatencySample{IsRefused: failure.GetReason() == message.Failure_OVERLOADED && failure.Key == ""}
 	if r == nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		r = w.takeAbandonedRequest(reply.RequestId)
 	}

@@ -86,25 +86,27 @@ func countReadKeys(keys []*message.KeyRead, conditions []Condition) int {
 	return len(distinctKeys)
 }
 
-// addConditionLookups adds, for each key, at most one lookup for its conditions on entries and one for
-// those on the whole item.
+// addConditionLookups adds, for each key, at most one lookup for its conditions on entries and existence, and one for
+// those on its version, which depends on every write.
 func (r *Read) addConditionLookups(shardCount int) {
 	type target struct {
-		key       string
-		isOnEntry bool
+		key         string
+		isOnVersion bool
 	}
 	lookupIndexes := make(map[target]int)
 	r.conditionLookups = make([]int, len(r.conditions))
 	for index := range r.conditions {
 		condition := &r.conditions[index]
-		conditionTarget := target{condition.Key, condition.isOnEntry()}
+		conditionTarget := target{condition.Key, condition.Kind == record.Condition_VERSION_EQUALS}
 		lookupIndex, hasLookup := lookupIndexes[conditionTarget]
 		if !hasLookup {
-			lookupIndex = r.snapshot.addLookup(&message.KeyRead{Key: condition.Key, Selection: message.KeyRead_METADATA}, shardCount)
+			lookupIndex = r.snapshot.addLookup(&message.KeyRead{Key: condition.Key, Selection: message.KeyRead_NAMES}, shardCount)
 			lookupIndexes[conditionTarget] = lookupIndex
 		}
-		if selection := r.snapshot.lookups[lookupIndex].selection; conditionTarget.isOnEntry {
-			selection.Selection, selection.Names = message.KeyRead_NAMES, append(selection.Names, condition.Name)
+		if selection := r.snapshot.lookups[lookupIndex].selection; conditionTarget.isOnVersion {
+			selection.Selection = message.KeyRead_METADATA
+		} else if condition.isOnEntry() {
+			selection.Names = append(selection.Names, condition.Name)
 		}
 		r.conditionLookups[index] = lookupIndex
 	}
@@ -224,7 +226,7 @@ func (r *Read) sendRound(snapshotTs uint64) {
 	lookups := r.snapshot.lookups
 	keys, requestCount := make([]*message.KeyRead, len(r.roundLookups)), len(r.roundLookups)/record.MaxRequestKeys
 	for offset, index := range r.roundLookups {
-		if keys[offset] = lookups[index].selection; offset == 0 || lookups[index].shard != lookups[r.roundLookups[offset-1]].shard {
+		if keys[offset] = lookups[index].getRequestedSelection(); offset == 0 || lookups[index].shard != lookups[r.roundLookups[offset-1]].shard {
 			requestCount++
 		}
 	}
@@ -275,12 +277,12 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 				s.timestamp = snapshotTs
 			}
 		case !target.isExposed:
-			target.state, target.validUntilTs = state, validUntilTs
+			target.state, target.validUntilTs = target.applyDifference(state), validUntilTs
 		case target.isUnchanged(state, r.transaction.isReadOnly):
 			target.validUntilTs = validUntilTs
 		default:
 			r.writer.countPath("R5 restart: key changed")
-			r.transaction.markExclusive(target.selection.Key)
+			r.transaction.markExclusive(target.selection.Key, target.selection.Names...)
 			if r.isValidating && r.transaction.isReadOnly { // Other transactions reserve the key.
 				r.transaction.failedValidationCount++
 			}

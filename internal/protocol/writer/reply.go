@@ -42,8 +42,8 @@ func isValidReadReply(request *message.ReadRequest, reply *message.ReadReply) bo
 		max(reply.ValidUntilTs, reply.MinSnapshotTs) > hlc.MaxValid {
 		return false
 	}
-	for _, state := range reply.States {
-		if state == nil || state.Exists != (state.Version != 0) || state.Version > hlc.MaxValid ||
+	for keyIndex, state := range reply.States {
+		if state == nil || state.IsDifference && request.Keys[keyIndex].KnownTs == 0 || state.Exists != (state.Version != 0) || state.Version > hlc.MaxValid ||
 			state.HasMore && len(state.Entries) == 0 {
 			return false
 		}

@@ -82,18 +82,38 @@ func (r *Read) getLockMode(lookupIndex int) message.KeyRead_LockMode {
 		return message.KeyRead_EXCLUSIVE
 	case t == nil || t.restartCount == 0:
 		return message.KeyRead_NO_LOCK
-	case t.exclusiveKeys[target.selection.Key] && !target.isBoundedCounter:
+	case t.needsExclusiveLock(target.selection) && !target.isBoundedCounter:
 		return message.KeyRead_EXCLUSIVE
 	}
 	return message.KeyRead_SHARED
 }
 
-// markExclusive makes the later runs of a read-write transaction lock key exclusively.
-func (t *Transaction) markExclusive(key string) {
+type entryName struct{ key, name string }
+
+// needsExclusiveLock is false for the names that the transaction only reads: other closures may all depend on them.
+// A selection that has both kinds is shared in the second run.
+func (t *Transaction) needsExclusiveLock(selection *message.KeyRead) bool {
+	if selection.Selection != message.KeyRead_NAMES || t.exclusiveNames[entryName{key: selection.Key}] {
+		return t.exclusiveKeys[selection.Key]
+	}
+	exclusiveCount := 0
+	for _, name := range selection.Names {
+		if t.exclusiveNames[entryName{selection.Key, name}] {
+			exclusiveCount++
+		}
+	}
+	return exclusiveCount > 0 && (exclusiveCount == len(selection.Names) || t.restartCount > 1)
+}
+
+// markExclusive makes the later runs of a read-write transaction lock names of key, and its other selections, exclusively.
+func (t *Transaction) markExclusive(key string, names ...string) {
 	if t.exclusiveKeys == nil {
-		t.exclusiveKeys = map[string]bool{}
+		t.exclusiveKeys, t.exclusiveNames = map[string]bool{}, map[entryName]bool{}
 	}
 	t.exclusiveKeys[key] = true
+	for _, name := range names {
+		t.exclusiveNames[entryName{key, name}] = true
+	}
 }
 
 // endReservations notes the requests that may still wait for a lock. A failed one-shot read releases its locks.

@@ -37,6 +37,8 @@ type lookup struct {
 	isExposed bool
 	// isBoundedCounter means that selection is a counter whose bounds failed in an earlier run (C10).
 	isBoundedCounter bool
+	// isPagedItem means that selection is a whole item, from which the run's pages of it are derived (R5).
+	isPagedItem bool
 }
 
 func sortNames(selection *message.KeyRead) {
@@ -85,6 +87,33 @@ func (s *snapshot) assignViews() {
 			added.viewIndex, s.views = len(s.views), append(s.views, view)
 		}
 	}
+}
+
+// getRequestedSelection permits a difference as the reply to a further read of a whole item (V2).
+func (s *lookup) getRequestedSelection() *message.KeyRead {
+	if s.selection.Selection != message.KeyRead_ALL || len(s.state.GetEntries()) == 0 {
+		return s.selection
+	}
+	return &message.KeyRead{Key: s.selection.Key, KnownTs: s.validUntilTs}
+}
+
+// applyDifference returns the whole state that the reply received stands for.
+func (s *lookup) applyDifference(received *message.KeyState) *message.KeyState {
+	if !received.IsDifference {
+		return received
+	}
+	known, start := s.state.Entries, 0
+	entries := make([]*record.Entry, 0, len(known)+len(received.Entries))
+	for _, entry := range received.Entries {
+		index, isReplaced := findEntry(s.state, entry.Name)
+		if entries, start = append(entries, known[start:index]...), index; isReplaced {
+			start++
+		}
+		if entry.HasField || entry.HasCounter {
+			entries = append(entries, entry)
+		}
+	}
+	return &message.KeyState{Exists: received.Exists, Version: received.Version, Value: s.state.Value, Entries: append(entries, known[start:]...)}
 }
 
 // isUnchanged reports whether a closure that saw the lookup's state could equally have seen state.

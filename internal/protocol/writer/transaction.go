@@ -49,6 +49,8 @@ type Transaction struct {
 	reservations
 	// exclusiveKeys has the keys that an earlier run wrote, or found changed before it could write.
 	exclusiveKeys map[string]bool
+	// exclusiveNames has the names concerned. The empty name stands for a put or delete.
+	exclusiveNames map[entryName]bool
 	// runStartedAt is Never until the first read of the run has ended.
 	runStartedAt, longestRunTime time.Duration
 }
@@ -91,14 +93,18 @@ func (t *Transaction) Err() error { return t.err }
 // Restart discards the states and the buffered writes. The first read of the next run also
 // fetches every key that this run requested (R5).
 func (t *Transaction) Restart() {
+	isPaged := t.addPagedItemLookups()
 	lookups := t.snapshot.lookups[:0]
 	for _, previous := range t.snapshot.lookups {
-		if previous.isRequested || previous.isBoundedCounter {
-			lookups = append(lookups, lookup{selection: previous.selection, shard: previous.shard, isBoundedCounter: previous.isBoundedCounter})
+		isDerived := previous.selection.Selection == message.KeyRead_RANGE && isPaged[previous.selection.Key]
+		if previous.isRequested && !isDerived || previous.isBoundedCounter {
+			lookups = append(lookups, lookup{
+				selection: previous.selection, shard: previous.shard, isBoundedCounter: previous.isBoundedCounter, isPagedItem: previous.isPagedItem,
+			})
 		}
 	}
 	for index := range t.writes {
-		t.markExclusive(t.writes[index].Key)
+		t.markExclusive(t.writes[index].Key, t.writes[index].Name)
 	}
 	t.snapshot, t.runStartedAt, t.isDelegationSuggested = snapshot{lookups: lookups}, Never, false
 	t.hasRead, t.writes, t.writeBytes, t.err = false, nil, 0, nil
@@ -122,7 +128,7 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 	}
 	for index, key := range keys {
 		r.keyLookups[index] = t.snapshot.findOrAddLookup(key, t.shardCount)
-		if needsExistence {
+		if t.snapshot.derivePage(r.keyLookups[index]); needsExistence {
 			t.snapshot.lookups[r.keyLookups[index]].needsExistence = true
 		}
 	}

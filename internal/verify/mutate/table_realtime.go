@@ -16,7 +16,7 @@ var realTimeMutations = []mutation{
 	newRedundantMutation("V1.loaded", "a loaded version had its origin before this agent issued any watermark", "protocol/agent/version.go",
 		"v.OriginTs = hlc.Infinity", "v.OriginTs = stored.PrepareTs"),
 	newMutation("V1.otherNames", "real-time", "protocol/agent/read.go",
-		"findOriginTs(r.refreshTs, item.WholeMask,", "findOriginTs(r.refreshTs, footprint.GetMask(),"),
+		"findOriginTs(r.refreshTs, &wholeFootprint,", "findOriginTs(r.refreshTs, footprint,"),
 	newMutation("V2.validation", "real-time", "protocol/writer/read.go",
 		"case s.views.selectStale():", "case false:"),
 	newMutation("V2.repeated", "real-time", "protocol/writer/read.go",

@@ -230,11 +230,16 @@ func TestStallIsNotOverload(t *testing.T) {
 
 func TestReadersOfAnUpdatedKeyAreNotRefused(t *testing.T) {
 	t.Parallel()
+	requireNoRefusalOfReaders(t, 0.015)
+	requireNoRefusalOfReaders(t, 0.025)
+}
+
+func requireNoRefusalOfReaders(t *testing.T, updateShare float64) {
 	l := newClosureLoad(t)
 	l.speedup, l.timeout = 2, 2*time.Second
 	l.offerClosures(1000, 3*time.Second, func() modelClosure {
 		closure, ownKey := newUpdate("shared"), fmt.Sprint("key", l.now)
-		if !l.drawChance(0.015) {
+		if !l.drawChance(updateShare) {
 			closure.getWrites = func([]*message.KeyState) []writer.Write { return addToCounters([]string{ownKey}) }
 		}
 		return closure

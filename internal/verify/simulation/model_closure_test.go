@@ -48,7 +48,7 @@ func newUpdate(keys ...string) modelClosure {
 }
 
 func (l *closureLoad) startClosure(body modelClosure, done func()) {
-	host, startedAt := choose(l.scheduler, l.writers...), l.now
+	host, startedAt := choose(l.scheduler, l.writers[l.idleWriterCount:]...), l.now
 	transaction, err := writer.NewTransaction(len(l.agents), &writer.Session{}, writer.TransactionOptions{})
 	require.NoError(l.t, err)
 	deadline := l.now + l.timeout
@@ -88,7 +88,7 @@ func (l *closureLoad) startClosure(body modelClosure, done func()) {
 }
 
 func (l *closureLoad) startCommit(request writer.CommitRequest) {
-	host, startedAt := choose(l.scheduler, l.writers...), l.now
+	host, startedAt := choose(l.scheduler, l.writers[l.idleWriterCount:]...), l.now
 	commit, err := writer.NewCommit(len(l.agents), &writer.Session{}, request)
 	require.NoError(l.t, err)
 	l.runningCount++

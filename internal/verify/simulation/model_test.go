@@ -41,6 +41,9 @@ type modelProcess struct {
 	flushAt time.Duration
 	// extraLatency delays every message to the process.
 	extraLatency time.Duration
+	// timePerEntry is the transfer time of an entry in a read reply. Only the first reply to a request takes it.
+	timePerEntry time.Duration
+	isAnswered   map[uint64]bool
 	lastArrivals map[agent.Address]time.Duration
 	records      map[string]kv.Result
 	lastVersion  kv.Version
@@ -116,6 +119,12 @@ func (p *modelProcess) flushMachine() {
 // deliverMessage keeps the order of the messages from one sender, as a connection does.
 func (p *modelProcess) deliverMessage(from agent.Address, m *message.Message) {
 	p.lastArrivals[from] = max(p.lastArrivals[from], p.now+p.extraLatency+p.drawModelLatency(modelMessageLatency))
+	if p.timePerEntry > 0 && m.GetReadReply() != nil && !p.isAnswered[m.RequestId] {
+		p.isAnswered[m.RequestId] = true
+		for _, state := range m.GetReadReply().States {
+			p.lastArrivals[from] += p.timePerEntry * time.Duration(len(state.Entries))
+		}
+	}
 	p.scheduleStep(p.lastArrivals[from]-p.now, func() {
 		if p.agent != nil {
 			p.agent.Receive(from, m)

@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 const shortCommitWindow = 100 * time.Millisecond
@@ -74,4 +78,84 @@ func TestRaceReadRestartsWhenItsVersionIsOverwritten(t *testing.T) {
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 7))
 		s.Equal([]int64{7}, getCounters(waitForRead().Result.States))
 	}, shortenCommitWindow)
+}
+
+func TestFieldWritesUnblockSeveralFields(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		key := s.keys[0]
+		s.requireCommit(s.addClient(), putCounter(key, 5))
+		// Each field gets an undecided version, and a committed one behind it that does not overwrite it.
+		var waitFunctions []func() *writer.Commit
+		var heldCommits []*messageFilter
+		for _, name := range []string{"a", "b"} {
+			s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(key, name)}})
+			waitForCommit, held := s.startUntilPrepared(writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{setField(key, name)}})
+			waitFunctions, heldCommits = append(waitFunctions, waitForCommit), append(heldCommits, held)
+		}
+		s.holdMessages(isStatus)
+		for index, held := range heldCommits {
+			held.deliverAll()
+			s.NoError(waitFunctions[index]().Err)
+		}
+		s.runFor(2 * shortCommitWindow)
+		s.requireCommit(s.addClient(), deleteField(key, "a"))
+		s.requireCommit(s.addClient(), deleteField(key, "b"))
+		s.requireCounters(5)
+	}, shortenCommitWindow)
+}
+
+const smallKeyVersionCount = 4
+
+func limitKeyVersions(config *agent.Config) { config.MaxKeyVersions = smallKeyVersionCount }
+
+func TestWritesBehindBlockedAdditionDoNotFillKey(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		key := s.keys[0]
+		s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{addCounter(key, 1)}})
+		waitForCommit, held := s.startUntilPrepared(writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{addCounter(key, 2), setField(key, "b")}})
+		queries := s.holdMessages(isStatus)
+		held.deliverAll()
+		s.NoError(waitForCommit().Err)
+		s.runFor(2 * shortCommitWindow)
+		for range 4 * smallKeyVersionCount {
+			s.requireCommit(s.addClient(), deleteField(key, "b"))
+		}
+		s.restartAgent(0)
+		queries.isStopped = true
+		s.requireCounters(2)
+	}, shortenCommitWindow, limitKeyVersions)
+}
+
+func TestPutUnblocksKeyThatIsFullOfBlockedVersions(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for range smallKeyVersionCount {
+			s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{addCounter(s.keys[0], 1)}})
+		}
+		s.holdMessages(isStatus)
+		s.runFor(2 * s.agentConfig.OrphanTimeout)
+		s.requireCommit(s.addClient(), setField(s.keys[0], "b"))
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
+		s.requireCounters(5)
+	}, shortenCommitWindow, limitKeyVersions)
+}
+
+// readBesideBlockedField reads the first key, whose field "c" has a version with an unreachable status shard.
+func (s *scenario) readBesideBlockedField(keys []*message.KeyRead, conditions ...writer.Condition) error {
+	s.requireCommit(s.addClient(), setField(s.keys[0], "a"), setField(s.keys[0], "b"))
+	s.commitInDoubt(setField(s.keys[0], "c"))
+	c := s.addClient()
+	return startCall(s, c, func(done func(*writer.Read)) { c.readKeys(keys, conditions, done) })().Err
+}
+
+func TestExistenceIsReadableBesideBlockedField(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.NoError(s.readBesideBlockedField(selectAll(s.keys[1]), writer.Condition{Key: s.keys[0], Kind: record.Condition_KEY_EXISTS}))
+	})
+}
+
+func TestPageIsReadableBesideBlockedField(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		err := s.readBesideBlockedField([]*message.KeyRead{{Key: s.keys[0], Selection: message.KeyRead_RANGE, Limit: 1}})
+		knownbug.ExpectFailure(s.t, "page-blocked-by-other-field", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/agent"
-	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // unlimited is a bound in agent.Config that no seed reaches.
@@ -140,6 +139,5 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.MinLargeRecordBytes = choose(s, 60, unlimited, unlimited, unlimited)
 	config.MaxTasksPerFlush = choose(s, 1, unlimited, unlimited, unlimited)
 	config.MaxOvertakingDistance = choose(s, 1, unlimited, unlimited, unlimited)
-	config.LoadBudget = choose(s, nil, nil, agent.NewLoadBudget(record.MaxItemBytes)) // A request then loads one key at a time.
 	return config
 }

@@ -41,9 +41,24 @@ func (h *agentHost) checkReadReply(to agent.Address, reply *message.Message) {
 	for index, key := range read.body.Keys {
 		state := result.States[index]
 		h.oracle.recordObservation(observation{
-			callContext: call, key: key.Key, snapshotTs: result.ValidUntilTs, read: key, state: convertKeyState(state), hasMore: state.HasMore,
+			callContext: call, key: key.Key, snapshotTs: result.ValidUntilTs, read: key, state: h.oracle.convertReplyState(key, state), hasMore: state.HasMore,
 		})
 	}
+}
+
+// convertReplyState completes a difference with the true state at the knownTs of key.
+func (o *oracle) convertReplyState(key *message.KeyRead, state *message.KeyState) item {
+	received := convertKeyState(state)
+	if !state.IsDifference {
+		return received
+	}
+	complete, _ := o.replayKey(key.Key, wholeItem, key.KnownTs)
+	complete.exists, complete.version = received.exists, received.version
+	for _, entry := range state.Entries {
+		index := getNameIndex(entry.Name)
+		complete.entries[index] = received.entries[index]
+	}
+	return complete
 }
 
 // checkResolve requires a Resolve to be true (C7, C8). A read whose ownership check has passed relies
