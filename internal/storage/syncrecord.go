@@ -71,7 +71,13 @@ func (inc *incarnation) loadSyncRecords() error {
 	}
 	f.path = config.RuntimeFS.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d-cluster-%016x", config.NodeID, xxhash.Sum64String(config.ClusterID)))
 	f.checksumSeed = computeChecksumSeed(config, inc.node.directory.syncRecordVersion)
-	for shard, record := range f.readRecords() {
+	records := f.readRecords()
+	if records == nil && inc.node.directory.syncRecordVersion == FormatVersion {
+		// The file may belong to a running process of which this one is a duplicate. The first log write deletes it.
+		f.isModified = true
+		return nil
+	}
+	for shard, record := range records {
 		if r := inc.replicas[shard]; r != nil {
 			// The record of an old disk stays until the replica's first write, so that another restart detects it too.
 			r.verifyDisk(record)

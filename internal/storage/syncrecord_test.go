@@ -50,6 +50,22 @@ func TestVoterWithoutASyncRecordNeedsARunningVoterOrTheThirdReplica(t *testing.T
 	})
 }
 
+func TestRefusedDuplicateKeepsTheSyncRecordsOfItsOriginal(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		config := *s.nodes[0].incarnation.config
+		config.DataDirectory, config.FS = "/copy", vfs.NewMem()
+		duplicate, err := newNode(config)
+		require.NoError(s.t, err)
+		inc, err := openIncarnation(duplicate)
+		require.NoError(s.t, err)
+		inc.stop(nil)
+		inc.closeDisk()
+		s.restartNodes(s.nodes[:2]...)
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
 func TestDamagedSyncRecordProvesNothing(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
 		s.demoteThirdNode()
