@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // lostHost is the state of a machine that an operator has given up.
@@ -112,4 +113,41 @@ func TestGivenUpDiskDoesNotReplaceLaterWrites(t *testing.T) {
 
 func TestDiskFromBeforeABootstrapDoesNotReplaceLaterWrites(t *testing.T) {
 	runScenarioWithSeeds(t, (*simulation).returnDiskAfterBootstrap)
+}
+
+// Nodes 1 and 2 return with the disks and sync records of a demotion, while node 3 is down.
+func TestGivenUpHostsDoNotServe(t *testing.T) {
+	for _, hasTable := range []bool{true, false} {
+		runSimulation(t, 0, func(s *simulation) {
+			s.demoteThirdNode()
+			s.crashNodes(s.nodes[1])
+			host := s.replaceHost(s.nodes[0])
+			s.nodes[2].startProcess()
+			s.forgetWrites()
+			s.forceConfiguration(s.nodes[2], s.nodes[0])
+			s.waitForWrite(progressTimeout)
+			s.crashNodes(s.nodes...)
+			s.register.isClientPaused = true
+			clear(s.history.leaders)
+			host.node.disk.Wipe()
+			host.node.disk.Restore(host.image)
+			host.node.memory = host.memory
+			if s.restartNodes(s.nodes[:2]...); hasTable {
+				s.placement.Shards = []Assignment{{Replicas: []NodeID{1, 2, 3}, Configuration: encodeConfiguration(s.history.latest)}}
+				s.deliverPlacement(s.nodes[1:2])
+			}
+			s.runForDuration(10 * time.Second)
+			requireNoLeader := func(t require.TestingT) {
+				require.False(t, s.nodes[0].getStatus().IsReadyLeader || s.nodes[1].getStatus().IsReadyLeader)
+			}
+			if hasTable {
+				requireNoLeader(s.t)
+			} else {
+				knownbug.ExpectFailure(s.t, "given-up-node-keeps-serving", requireNoLeader)
+			}
+			s.nodes[2].startProcess()
+			s.runForDuration(time.Second)
+			s.register.isClientPaused = false
+		})
+	}
 }

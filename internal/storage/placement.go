@@ -37,6 +37,12 @@ type Configuration struct {
 	Encoded []byte
 }
 
+// HasLaterHistoryThan reports whether c has a higher HistoryID than encoded, which is nil or another Encoded.
+func (c Configuration) HasLaterHistoryThan(encoded []byte) bool {
+	other, _ := decodeConfiguration(encoded)
+	return c.HistoryID > other.GetHistoryId()
+}
+
 // ReplicaProgress is what a leader knows of another replica of its shard.
 type ReplicaProgress struct {
 	Node NodeID

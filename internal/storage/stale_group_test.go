@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -47,6 +48,32 @@ func TestStaleGroupDoesNotServe(t *testing.T) {
 		c.requireNoServiceInPartition()
 		c.waitUntil("node C has deleted its replica", func() bool { return c.machines[nodeC].getShardStatus(0).Role == "" })
 		c.requireRecovery("new")
+	})
+}
+
+// As above, but B has a copy from before both moves too.
+func TestStaleGroupWithoutATombstoneDoesNotServe(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startMoveCluster(t, 5)
+		c.requireEqualReplicas()
+		oldImages := map[NodeID]faultfs.Image{nodeA: c.machines[nodeA].disk.TakeImage(), nodeB: c.machines[nodeB].disk.TakeImage()}
+		c.crashNodes(faultfs.DropUnsynced, nodeC)
+		c.moveShard(nodeA, nodeB, nodeD)
+		c.moveShard(nodeA, nodeD, nodeE)
+		c.writeValue("new", c.replicas[0]...)
+		for id, image := range oldImages {
+			c.crashNodes(faultfs.DropUnsynced, id)
+			c.machines[id].disk.Restore(image)
+		}
+		c.crashNodes(faultfs.DropUnsynced, nodeD, nodeE)
+		c.network.forgetLeaders()
+		c.startNodes(testNodeIDs...)
+		advanceClock(t, 10*electionTimeout)
+		knownbug.ExpectFailure(t, "former-replicas-serve", func(t require.TestingT) {
+			for _, id := range testNodeIDs {
+				require.NotEqual(t, "old", string((<-c.machines[id].startOperation(scriptedGet)).Value))
+			}
+		})
 	})
 }
 

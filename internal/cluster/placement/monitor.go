@@ -45,6 +45,7 @@ type monitor struct {
 	movingNodes                map[topology.NodeID]bool // The holders of the shards that are moving.
 	records                    map[topology.NodeID]*nodeRecord
 	convergences               map[int]Convergence
+	newHistories               map[uint32][]byte // Reported for placement.
 	// outageDurationsMs is the value for the next probes. Each tick replaces the map.
 	outageDurationsMs map[topology.NodeID]uint64
 }
@@ -123,6 +124,7 @@ func (m *monitor) setPlacement(current *topology.Placement) {
 		records[node.ID] = cmp.Or(m.records[node.ID], &nodeRecord{changedAt: m.now})
 	}
 	m.placement, m.records, m.movingNodes, m.nextPlanAt = current, records, map[topology.NodeID]bool{}, 0
+	m.newHistories = map[uint32][]byte{}
 	for _, record := range records { // The dead node timeout may have become shorter.
 		record.nextProbeAt = min(record.nextProbeAt, m.now+m.getProbeInterval()*5/4)
 	}
@@ -151,10 +153,14 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 		record.recoveringShards, m.nextPlanAt = message.Report.RecoveringShards, 0
 	}
 	probeInterval := m.getProbeInterval()
-	if len(record.recoveringShards) > 0 {
+	if len(record.recoveringShards) > 0 || len(message.Report.NewHistories) > 0 {
 		probeInterval = min(probeInterval, suspectProbeInterval)
 	}
 	record.unansweredSince, record.nextProbeAt = 0, m.now+probeInterval*3/4+rand.N(probeInterval/2)
+	if len(message.Report.NewHistories) > 0 && m.placement != nil && message.Version == m.placement.GetVersion() {
+		maps.Copy(m.newHistories, message.Report.NewHistories)
+		m.nextPlanAt = 0
+	}
 	for shard, configuration := range message.Report.ConvergedShards {
 		if int(shard) < m.placement.GetShardCount() && message.Version > m.convergences[int(shard)].Version {
 			m.convergences[int(shard)], m.nextPlanAt = Convergence{Version: message.Version, Configuration: configuration}, 0
@@ -190,7 +196,7 @@ func (m *monitor) takePlanRequest(hasPendingWork bool) bool {
 func (m *monitor) getObservation() Observation {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	observation := Observation{Health: make(map[topology.NodeID]Health, len(m.records)), Convergences: maps.Clone(m.convergences)}
+	observation := Observation{Health: make(map[topology.NodeID]Health, len(m.records)), Convergences: maps.Clone(m.convergences), NewHistories: maps.Clone(m.newHistories)}
 	for node, record := range m.records {
 		duration := m.now - record.changedAt
 		if duration >= replyTimeout { // Until then, a node that has returned may not have answered this controller.

@@ -39,6 +39,8 @@ type Observation struct {
 	Health map[topology.NodeID]Health
 	// Convergences is indexed by shard.
 	Convergences map[int]Convergence
+	// NewHistories merges topologypb.Report.NewHistories.
+	NewHistories map[uint32][]byte
 }
 
 // Convergence says that the voters of a shard were its desired replicas in the given version of the table.
@@ -148,6 +150,9 @@ func newPlanner(table *topologypb.Table, observation Observation) *planner {
 		}
 	}
 	for index, shard := range table.Shards {
+		if configuration := observation.NewHistories[uint32(index)]; configuration != nil {
+			shard.Configuration = configuration // Any node can then tell a given-up replica of it.
+		}
 		if convergence := observation.Convergences[index]; shard.Move != nil && convergence.Version >= shard.Move.Version {
 			shard.Move, shard.Configuration = nil, convergence.Configuration
 		}

@@ -129,7 +129,7 @@ func (Bootstrap_Kind) EnumDescriptor() ([]byte, []int) {
 
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 is the table that cluster.yaml implies. Every change adds 1.
+	// 1 is the table that cluster.yaml implies. Every change adds 1, or continues from the history ID of shard 0.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The hash of version 1.
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -318,7 +318,7 @@ type Shard struct {
 	Move *Move `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
 	// The replicas in version 1. Empty until they first change.
 	InitialReplicas []uint32 `protobuf:"varint,3,rep,packed,name=initial_replicas,json=initialReplicas,proto3" json:"initial_replicas,omitempty"`
-	// The store's encoding of the Raft configuration at the end of the last move.
+	// The store's encoding of the Raft configuration at the end of the last move, or after the start of a history.
 	Configuration []byte `protobuf:"bytes,4,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -680,8 +680,10 @@ type Report struct {
 	ConvergedShards map[uint32][]byte `protobuf:"bytes,2,rep,name=converged_shards,json=convergedShards,proto3" json:"converged_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The shards whose replica on this node does not vote yet after a restart.
 	RecoveringShards []uint32 `protobuf:"varint,3,rep,packed,name=recovering_shards,json=recoveringShards,proto3" json:"recovering_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The Raft configuration of each shard that this node leads, and whose history is later than the table's.
+	NewHistories  map[uint32][]byte `protobuf:"bytes,10,rep,name=new_histories,json=newHistories,proto3" json:"new_histories,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -731,6 +733,13 @@ func (x *Report) GetConvergedShards() map[uint32][]byte {
 func (x *Report) GetRecoveringShards() []uint32 {
 	if x != nil {
 		return x.RecoveringShards
+	}
+	return nil
+}
+
+func (x *Report) GetNewHistories() map[uint32][]byte {
+	if x != nil {
+		return x.NewHistories
 	}
 	return nil
 }
@@ -862,7 +871,7 @@ type Change_AddNode struct {
 
 func (x *Change_AddNode) Reset() {
 	*x = Change_AddNode{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +883,7 @@ func (x *Change_AddNode) String() string {
 func (*Change_AddNode) ProtoMessage() {}
 
 func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +924,7 @@ type Change_SetState struct {
 
 func (x *Change_SetState) Reset() {
 	*x = Change_SetState{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +936,7 @@ func (x *Change_SetState) String() string {
 func (*Change_SetState) ProtoMessage() {}
 
 func (x *Change_SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +977,7 @@ type Change_SetAddress struct {
 
 func (x *Change_SetAddress) Reset() {
 	*x = Change_SetAddress{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +989,7 @@ func (x *Change_SetAddress) String() string {
 func (*Change_SetAddress) ProtoMessage() {}
 
 func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1036,7 @@ type Change_SetSettings struct {
 
 func (x *Change_SetSettings) Reset() {
 	*x = Change_SetSettings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1048,7 @@ func (x *Change_SetSettings) String() string {
 func (*Change_SetSettings) ProtoMessage() {}
 
 func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,13 +1137,18 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\aREQUEST\x10\x00\x12\t\n" +
 	"\x05GRANT\x10\x01\x12\n" +
 	"\n" +
-	"\x06DENIAL\x10\x02\"\xf5\x01\n" +
+	"\x06DENIAL\x10\x02\"\x8a\x03\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x12[\n" +
 	"\x10converged_shards\x18\x02 \x03(\v20.jubilee.topology.v1.Report.ConvergedShardsEntryR\x0fconvergedShards\x12+\n" +
-	"\x11recovering_shards\x18\x03 \x03(\rR\x10recoveringShards\x1aB\n" +
+	"\x11recovering_shards\x18\x03 \x03(\rR\x10recoveringShards\x12R\n" +
+	"\rnew_histories\x18\n" +
+	" \x03(\v2-.jubilee.topology.v1.Report.NewHistoriesEntryR\fnewHistories\x1aB\n" +
 	"\x14ConvergedShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a?\n" +
+	"\x11NewHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcc\x05\n" +
 	"\x06Change\x12@\n" +
@@ -1176,7 +1190,7 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(Node_State)(0),            // 0: jubilee.topology.v1.Node.State
 	(Bootstrap_Kind)(0),        // 1: jubilee.topology.v1.Bootstrap.Kind
@@ -1191,10 +1205,11 @@ var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(*Change)(nil),             // 10: jubilee.topology.v1.Change
 	nil,                        // 11: jubilee.topology.v1.Message.OutageDurationsMsEntry
 	nil,                        // 12: jubilee.topology.v1.Report.ConvergedShardsEntry
-	(*Change_AddNode)(nil),     // 13: jubilee.topology.v1.Change.AddNode
-	(*Change_SetState)(nil),    // 14: jubilee.topology.v1.Change.SetState
-	(*Change_SetAddress)(nil),  // 15: jubilee.topology.v1.Change.SetAddress
-	(*Change_SetSettings)(nil), // 16: jubilee.topology.v1.Change.SetSettings
+	nil,                        // 13: jubilee.topology.v1.Report.NewHistoriesEntry
+	(*Change_AddNode)(nil),     // 14: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),    // 15: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),  // 16: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil), // 17: jubilee.topology.v1.Change.SetSettings
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	3,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
@@ -1207,17 +1222,18 @@ var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	8,  // 7: jubilee.topology.v1.Message.bootstrap:type_name -> jubilee.topology.v1.Bootstrap
 	1,  // 8: jubilee.topology.v1.Bootstrap.kind:type_name -> jubilee.topology.v1.Bootstrap.Kind
 	12, // 9: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	13, // 10: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	14, // 11: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	15, // 12: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	16, // 13: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
-	3,  // 14: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
-	0,  // 15: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 10: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
+	14, // 11: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	15, // 12: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	16, // 13: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	17, // 14: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	3,  // 15: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 16: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
@@ -1231,14 +1247,14 @@ func file_jubilee_topology_v1_topology_proto_init() {
 		(*Change_SetAddress_)(nil),
 		(*Change_SetSettings_)(nil),
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[14].OneofWrappers = []any{}
+	file_jubilee_topology_v1_topology_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
