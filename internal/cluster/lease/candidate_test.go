@@ -35,7 +35,7 @@ func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, erro
 	switch {
 	case n.isCutOff.Load():
 		done(nil, kv.ErrUnavailable)
-	case batch.Operations[0].Kind == kv.Get:
+	case batch.Operations[0].Kind == kv.Get || n.writeDelay.Load() == 0: // In simulated time, concurrent timers of 0 s crash the race detector.
 		n.store.Load().Submit(shard, batch, done)
 	default:
 		time.AfterFunc(time.Duration(n.writeDelay.Load()), func() { n.store.Load().Submit(shard, batch, done) })
