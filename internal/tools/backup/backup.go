@@ -37,7 +37,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, directory string, shards Shar
 	if shards.First < 0 || shards.First > shards.Last || shards.Last >= c.shardCount {
 		return WriteResult{}, fmt.Errorf("%w: shard range %d-%d is not within 0-%d", ErrInvalidInput, shards.First, shards.Last, c.shardCount-1)
 	}
-	w := &backupWriter{snapshotReader{Cluster: c, options: options, meter: startMeter("backup", options.Options)}, directory, make([]bool, c.shardCount)}
+	w := &backupWriter{c.newSnapshotReader("backup", options), directory, make([]bool, c.shardCount)}
 	selected := listShards(shards.First, shards.Last+1)
 	var err error
 	switch {

@@ -10,8 +10,8 @@ import (
 // minWindowBytes is also the first size of a byteWindow.
 const minWindowBytes = 2 * maxBatchBytes
 
-// byteWindow is a congestion window on the bytes of the batches in progress, for items so large that a
-// batchSizer cannot shrink their batches. It admits at least one batch, and is safe for concurrent use.
+// byteWindow is a congestion window on the bytes of the batches or pages in progress.
+// It admits at least one batch, and is safe for concurrent use.
 type byteWindow struct {
 	// permits has maxBytes units. A batch holds the same share of them as it has of the window.
 	permits  *semaphore.Weighted
@@ -38,8 +38,8 @@ func (w *byteWindow) admitBatch(ctx context.Context, byteCount int) (release fun
 	return func() { w.permits.Release(share) }, w.permits.Acquire(ctx, share)
 }
 
-// addCommit adapts the size to a batch of byteCount that has committed.
-func (w *byteWindow) addCommit(byteCount int, isSlow bool) {
+// addResult adapts the size to a batch of byteCount that has ended.
+func (w *byteWindow) addResult(byteCount int, isSlow bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if isSlow {

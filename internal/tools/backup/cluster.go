@@ -88,6 +88,10 @@ func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard in
 			return nil, fmt.Errorf("%w on shard %d: %s", ErrSnapshotLost, shard, failure.Detail)
 		case message.Failure_RESTORING:
 			return nil, fmt.Errorf("%w: shard %d is closed until `jubilee restore` completes", ErrInvalidInput, shard)
+		case message.Failure_BLOCKED:
+			if body.Limit > 0 && failure.Key == "" {
+				return nil, errScanTimeout
+			}
 		case message.Failure_INVALID:
 			return nil, fmt.Errorf("shard %d refused the request: %s", shard, failure.Detail)
 		}

@@ -80,7 +80,7 @@ func newExistsError(path string) error {
 }
 
 func (c *Cluster) newExporter(options SnapshotOptions) *exporter {
-	return &exporter{snapshotReader: snapshotReader{Cluster: c, options: options, meter: startMeter("export", options.Options)}}
+	return &exporter{snapshotReader: c.newSnapshotReader("export", options)}
 }
 
 func (e *exporter) startSnapshot(ctx context.Context) error {

@@ -238,7 +238,7 @@ func (p *partition) commitBatch(ctx context.Context) error {
 		switch {
 		case err == nil:
 			p.position = endPosition
-			p.byteWindow.addCommit(p.byteCount, p.batchSizer.addLatency(time.Since(startTime)))
+			p.byteWindow.addResult(p.byteCount, p.batchSizer.addLatency(time.Since(startTime)))
 		case errors.Is(err, jubilee.ErrConditionFailed):
 			err = p.reconcileBatch(ctx)
 		default:

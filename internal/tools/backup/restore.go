@@ -80,7 +80,7 @@ func newPut(item *record.Item) jubilee.Write {
 }
 
 func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
-	r := &snapshotReader{Cluster: c, options: SnapshotOptions{Options: options, Lease: emptinessLease}, meter: startMeter("check the target", options)}
+	r := c.newSnapshotReader("check the target", SnapshotOptions{Options: options, Lease: emptinessLease})
 	defer r.meter.finishRun()
 	return r.repeatAfterLoss(func() error {
 		if err := r.pinSnapshot(ctx); err != nil {

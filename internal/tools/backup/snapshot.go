@@ -53,6 +53,12 @@ type snapshotReader struct {
 	snapshot Snapshot
 	// isCopied is set if other processes may share the snapshot. It reports whether one has copied shard.
 	isCopied func(shard int) bool
+	// pageWindow counts each page as maxBatchBytes.
+	pageWindow *byteWindow
+}
+
+func (c *Cluster) newSnapshotReader(operation string, options SnapshotOptions) snapshotReader {
+	return snapshotReader{Cluster: c, options: options, meter: startMeter(operation, options.Options), pageWindow: newByteWindow(options.Concurrency)}
 }
 
 // pinSnapshot implements S1. The snapshot has every commit that was acknowledged before the call.
@@ -181,33 +187,6 @@ func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(
 		interval := min(r.options.Lease/4, maxRenewalInterval)
 		_ = wait.ForDuration(ctx, interval/2+rand.N(interval/2+1))
 	}
-}
-
-// scanShard passes each page of shard above startAfter to consume, without the progress items of imports.
-func (r *snapshotReader) scanShard(ctx context.Context, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
-	return r.scanPages(ctx, message.SnapshotRequest_SCAN, shard, startAfter, consume)
-}
-
-func (r *snapshotReader) scanPages(ctx context.Context, action message.SnapshotRequest_Action, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
-	for hasMore := true; hasMore; {
-		page, err := r.callShard(ctx, r.options.Timeout, shard, 0, &message.SnapshotRequest{
-			Action: action, SnapshotTs: r.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(r.meter.getBatchSize()),
-		})
-		if err != nil {
-			return err
-		}
-		page.Items = removeProgressItems(page.Items)
-		byteCount := page.SizeVT()
-		if err := consume(page); err != nil {
-			return err
-		}
-		r.meter.countItems(len(page.Items), byteCount)
-		if err := r.meter.waitForRate(ctx, len(page.Items)+len(page.DecidedIds), byteCount); err != nil {
-			return err
-		}
-		startAfter, hasMore = page.NextStartAfter, page.NextStartAfter != ""
-	}
-	return nil
 }
 
 // repeatAfterLoss calls run until it does not lose its snapshot, at most maxSnapshotCount times. A

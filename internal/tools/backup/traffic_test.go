@@ -108,3 +108,29 @@ func TestLargeItemsInProgressAreBoundedUntilOneCommits(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.LessOrEqual(t, keyCount.Load(), int64(2))
 }
+
+func TestPagesShrinkUntilTheStoreReadsThemInTime(t *testing.T) {
+	t.Parallel()
+	c, options, lines := startCluster(t, 3), newOptions(), generateLines(100)
+	c.importLines(lines)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var timeoutCount atomic.Int64
+	cluster, _ := c.connectThrough(&Traffic{}, func(receiver router.Receiver) (router.Router, error) {
+		return filteringRouter{c.agents.Connect(receiver), func(m *message.Message) bool {
+			if m.GetSnapshot().GetLimit() <= 10 {
+				return false
+			}
+			if timeoutCount.Add(1) == 200 {
+				cancel()
+			}
+			receiver.ReceiveReplies([]*message.Message{{RequestId: m.RequestId, Body: &message.Message_Failure{Failure: &message.Failure{Reason: message.Failure_BLOCKED}}}})
+			return true
+		}}, nil
+	})
+	var output strings.Builder
+	options.BatchSize = MaxBatchSize
+	_, err := cluster.ExportToStream(ctx, &output, options)
+	require.NoError(t, err)
+	require.Equal(t, lines, sortLines(output.String()))
+}
