@@ -21,6 +21,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"jubilee.example/jubilee/internal/base/atomicfile"
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/cluster/admin"
@@ -170,18 +171,39 @@ func (c *Cluster) loadConfig(ctx context.Context) error {
 	if err := waitUntilPortsFree(ctx, config); err != nil {
 		return err
 	}
-	if isNew && c.options.Initialize != nil {
-		err = c.options.Initialize(ctx, c.Directory, config)
-	} else if isNew {
-		_, err = credentials.InitializeCluster(c.Directory, config)
+	if isNew {
+		if err := c.createFiles(ctx, config); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(c.Directory, creationMarkerName)), atomicfile.SyncDirectory(c.Directory)); err != nil {
 		return err
 	}
 	if c.Config, err = topology.Load(c.ConfigPath); err != nil {
 		return err
 	}
 	c.APIToken, err = credentials.LoadAPIToken(c.Config)
+	return err
+}
+
+// creationMarkerName exists from before the credentials are created until before the first node starts.
+const creationMarkerName = "creating"
+
+// createFiles writes the credentials and cluster.yaml. It replaces the credentials of an interrupted creation.
+func (c *Cluster) createFiles(ctx context.Context, config *topology.Config) (err error) {
+	markerPath, credentialsPath := filepath.Join(c.Directory, creationMarkerName), filepath.Join(c.Directory, config.CredentialsDirectory)
+	if _, err = os.Lstat(markerPath); err == nil {
+		err = os.RemoveAll(credentialsPath)
+	} else if _, err = os.Lstat(credentialsPath); errors.Is(err, fs.ErrNotExist) {
+		err = atomicfile.Write(markerPath, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if c.options.Initialize != nil {
+		return c.options.Initialize(ctx, c.Directory, config)
+	}
+	_, err = credentials.InitializeCluster(c.Directory, config)
 	return err
 }
 
