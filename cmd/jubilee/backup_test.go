@@ -3,11 +3,15 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 func TestItemsSurviveImportBackupRestoreAndExport(t *testing.T) {
@@ -36,4 +40,22 @@ func TestItemsSurviveImportBackupRestoreAndExport(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(filepath.Dir(source.Config), "credentials", "admin.key"), filepath.Join(directory, "admin.key")))
 	source.runClient(t, exitSuccess, "", "import", "--on-conflict=skip", inputPath)
 	require.Contains(t, target.runClient(t, exitUsage, "", "export", inputPath).stderr, "already exists")
+}
+
+func TestStatusCheckFailsUntilRestoreCompletes(t *testing.T) {
+	t.Parallel()
+	up, backupPath := startUp(t, t.TempDir(), "--shards=1", "--coordinators=0"), filepath.Join(t.TempDir(), "backup")
+	up.runClient(t, exitSuccess, "", "put", "card", strings.Repeat("v", 100_000))
+	up.runClient(t, exitSuccess, "", "backup", backupPath)
+	up.runClient(t, exitSuccess, "", "delete", "card")
+	restore := exec.CommandContext(t.Context(), testbinary.GetPath(t), "restore", backupPath, "--config", up.Config, "--rate-per-shard=1", "--batch-size=1")
+	require.NoError(t, restore.Start())
+	for deadline := time.Now().Add(processTimeout); !strings.Contains(up.runClient(t, exitSuccess, "", "status").stdout, "restore --resume"); {
+		require.True(t, time.Now().Before(deadline), "status does not report the restore")
+	}
+	require.NoError(t, restore.Process.Kill())
+	require.Error(t, restore.Wait())
+	require.Contains(t, up.runClient(t, exitFailure, "", "status", "--check").stderr, "1 of 1 shards are closed")
+	up.runClient(t, exitSuccess, "", "restore", backupPath, "--resume")
+	up.runClient(t, exitSuccess, "", "status", "--check")
 }

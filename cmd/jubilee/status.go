@@ -40,8 +40,11 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 		if status.ReachableNodeCount == 0 {
 			return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
 		}
-		if err := env.printResult(status, status.Format(c.Verbose)); err != nil || !c.Check || len(status.UnavailableShards) == 0 {
+		if err := env.printResult(status, status.Format(c.Verbose)); err != nil || !c.Check || len(status.UnavailableShards)+status.ClosedShardCount == 0 {
 			return err
+		}
+		if len(status.UnavailableShards) == 0 {
+			return fmt.Errorf("%d of %d shards are closed until `jubilee restore` completes", status.ClosedShardCount, len(status.Shards))
 		}
 		return fmt.Errorf("%d of %d shards are serving", status.ServingShardCount, len(status.Shards))
 	})

@@ -27,6 +27,8 @@ type ClusterStatus struct {
 	ReachableNodeCount int    `json:"reachable_node_count"`
 	ServingShardCount  int    `json:"serving_shard_count"`
 	UnavailableShards  []int  `json:"unavailable_shards"`
+	// ClosedShardCount counts the serving shards that refuse all but an unfinished restore.
+	ClosedShardCount int `json:"closed_shard_count"`
 	// Key is set if StatusOptions.Key is.
 	Key *KeyReport `json:"key,omitempty"`
 
@@ -242,6 +244,9 @@ func (s *ClusterStatus) addAgent(shard int, agent *adminpb.AgentStatus) {
 	s.Tombstones += int64(agent.GetTombstones())
 	s.UndecidedAttempts += int64(agent.GetUndecidedAttempts())
 	s.BlockedKeys += int64(agent.GetBlockedKeys())
+	if agent.GetIsRestoring() {
+		s.ClosedShardCount++
+	}
 	for _, snapshotTs := range agent.GetPinnedSnapshots() {
 		s.PinnedSnapshots[snapshotTs]++
 	}

@@ -25,6 +25,8 @@ type Statistics struct {
 	HotKeys            []HotKey
 	// PinnedSnapshots has the timestamp of each stored pin.
 	PinnedSnapshots []uint64
+	// IsRestoring reports that the shard is closed (S8).
+	IsRestoring bool
 	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
 	// ran. Paths that never ran are present with the count 0.
 	PathCounts map[string]uint64
@@ -41,6 +43,7 @@ func (a *Agent) GetStatistics() Statistics {
 	statistics := Statistics{
 		Epoch:           a.getEpoch(),
 		IsScanned:       a.isScanned(),
+		IsRestoring:     a.storedShard.GetIsRestoring(),
 		PendingRequests: a.requests.length,
 		CachedKeys:      a.keys.length,
 		CachedStatuses:  a.statuses.length,

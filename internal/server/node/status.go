@@ -96,6 +96,7 @@ func convertAgentStatus(status agenthost.AgentStatus, options *adminpb.StatusOpt
 		CachedStatuses:    uint32(statistics.CachedStatuses),
 		BlockedKeys:       uint32(statistics.BlockedKeys),
 		PinnedSnapshots:   statistics.PinnedSnapshots,
+		IsRestoring:       statistics.IsRestoring,
 		ReplacementCount:  uint32(status.ReplacementCount),
 	}
 	if statistics.UndecidedAttempts > 0 {

@@ -1431,8 +1431,10 @@ type AgentStatus struct {
 	LastError        string `protobuf:"bytes,16,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// The timestamps of the snapshots of unfinished backups and exports.
 	PinnedSnapshots []uint64 `protobuf:"fixed64,30,rep,packed,name=pinned_snapshots,json=pinnedSnapshots,proto3" json:"pinned_snapshots,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An unfinished restore has closed the shard.
+	IsRestoring   bool `protobuf:"varint,31,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -1582,6 +1584,13 @@ func (x *AgentStatus) GetPinnedSnapshots() []uint64 {
 		return x.PinnedSnapshots
 	}
 	return nil
+}
+
+func (x *AgentStatus) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
+	}
+	return false
 }
 
 type HotKey struct {
@@ -1780,7 +1789,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x1b \x03(\rR\blearners\x12\x1b\n" +
 	"\tlast_term\x18\x1c \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x1d \x01(\x04R\tlastIndex\"\xbc\x06\n" +
+	"last_index\x18\x1d \x01(\x04R\tlastIndex\"\xdf\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1805,7 +1814,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x11replacement_count\x18\x0f \x01(\rR\x10replacementCount\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\x10 \x01(\tR\tlastError\x12)\n" +
-	"\x10pinned_snapshots\x18\x1e \x03(\x06R\x0fpinnedSnapshots\x1a=\n" +
+	"\x10pinned_snapshots\x18\x1e \x03(\x06R\x0fpinnedSnapshots\x12!\n" +
+	"\fis_restoring\x18\x1f \x01(\bR\visRestoring\x1a=\n" +
 	"\x0fPathCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +

@@ -1458,6 +1458,18 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestoring {
+		i--
+		if m.IsRestoring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.PinnedSnapshots) > 0 {
 		for iNdEx := len(m.PinnedSnapshots) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2268,6 +2280,9 @@ func (m *AgentStatus) SizeVT() (n int) {
 	}
 	if len(m.PinnedSnapshots) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PinnedSnapshots)*8)) + len(m.PinnedSnapshots)*8
+	}
+	if m.IsRestoring {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6308,6 +6323,26 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinnedSnapshots", wireType)
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
