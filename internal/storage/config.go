@@ -73,6 +73,9 @@ type Config struct {
 	// OnHandoverPlanned, if set, is called 15 ticks before a handover that is not urgent, of a shard for which
 	// TakeRequestCount has reported requests. The handover may be canceled. It must not block.
 	OnHandoverPlanned func(shard int)
+	// OnDirectoryEmptied, if set, is called when the running node has claimed DataDirectory again after the loss of its
+	// contents. The caller then writes its own files there again. It must not block.
+	OnDirectoryEmptied func()
 	// TakeRequestCount, if set, returns the number of requests that the user of the store has served on a shard
 	// since the last call. A node whose leaders get more than MinBalancedRate requests per second then moves
 	// leaders to less busy replicas, and so does a loaded node that is slower than its peers. It must not block.

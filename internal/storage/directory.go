@@ -50,9 +50,8 @@ func openDataDirectory(config *Config) (*dataDirectory, error) {
 	if _, err := d.checkIdentity(config); err != nil {
 		return nil, err
 	}
-	var err error
-	if d.lock, err = d.fs.Lock(d.getPath(lockName)); err != nil {
-		return nil, fmt.Errorf("directory is in use or cannot be locked: %w", err)
+	if err := d.acquireLock(); err != nil {
+		return nil, err
 	}
 	isInitialized, err := d.checkIdentity(config)
 	if err == nil && !isInitialized {
@@ -64,6 +63,48 @@ func openDataDirectory(config *Config) (*dataDirectory, error) {
 		return nil, errors.Join(err, d.lock.Close())
 	}
 	return d, nil
+}
+
+func (d *dataDirectory) acquireLock() (err error) {
+	if d.lock, err = d.fs.Lock(d.getPath(lockName)); err != nil {
+		return fmt.Errorf("directory is in use or cannot be locked: %w", err)
+	}
+	return nil
+}
+
+// releaseLock has no effect if restoreOwnership has lost the lock.
+func (d *dataDirectory) releaseLock() (err error) {
+	if d.lock != nil {
+		err, d.lock = d.lock.Close(), nil
+	}
+	return err
+}
+
+// errNoIdentity classifies a directory that has files but no owner.
+var errNoIdentity = errors.New("directory is not empty and is not a Jubilee data directory")
+
+// restoreOwnership precedes each reopening, because the directory may have been emptied or replaced since the start.
+// It accepts files without an identity, which this process may have written since then.
+func (d *dataDirectory) restoreOwnership(config *Config) error {
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	isInitialized, err := d.checkIdentity(config)
+	if err != nil && !errors.Is(err, errNoIdentity) {
+		return err
+	}
+	if _, err := d.fs.Stat(d.getPath(lockName)); d.lock == nil || errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(d.releaseLock(), d.acquireLock()); err != nil {
+			return err
+		}
+	}
+	if isInitialized {
+		return d.upgradeIdentity(config)
+	}
+	if config.OnDirectoryEmptied != nil {
+		defer config.OnDirectoryEmptied()
+	}
+	return d.createIdentity(config)
 }
 
 func (d *dataDirectory) getPath(names ...string) string {
@@ -92,7 +133,7 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name == lockName || name == "lost+found" })
 	if !isInitialized && len(names) > 0 {
-		return false, fmt.Errorf("directory is not empty and is not a Jubilee data directory: it contains %q", slices.Min(names))
+		return false, fmt.Errorf("%w: it contains %q", errNoIdentity, slices.Min(names))
 	}
 	return isInitialized, nil
 }

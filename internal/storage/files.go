@@ -36,19 +36,27 @@ func (inc *incarnation) openFiles() (err error) {
 	var verification errgroup.Group
 	verification.Go(inc.verifyTables)
 	inc.log, err = raftlog.Open(raftlog.Options{
-		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, AfterReplay: verification.Wait,
+		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes,
+		AfterReplay: func(log *raftlog.Log) error {
+			if err := verification.Wait(); err != nil {
+				return err
+			}
+			return inc.startEngine(log)
+		},
 		MustExist: inc.engine.HasState(), // The first segment is durable before the first flush.
 	})
-	if err := cmp.Or(verification.Wait(), err); err != nil {
-		return err
-	}
-	for _, group := range inc.log.ListGroups() {
-		if err := inc.checkLogContinuity(group); err != nil {
+	return cmp.Or(verification.Wait(), err)
+}
+
+// startEngine deletes the unused table files before the log needs space for a new segment.
+func (inc *incarnation) startEngine(log *raftlog.Log) error {
+	for _, group := range log.ListGroups() {
+		if err := inc.checkLogContinuity(log, group); err != nil {
 			return err
 		}
 	}
 	// A directory of version 2 or 3 can have incomplete files there.
-	if err := config.FS.RemoveAll(directory.getPath(stateName, "staging")); err != nil {
+	if err := inc.config.FS.RemoveAll(inc.node.directory.getPath(stateName, "staging")); err != nil {
 		return err
 	}
 	return inc.engine.StartWriting()
@@ -63,9 +71,9 @@ func (inc *incarnation) verifyTables() error {
 }
 
 // checkLogContinuity detects an engine that has lost a flush on which a truncation of the log relied.
-func (inc *incarnation) checkLogContinuity(group uint64) error {
+func (inc *incarnation) checkLogContinuity(log *raftlog.Log, group uint64) error {
 	state, err := decodeShardState(inc.engine.GetState(uint32(group)))
-	if logState, _ := inc.log.GetState(group); err == nil && state.GetApplied().GetIndex() < logState.Truncated.Index {
+	if logState, _ := log.GetState(group); err == nil && state.GetApplied().GetIndex() < logState.Truncated.Index {
 		return fmt.Errorf("%w: the log of shard %d starts after index %d, but the engine has applied only index %d",
 			raftlog.ErrCorrupt, group, logState.Truncated.Index, state.GetApplied().GetIndex())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,6 +45,9 @@ type incarnation struct {
 	// controlFrameCount is the number of frames in events.
 	controlFrameCount atomic.Int64
 	unsyncedBytes     atomic.Int64
+	maxUnsyncedBytes  int64
+	// freeBytes is the free space of the disk at the last poll, or math.MaxInt64 if that is unknown.
+	freeBytes atomic.Int64
 	// syncRecords and logUpdates belong to the log writer.
 	syncRecords *syncRecordFile
 	logUpdates  []raftlog.Update
@@ -94,8 +98,9 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		node: node, config: &node.config, id: rand.Uint64() | 1,
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events: newMailbox[func()](), logWrites: newMailbox[logWrite](),
-		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
+		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
 	}
+	inc.freeBytes.Store(math.MaxInt64)
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
 	inc.createTasks(node.config.Loop)
 	if err := inc.openDisk(); err != nil {
@@ -109,7 +114,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 func (inc *incarnation) openDisk() error {
 	directory := inc.node.directory
 	damagedNames, err := directory.listDamaged()
-	if err := errors.Join(err, directory.createState()); err != nil {
+	if err := errors.Join(err, directory.createState(), inc.releaseReserveIfFull()); err != nil {
 		return err
 	}
 	inc.hasDamagedState = len(damagedNames) > 0
@@ -156,6 +161,7 @@ func (inc *incarnation) runUntilStopped() error {
 	inc.startWorker(func() error { return inc.flushes.consumeBatches(inc.lifetime.Done(), runTasks) })
 	inc.startWorker(inc.scrubEngine)
 	inc.startWorker(inc.purgeLogPeriodically)
+	inc.startWorker(inc.pollDirectory)
 	inc.runLoop()
 	inc.stop(nil)
 	inc.node.stopServing()

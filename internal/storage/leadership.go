@@ -174,7 +174,7 @@ func (r *replica) isSendingSnapshot() bool {
 	return slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return peer.transfer != nil })
 }
 
-// isDiskStalled reports whether a log write or an apply has taken half of the request timeout, not
+// isDiskStalled reports whether a read, a log write or an apply has taken half of the request timeout, not
 // counting the time that large entries may take.
 func (r *replica) isDiskStalled() bool {
 	inc := r.incarnation
@@ -186,7 +186,8 @@ func (r *replica) isDiskStalled() bool {
 		startTick = min(startTick, r.unsynced[0].startTick)
 	}
 	startTick = max(startTick, min(inc.largeWriteEndTick, inc.tickCount))
-	return inc.tickCount-startTick > max(electionTicks, uint64(inc.config.RequestTimeout/2/inc.config.TickInterval))
+	return inc.node.trackedFS.Reads.GetStalledCheckCount() >= handoverCheckCount ||
+		inc.tickCount-startTick > max(electionTicks, uint64(inc.config.RequestTimeout/2/inc.config.TickInterval))
 }
 
 // balanceLeadership moves leadership away from a stalled disk and toward the preferred replica. That
@@ -206,7 +207,7 @@ func (r *replica) balanceLeadership() {
 	case r.leader == 0:
 		r.campaignIfPreferred()
 		r.campaignAfterLoss()
-	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick%heartbeatTicks == 0 &&
+	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick%heartbeatTicks == 0 && r.getRole() == RoleFollower &&
 		tick >= max(r.stableSinceTick, r.incarnation.catchUpTick)+stableTicks:
 		r.raft.TransferLeader(r.incarnation.config.NodeID)
 	}

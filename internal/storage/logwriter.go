@@ -7,12 +7,17 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
-// maxUnsyncedBytes bounds the entries that wait for the node's disk. At the bound, its leaders
-// stop proposing and its followers drop appends.
-const maxUnsyncedBytes = 128 << 20
+// getMaxUnsyncedBytes bounds the entries that wait for the node's disk. The log writer copies them all into one frame.
+func getMaxUnsyncedBytes() int64 { return min(128<<20, memlimit.GetBudgetBytes()/12) }
+
+// isLogBacklogFull reports that the node's leaders must stop proposing, and its followers drop appends.
+func (inc *incarnation) isLogBacklogFull() bool {
+	return inc.unsyncedBytes.Load() > inc.maxUnsyncedBytes
+}
 
 // logWrite is an update on its way to the log writer.
 type logWrite struct {
@@ -100,6 +105,8 @@ func (r *replica) handleStorageAppend(message *raftpb.Message) {
 		if response.GetFrom() == raft.LocalAppendThread || len(r.unsynced) == 0 {
 			r.routeMessage(response)
 		} else if last := &r.unsynced[len(r.unsynced)-1]; len(last.responses) < maxHeldResponses {
+			// Raft copies these pointers from the request, so they would retain its entries. Those of a repeated append count toward no limit.
+			response.To, response.Index = new(response.GetTo()), new(response.GetIndex())
 			last.responses = append(last.responses, response)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/stallfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 )
@@ -35,6 +36,8 @@ var errIncompatible = errors.New("data directory does not match the configuratio
 type Node struct {
 	config    Config
 	directory *dataDirectory
+	// trackedFS is config.FS.
+	trackedFS *stallfs.FS
 	// shards is indexed by shard. It includes those that the node does not host.
 	shards []*hostedShard
 	// placement is nil until the node has been given a table.
@@ -47,7 +50,9 @@ type Node struct {
 	current   atomic.Pointer[incarnation]
 	diskMutex sync.RWMutex
 
-	diskError              atomic.Pointer[error]
+	// diskError is set while the disk is closed after a failure, and hangError while it hangs.
+	diskError, hangError   atomic.Pointer[error]
+	failures               failureHistory
 	diskFailureCount       atomic.Uint64
 	installedSnapshotCount atomic.Uint64
 	invalidFrameCount      atomic.Uint64
@@ -79,6 +84,11 @@ func newNode(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open storage node: %w", err)
 	}
 	n := &Node{config: config, shards: make([]*hostedShard, len(config.Replicas)), closing: make(chan struct{}), closed: make(chan struct{})}
+	n.trackedFS = &stallfs.FS{FS: config.FS, MaxReadBytes: config.LargeValueBytes}
+	n.config.FS = n.trackedFS
+	if config.Network != nil {
+		n.config.Network = gatedNetwork{node: n, network: config.Network}
+	}
 	var callbackMutex sync.Mutex
 	n.config.OnLeaderChange = func(shard int, leader NodeID, isReadyLeader bool) {
 		callbackMutex.Lock()
@@ -99,7 +109,7 @@ func newNode(config Config) (*Node, error) {
 			return nil, fmt.Errorf("open storage node: %w", err)
 		}
 	}
-	directory, err := openDataDirectory(&config)
+	directory, err := openDataDirectory(&n.config)
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
 	}
@@ -149,6 +159,7 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 	for {
 		if err == nil {
 			if n.diskError.Swap(nil) != nil {
+				n.failures.recordRecovery()
 				n.config.Logger.Info("disk reopened; the replicas are recovering")
 			}
 			n.current.Store(current)
@@ -166,7 +177,9 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 		case <-time.After(time.Duration(delayTicks) * n.config.TickInterval):
 		}
 		delayTicks = min(2*delayTicks, maxReopenDelayTicks)
-		current, err = openIncarnation(n)
+		if err = n.directory.restoreOwnership(&n.config); err == nil {
+			current, err = openIncarnation(n)
+		}
 	}
 }
 
@@ -178,15 +191,14 @@ func (n *Node) handleDiskFailure(err error) {
 	}
 	n.diskError.Store(&err)
 	n.stopServing()
-	n.diskFailureCount.Add(1)
+	n.recordDiskFailure(err)
 	n.config.Logger.Error("disk failed; the replicas are out of service until it reopens", "error", err, "is_corrupt", isCorruption(err))
 }
 
 func (n *Node) stopServing() {
 	for _, hosted := range n.shards {
 		if previous := hosted.getStatus(); previous.Role != "" || hosted.replica.Load() != nil {
-			status := ShardStatus{Shard: previous.Shard, Role: RoleFailed, Configuration: previous.Configuration}
-			hosted.stopServing(status, "the node is closed or its disk failed", &n.config)
+			hosted.stopServing(newFailedStatus(previous), "the node is closed or its disk failed", &n.config)
 		}
 	}
 }
@@ -197,9 +209,10 @@ func (s *hostedShard) stopServing(status ShardStatus, reason string, config *Con
 	s.replica.Store(nil)
 }
 
-// expireRequests has its own goroutine, so that requests time out even if the disk stalls all others.
+// expireRequests has its own goroutine, so that requests time out even if the disk stalls all others. It also detects that stall.
 func (n *Node) expireRequests() {
-	interval := max(n.config.RequestTimeout/8, time.Millisecond)
+	interval := max(n.config.RequestTimeout/checksPerTimeout, time.Millisecond)
+	detector := hangDetector{node: n}
 	reason := fmt.Sprintf("no result within RequestTimeout %v", n.config.RequestTimeout)
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
@@ -208,6 +221,7 @@ func (n *Node) expireRequests() {
 		case <-n.closed:
 			return
 		case <-ticker.C:
+			detector.checkDisk()
 			nextCheck := time.Now().Add(interval)
 			for _, shard := range n.shards {
 				if shard.replica.Load() != nil {
@@ -272,7 +286,7 @@ func (n *Node) admitRequest(shard int, r *request, validationErr error) *replica
 // block, and it does not retain message.
 func (n *Node) Receive(from NodeID, message []byte) {
 	frame := n.decodeReceivedFrame(from, message)
-	if current := n.current.Load(); frame != nil && current != nil && from != 0 && from != n.config.NodeID && n.config.Network != nil {
+	if current := n.current.Load(); frame != nil && current != nil && from != 0 && from != n.config.NodeID && n.config.Network != nil && !n.isDiskHung() {
 		current.enqueueFrame(from, frame, len(message))
 	}
 }
@@ -310,7 +324,7 @@ func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		close(n.closing)
 		<-n.closed
-		n.closeErr = n.directory.lock.Close()
+		n.closeErr = n.directory.releaseLock()
 	})
 	return n.closeErr
 }

@@ -3,7 +3,6 @@ package storage
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -157,16 +156,7 @@ func TestCloseHandsOverLeadership(t *testing.T) {
 
 // stallLog blocks the log writes of a node until the returned function is called.
 func (c *cluster) stallLog(id NodeID) (resume func()) {
-	resumed := make(chan struct{})
-	c.machines[id].diskHook.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The signature is that of a disk hook.
-		if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/") {
-			<-resumed
-		}
-		return nil
-	}))
-	resume = sync.OnceFunc(func() { close(resumed) })
-	c.t.Cleanup(resume)
-	return resume
+	return c.stallOperations(id, errorfs.OpFileWriteAt, "/log/")
 }
 
 func TestOneStalledDiskDoesNotBlockTheGroup(t *testing.T) {

@@ -168,18 +168,20 @@ func (inc *incarnation) runLoader() error {
 		for _, read := range reads {
 			keyCount += len(read.request.operations)
 		}
-		err := loadKeys(reads, direct)
+		err := inc.loadKeys(reads, direct)
 		time.Sleep(time.Until(startTime.Add(pacing.countBatch(startTime, keyCount))))
 		return err
 	})
 }
 
-func loadKeys(reads []diskRead, direct *engine.DirectBatch) error {
+func (inc *incarnation) loadKeys(reads []diskRead, direct *engine.DirectBatch) error {
 	var loads [maxOverlappedLoads]engine.Load
 	for index, read := range reads {
 		loads[index] = read.replica.applier.store.StartLoad(&read.request.keys, direct)
 	}
+	operation := inc.node.trackedFS.Reads.StartOperation() // These reads bypass the file system interface.
 	direct.ReadBlocks()
+	operation.MarkFinished()
 	for index, read := range reads {
 		if err := loads[index].Finish(); err != nil {
 			return err

@@ -240,7 +240,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 		}
 	case raftpb.MsgApp:
 		r.isLagging = r.isLagging || encoded.Commit > r.log.last.Index+maxSuccessorLag
-		if r.appendTick = inc.tickCount; inc.unsyncedBytes.Load() > maxUnsyncedBytes {
+		if r.appendTick = inc.tickCount; inc.isLogBacklogFull() {
 			return
 		}
 	case raftpb.MsgAppResp:

@@ -159,7 +159,7 @@ func (n *simulatedNode) scheduleDiskOperations() {
 	scheduleConsumer(n, inc.flushes, runTasks)
 	for len(inc.diskReads.loads) > 0 {
 		read := <-inc.diskReads.loads
-		n.scheduleStep(n.drawDiskLatency(), func() { require.NoError(n.simulation.t, loadKeys([]diskRead{read}, nil)) })
+		n.scheduleStep(n.drawDiskLatency(), func() { require.NoError(n.simulation.t, inc.loadKeys([]diskRead{read}, nil)) })
 	}
 	if n.applier != nil {
 		scheduleConsumer(n, n.applier.tasks, runTasks)

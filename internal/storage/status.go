@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,7 +13,7 @@ import (
 type Role string
 
 const (
-	// RoleFailed means that the disk failed and the node is trying to reopen it.
+	// RoleFailed means that the disk hangs, or that it failed and the node is trying to reopen it.
 	RoleFailed Role = "failed"
 	// RoleRecovering means that the replica has not yet established that its state is current, or that it
 	// was demoted while its node was down. The shard does not yet tolerate the loss of another replica.
@@ -68,12 +69,18 @@ type ShardStatus struct {
 	Progress []ReplicaProgress
 }
 
+func newFailedStatus(previous ShardStatus) ShardStatus {
+	return ShardStatus{Shard: previous.Shard, Role: RoleFailed, Configuration: previous.Configuration}
+}
+
 // Status describes a node. It is at most a few ticks old.
 type Status struct {
 	// Shards lists the hosted shards in ascending order.
 	Shards []ShardStatus
 	// DiskError describes the failure that currently keeps the node out of service, if any.
 	DiskError string
+	// RecurringDiskError describes a failure that has recurred, until the disk has worked for long enough to count as healthy.
+	RecurringDiskError string
 	// LogBytes and EngineBytes are the disk space in use. LogBytes counts whole segments.
 	LogBytes, EngineBytes int64
 	// DiskFailureCount and InstalledSnapshotCount count events since Open.
@@ -96,14 +103,22 @@ func (n *Node) GetHistoryID(shard int) uint64 {
 // GetStatus returns the state of the node and its replicas.
 func (n *Node) GetStatus() Status {
 	status := Status{DiskFailureCount: n.diskFailureCount.Load(), InstalledSnapshotCount: n.installedSnapshotCount.Load()}
+	hangError, isCatchingUp := n.hangError.Load(), false
 	for _, hosted := range n.shards {
-		if shardStatus := hosted.getStatus(); shardStatus.Role != "" {
-			status.Shards = append(status.Shards, shardStatus)
+		shardStatus := hosted.getStatus()
+		if shardStatus.Role == "" {
+			continue
 		}
+		if hangError != nil {
+			shardStatus = newFailedStatus(shardStatus)
+		}
+		isCatchingUp = isCatchingUp || (shardStatus.Role != RoleLeader && shardStatus.Role != RoleFollower)
+		status.Shards = append(status.Shards, shardStatus)
 	}
-	if err := n.diskError.Load(); err != nil {
+	if err := cmp.Or(hangError, n.diskError.Load()); err != nil {
 		status.DiskError = (*err).Error()
 	}
+	status.RecurringDiskError = n.failures.describeRecurringFailure(minProbationTimeoutCount*n.config.RequestTimeout, isCatchingUp)
 	n.diskMutex.RLock()
 	defer n.diskMutex.RUnlock()
 	if current := n.current.Load(); current != nil {

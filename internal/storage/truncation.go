@@ -8,18 +8,29 @@ import (
 // from it. A restart reads the whole log.
 const catchUpRetentionFactor = 8
 
+// getLogLimits returns the size of the log above which it is truncated, and the size up to which a live follower prevents that.
+func (inc *incarnation) getLogLimits() (retentionBytes, catchUpBytes int64) {
+	if inc.isSpaceLow() {
+		return inc.config.LogRetentionBytes / 8, inc.config.LogRetentionBytes / 4
+	}
+	return inc.config.LogRetentionBytes, catchUpRetentionFactor * inc.config.LogRetentionBytes
+}
+
 // truncateLog releases the oldest segment while the log is over its size limit, or a purge needs it. An entry is
 // discarded only after the engine has flushed its effect.
 func (inc *incarnation) truncateLog() {
 	usage := inc.log.GetUsage()
 	logBytes := int64(usage.SegmentCount) * inc.config.LogSegmentBytes
-	if logBytes <= inc.config.LogRetentionBytes && usage.FirstSegment >= inc.firstKeptSegment {
+	retentionBytes, catchUpBytes := inc.getLogLimits()
+	// A copy needs space itself, so a lack of space causes none.
+	isCopyDue := logBytes > inc.config.LogRetentionBytes || usage.FirstSegment < inc.firstKeptSegment
+	if logBytes <= retentionBytes && !isCopyDue {
 		return
 	}
 	for _, pin := range usage.Pins {
 		r := inc.replicas[uint32(pin.Group)]
 		// The entries of a deleted replica are about to be discarded.
-		if r == nil || (logBytes <= catchUpRetentionFactor*inc.config.LogRetentionBytes && r.hasFollowerBefore(pin.Index)) {
+		if r == nil || (logBytes <= catchUpBytes && r.hasFollowerBefore(pin.Index)) {
 			continue
 		}
 		switch index := min(pin.Index, r.log.applied.Index); {
@@ -28,7 +39,7 @@ func (inc *incarnation) truncateLog() {
 		case index > r.log.truncated.Index:
 			term, _ := r.log.Term(index) // The index is within the log.
 			r.writeUpdate(raftlog.Update{Truncate: &position{Index: index, Term: term}})
-		case pin.Index > index && len(r.unsynced) == 0 && r.dispatchedIndex == r.log.applied.Index:
+		case isCopyDue && pin.Index > index && len(r.unsynced) == 0 && r.dispatchedIndex == r.log.applied.Index:
 			r.rewriteUnappliedEntries()
 		}
 	}

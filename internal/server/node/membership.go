@@ -33,6 +33,8 @@ type membership struct {
 	bootstrap *bootstrap.Participant
 	// unsaved holds the newest table that is not in the data directory.
 	unsaved chan *topology.Placement
+	// cacheLoss has an element if the data directory has been emptied since the last table was saved.
+	cacheLoss chan struct{}
 
 	// isCurrent is set once the node has compared its table with the controller's, or with those of
 	// enough nodes. Before that, the store starts no shard whose replicas have empty disks.
@@ -45,6 +47,7 @@ type membership struct {
 func (n *Node) initializeMembership(current *topology.Placement) {
 	m := &n.membership
 	m.unsaved, m.comparedNodes = make(chan *topology.Placement, 1), map[topology.NodeID]bool{}
+	m.cacheLoss = make(chan struct{}, 1)
 	m.unsaved <- current
 	m.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: n.config.Cluster, Initial: current, Transport: n.transport,
@@ -132,6 +135,13 @@ func convertPlacement(current *topology.Placement) storage.Placement {
 	return converted
 }
 
+func (m *membership) reportCacheLoss() {
+	select {
+	case m.cacheLoss <- struct{}{}:
+	default:
+	}
+}
+
 // savePlacements writes the tables apart from their installation, which a slow disk must not delay.
 func (n *Node) savePlacements(ctx context.Context) {
 	var current *topology.Placement
@@ -139,6 +149,8 @@ func (n *Node) savePlacements(ctx context.Context) {
 	for {
 		select {
 		case current = <-n.membership.unsaved:
+		case <-n.membership.cacheLoss:
+			current = n.GetPlacement()
 		case <-retry:
 		case <-ctx.Done():
 			return
@@ -207,7 +219,7 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 		n.membership.isCurrent.Store(true)
 	}
 	status := n.store.Load().GetStatus()
-	report := &topologypb.Report{IsHealthy: status.DiskError == "", ConvergedShards: map[uint32][]byte{}}
+	report := &topologypb.Report{IsHealthy: status.DiskError == "" && status.RecurringDiskError == "", ConvergedShards: map[uint32][]byte{}}
 	for _, shard := range status.Shards {
 		if shard.Role == storage.RoleRecovering {
 			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))

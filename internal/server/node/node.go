@@ -213,6 +213,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		BlockCacheBytes:       GetCacheSizes(n.config.CacheBytes).BlockBytes,
 		LeaseReads:            n.config.LeaseReads,
 		OnLeaderChange:        n.handleLeaderChange,
+		OnDirectoryEmptied:    n.membership.reportCacheLoss,
 		OnHandoverPlanned:     n.agents.ExpectHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
 		MinBalancedRate:       float64(minBalancedRatePerCore * cores.GetCount()),

@@ -42,6 +42,8 @@ type Faults struct {
 	FailingOperation int
 	// IsFull makes the creation and growth of files fail with ENOSPC. Overwrites succeed.
 	IsFull bool
+	// CapacityBytes, if positive, makes a write fail with ENOSPC if the sizes of all files would exceed it.
+	CapacityBytes uint64
 	// SyncLatency delays each sync.
 	SyncLatency time.Duration
 }
@@ -113,11 +115,13 @@ func (d *Disk) drawFault(source *mount, kind errorfs.OpKind) (latency time.Durat
 	return latency, nil
 }
 
-// allocateSpace returns ENOSPC if source is attached and the disk is full.
-func (d *Disk) allocateSpace(source *mount) error {
+// allocateSpace returns ENOSPC if source is attached and the disk has no room for sizeBytes.
+func (d *Disk) allocateSpace(source *mount, sizeBytes int64) error {
+	usage, err := source.GetDiskUsage("/")
+	hasRoom := err != nil || uint64(sizeBytes) <= usage.AvailBytes
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if source != d.current || !d.faults.IsFull {
+	if source != d.current || (hasRoom && !d.faults.IsFull) {
 		return nil
 	}
 	d.errorCount++

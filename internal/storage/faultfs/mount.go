@@ -54,7 +54,7 @@ func (m *mount) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCat
 }
 
 func (m *mount) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := m.disk.allocateSpace(m); err != nil {
+	if err := m.disk.allocateSpace(m, 0); err != nil {
 		return nil, err
 	}
 	file, err := m.MemFS.Create(name, category)
@@ -99,7 +99,7 @@ func (f *writableFile) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	var spaceErr error
 	if offset+int64(len(data)) > info.Size() {
-		if spaceErr = f.mount.disk.allocateSpace(f.mount); spaceErr != nil {
+		if spaceErr = f.mount.disk.allocateSpace(f.mount, offset+int64(len(data))-info.Size()); spaceErr != nil {
 			data = data[:max(0, info.Size()-offset)]
 		}
 	}

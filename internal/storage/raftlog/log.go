@@ -32,8 +32,8 @@ type Options struct {
 	MaxSpareSegments int
 	// MustExist makes Open fail with ErrCorrupt instead of creating a log.
 	MustExist bool
-	// AfterReplay, unless it is nil, is called before Open deletes or starts a segment. Its error makes Open fail.
-	AfterReplay func() error
+	// AfterReplay, unless it is nil, is called before Open deletes or starts a segment. It may read the log. Its error makes Open fail.
+	AfterReplay func(*Log) error
 }
 
 // Log is an open write-ahead log. It is safe for concurrent use, and reads do not wait for a sync.
@@ -86,7 +86,7 @@ func (l *Log) recoverState() (err error) {
 		return err
 	}
 	if l.options.AfterReplay != nil {
-		if err := l.options.AfterReplay(); err != nil {
+		if err := l.options.AfterReplay(l); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,7 @@ type readAhead struct {
 // TakeReadyEntries is ReadEntries that never waits for a disk. It returns the prefix of the range that has been read in the
 // background, which may be empty, and starts reading the entries after it. It reads an in-memory file system directly.
 func (l *Log) TakeReadyEntries(groupID, low, high, maxBytes uint64) (entries []*raftpb.Entry, err error) {
-	if l.options.FS != vfs.Default {
+	if vfs.Root(l.options.FS) != vfs.Default {
 		return l.ReadEntries(groupID, low, high, maxBytes)
 	}
 	locations, err := l.locateEntries(groupID, low, high, maxBytes)

@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// reserveName is a file that occupies the space of one log segment. Releasing log needs a write, so a full node deletes it first.
+	reserveName = "reserve"
+	// The reserve is created once the free space is minFreeReserveCount times its size.
+	minFreeReserveCount = 4
+	// Space is low below 1/lowSpaceDivisor of LogRetentionBytes.
+	lowSpaceDivisor = 2
+	// directoryPollTicks is the interval between two checks of the data directory.
+	directoryPollTicks = 10
+)
+
+// pollDirectory follows the free space, and ends the incarnation if the directory is emptied or replaced. Its open
+// files would otherwise accept writes that no restart finds.
+func (inc *incarnation) pollDirectory() error {
+	directory := inc.node.directory
+	for hasReserve := false; inc.awaitDelay(directoryPollTicks * inc.config.TickInterval); {
+		if _, err := directory.fs.Stat(directory.getPath(formatIdentity(FormatVersion, inc.config))); err != nil {
+			return err
+		}
+		if inc.updateFreeBytes() && !hasReserve && inc.freeBytes.Load() >= minFreeReserveCount*inc.config.LogSegmentBytes {
+			_ = directory.createReserve(inc.config.LogSegmentBytes) // Not every file system can preallocate.
+			hasReserve = true
+		}
+	}
+	return nil
+}
+
+// updateFreeBytes has no effect if the file system does not report its usage.
+func (inc *incarnation) updateFreeBytes() (isKnown bool) {
+	usage, err := inc.config.FS.GetDiskUsage(inc.node.directory.getPath(stateName))
+	if err == nil {
+		inc.freeBytes.Store(int64(usage.AvailBytes))
+	}
+	return err == nil
+}
+
+func (inc *incarnation) isSpaceLow() bool {
+	return inc.freeBytes.Load() < inc.config.LogRetentionBytes/lowSpaceDivisor
+}
+
+// releaseReserveIfFull precedes the first write of an incarnation.
+func (inc *incarnation) releaseReserveIfFull() error {
+	if !inc.updateFreeBytes() || inc.freeBytes.Load() >= minFreeReserveCount*inc.config.LogSegmentBytes {
+		return nil
+	}
+	return inc.config.FS.RemoveAll(inc.node.directory.getPath(stateName, reserveName))
+}
+
+func (d *dataDirectory) createReserve(sizeBytes int64) error {
+	file, err := d.fs.OpenReadWrite(d.getPath(stateName, reserveName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Preallocate(0, sizeBytes), file.Close())
+}

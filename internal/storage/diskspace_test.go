@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/kv"
+)
+
+// overwriteKeys writes incompressible values of 1 KiB to each of keyCount keys of shard 0, roundCount times.
+func (c *cluster) overwriteKeys(keyCount, roundCount int) {
+	random := rand.NewChaCha8([32]byte{})
+	for index := range keyCount * roundCount {
+		key, value := fmt.Sprint("random", index%keyCount), make([]byte, 1<<10)
+		_, _ = random.Read(value)
+		version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: key}).Version
+		c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: version, Value: value})
+		advanceClock(c.t, testTick)
+	}
+}
+
+func startClusterWithSmallSegments(t *testing.T) *cluster {
+	return startCluster(t, 1, func(config *Config) { config.LogRetentionBytes = 128 << 10 })
+}
+
+func TestLogForAStalledFollowerDoesNotFillTheDisk(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithSmallSegments(t)
+		c.setDiskFaults(faultfs.Faults{CapacityBytes: 300 << 10}, nodeA, nodeB)
+		resume := c.stallLog(nodeC)
+		c.overwriteKeys(1, 400)
+		require.Zero(t, c.getStatus(nodeA).DiskFailureCount)
+		resume()
+		c.requireEqualReplicas()
+	})
+}
+
+func TestFullNodeReopensAndReleasesItsLog(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithSmallSegments(t)
+		c.setDiskFaults(faultfs.Faults{CapacityBytes: 1 << 20}, nodeC)
+		c.overwriteKeys(1, 100)
+		c.closeNode(nodeC)
+		usage, err := c.machines[nodeC].disk.GetFS().GetDiskUsage(testDirectory)
+		require.NoError(t, err)
+		c.setDiskFaults(faultfs.Faults{CapacityBytes: usage.UsedBytes}, nodeC)
+		c.startNodes(nodeC)
+		c.waitUntilVoting(nodeC)
+		c.overwriteKeys(1, 100)
+		c.requireEqualReplicas()
+	})
+}
+
+func TestDirectoryThatIsEmptiedWhileTheNodeRunsOpensAgain(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.createKeys(0, "old", 10)
+		advanceClock(t, quietPeriod)
+		require.NoError(t, c.machines[nodeC].disk.GetFS().RemoveAll(testDirectory))
+		c.waitUntil("node C detects the loss", func() bool { return c.getStatus(nodeC).DiskFailureCount > 0 })
+		c.waitUntilVoting(nodeC)
+		_, err := c.machines[nodeC].disk.GetFS().Stat(path.Join(testDirectory, lockName))
+		require.NoError(t, err)
+		c.closeNode(nodeC)
+		c.startNodes(nodeC)
+		c.requireEqualReplicas()
+	})
+}
+
+func TestRunningNodeRefusesTheDirectoryOfAnotherNode(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		getIdentityPath := func(id NodeID) string {
+			return path.Join(testDirectory, formatIdentity(FormatVersion, &c.getNode(id).config))
+		}
+		require.NoError(t, c.machines[nodeC].disk.GetFS().Rename(getIdentityPath(nodeC), getIdentityPath(nodeB)))
+		c.waitUntil("node C refuses the directory", func() bool { return strings.Contains(c.getStatus(nodeC).DiskError, "belongs to node 2") })
+	})
+}
