@@ -36,6 +36,7 @@ func (r *prepareRequest) waitForCapacity() bool {
 		if r.enqueueLocks(); r.isEnded {
 			return false
 		}
+		r.hasWaited = true
 		key.setCapacityState(capacityAwaited)
 		if r.setBlocker(k, nil); isFirst && len(k.undecided) > 0 { // Otherwise the versions wait for a pre-image (S2).
 			r.setBlocker(k, k.undecided[0].attempt)

@@ -113,3 +113,12 @@ func TestRefusedGetStopsAgent(t *testing.T) {
 	t1.sendRead(noLock).run(h)
 	require.ErrorIs(t, h.agent.Err(), kv.ErrInvalidRequest)
 }
+
+func TestFullKeyIsNoCongestionOfItsNode(t *testing.T) {
+	h := newHarness(func(c *Config) { c.MaxKeyVersions = 1 })
+	t1.sendPrepare(setField("a")).run(h)
+	t2.sendPrepare(setField("b")).run(h)
+	t1.sendCommit().run(h)
+	require.Equal(t, []transaction{t1, t2}, h.listReceivers("prepared"))
+	require.True(t, h.lastReply.HasWaited)
+}

@@ -59,7 +59,7 @@ type lockQueue struct {
 	candidates []*lock
 	// capacityWaiters has the locks that await version capacity.
 	capacityWaiters lockList
-	// backlogEndsAt is shortly after the last Prepare that had waited too long. Until then, new calls cannot join the queue.
+	// backlogEndsAt is set by a Prepare that has waited too long. Until then, new calls can join only a short queue.
 	backlogEndsAt time.Duration
 	// load is nil until the key has had a reservation, and prepareLoad until the Prepare of an update has waited.
 	load, prepareLoad *queueLoad

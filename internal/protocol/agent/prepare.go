@@ -304,7 +304,6 @@ func (r *prepareRequest) confirmReply() {
 			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
 			reply.MaxCommitTs = hlc.MinBound(reply.MaxCommitTs, key.version.stored.MaxCommitTs)
 		}
-		reply.KeyLoadPercent = max(reply.KeyLoadPercent, a.getKeyLoadPercent(key.key))
 		if a.hasHighFieldWriteRate(key.key, r.body.Keys[index].Operations) {
 			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))
 		} else if key.key.writeRate.isHot(a.now) {
@@ -313,15 +312,6 @@ func (r *prepareRequest) confirmReply() {
 	}
 	r.sendVote(reply)
 	r.finishWithReply(wrapPrepareReply(reply))
-}
-
-// getKeyLoadPercent returns PrepareReply.key_load_percent. Latency does not show a full record, since the
-// Prepares that find capacity are fast.
-func (a *Agent) getKeyLoadPercent(k *keyState) uint32 {
-	if percent := 100 * (len(k.undecided) + len(k.committed) + len(k.capacityWaiters)) / a.config.MaxKeyVersions; percent >= 50 {
-		return uint32(percent)
-	}
-	return 0
 }
 
 // waitForReadValidity reports whether the clock has reached the validUntilTs of every written key (R3).

@@ -28,7 +28,7 @@ func (r *prepareRequest) refuseStalePrepare() bool {
 		p, k := &r.keys[index], r.keys[index].key
 		if p.isQueued && (p.capacityState == capacityOffered && len(k.capacityWaiters) > 0 || p.isUpdate() && k.indexes[prepareLocks].hasConflictingUpdate(&p.lock)) {
 			a.countPath(pathRequestTimeout)
-			k.backlogEndsAt = a.now + a.config.RetryInterval
+			k.backlogEndsAt = a.getRecoveryTime()
 			r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
 			return true
 		}
@@ -46,8 +46,26 @@ func (a *Agent) isOnlyWrittenShard(attempt *attemptState) bool {
 // with a reservation, since it probably waits for that.
 func (p *prepareKey) shouldRefuseWait() bool {
 	a, k := p.request.agent, p.key
-	isFull := a.exceedsQueueLimit(k, len(k.locks)) || a.now < k.backlogEndsAt && p.request.attempt.Number == 1
-	return isFull && len(a.reservations[p.id]) == 0
+	if len(a.reservations[p.id]) > 0 {
+		return false
+	}
+	if attempt := p.request.attempt; a.now < k.backlogEndsAt && attempt.Number == 1 && len(k.locks) > p.getMinQueueLength() {
+		expectedWait := time.Duration(len(k.locks)) * time.Second / time.Duration(max(k.writeRate.getRate(a.now), 1))
+		if expectedWait > a.getMaxPrepareWait(attempt)/3 {
+			k.backlogEndsAt = a.getRecoveryTime()
+			return true
+		}
+	}
+	return a.exceedsQueueLimit(k, len(k.locks))
+}
+
+// getMinQueueLength returns the number of waiters that keep the key busy with Prepares like p. Bounded
+// additions execute in batches, which are as large as the queue permits.
+func (p *prepareKey) getMinQueueLength() int {
+	if slices.ContainsFunc(p.body.Conditions, isCounterBound) {
+		return 2 * p.request.agent.config.MaxOvertakingDistance
+	}
+	return minOverloadedDepth
 }
 
 func (l *lock) isUpdatePrepare() bool { return l.prepare != nil && l.isUpdate() }
@@ -78,9 +96,7 @@ func (a *Agent) refuseExcessPrepares(k *keyState) {
 			continue
 		}
 		depth := min(updateCount, l.countOlderWrites())
-		// Bounded additions execute in batches, which are as large as the queue permits.
-		isInBatch := depth < 2*a.config.MaxOvertakingDistance && slices.ContainsFunc(l.prepare.body.Conditions, isCounterBound)
-		if !isInBatch && a.exceedsOverloadedWait(q, depth, prepareWaitFactor*a.config.OverloadedLockWait) {
+		if depth > l.prepare.getMinQueueLength() && a.exceedsOverloadedWait(q, depth, prepareWaitFactor*a.config.OverloadedLockWait) {
 			l.prepare.request.fullKey = k
 			a.wakeTask(&l.getRequest().task)
 		} else {

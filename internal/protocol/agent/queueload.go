@@ -171,9 +171,14 @@ func (a *Agent) exceedsQueueLimit(k *keyState, index int) bool {
 func (a *Agent) exceedsOverloadedWait(q *queueLoad, depth int, maxWait time.Duration) bool {
 	isExcess := a.now < q.overloadEndsAt && depth > minOverloadedDepth && time.Duration(depth)*q.holdTime > maxWait
 	if isExcess {
-		q.overloadEndsAt = a.now + recoveryIntervals*a.config.QueueSampleInterval
+		q.overloadEndsAt = a.getRecoveryTime()
 	}
 	return isExcess
+}
+
+// getRecoveryTime returns when an overload ends, unless another refusal follows.
+func (a *Agent) getRecoveryTime() time.Duration {
+	return a.now + recoveryIntervals*a.config.QueueSampleInterval
 }
 
 // refuseLock fails the request, because of the queue of k.

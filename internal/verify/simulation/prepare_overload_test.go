@@ -81,3 +81,14 @@ func TestConditionalCommitsKeepHalfOfCapacityInOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestOverloadedKeyDoesNotAccumulateRetries(t *testing.T) {
+	t.Parallel()
+	const capacity = 150
+	m, counts := newLatencyModel(9, 4, func(config *agent.Config) { config.MaxKeyVersions = 8 }), commitCounts{}
+	m.offerCommits(5*capacity, 6*time.Second, &counts, func(index int) writer.CommitRequest {
+		return writer.CommitRequest{Writes: newMemberRequest(index).Writes}
+	})
+	require.Zero(t, counts.failureCount)
+	require.Less(t, counts.startCount-counts.successCount-counts.refusalCount-counts.failureCount, 2*capacity)
+}
