@@ -17,19 +17,35 @@ type Call struct {
 	readyAt time.Duration
 }
 
-// waiter wakes the goroutine that waits for an operation.
+type operationEvent uint8
+
+const (
+	eventDone operationEvent = iota
+	eventParked
+	eventResumable
+	eventCount
+)
+
+// waiter wakes the goroutine that waits for an operation. It implements writer.Admission.
 type waiter struct {
-	done   chan struct{}
+	// events holds at most one of each kind.
+	events chan operationEvent
 	signal func()
+	// largeShare is the operation's part of Host.largeCommits.
+	largeShare bulk.Share
 	// shards and reservedNodes are buffers.
 	shards        []int
 	reservedNodes []*node
 }
 
 func newWaiter() any {
-	done := make(chan struct{}, 1)
-	return &waiter{done: done, signal: func() { done <- struct{}{} }}
+	events := make(chan operationEvent, eventCount)
+	return &waiter{events: events, signal: func() { events <- eventDone }}
 }
+
+func (w *waiter) ReleaseAdmission() { w.events <- eventParked }
+
+func (w *waiter) RequestAdmission() { w.events <- eventResumable }
 
 // BeginCall admits a call, which must then End, or refuses it with ErrClosed or writer.ErrOverloaded.
 func (h *Host) BeginCall(ctx context.Context) (Call, error) {
@@ -57,17 +73,10 @@ func (c *Call) End() { c.stripe.host.inFlightCount.Add(-1) }
 // It first waits while the window of a node that operation uses is full, and may refuse it with writer.ErrOverloaded.
 func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	s, w := c.stripe, c.stripe.host.waiters.Get().(*waiter)
-	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err()}
+	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err(), Admission: w}
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
 	w.reservedNodes = w.reservedNodes[:0]
-	if writeBytes := writer.GetWriteBytes(operation); writeBytes >= bulk.MinBytes {
-		share, isAcquired := s.host.largeCommits.Acquire(ctx, int64(writeBytes), c.deadline-c.readyAt)
-		if !isAcquired {
-			call.Refusal = getWaitError(ctx)
-		}
-		defer share.ReduceTo(0)
-	}
-	if call.Refusal == nil {
+	if call.Refusal = c.acquireLargeShare(ctx, w, operation); call.Refusal == nil {
 		w.reservedNodes, call.Refusal = s.host.reserveRoom(ctx, w.reservedNodes, w.shards, c.readyAt, c.deadline)
 	}
 	if _, isCommit := operation.(*writer.Commit); isCommit {
@@ -77,14 +86,45 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	}
 	s.startOperation(operation, call)
 	releaseRoom(w.reservedNodes)
-	select {
-	case <-w.done:
-	case <-ctx.Done():
-		s.mutex.Lock()
-		s.writer.Cancel(operation, ctx.Err())
-		s.unlockWriter()
-		<-w.done
-	}
+	c.waitForOperation(ctx, w, operation)
+	w.largeShare.ReduceTo(0)
 	c.readyAt = s.GetElapsed()
 	s.host.waiters.Put(w)
+}
+
+// acquireLargeShare sets w.largeShare, which must be empty.
+func (c *Call) acquireLargeShare(ctx context.Context, w *waiter, operation writer.Operation) error {
+	if writeBytes, isAcquired := writer.GetWriteBytes(operation), false; writeBytes >= bulk.MinBytes {
+		if w.largeShare, isAcquired = c.stripe.host.largeCommits.Acquire(ctx, int64(writeBytes), c.deadline-c.readyAt); !isAcquired {
+			return getWaitError(ctx)
+		}
+	}
+	return nil
+}
+
+func (c *Call) waitForOperation(ctx context.Context, w *waiter, operation writer.Operation) {
+	s, canceled := c.stripe, ctx.Done()
+	for parkedAt := time.Duration(0); ; {
+		select {
+		case <-canceled:
+			canceled = nil
+			s.cancelOperation(operation, ctx.Err())
+		case event := <-w.events:
+			switch event {
+			case eventParked:
+				parkedAt = s.GetElapsed()
+				if w.largeShare.ReduceTo(0); !tryPark(ctx) {
+					s.cancelOperation(operation, writer.ErrTooManyParked)
+				}
+			case eventResumable:
+				s.host.yieldToNewCalls(ctx, w, parkedAt, c.deadline)
+				c.readyAt = s.GetElapsed()
+				if refusal := c.acquireLargeShare(ctx, w, operation); ctx.Err() == nil {
+					s.resumeOperation(operation, refusal)
+				}
+			default:
+				return
+			}
+		}
+	}
 }

@@ -72,3 +72,15 @@ func (s *stripe) startOperation(operation writer.Operation, call writer.Call) {
 	}
 	s.writer.Start(operation, call)
 }
+
+func (s *stripe) cancelOperation(operation writer.Operation, cause error) {
+	s.mutex.Lock()
+	defer s.unlockWriter()
+	s.writer.Cancel(operation, cause)
+}
+
+func (s *stripe) resumeOperation(operation writer.Operation, refusal error) {
+	s.mutex.Lock()
+	defer s.unlockWriter()
+	s.writer.Resume(operation, refusal)
+}

@@ -50,6 +50,10 @@ func (c *Commit) startAttempt() {
 		c.probeShards()
 		return
 	}
+	if c.blockedKey == nil && !c.requestAdmission() {
+		c.enterPhase(phaseResuming)
+		return
+	}
 	if c.attemptNumber >= record.FinalAttemptNumber-1 {
 		c.cancelOperation(errAttemptsExhausted)
 		return
@@ -58,6 +62,10 @@ func (c *Commit) startAttempt() {
 	c.attemptNumber++
 	c.attempt = record.Attempt{ID: c.id, Number: c.attemptNumber, Nonce: w.environment.GetRandom()}.Encode()
 	c.attemptStartedAt, c.minCommitTs, c.maxCommitTs, c.isPrepared, c.blocksOlder = w.now, 0, 0, true, false
+	if c.blockedKey != nil {
+		c.probeBlockedKey()
+		return
+	}
 	c.inheritedStartTimeUs, c.delegation, c.hasConflict = 0, c.newDelegation(), false
 	c.requests = slices.Grow(c.requests, len(c.plan.parts)+1)
 
@@ -153,7 +161,7 @@ func (c *Commit) handleFirstRoundFailure(r *request, failure *message.Failure) {
 	case failure.Reason == message.Failure_ATTEMPT_DECIDED:
 		c.retryAttempt()
 	case failure.Reason == message.Failure_BLOCKED:
-		c.retryBlockedAttempt()
+		c.retryBlockedAttempt(r, failure)
 	}
 }
 
@@ -227,7 +235,7 @@ func (c *Commit) sendOutcome(commitTs uint64, keepsReservations bool) {
 		c.writer.countPath("C8 attempt retracted")
 	}
 	c.isPrepared = false
-	c.sendResolve(c.plan.shards, &message.Resolve{Attempt: c.attempt, CommitTs: commitTs, KeepsReservations: keepsReservations})
+	c.sendResolve(c.getPreparedShards(), &message.Resolve{Attempt: c.attempt, CommitTs: commitTs, KeepsReservations: keepsReservations})
 }
 
 // handleAbortedAttempt retries with a number above the record's. While another writer's attempt is
@@ -274,21 +282,6 @@ func (c *Commit) retryAttempt() {
 	}
 }
 
-// retryBlockedAttempt gives up an attempt that waits for a slow or unreachable shard. An agent reports
-// that at once, and each attempt writes the other keys again, so fast retries would overload a slow
-// cluster permanently.
-func (c *Commit) retryBlockedAttempt() {
-	const firstDoublingCount = 2
-	w := c.writer
-	w.countPath("blocked attempt retried")
-	c.resolveAttempt(0)
-	c.enterPhase(phaseBackingOff)
-	backoff := doubleDuration(w.config.MinTimeout, firstDoublingCount+c.blockedCount, w.config.MaxTimeout)
-	c.blockedCount++
-	c.failure, c.pollUntil = nil, 0
-	c.sleepUntil(w.now + backoff/2 + w.drawDuration(backoff/2))
-}
-
 func (c *Commit) retryStalledAttempt() {
 	c.stallCount++
 	c.retryAttempt()
@@ -309,7 +302,7 @@ func (c *Commit) handleShardDown(int) {
 
 func (c *Commit) wakeUp() {
 	switch {
-	case c.phase == phaseBackingOff:
+	case c.phase == phaseBackingOff || c.phase == phaseProbingKey:
 		c.startAttempt()
 	case c.phase == phasePolling:
 		c.pollAttempt()

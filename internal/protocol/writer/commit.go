@@ -34,6 +34,10 @@ const (
 	phaseSettling commitPhase = iota
 	// phaseProbing waits until no shard of the transaction is down.
 	phaseProbing
+	// phaseProbingKey waits until blockedKey is free. Its attempts never commit.
+	phaseProbingKey
+	// phaseResuming waits for Writer.Resume.
+	phaseResuming
 	// phasePreparing is round 1: Begin and Prepare.
 	phasePreparing
 	// phaseCommitting is round 2, or the abort of a delegated attempt (C11).
@@ -102,6 +106,7 @@ type Commit struct {
 	delegation  *message.Delegation
 	hasConflict bool
 	pollUntil   time.Duration
+	blockedKey  *blockedKey
 
 	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount int
 }
@@ -172,6 +177,8 @@ func (c *Commit) handleReply(r *request, reply *message.Message) {
 	switch {
 	case c.phase == phaseSettling:
 		c.handlePredecessor(r.index, getOutcome(reply))
+	case c.phase == phaseProbingKey && r.index == probeIndex:
+		c.finishKeyProbe()
 	case reply.GetPrepareReply() != nil:
 		c.handlePrepareReply(r.index, reply)
 	case r.index == probeIndex || !c.handleFinalOutcome(getOutcome(reply)):
@@ -258,6 +265,8 @@ func (c *Commit) handleOpenOutcome(outcome *message.Outcome) {
 		if c.liveCount == 0 {
 			c.startAttempt()
 		}
+	case c.phase == phaseProbingKey:
+		c.blockedKey.hasOutcome = true
 	case c.phase == phaseConfirming:
 		c.finishRefused(c.failure)
 	case outcome.State == message.Outcome_ABORTED && c.hasConflict:
@@ -283,6 +292,8 @@ func (c *Commit) handleFailure(r *request, failure *message.Failure) {
 		c.handleIDOutOfRange(failure.ClusterTimeMs, true)
 	case c.phase == phasePreparing:
 		c.handleFirstRoundFailure(r, failure)
+	case c.phase == phaseProbingKey:
+		c.handleKeyProbeFailure(r, failure)
 	}
 }
 

@@ -43,8 +43,8 @@ type Config struct {
 	MinTimeout, MaxTimeout time.Duration
 	// DownTimeout is the least time that a probe stays unanswered before its shard counts as down.
 	DownTimeout time.Duration
-	// MaxParkedRequests bounds the requests that wait for down shards. At the bound, a further
-	// operation that needs a down shard fails at once.
+	// MaxParkedRequests bounds the requests that wait for down shards or blocked keys. At the bound, a further
+	// operation that needs one fails at once.
 	MaxParkedRequests int
 	// ReplyBudget refuses a read whose reply arrives at the bound.
 	ReplyBudget *ReplyBudget
@@ -78,6 +78,8 @@ type Call struct {
 	CancelCause error
 	// Refusal, if set, ends a Read or Commit with that error, as a call that had no effect.
 	Refusal error
+	// Admission may be nil. A parked operation then resumes by itself.
+	Admission Admission
 	// SendRequest, if set, replaces that of the Environment for the messages of this operation.
 	SendRequest func(request *message.Message, isRetry bool)
 }

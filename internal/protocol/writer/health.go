@@ -83,6 +83,7 @@ func (w *Writer) markShardDown(shard int) {
 			}
 		}
 		t.operation.handleShardDown(shard)
+		t.releaseIfParked()
 	}
 }
 

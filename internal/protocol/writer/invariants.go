@@ -8,12 +8,15 @@ func (w *Writer) assertInvariants() {
 	for index, t := range w.tasks {
 		assertTrue(t.heapIndex == index && !t.isDone, "tasks holds running tasks at their heapIndex", t.operation)
 		assertTrue(t.timerAt <= min(t.wakeAt, t.call.Deadline), "timerAt covers wakeAt and the deadline", t.operation)
-		liveCount := 0
+		liveCount, awaitsResume := 0, t.admission == admissionRequested
+		if t.isBlocked {
+			parkedCount++
+		}
 		for _, r := range t.requests {
 			assertTrue(w.requests.findRequest(r.message.RequestId) == r, "requests has every request of a task", t.operation)
 			if r.isLive {
 				liveCount++
-				assertTrue(r.isParked || r.retransmitAt != Never && t.timerAt <= r.retransmitAt, "a live request is parked or has a timer", t.operation)
+				assertTrue(r.isParked || r.isResumed && awaitsResume || r.retransmitAt != Never && t.timerAt <= r.retransmitAt, "a live request is parked or has a timer", t.operation)
 			}
 			if r.isParked {
 				parkedCount++
@@ -21,7 +24,7 @@ func (w *Writer) assertInvariants() {
 		}
 		requestCount += len(t.requests)
 		assertTrue(liveCount == t.liveCount, "liveCount counts the live requests", t.operation)
-		assertTrue(liveCount > 0 || t.wakeAt != Never, "a task awaits a reply or sleeps", t.operation)
+		assertTrue(liveCount > 0 || t.wakeAt != Never || awaitsResume, "a task awaits a reply or Resume, or sleeps", t.operation)
 		if c, isCommit := t.operation.(*Commit); isCommit {
 			c.assertInvariants()
 		}
@@ -35,7 +38,7 @@ func (c *Commit) assertInvariants() {
 		assertTrue(isRevocation || (r.message.GetCommit() != nil) == (c.phase == phaseCommitting), "only phaseCommitting has a Commit request, and no other", c)
 	}
 	assertTrue(!c.mayCommit() || c.isPrepared && c.failure == nil, "an attempt that may commit is not retracted (C8)", c)
-	assertTrue(!c.isPrepared || c.phase == phasePreparing || c.phase == phaseCommitting, "an abandoned attempt is retracted (C8)", c)
+	assertTrue(!c.isPrepared || c.phase == phasePreparing || c.phase == phaseCommitting || c.phase == phaseProbingKey, "an abandoned attempt is retracted (C8)", c)
 }
 
 func assertTrue(holds bool, invariant string, subject any) {

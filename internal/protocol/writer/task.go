@@ -3,7 +3,6 @@ package writer
 import (
 	"container/heap"
 	"context"
-	"errors"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -28,8 +27,6 @@ type Operation interface {
 	cancelOperation(cause error)
 }
 
-var errTooManyParked = errors.New("too many calls are already waiting for unreachable shards")
-
 // task is the part that all operations share: their requests and timers.
 type task struct {
 	writer    *Writer
@@ -44,6 +41,9 @@ type task struct {
 	timerAt   time.Duration
 	heapIndex int
 	waitTracker
+	admission admissionState
+	// isBlocked means that the task polls a key that another shard blocks.
+	isBlocked         bool
 	isOverParkedLimit bool
 	isDone            bool
 }
@@ -74,7 +74,7 @@ func (t *task) runTimers() {
 		return
 	case t.isOverParkedLimit:
 		w.countPath("parked request limit reached")
-		t.operation.cancelOperation(t.explainCancellation(errTooManyParked))
+		t.operation.cancelOperation(t.explainCancellation(ErrTooManyParked))
 		return
 	case t.wakeAt <= w.now:
 		t.wakeAt = Never
@@ -83,7 +83,11 @@ func (t *task) runTimers() {
 	}
 	timerAt := min(t.call.Deadline, t.wakeAt)
 	for _, r := range t.requests {
-		if r.retransmitAt <= w.now {
+		switch {
+		case r.retransmitAt > w.now:
+		case r.isResumed && r.message.GetRead() != nil && !t.requestAdmission():
+			r.retransmitAt = Never
+		default:
 			r.handleTimeout()
 		}
 		timerAt = min(timerAt, r.retransmitAt)
@@ -103,6 +107,7 @@ func (t *task) retireRequests() {
 
 func (t *task) finishTask() {
 	t.retireRequests()
+	t.setBlocked(false)
 	t.isDone = true
 	heap.Remove(&t.writer.tasks, t.heapIndex)
 	if t.call.Done != nil {

@@ -62,6 +62,7 @@ func (t *task) startBlockage(r *request, failure *message.Failure) {
 }
 
 func (t *task) endBlockage() {
+	t.setBlocked(false)
 	if t.blockage != nil {
 		t.longestWait.keepLongest(t.blockage, t.writer.now-t.blockedAt)
 		t.blockage = nil

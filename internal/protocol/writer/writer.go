@@ -91,6 +91,7 @@ func (w *Writer) startTask(operation Operation, call Call) {
 		operation.(admittedOperation).refuseOperation(call.Refusal)
 	default:
 		operation.startOperation()
+		t.releaseIfParked()
 	}
 }
 
@@ -137,8 +138,11 @@ func (w *Writer) Receive(reply *message.Message) {
 	w.observeReply(&r.transmission, reply)
 	w.clock = max(w.clock, reply.Clock)
 	w.recordClocks(reply)
+	defer r.task.releaseIfParked()
 	if failure := reply.GetFailure(); failure != nil {
-		r.handleFailure(failure)
+		if r.handleFailure(failure); r.isLive && r.isBlockedByShard(failure) { // Its retransmissions poll the key.
+			r.task.setBlocked(true)
+		}
 		return
 	}
 	if r.task.blockedShard == r.getShard() && getOutcome(reply) == nil {
@@ -157,7 +161,9 @@ func (w *Writer) RunTimers() {
 	}
 	w.now = w.environment.GetElapsed()
 	for w.GetNextTimer() <= w.now {
-		w.tasks[0].runTimers()
+		t := w.tasks[0]
+		t.runTimers()
+		t.releaseIfParked()
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 type budget struct {
 	capacity, minCost int64
 	used              atomic.Int64
+	// parked is the part of used that belongs to calls that have waited for a down shard or a blocked key.
+	parked atomic.Int64
 	// largeCalls is the half of capacity for which large calls wait. See largecalls.go.
 	largeCalls *bulk.Limiter
 }
@@ -51,6 +53,8 @@ type reservation struct {
 	handler             *admissionHandler
 	reservedBytes, cost int64
 	largeShare          bulk.Share
+	// parkedCost is its part of budget.parked.
+	parkedCost int64
 	// isMessage means that it is for a message of a stream, which is not a call.
 	isMessage bool
 }
@@ -74,8 +78,22 @@ func (r *reservation) tryReserve(byteCount int64) bool {
 	return true
 }
 
+// TryPark implements writerhost.ParkObserver. Parked calls hold no large share, and at most half of the budget.
+func (r *reservation) TryPark() bool {
+	r.largeShare.ReduceTo(0)
+	if r.parkedCost > 0 {
+		return true
+	}
+	r.parkedCost = r.cost
+	return r.handler.budget.parked.Add(r.cost) <= max(r.handler.budget.capacity/2, r.cost)
+}
+
 // releaseCapacity may be repeated.
 func (r *reservation) releaseCapacity() {
+	if r.parkedCost > 0 {
+		r.handler.budget.parked.Add(-r.parkedCost)
+		r.parkedCost = 0
+	}
 	r.handler.budget.changeCost(r.cost, 0, r.isMessage)
 	r.reservedBytes, r.cost = 0, 0
 	r.largeShare.ReduceTo(0)

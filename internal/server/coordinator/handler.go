@@ -13,6 +13,7 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
@@ -56,7 +57,7 @@ func registerUnary[Request, Response any](handlers map[string]http.Handler, s *s
 		if err := call.Msg.decodeInto(any(request).(proto.Message), &body.reservation); err != nil {
 			return nil, err
 		}
-		ctx, cancel := applyTimeout(ctx, s.defaultTimeout)
+		ctx, cancel := applyTimeout(writerhost.AttachParkObserver(ctx, &body.reservation), s.defaultTimeout)
 		defer cancel()
 		header := tokenHeader{request: strings.Join(call.Header().Values(apiwire.SessionTokenHeader), ",")}
 		response, err := method(ctx, request, &header)

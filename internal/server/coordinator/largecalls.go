@@ -52,6 +52,9 @@ func (s *service) executeChargedRead(ctx context.Context, request *jubileev1.Rea
 		if max(byteCount, expectedBytes) >= minLargeBytes {
 			s.itemSizes.recordItems(request, reply)
 		}
+		if admitted.largeShare.IsEmpty() { // Also if the read was parked.
+			expectedBytes = 0
+		}
 		if byteCount >= max(minLargeBytes, expectedBytes/4*5) && !isRepeated && !admitted.tryAcquireLargeShare(byteCount) {
 			expectedBytes = byteCount
 			continue

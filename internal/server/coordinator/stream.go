@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
@@ -207,7 +208,7 @@ func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, admitte
 	if call.GetTimeoutMs() != 0 {
 		timeout = limitTimeout(time.Duration(call.GetTimeoutMs()) * time.Millisecond)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(writerhost.AttachParkObserver(ctx, &admitted.reservation), timeout)
 	defer cancel()
 	<-admitted.released
 	result, header, err := &jubileev1.CallResult{}, tokenHeader{}, error(nil)

@@ -88,7 +88,7 @@ var commitMutations = []mutation{
 		"status.isBusy, status.isLoaded, status.record = true, false, nil"),
 	newRedundantMutation("C7.resolve",
 		"Resolve only saves time: an agent that gets none asks for the outcome",
-		"protocol/writer/attempt.go", "c.sendResolve(c.plan.shards, &message.Resolve{Attempt: c.attempt, CommitTs: commitTs, KeepsReservations: keepsReservations})", ""),
+		"protocol/writer/attempt.go", "c.sendResolve(c.getPreparedShards(), &message.Resolve{Attempt: c.attempt, CommitTs: commitTs, KeepsReservations: keepsReservations})", ""),
 	newMutation("C7.ask", "all", "protocol/agent/attempt.go",
 		"if !attempt.hasReplied {", "if true {"),
 	newMutation("C7.rewrite", "all", "protocol/agent/keywrite.go",

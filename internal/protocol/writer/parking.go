@@ -1,0 +1,119 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// An operation is parked while it waits for a down shard, or for a key that another shard blocks. It then holds nothing
+// that other operations need, apart from its part of MaxParkedRequests: no lock, and no admission by the host.
+// It needs a new admission to send a resumed Read or a new attempt.
+
+// ErrTooManyParked is the cause of an operation that ends because it may not be parked.
+var ErrTooManyParked = errors.New("too many calls are already waiting for unreachable shards")
+
+// Admission is the host's side of parking. No method may block or call back into the Writer.
+type Admission interface {
+	// ReleaseAdmission reports that the operation is parked. It is not repeated before Writer.Resume.
+	ReleaseAdmission()
+	// RequestAdmission reports that the parked operation waits for Writer.Resume. It is not repeated before that.
+	RequestAdmission()
+}
+
+type admissionState uint8
+
+const (
+	admissionHeld admissionState = iota
+	admissionReleased
+	admissionRequested
+)
+
+// isBlockedByShard reports whether the agent of r has failed it because another shard does not answer.
+func (r *request) isBlockedByShard(failure *message.Failure) bool {
+	return failure.Reason == message.Failure_BLOCKED && !failure.IsLockWait && int(failure.BlockingShard) != r.getShard()
+}
+
+// setBlocked counts a task that polls a blocked key as one parked request.
+func (t *task) setBlocked(isBlocked bool) {
+	switch w := t.writer; {
+	case isBlocked && !t.isBlocked:
+		if w.parkedCount++; w.parkedCount > w.config.MaxParkedRequests {
+			t.refuseParking()
+		}
+	case !isBlocked && t.isBlocked:
+		w.parkedCount--
+	}
+	t.isBlocked = isBlocked
+}
+
+func (t *task) refuseParking() {
+	t.isOverParkedLimit = true
+	t.scheduleTimer(t.writer.now)
+}
+
+// releaseIfParked follows each step of a task, because a reply can bring a further lock.
+func (t *task) releaseIfParked() {
+	if t.writer.parkedCount == 0 || !t.isBlocked && !slices.ContainsFunc(t.requests, func(r *request) bool { return r.isParked }) {
+		return
+	}
+	switch operation := t.operation.(type) {
+	case *Read:
+		if operation.reservations != nil {
+			t.releaseReservations(operation.reservations, nil)
+		}
+		if budget := t.writer.config.ReplyBudget; operation.replyBytes > unbudgetedReplyBytes && budget.heldBytes.Load() > budget.LimitBytes/2 {
+			t.refuseParking()
+		}
+	case *Commit:
+		if operation.phase == phasePreparing && operation.isPrepared {
+			return // handleShardDown has scheduled the retraction.
+		}
+		if operation.transaction != nil {
+			t.releaseReservations(&operation.transaction.reservations, nil)
+		}
+	}
+	if t.admission == admissionHeld && t.call.Admission != nil {
+		t.admission = admissionReleased
+		t.call.Admission.ReleaseAdmission()
+	}
+}
+
+// requestAdmission reports whether the task is admitted. If not, it must wait for Writer.Resume.
+func (t *task) requestAdmission() bool {
+	if t.admission == admissionReleased {
+		t.admission = admissionRequested
+		t.call.Admission.RequestAdmission()
+	}
+	return t.admission == admissionHeld
+}
+
+// Resume answers Admission.RequestAdmission, unless operation has ended. refusal is as in Call.
+func (w *Writer) Resume(operation Operation, refusal error) {
+	if checksInvariants {
+		defer w.assertInvariants()
+	}
+	t := operation.getTask()
+	if w.now = w.environment.GetElapsed(); t.isDone {
+		return
+	}
+	if refusal != nil {
+		if cause := t.findLongestWait().cause; cause != nil {
+			refusal = fmt.Errorf("%w: %w", cause, refusal)
+		}
+		operation.(admittedOperation).refuseOperation(refusal)
+		return
+	}
+	t.admission = admissionHeld
+	for _, r := range t.requests {
+		if r.isLive && r.isResumed && !r.isParked {
+			r.sendCopy(false)
+		}
+	}
+	if commit, isCommit := operation.(*Commit); isCommit {
+		commit.startAttempt()
+	}
+	t.releaseIfParked()
+}

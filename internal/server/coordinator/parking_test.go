@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"jubilee.example/jubilee/api/jubileev1"
+)
+
+func TestParkedCallsHoldNoLargeShare(t *testing.T) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
+		puts, limit := newPuts("large", 1, 2*minLargeBytes), s.server.admission.budget
+		require.NoError(s, commitWrites(s, s.client, puts...))
+		s.readItem("large0")
+		s.cluster.SetShardReachable(s.cluster.GetKeyShard("large0"), false)
+		request := parseMessage[jubileev1.ReadRequest](s, `{"keys": [{"key": "large0"}]}`)
+		var calls errgroup.Group
+		calls.Go(func() error { return commitWrites(s, s.client, puts...) })
+		calls.Go(func() error {
+			_, err := s.client.Read(s.Context(), connect.NewRequest(request))
+			return err
+		})
+		require.Eventually(s, func() bool { return limit.parked.Load() >= 2*minLargeBytes+limit.minCost }, maxCallTimeout/2, time.Millisecond)
+		share, isAcquired := limit.largeCalls.Acquire(s.Context(), limit.capacity, maxCallTimeout/4)
+		require.True(s, isAcquired)
+		share.ReduceTo(0)
+		s.cluster.SetShardReachable(s.cluster.GetKeyShard("large0"), true)
+		require.NoError(s, calls.Wait())
+		require.Eventually(s, func() bool { return limit.parked.Load() == 0 }, maxCallTimeout, time.Millisecond)
+	})
+}
+
+func TestParkedCallsHoldAtMostHalfOfTheBudget(t *testing.T) {
+	const valueBytes, maxBytes = 1 << 20, 16 << 20
+	runOnAllProtocols(t, Options{MaxBufferedBytes: maxBytes}, func(s *testServer) {
+		s.cluster.SetShardReachable(s.cluster.GetKeyShard("large0"), false)
+		ctx, cancel := context.WithCancel(s.Context())
+		defer cancel()
+		results := make(chan error, maxBytes/2/valueBytes)
+		for range cap(results) {
+			go func() {
+				_, err := s.client.Commit(ctx, connect.NewRequest(&jubileev1.CommitRequest{TransactionId: newTransactionID(), Writes: newPuts("large", 1, valueBytes)}))
+				results <- err
+			}()
+		}
+		s.requireError(<-results, connect.CodeUnavailable, "no result from shard", "too many calls are already waiting")
+	})
+}
