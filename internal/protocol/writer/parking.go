@@ -62,7 +62,7 @@ func (t *task) releaseIfParked() {
 	switch operation := t.operation.(type) {
 	case *Read:
 		if operation.reservations != nil {
-			t.releaseReservations(operation.reservations, nil)
+			t.interruptReservations(operation.reservations)
 		}
 		if budget := t.writer.config.ReplyBudget; operation.replyBytes > unbudgetedReplyBytes && budget.heldBytes.Load() > budget.LimitBytes/2 {
 			t.refuseParking()
@@ -72,13 +72,19 @@ func (t *task) releaseIfParked() {
 			return // handleShardDown has scheduled the retraction.
 		}
 		if operation.transaction != nil {
-			t.releaseReservations(&operation.transaction.reservations, nil)
+			t.interruptReservations(&operation.transaction.reservations)
 		}
 	}
 	if t.admission == admissionHeld && t.call.Admission != nil {
 		t.admission = admissionReleased
 		t.call.Admission.ReleaseAdmission()
 	}
+}
+
+// interruptReservations releases locks in a way from which no agent concludes that their keys are mostly read (Q5).
+func (t *task) interruptReservations(s *reservations) {
+	s.isInterrupted = true
+	t.releaseReservations(s, nil)
 }
 
 // requestAdmission reports whether the task is admitted. If not, it must wait for Writer.Resume.

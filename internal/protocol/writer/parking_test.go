@@ -95,14 +95,19 @@ func TestParkedOperationReleasesItsLocks(t *testing.T) {
 	}
 }
 
-func TestParkedReadReleasesALockThatArrivesLater(t *testing.T) {
+func TestParkedReadKeepsNoLaterLock(t *testing.T) {
 	h := newHarness(t)
-	h.markShardOneDown()
-	read, err := NewRead(testShardCount, h.session, newSelections(0, 1), nil)
-	require.NoError(t, err)
-	h.startOperation(read, read.ReserveKeys(newTestID(0)))
-	h.replyRead(h.takeMessages("Read 0")[0], 5, 10)
+	startReservingRead := func() *message.Message {
+		read, err := NewRead(testShardCount, h.session, newSelections(0, 1), nil)
+		require.NoError(t, err)
+		h.startOperation(read, read.ReserveKeys(newTestID(0)))
+		return h.takeMessages("Read 0")[0]
+	}
+	request := startReservingRead()
+	h.writer.markShardDown(1)
+	h.replyRead(request, 5, 10)
 	h.expectMessages("Retract 0")
+	require.Nil(t, startReservingRead().GetRead().Reserver)
 }
 
 func TestParkedReadsLeaveHalfOfTheReplyBudget(t *testing.T) {

@@ -45,9 +45,10 @@ func (r *Read) ReserveKeys(id record.ID) error {
 	return validateID("reserving transaction ID", id)
 }
 
-// newReserver returns nil if the read takes no locks.
+// newReserver returns nil if the read takes no locks, or if its round will be parked.
 func (r *Read) newReserver() *message.Reserver {
-	if r.reservations == nil {
+	isDown := func(index int) bool { return r.writer.shards[r.snapshot.lookups[index].shard].isDown }
+	if r.reservations == nil || slices.ContainsFunc(r.roundLookups, isDown) {
 		return nil
 	}
 	reserver := &message.Reserver{StartTimeUs: r.writer.getTimeUs(), TimeoutMs: convertToMs(r.call.Deadline - r.writer.now)}
