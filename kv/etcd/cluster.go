@@ -32,6 +32,9 @@ type cluster struct {
 	members []*member
 	logger  *slog.Logger
 	term    atomic.Pointer[raftTerm]
+	// leaseHead is the key of the lease of this cluster's first shard. homeID is 0, or the ID of the etcd cluster in which a probe has found it.
+	leaseHead []byte
+	homeID    atomic.Uint64
 	// revision is the highest of any response, and loss is set once a later response had a lower one.
 	revision atomic.Int64
 	loss     atomic.Pointer[error]
@@ -54,7 +57,7 @@ func newRaftTerm(number uint64) *raftTerm {
 func (c *cluster) updateTerm() {
 	current, number := c.term.Load(), uint64(0)
 	for _, m := range c.members {
-		number = max(number, m.state.Load().term)
+		number = max(number, m.getState().term)
 	}
 	if number != 0 && number != current.number && c.term.CompareAndSwap(current, newRaftTerm(number)) {
 		current.cancel()
@@ -64,6 +67,7 @@ func (c *cluster) updateTerm() {
 func newCluster(config *Config, index int) (*cluster, error) {
 	c := &cluster{name: fmt.Sprintf("etcd cluster %d", index+1), keys: keySpace(config.Prefix + "/"), logger: config.Logger}
 	c.term.Store(newRaftTerm(0))
+	c.leaseHead = c.keys.getHeadKey(index, "l")
 	clientConfig, err := parseURL(config.Clusters[index])
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", c.name, kv.ErrMisconfigured, err)
@@ -118,10 +122,10 @@ func loadTLSConfig(parameters url.Values) (*tls.Config, error) {
 // selectClient returns the client of the leader, which saves a follower's forwarding, or else of
 // another member that answers. One unsafe member makes the cluster unsafe, since it counts toward a quorum.
 func (c *cluster) selectClient() (etcdserverpb.KVClient, error) {
-	selected, term := c.members[0].state.Load(), c.term.Load().number
+	selected, term := c.members[0].getState(), c.term.Load().number
 	var clusterID uint64
 	for _, m := range c.members {
-		state := m.state.Load()
+		state := m.getState()
 		if state.isRefused {
 			return nil, state.err
 		}

@@ -3,6 +3,7 @@ package etcd
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -38,7 +39,7 @@ func newProbedCluster(t *testing.T, servers ...*storeserver.Server) *cluster {
 	for _, server := range servers {
 		addresses = append(addresses, strings.TrimPrefix(server.URL, "etcd://"))
 	}
-	c, err := newCluster(&Config{Prefix: "jubilee", Clusters: []Cluster{{URL: "etcd://" + strings.Join(addresses, ",")}}}, 0)
+	c, err := newCluster(&Config{Prefix: "jubilee", Logger: slog.New(slog.DiscardHandler), Clusters: []Cluster{{URL: "etcd://" + strings.Join(addresses, ",")}}}, 0)
 	require.NoError(t, err)
 	for _, m := range c.members {
 		require.Eventually(t, func() bool { return m.probeMember(t.Context()) == nil }, time.Minute, probeInterval/10)
@@ -77,6 +78,21 @@ func TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss(t *testing.T) {
 	c.members = members[1:]
 	executeOperation(t, c, kv.Operation{Kind: kv.Get, Key: "key"})
 	require.ErrorContains(t, store.GetLoss(), "has revision 1, but had 2")
+}
+
+func TestEmptyEtcdAtAListedAddressIsNeverUsed(t *testing.T) {
+	t.Parallel()
+	home := storeserver.StartEtcd(t)
+	executeOperation(t, newProbedCluster(t, home), kv.Operation{Kind: kv.CompareAndSwap, Key: "l"})
+	c := newProbedCluster(t, storeserver.StartEtcd(t), home)
+	require.NotZero(t, executeOperation(t, c, kv.Operation{Kind: kv.Get, Key: "l"}).Version)
+	home.Crash()
+	for _, m := range c.members {
+		_ = m.probeMember(t.Context())
+	}
+	_, _, err := c.readRange(t.Context(), &etcdserverpb.RangeRequest{Key: c.leaseHead})
+	require.Error(t, err)
+	require.Nil(t, c.loss.Load())
 }
 
 func TestDeadMemberIsLeftAfterTheTermHasRestarted(t *testing.T) {

@@ -155,6 +155,8 @@ func (c *cluster) collectGroup(ctx context.Context, head []byte, group groupID, 
 	installedGroup, _, _ := decodeFragmented(current.GetValue())
 	switch {
 	case installedGroup == group:
+	case current == nil: // The condition keeps the fragments of a head that an administrator has put back.
+		_, err = c.sendRequest(ctx, newConditional(head, 0, newDelete(c.keys.getGroupRange(head, group))))
 	case current.GetModRevision() != group.getReplacedRevision():
 		_, err = c.sendRequest(ctx, newDelete(c.keys.getGroupRange(head, group)))
 	case cancelsReservation && isReserved(current.GetValue()):

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,9 +58,9 @@ type memberState struct {
 	client etcdserverpb.KVClient
 	err    error
 	// These are 0 if the member did not report them.
-	term, clusterID       uint64
-	usedBytes, quotaBytes int64
-	isLeader, isRefused   bool
+	term, clusterID                 uint64
+	usedBytes, quotaBytes           int64
+	isLeader, isRefused, lacksLease bool
 }
 
 // getPreference ranks a verified member that missed a probe last but one, since overload can cause that.
@@ -77,20 +78,31 @@ func (s *memberState) getPreference(term uint64) int {
 
 // member monitors one endpoint. Except for state, only the monitor uses its fields.
 type member struct {
-	cluster    *cluster
-	config     clientv3.Config
-	state      atomic.Pointer[memberState]
-	client     *clientv3.Client
-	httpClient *http.Client
+	cluster      *cluster
+	config       clientv3.Config
+	state        atomic.Pointer[memberState]
+	foreignState *memberState // Constant.
+	client       *clientv3.Client
+	httpClient   *http.Client
 	// verifiedAt is zero if the member must be verified, as after each failed probe.
 	verifiedAt                            time.Time
 	hasLimits, hasWarned, hasSkippedSyncs bool
+	foreignWarning                        sync.Once
 }
 
 func newMember(owner *cluster, config clientv3.Config) *member {
 	m := &member{cluster: owner, config: config, httpClient: &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone(), DisableKeepAlives: true}}}
+	m.foreignState = &memberState{err: fmt.Errorf("%s, member %s: it lacks the keys under %q, so it is not used", owner.name, config.Endpoints[0], owner.keys)}
 	m.state.Store(&memberState{err: errors.New("not connected yet")})
 	return m
+}
+
+// getState excludes a member that lacks data which the cluster is known to have, as an empty etcd on a reinstalled host does.
+func (m *member) getState() *memberState {
+	if state := m.state.Load(); !state.lacksLease || m.cluster.homeID.Load() == 0 {
+		return state
+	}
+	return m.foreignState
 }
 
 func (m *member) runMonitor(ctx context.Context) {
@@ -103,7 +115,8 @@ func (m *member) runMonitor(ctx context.Context) {
 }
 
 func (m *member) probeMember(ctx context.Context) error {
-	state := memberState{client: m.state.Load().client}
+	previous := m.state.Load()
+	state := memberState{client: previous.client, lacksLease: previous.lacksLease}
 	if state.err = m.checkHealth(ctx, &state); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
 		if state.err = m.verifyMember(ctx); state.err == nil {
 			state.client, m.verifiedAt = etcdserverpb.NewKVClient(m.client.ActiveConnection()), time.Now()
@@ -139,9 +152,18 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	connection := m.client.ActiveConnection()
-	response, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.keys.getProbeKey()})
+	homeID, knownRevision := m.cluster.homeID.Load(), m.cluster.revision.Load()
+	response, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.leaseHead})
 	if err != nil {
 		return err
+	}
+	switch state.lacksLease = len(response.Kvs) == 0; {
+	case !state.lacksLease:
+		m.cluster.homeID.Store(response.Header.ClusterId)
+	case homeID == response.Header.ClusterId && knownRevision > 0 && response.Header.Revision >= knownRevision:
+		m.cluster.loss.CompareAndSwap(nil, new(fmt.Errorf("keys under %q were deleted from %s", m.cluster.keys, m.cluster.name)))
+	case homeID != 0:
+		m.foreignWarning.Do(func() { m.cluster.logger.Warn("etcd member is of another cluster", "error", m.foreignState.err) })
 	}
 	// A user without the root role may get no status. Requests then go to any member.
 	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})

@@ -23,7 +23,7 @@ var errLowSpace = errors.New("low on space")
 // verifyUsage returns errLowSpace if a member uses more than maxPercent of its quota.
 func (c *cluster) verifyUsage(maxPercent int64) error {
 	for _, m := range c.members {
-		if state := m.state.Load(); state.quotaBytes > 0 && state.usedBytes > state.quotaBytes/100*maxPercent {
+		if state := m.getState(); state.quotaBytes > 0 && state.usedBytes > state.quotaBytes/100*maxPercent {
 			return fmt.Errorf("%s, member %s: %w: %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention=10s) or raise --quota-backend-bytes",
 				c.name, m.config.Endpoints[0], errLowSpace, state.usedBytes, maxPercent, state.quotaBytes)
 		}

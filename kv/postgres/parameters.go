@@ -82,6 +82,10 @@ func listTargets(config *pgconn.Config) []*pgconn.FallbackConfig {
 	return append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
 }
 
+func listHosts(config *pgconn.Config) []*pgconn.FallbackConfig {
+	return slices.CompactFunc(listTargets(config), func(a, b *pgconn.FallbackConfig) bool { return a.Host == b.Host && a.Port == b.Port })
+}
+
 func setTLSVersion(config *pgconn.Config, name, value string) error {
 	version, isKnown := tlsVersions[strings.ToLower(value)]
 	if !isKnown {
@@ -101,7 +105,7 @@ func setTLSVersion(config *pgconn.Config, name, value string) error {
 
 // setHostAddresses replaces name resolution by the addresses in value. Certificates are still verified against the names.
 func setHostAddresses(config *pgconn.Config, value string) error {
-	targets := slices.CompactFunc(listTargets(config), func(a, b *pgconn.FallbackConfig) bool { return a.Host == b.Host && a.Port == b.Port })
+	targets := listHosts(config)
 	addresses, addressesByHost := strings.Split(value, ","), map[string][]string{}
 	for index, address := range addresses {
 		if _, err := netip.ParseAddr(address); err != nil || len(addresses) != len(targets) || strings.HasPrefix(targets[index].Host, "/") {

@@ -95,18 +95,34 @@ func newServer(config *Config, index int) (*server, error) {
 			connection.PgConn().Conn().Close()
 		}
 	}
-	poolConfig.MinConns, poolConfig.MinIdleConns, poolConfig.MaxConns, poolConfig.BeforeConnect = 0, 0, maxConnectionCount, s.orderHosts
+	poolConfig.MinConns, poolConfig.MinIdleConns, poolConfig.MaxConns = 0, 0, maxConnectionCount
+	poolConfig.BeforeConnect = func(_ context.Context, config *pgx.ConnConfig) error {
+		s.orderHosts(config, s.lastHost.Load())
+		return nil
+	}
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), poolConfig)
 	return s, err
 }
 
-// prepareServer creates the table if config says so, and makes the checks of a first session.
+// prepareServer creates the table if config says so, and makes the checks of a first session. pgx tries no
+// host after one that lacks the role or the database, as a reinstalled one does, so each host is tried first in turn.
 func (s *server) prepareServer(ctx context.Context, config *Config) error {
+	err := s.openFirstSession(ctx, config, s.lastHost.Load())
+	hosts := listHosts(&s.pool.Config().ConnConfig.Config)
+	for _, host := range hosts {
+		if len(hosts) > 1 && errors.Is(err, kv.ErrMisconfigured) && !config.CreatesTable && s.openFirstSession(ctx, config, host) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+func (s *server) openFirstSession(ctx context.Context, config *Config, firstHost *pgconn.FallbackConfig) error {
 	connectionConfig := s.pool.Config().ConnConfig
 	connectionConfig.ValidateConnect = s.newHostValidator(config.CreatesTable)
 	ctx, cancel := context.WithTimeout(markConnectable(ctx), time.Duration(2+len(connectionConfig.Fallbacks))*connectTimeout)
 	defer cancel()
-	_ = s.orderHosts(ctx, connectionConfig) // It never fails.
+	s.orderHosts(connectionConfig, firstHost)
 	connection, err := pgx.ConnectConfig(ctx, connectionConfig)
 	if err == nil {
 		connection.Close(ctx)
@@ -144,6 +160,9 @@ func (s *server) monitorSettings(ctx context.Context) {
 		})
 		if cancel(); errors.Is(err, kv.ErrMisconfigured) || errors.Is(err, errNotPrimary) {
 			s.pool.Reset()
+		}
+		if _, isFromServer := errors.AsType[*pgconn.PgError](err); isFromServer && errors.Is(err, kv.ErrMisconfigured) {
+			_ = s.prepareServer(ctx, &Config{}) // Another host may accept the role. Otherwise the calls report the error.
 		}
 	}
 }

@@ -85,10 +85,10 @@ func (s *server) sendBatch(ctx context.Context, batch *pgx.Batch) error {
 	}))
 }
 
-// orderHosts moves the host of the last session to the front, so that a silent host before it delays no connection.
-func (s *server) orderHosts(_ context.Context, config *pgx.ConnConfig) error {
+// orderHosts moves lastHost, which may be nil, to the front, so that a silent host before it delays no connection.
+func (s *server) orderHosts(config *pgx.ConnConfig, lastHost *pgconn.FallbackConfig) {
 	var preferred, others []*pgconn.FallbackConfig
-	targets, lastHost := listTargets(&config.Config), s.lastHost.Load()
+	targets := listTargets(&config.Config)
 	for _, target := range targets {
 		if lastHost != nil && target.Host == lastHost.Host && target.Port == lastHost.Port {
 			preferred = append(preferred, target)
@@ -118,5 +118,4 @@ func (s *server) orderHosts(_ context.Context, config *pgx.ConnConfig) error {
 		}
 		return nil
 	}
-	return nil
 }

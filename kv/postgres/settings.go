@@ -46,9 +46,10 @@ const (
 		WHERE current_setting('synchronous_standby_names') = '' AND activity.datid IS NULL
 			AND activity.application_name NOT IN ('pg_basebackup', 'pg_receivewal') LIMIT 1`
 
-	// A backend keeps waiting for a standby after its client has gone.
-	replicationProgressSQL = `SELECT 'commits have been waiting for a synchronous standby for more than 3 s' FROM pg_stat_activity
-		WHERE wait_event = 'SyncRep' AND usename = session_user AND query_start < now() - interval '3 s' LIMIT 1`
+	// A backend keeps waiting for a standby, or for the disk, after its client has gone.
+	replicationProgressSQL = `SELECT format('commits have been waiting for %s for more than 3 s', CASE wait_event WHEN 'SyncRep' THEN 'a synchronous standby' ELSE 'the disk' END)
+		FROM pg_stat_activity WHERE usename = session_user AND query_start < now() - interval '3 s'
+			AND (wait_event = 'SyncRep' OR wait_event_type <> 'Client' AND query LIKE '` + writeMarker + `%') LIMIT 1`
 )
 
 // terminateStalledSQL ends each session of this adapter that blocks another while it waits for its agent, after callTimeout.
@@ -117,7 +118,7 @@ func verifyQuery(ctx context.Context, connection *pgconn.PgConn, query string, p
 }
 
 // verifyReplicationProgress keeps new connections from adding to the backends that wait for a lost
-// standby, until they would exhaust max_connections.
+// standby or a stalled disk, until they would exhaust max_connections.
 func verifyReplicationProgress(ctx context.Context, connection *pgconn.PgConn) error {
 	problem, err := queryAsSessionUser(ctx, connection, replicationProgressSQL)
 	if problem != "" {

@@ -18,7 +18,7 @@ const (
 	// A page ends at maxPageEntries, or with the entry that reaches maxPageBytes.
 	maxPageEntries = 4096
 	maxPageBytes   = 4 << 20
-	// writeMarker begins each statement that locks rows of the store.
+	// writeMarker begins each statement that locks rows of the store, and each commit.
 	writeMarker = "/* jubilee write */ "
 )
 
@@ -96,7 +96,7 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 			writes = writes[count:]
 		}
 		batch.Queue(s.statements.barrier).QueryRow(func(row pgx.Row) error { return row.Scan(&barrierShard, &commitCount) })
-		batch.Queue("COMMIT")
+		batch.Queue(writeMarker + "COMMIT")
 		if len(reads) > 0 {
 			s.queueReads(batch, operations, reads, results)
 		}
@@ -126,7 +126,7 @@ func (s *server) queueCommit(batch *pgx.Batch, isLinearizable bool) {
 	if isLinearizable {
 		batch.Queue(s.statements.confirm)
 	}
-	batch.Queue("COMMIT")
+	batch.Queue(writeMarker + "COMMIT")
 }
 
 // extendTransactionTimeout gives a large call the longer timeout of its ctx. Only the value 0 stops a running timer.

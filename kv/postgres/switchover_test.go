@@ -143,3 +143,28 @@ func TestSequenceBelowTheStoredVersionsIsRefused(t *testing.T) {
 	server.ExecuteSQL(repair)
 	require.NoError(t, executeOperation(openStore(t, newConfig(server)), kv.CompareAndSwap))
 }
+
+func TestReinstalledFirstHostIsPassedOver(t *testing.T) {
+	t.Parallel()
+	empty, primary := storeserver.StartPostgres(t), storeserver.StartPostgres(t)
+	config := newConfig(primary)
+	openStore(t, config).Close()
+	config.CreatesTable = false
+	config.Servers[0].URL = fmt.Sprintf("postgres://postgres@%s,%s/postgres?sslmode=disable", getAddress(t, empty), getAddress(t, primary))
+	require.NoError(t, executeOperation(openStore(t, config), kv.Get), "the first host refuses the password")
+	empty.ExecuteSQL("ALTER ROLE postgres PASSWORD '" + primary.Password + "'")
+	require.NoError(t, executeOperation(openStore(t, config), kv.Get), "the first host lacks the table")
+}
+
+func TestNoSessionStartsWhileACommitIsStalled(t *testing.T) {
+	t.Parallel()
+	server := storeserver.StartPostgres(t)
+	store := openStore(t, newConfig(server))
+	// No timeout interrupts a sync of the log. This trigger makes a commit as unresponsive.
+	server.ExecuteSQL(`CREATE FUNCTION stall_commit() RETURNS trigger LANGUAGE plpgsql AS
+		$$BEGIN PERFORM set_config(name, '0', true) FROM pg_settings WHERE name = 'transaction_timeout'; PERFORM pg_sleep(600); END$$`,
+		"CREATE CONSTRAINT TRIGGER stall_commit AFTER INSERT ON jubilee INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.shard = 0) EXECUTE FUNCTION stall_commit()")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.ErrorContains(c, executeOperation(store, kv.CompareAndSwap), "waiting for the disk")
+	}, waitTimeout, pollInterval)
+}

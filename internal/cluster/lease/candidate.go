@@ -174,6 +174,8 @@ func (c *Candidate) readLease(ctx context.Context) error {
 	current, version, err := readRecord(ctx, guard.store, guard.cluster, c.config.Shard)
 	if err == nil {
 		err = guard.verifyRecord(c.config.Shard, floor, current)
+	} else if errors.Is(err, ErrWrongStore) {
+		err = guard.handleMissingShard(c.config.Shard, err)
 	}
 	if err != nil {
 		return err

@@ -19,7 +19,6 @@ import (
 
 // testNode is a candidate with its own connection to the store. The tests run in simulated time.
 type testNode struct {
-	kv.Store  // Nil: a candidate does not scan.
 	store     atomic.Pointer[memory.Store]
 	cluster   *topology.Config
 	peers     atomic.Pointer[Peers]
@@ -40,6 +39,10 @@ func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, erro
 	default:
 		time.AfterFunc(time.Duration(n.writeDelay.Load()), func() { n.store.Load().Submit(shard, batch, done) })
 	}
+}
+
+func (n *testNode) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {
+	n.store.Load().Scan(shard, request, done)
 }
 
 func (n *testNode) GetLoss() error {

@@ -29,17 +29,22 @@ type shardHistory struct {
 
 // GuardedStore is the store of an agent node's agents. An agent reads the shard record before it serves and
 // before each reply. Such a batch fails unless the store has the shard, and continues the history that is known.
+// Other batches, and scans, fail if the shard is missing.
 type GuardedStore struct {
 	store     kv.Store
 	cluster   *topology.Config
 	logger    *slog.Logger
-	histories []shardHistory // By shard.
+	histories []shardHistory                  // By shard.
+	failures  []atomic.Pointer[failureSeries] // By shard.
 	haltCause atomic.Pointer[error]
 }
 
 // NewGuardedStore returns a GuardedStore that knows no history yet.
 func NewGuardedStore(store kv.Store, cluster *topology.Config, logger *slog.Logger) *GuardedStore {
-	return &GuardedStore{store: store, cluster: cluster, logger: logger, histories: make([]shardHistory, cluster.ShardCount)}
+	return &GuardedStore{
+		store: store, cluster: cluster, logger: logger,
+		histories: make([]shardHistory, cluster.ShardCount), failures: make([]atomic.Pointer[failureSeries], cluster.ShardCount),
+	}
 }
 
 func (g *GuardedStore) haltService(evidence error) {
@@ -107,42 +112,86 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	return nil
 }
 
-// Submit implements kv.Store.
+// handleMissingShard halts if the store has had shard before: nothing would show that all of its keys have returned.
+func (g *GuardedStore) handleMissingShard(shard int, cause error) error {
+	if _, floor := g.getPositions(shard); floor.Term > 0 {
+		g.haltService(cause)
+	}
+	return cause
+}
+
+// Submit implements kv.Store. It adds a read of the lease, which for a load is as relaxed as the load.
 func (g *GuardedStore) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
 	if err := g.getHaltCause(); err != nil {
-		done(nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, err))
+		done(nil, markUnavailable(err))
 		return
 	}
-	last := len(batch.Operations) - 1
-	if last < 0 || batch.Operations[last].Kind != kv.Get || batch.Operations[last].Key != record.ShardKey {
-		g.store.Submit(shard, batch, done)
-		return
+	last, leaseRead := len(batch.Operations)-1, kv.Operation{Kind: kv.GetRelaxed, Key: storeKey}
+	isCheck := last >= 0 && batch.Operations[last].Kind == kv.Get && batch.Operations[last].Key == record.ShardKey
+	if isCheck {
+		leaseRead.Kind = kv.Get
 	}
 	_, floor := g.getPositions(shard)
-	batch.Operations = slices.Concat([]kv.Operation{{Kind: kv.Get, Key: storeKey}}, batch.Operations)
+	batch.Operations = slices.Concat([]kv.Operation{leaseRead}, batch.Operations)
 	g.store.Submit(shard, batch, func(results []kv.Result, err error) {
+		if err == nil {
+			err = markUnavailable(g.verifyResults(shard, floor, results, isCheck))
+		}
 		if err != nil {
+			g.recordFailure(shard, err)
 			done(nil, err)
-		} else if err := g.verifyResults(shard, floor, results[0], results[len(results)-1]); err != nil {
-			done(nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, err))
 		} else {
 			done(results[1:], nil)
 		}
 	})
 }
 
-func (g *GuardedStore) verifyResults(shard int, floor position, leaseResult, shardResult kv.Result) error {
-	if shardResult.Version == 0 {
-		return newMissingShardError(shard)
+func markUnavailable(err error) error {
+	if err == nil {
+		return nil
 	}
-	current, err := decodeRecord(g.cluster, shard, leaseResult)
-	if err != nil {
-		return err
+	return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
+}
+
+func (g *GuardedStore) verifyResults(shard int, floor position, results []kv.Result, isCheck bool) error {
+	current, err := decodeRecord(g.cluster, shard, results[0])
+	switch {
+	case err != nil:
+		return g.handleMissingShard(shard, err)
+	case !isCheck:
+		return nil
+	case results[len(results)-1].Version == 0:
+		return g.handleMissingShard(shard, newMissingShardError(shard))
 	}
 	return g.verifyRecord(shard, floor, current)
 }
 
-// Scan implements kv.Store.
+// Scan implements kv.Store. A missing shard gives an empty page too. So such a page is read again
+// with no end: the next key beyond the range shows, in the same reply, that the shard is there.
 func (g *GuardedStore) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {
-	g.store.Scan(shard, request, done)
+	g.store.Scan(shard, request, func(page kv.ScanResult, err error) {
+		if err != nil || len(page.Entries) > 0 {
+			done(page, err)
+			return
+		}
+		g.store.Scan(shard, kv.ScanRequest{Start: request.Start, Limit: 1}, func(next kv.ScanResult, err error) {
+			switch {
+			case err != nil || len(next.Entries) > 0 && request.End != "" && next.Entries[0].Key >= request.End:
+				done(kv.ScanResult{}, err)
+			case len(next.Entries) > 0:
+				done(kv.ScanResult{Entries: next.Entries, HasMore: true}, nil)
+			case request.Start <= record.ShardKey:
+				done(kv.ScanResult{}, markUnavailable(g.handleMissingShard(shard, newMissingShardError(shard))))
+			default: // No key follows the status records.
+				check := kv.Batch{Operations: []kv.Operation{{Kind: kv.Get, Key: record.ShardKey}}}
+				g.Submit(shard, check, func(_ []kv.Result, err error) {
+					if err != nil {
+						done(kv.ScanResult{}, err)
+					} else { // The shard may have returned just before the check.
+						g.store.Scan(shard, request, done)
+					}
+				})
+			}
+		})
+	})
 }

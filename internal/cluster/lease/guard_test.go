@@ -4,10 +4,12 @@ import (
 	"encoding/hex"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
@@ -63,6 +65,50 @@ func TestRollbackStopsTheAgentsUntilAllHaveStopped(t *testing.T) {
 		}
 		requireHolders(t, nodes, time.Minute, 1)
 		require.NoError(t, checkOwnership(t, nodes[0].candidate.config.Guard))
+	})
+}
+
+func scanDataKeys(t *testing.T, store kv.Store) (kv.ScanResult, error) {
+	return wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) {
+		store.Scan(0, kv.ScanRequest{Start: record.DataKeyPrefix, End: record.DataKeyEnd, Limit: 10}, done)
+	})
+}
+
+// The shard is empty between two polls, so only the load or the scan sees it.
+func TestVanishedShardIsNeitherLoadedNorScannedAsEmpty(t *testing.T) {
+	for _, isScan := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			readKeys := func() (any, error) {
+				if guard := nodes[0].candidate.config.Guard; !isScan {
+					return executeOperation(t.Context(), guard, 0, kv.Operation{Kind: kv.GetRelaxed, Key: record.GetDataKey("key")})
+				}
+				return scanDataKeys(t, nodes[0].candidate.config.Guard)
+			}
+			time.Sleep(pollInterval / 2)
+			synctest.Wait()
+			result, err := readKeys()
+			require.NoError(t, err)
+			require.Zero(t, result)
+			complete := nodes[0].store.Swap(memory.NewStore(1))
+			_, err = readKeys()
+			nodes[0].store.Store(complete)
+			require.ErrorIs(t, err, kv.ErrUnavailable)
+			requireHalt(t, nodes...)
+		})
+	}
+}
+
+func TestBatchThatKeepsFailingIsReported(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		guard := nodes[0].candidate.config.Guard
+		for startTime := time.Now(); time.Since(startTime) < 2*requestTimeout; time.Sleep(pollInterval) {
+			_, err := executeOperation(t.Context(), guard, 0, kv.Operation{Kind: kv.CompareAndSwap})
+			require.Error(t, err)
+			require.NoError(t, checkOwnership(t, guard))
+			require.Equal(t, time.Since(startTime) >= requestTimeout, guard.GetFailure(0) != nil)
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, guard.GetFailure(0))
 	})
 }
 

@@ -135,8 +135,8 @@ func (n *Node) getStoreStatus() (status storage.Status) {
 	}
 	for _, candidate := range n.candidates {
 		current := candidate.GetStatus()
-		if reporter, isReporter := n.config.External.Store.(kv.SpaceReporter); isReporter && current.Err == nil {
-			current.Err = reporter.GetWriteRefusal(candidate.shard)
+		if current.Err == nil {
+			current.Err = n.guardedStore.GetFailure(candidate.shard)
 			current.IsHolder = current.IsHolder && current.Err == nil // A shard that cannot commit does not count as serving.
 		}
 		shard := storage.ShardStatus{

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -22,6 +23,8 @@ import (
 const (
 	// redirectDelay separates the attempts of a call while its shard has no known leader.
 	redirectDelay = 20 * time.Millisecond
+	// leaderProbeInterval separates the probes for another leader while a request has no reply.
+	leaderProbeInterval = 300 * time.Millisecond
 	// maxScanLimit keeps a limit within its field. The store ends a page earlier anyway.
 	maxScanLimit = 1 << 20
 )
@@ -151,6 +154,35 @@ type shardClient struct {
 	historyID atomic.Pointer[uint64]
 }
 
+// sendOnRoute is sendRequest, but fails as soon as another replica serves the shard. A paused leader gives no error for seconds.
+func (s *shardClient) sendOnRoute(ctx context.Context, current *route, request *remotestorepb.Request) *remotestorepb.Reply {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(leaderProbeInterval, func() {
+		defer cancel()
+		for s.route.Load() == current && !s.findOtherLeader(ctx, current) {
+			if wait.ForDuration(ctx, leaderProbeInterval) != nil {
+				return
+			}
+		}
+	}).Stop()
+	return s.client.sendRequest(ctx, current.target, request)
+}
+
+// findOtherLeader replaces current if another replica completes a linearizable read.
+func (s *shardClient) findOtherLeader(ctx context.Context, current *route) bool {
+	return slices.ContainsFunc(s.client.follower.GetPlacement().GetHolders(int(s.shard)), func(node topology.NodeID) bool {
+		ctx, cancel := context.WithTimeout(ctx, leaderProbeInterval)
+		defer cancel()
+		probe := &remotestorepb.Request{Shard: s.shard, Operations: []*remotestorepb.Item{{Kind: uint32(kv.Get), Key: []byte{0}}}}
+		if node == current.target || s.client.sendRequest(ctx, node, probe).Error != "" {
+			return false
+		}
+		s.route.CompareAndSwap(current, &route{target: node})
+		return true
+	})
+}
+
 // callLeader repeats request until the leader answers it, or ctx ends. It uses no reply from an earlier route.
 func (s *shardClient) callLeader(ctx context.Context, request *remotestorepb.Request) (*remotestorepb.Reply, error) {
 	request.Shard = s.shard
@@ -162,7 +194,7 @@ func (s *shardClient) callLeader(ctx context.Context, request *remotestorepb.Req
 				item.Kind = uint32(kv.Get)
 			}
 		}
-		reply := s.client.sendRequest(ctx, current.target, request)
+		reply := s.sendOnRoute(ctx, current, request)
 		switch {
 		case reply.IsRefused:
 			return nil, fmt.Errorf("%w: storage node %d runs agents itself; start it with --external-agents", kv.ErrMisconfigured, current.target)

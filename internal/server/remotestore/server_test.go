@@ -1,6 +1,7 @@
 package remotestore
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -81,6 +82,22 @@ func TestNewHistoryIsReportedAsALoss(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, id == 6, client.GetLoss() != nil)
 	}
+}
+
+func TestRequestLeavesALeaderThatDoesNotAnswer(t *testing.T) {
+	cluster := startServer(t, memory.NewStore(1))
+	listener, err := transport.Listen(cluster.StorageNodes[1].Address)
+	require.NoError(t, err)
+	newTransport(t, cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: 2}, func(*transport.Connection, []transport.Frame) {}).Serve(listener)
+	client, err := NewClient(cluster, nil)
+	require.NoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	server := &shardClient{client: client}
+	server.route.Store(&route{target: 2})
+	_, err = server.Scan(ctx, 0, kv.ScanRequest{Limit: 1})
+	require.NoError(t, err)
 }
 
 func TestReadsBeyondTheFrameSizeAreSplit(t *testing.T) {
