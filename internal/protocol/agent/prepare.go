@@ -89,6 +89,7 @@ func (r *prepareRequest) makeProgress() {
 		if r.refreshTs, r.phase = r.agent.flushTs, prepareLoaded; r.overlapsTimedOutQuery() {
 			r.startRefresh() // The request will probably fail, and should not store its versions first.
 		}
+		r.startLimitRefresh()
 	}
 	if r.phase == prepareLoaded && r.waitForRefresh() && r.waitForLocks() {
 		r.dequeueLocks()
@@ -245,10 +246,10 @@ func (r *prepareRequest) findRefusal() *message.Message {
 	}
 	for index := range r.keys {
 		key, k := &r.keys[index], r.keys[index].key
-		if len(key.write.Operations) == 0 || key.version != nil || item.IsFarFromLimits(k.base.GetItem(), k.versionTotals, &key.write) {
+		if key.version != nil {
 			continue
 		}
-		if err := item.CheckLimits(k.base.GetItem(), appendWrites(appendWrites(nil, k.committed), k.undecided), &key.write); err != nil {
+		if err := key.checkLimits(); err != nil {
 			r.agent.countPath(pathLimitRefused)
 			return wrapFailure(&message.Failure{Reason: message.Failure_INVALID, Key: k.key, Detail: fmt.Sprintf("write key %q: %v", k.key, err)})
 		}
