@@ -43,4 +43,5 @@ clocks of their commands, as forced configurations were before.
 
 `TestGivenUpDiskDoesNotReplaceLaterWrites` failed for 8 of 12 seeds. Its first version passed: the register's oracle accepted a higher count from the abandoned history. It now requires
 that write IDs rise with the count. `TestSimulation` has the same fault. Under the audit's new fault `given-up-disks`, release 1217076 did not recover in 2 of 2 runs.
+Without R21, `TestGivenUpDiskIsRebuiltAsASecondVoter` fails; without R22, `TestGivenUpDiskReturnsAtTheStartOfAHistory`. `TestPowerFailureDuringAcceptLossDeletesNoSurvivor` checks the current disks.
 The fixture `cluster-v4-accept-loss.zip` is from release 1217076.

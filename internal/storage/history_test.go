@@ -115,6 +115,61 @@ func TestDiskFromBeforeABootstrapDoesNotReplaceLaterWrites(t *testing.T) {
 	runScenarioWithSeeds(t, (*simulation).returnDiskAfterBootstrap)
 }
 
+// The disk returns within the first election and commit of the history, before any later configuration.
+func TestGivenUpDiskReturnsAtTheStartOfAHistory(t *testing.T) {
+	runScenarioWithSeeds(t, func(s *simulation, nodes []*simulatedNode) {
+		voters := s.selectConvergedVoters(nodes)
+		host := s.abandonWrites(voters)
+		s.runUntil("the survivor leads", progressTimeout, func() bool { return voters[0].getStatus().Role == RoleLeader })
+		s.runForDuration(s.drawDuration(2 * simulatedTick))
+		s.restoreHost(host)
+		s.runForDuration(5 * time.Second)
+		s.waitUntilConverged()
+	})
+}
+
+// The second voter has applied entries that an earlier command has given up.
+func TestGivenUpDiskIsRebuiltAsASecondVoter(t *testing.T) {
+	runScenarioWithSeeds(t, func(s *simulation, nodes []*simulatedNode) {
+		voters := s.selectConvergedVoters(nodes)
+		host := s.abandonWrites(voters)
+		s.waitForWrite(progressTimeout)
+		s.partitionNodes(voters[:1], voters[1:])
+		s.restoreHost(host)
+		s.runForDuration(time.Second)
+		s.forceConfiguration(voters[0], voters[1])
+		s.network.blockedLinks = nil
+		s.waitForWrite(progressTimeout)
+		s.waitUntilConverged()
+	})
+}
+
+func TestPowerFailureDuringAcceptLossDeletesNoSurvivor(t *testing.T) {
+	runScenarioWithSeeds(t, func(s *simulation, nodes []*simulatedNode) {
+		voters := s.selectConvergedVoters(nodes)
+		s.crashNodes(voters[2])
+		s.forceConfiguration(voters[0], voters[1])
+		s.runUntil("one node has stored the configuration", progressTimeout, func() bool { return len(voters[0].getReplica().unsynced) == 0 })
+		for range 8 {
+			deadline, leaderCount := time.Now().Add(s.drawDuration(time.Millisecond<<s.random.IntN(11))), len(s.history.leaders)
+			s.runUntil("the next power failure", progressTimeout, func() bool {
+				require.NotZero(s.t, min(voters[0].getStatus().LastIndex, voters[1].getStatus().LastIndex), s.describeNodes())
+				return time.Now().After(deadline) || len(s.history.leaders) > leaderCount
+			})
+			s.restartNodes(voters[s.random.IntN(2):2]...)
+		}
+		s.waitUntilConverged()
+	})
+}
+
+func TestForcedConfigurationWithoutAHistoryIDReplacesAGivenUpDisk(t *testing.T) {
+	forced := &configuration{Generation: 5 + minForcedGenerationStep, Members: newInitialConfiguration([]NodeID{1, 2}).Members}
+	givenUp, survivor := &replica{configuration: &configuration{Generation: 7}}, &replica{configuration: forced}
+	require.False(t, givenUp.isAbandonedBy(forced), "it may be the second voter")
+	require.True(t, givenUp.isAbandonedBy(addLearner(forced, 3)))
+	require.False(t, survivor.isAbandonedBy(addLearner(forced, 3)))
+}
+
 // Nodes 1 and 2 return with the disks and sync records of a demotion, while node 3 is down.
 func TestGivenUpHostsDoNotServe(t *testing.T) {
 	for _, hasTable := range []bool{true, false} {
