@@ -146,6 +146,9 @@ func (t *Transport) sendHello(s *tlsSession, address string, lane lane, purpose 
 	s.lane, s.peerProcess = lane, remote.Body.Process
 	switch purpose {
 	case purposeClient:
+		if err := t.checkHistory(s); err != nil {
+			return err
+		}
 		return t.acceptDeployment(s.peerProcess, address, local.Body.Process, remote.Body.Verdict)
 	case purposeNode:
 		if err := remote.Body.Verdict.getError(local.Body.Process.Node); err != nil {

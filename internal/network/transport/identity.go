@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -19,6 +20,7 @@ import (
 //     certificate is accepted only while none answers there, and is disconnected when one does.
 //     A process with a newer table than both is also accepted, because that table may have changed the address.
 //   - A process connects to the storage nodes of one deployment only.
+//   - A client does not use a node whose placement table is of an earlier history than its own.
 //
 // journal/copied-clusters.md has the cases.
 
@@ -168,6 +170,20 @@ func (t *Transport) acceptDeployment(peer nodeProcess, address string, claimed n
 		}
 	}
 	t.identity.lastPeer = peer
+	return nil
+}
+
+// maxVersionsPerHistory exceeds the difference between the tables of two running processes, unless an operator has given up
+// data of the table's shard in between.
+const maxVersionsPerHistory = 1 << 19
+
+// checkHistory protects a client from given-up nodes, which can serve old data while they reach no current node.
+// An administrator must reach them.
+func (t *Transport) checkHistory(s *tlsSession) error {
+	if version := t.placementVersion.Load(); t.config.Credentials.Identity.Role == credentials.RoleClient && version > s.peerPlacementVersion+maxVersionsPerHistory {
+		return fmt.Errorf("peer %s has placement version %d, from before the `jubilee node accept-loss` or bootstrap of version %d; if the cluster was restored to that time, restart this process",
+			s.peer, s.peerPlacementVersion, version)
+	}
 	return nil
 }
 

@@ -133,3 +133,20 @@ func TestPeerWithAnOlderTableDoesNotRefuseAMovedNode(t *testing.T) {
 	former.SetNodes(placement)
 	require.ErrorIs(t, moved.dialNode(t, 2), ErrDuplicateNode)
 }
+
+func TestClientRefusesANodeOfAnEarlierHistory(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1), startClient(t, cluster)
+	connection, err := client.Dial(t.Context(), 1, func(*Connection, []Frame) {})
+	require.NoError(t, err)
+	table := topology.NewPlacement(cluster.Config).GetTable()
+	table.Version = 1 << 20
+	placement, err := topology.NewPlacementFromTable(table)
+	require.NoError(t, err)
+
+	client.SetNodes(placement)
+	transporttest.Receive(t, connection.GetContext().Done())
+	require.ErrorContains(t, client.dialNode(t, 1), "from before the `jubilee node accept-loss`")
+	node.SetNodes(placement)
+	require.NoError(t, client.dialNode(t, 1))
+}

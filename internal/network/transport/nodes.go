@@ -65,6 +65,11 @@ func (t *Transport) SetNodes(placement *topology.Placement) {
 	t.identity.deployment.Store(new(placement.GetDeployment(t.config.Cluster)))
 	t.nodes.Store(&next)
 	t.placementVersion.Store(placement.GetVersion())
+	for _, connection := range t.listConnections(isNode) {
+		if err := t.checkHistory(connection.session.Load()); err != nil {
+			connection.cancel(err) // The next handshake has the node's current version.
+		}
+	}
 }
 
 // DialSeed is Dial for whichever storage node of the cluster has address.

@@ -219,12 +219,15 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 		n.membership.isCurrent.Store(true)
 	}
 	status := n.store.Load().GetStatus()
-	report := &topologypb.Report{IsHealthy: status.DiskError == "" && status.RecurringDiskError == "", ConvergedShards: map[uint32][]byte{}}
+	report := &topologypb.Report{IsHealthy: status.DiskError == "" && status.RecurringDiskError == "", ConvergedShards: map[uint32][]byte{}, NewHistories: map[uint32][]byte{}}
 	for _, shard := range status.Shards {
 		if shard.Role == storage.RoleRecovering {
 			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))
 		}
 		entry, configuration := current.GetTable().Shards[shard.Shard], shard.Configuration
+		if shard.IsReadyLeader && configuration.HasLaterHistoryThan(entry.Configuration) {
+			report.NewHistories[uint32(shard.Shard)] = configuration.Encoded
+		}
 		if entry.Move != nil && shard.IsReadyLeader && configuration.IsStable &&
 			slices.Equal(convertNodeIDs[topology.NodeID](configuration.Voters), slices.Sorted(slices.Values(entry.Replicas))) {
 			report.ConvergedShards[uint32(shard.Shard)] = configuration.Encoded

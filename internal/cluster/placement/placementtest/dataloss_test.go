@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/faults"
@@ -92,6 +93,9 @@ func TestNodeThatMissesAFullRestartIsFencedAndRejoins(t *testing.T) {
 		return strings.Contains(status.Format(false), "Shards [0 1 2] wait: nodes [3] are down.")
 	})
 	require.Contains(t, c.runNodeCommand("accept-loss", 3), "3 shards were resumed")
+	c.waitForStatus("the table has the new history of every shard", func(*admin.ClusterStatus) bool {
+		return !slices.ContainsFunc(c.admin.GetPlacement().GetTable().Shards, func(shard *topologypb.Shard) bool { return len(shard.Configuration) == 0 })
+	})
 	c.addMarkers()
 	require.NoError(t, c.getNode(3).Start())
 	c.runNodeCommand("wait-stoppable", 1)
