@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // restartEmpty erases the data directories of nodes together, and starts them.
@@ -99,4 +100,12 @@ func TestAddedNodePreventsABootstrapOfItsShards(t *testing.T) {
 	}
 	require.Len(t, shards, 1)
 	require.NotContains(t, c.admin.GetPlacement().GetShards(added.ID), shards[0])
+}
+
+func TestInitialNodesWithoutAnyRecordDoNotFormANewCluster(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	c.restartEmpty(c.StorageNodes, true)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+	defer cancel()
+	knownbug.ExpectFailure(t, "second-bootstrap-without-records", func(t require.TestingT) { require.Error(t, c.admin.WaitUntilReady(ctx)) })
 }
