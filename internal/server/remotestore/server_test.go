@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -88,7 +89,13 @@ func TestRequestLeavesALeaderThatDoesNotAnswer(t *testing.T) {
 	cluster := startServer(t, memory.NewStore(1))
 	listener, err := transport.Listen(cluster.StorageNodes[1].Address)
 	require.NoError(t, err)
-	newTransport(t, cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: 2}, func(*transport.Connection, []transport.Frame) {}).Serve(listener)
+	newTransport(t, cluster, credentials.Identity{Role: credentials.RoleStorage, NodeID: 2}, func(connection *transport.Connection, _ []transport.Frame) {
+		go func() { // Replies to no request keep the transport from declaring the node dead.
+			for wait.ForDuration(connection.GetContext(), 100*time.Millisecond) == nil {
+				connection.Send(transport.ChannelStore, &remotestorepb.Reply{}, 0)
+			}
+		}()
+	}).Serve(listener)
 	client, err := NewClient(cluster, nil)
 	require.NoError(t, err)
 	defer client.Close()
