@@ -75,7 +75,7 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 	a, entries := r.applier, message.Entries
 	r.dispatchedIndex = entries[len(entries)-1].GetIndex()
 	proposals := r.listProposals(entries)
-	isApplierIdle := r.queuedApplyCount == 0 && !r.hasQueuedChunk && a.incoming.writer == nil
+	isApplierIdle := r.queuedApplyCount == 0 && r.queuedChunkBytes == 0 && a.incoming.writer == nil
 	isSmall := len(entries) <= maxInlineEntries && getEntriesBytes(entries) <= maxInlineBytes
 	if isApplierIdle && isSmall {
 		// Any other error recurs on the goroutine, which ends the incarnation.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"path"
@@ -15,11 +16,10 @@ import (
 
 // overwriteKeys writes incompressible values of 1 KiB to each of keyCount keys of shard 0, roundCount times.
 func (c *cluster) overwriteKeys(keyCount, roundCount int) {
-	random := rand.NewChaCha8([32]byte{})
 	for index := range keyCount * roundCount {
 		key, value := fmt.Sprint("random", index%keyCount), make([]byte, 1<<10)
-		_, _ = random.Read(value)
 		version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: key}).Version
+		_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, key, version))).Read(value)
 		c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: version, Value: value})
 		advanceClock(c.t, testTick)
 	}

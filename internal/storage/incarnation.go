@@ -78,6 +78,8 @@ type incarnation struct {
 	checkpointCreditBytes int64
 	checkpointCount       int
 	checkpointOrder       []*replica
+	// totalAppendedBytes is the size of all entries that the incarnation has appended, as of the last tick.
+	totalAppendedBytes int64
 	// firstKeptSegment is the segment before which a purge truncates the log.
 	firstKeptSegment uint64
 	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
@@ -184,6 +186,7 @@ func (inc *incarnation) handleTick() {
 	for _, p := range inc.partitions {
 		inc.meter.operationCount += p.operationCount
 		inc.checkpointCreditBytes += int64(p.appendedBytes)
+		inc.totalAppendedBytes += int64(p.appendedBytes)
 		p.operationCount, p.appendedBytes = 0, 0
 	}
 	inc.meter.updateRate(time.Now())
@@ -205,7 +208,7 @@ func (inc *incarnation) handleTick() {
 // releaseDamagedState ends the quarantine once every replica has been rebuilt. The node has lost the
 // list of its shards, so it first gives their other replicas time to reach it.
 func (inc *incarnation) releaseDamagedState() {
-	if !inc.hasDamagedState || inc.tickCount < contactTicks || len(inc.replicas) == 0 || len(inc.busyShards) > 0 {
+	if !inc.hasDamagedState || inc.tickCount < contactTicks || len(inc.busyShards) > 0 || (len(inc.replicas) == 0 && !inc.isDrained()) {
 		return
 	}
 	replicas := slices.Collect(maps.Values(inc.replicas))
@@ -218,6 +221,18 @@ func (inc *incarnation) releaseDamagedState() {
 		inc.config.Logger.Warn("rebuilt while another replica had also lost data; the corrupt state is retained", "directory", inc.node.directory.getPath(retainedPrefix+"*"))
 	}
 	inc.startWorker(func() error { return inc.node.directory.releaseDamaged(shouldRetain) })
+}
+
+// isDrained reports whether a current table assigns no shard to the node.
+func (inc *incarnation) isDrained() bool {
+	for shard := range inc.node.shards {
+		// The caller confirms a table after it has set it, so the order of these conditions matters.
+		if !inc.config.IsPlacementCurrent(shard) || inc.placement == nil || inc.placement != inc.node.placement.Load() ||
+			slices.Contains(inc.placement.Shards[shard].Replicas, inc.config.NodeID) {
+			return false
+		}
+	}
+	return true
 }
 
 func (inc *incarnation) startClosing() {

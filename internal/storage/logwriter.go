@@ -24,6 +24,8 @@ type logWrite struct {
 	replica *replica
 	update  raftlog.Update
 	record  syncRecord
+	// shouldRelocate asks for a copy of the replica's entries at the end of the log.
+	shouldRelocate bool
 }
 
 // unsyncedWrite is the Raft loop's record of a logWrite.
@@ -42,9 +44,10 @@ func (inc *incarnation) writeLog(writes []logWrite) error {
 	updates, hasTruncation := inc.logUpdates[:0], false
 	defer func() { inc.logUpdates = slices.Delete(updates, 0, len(updates)) }()
 	for _, write := range writes {
-		var err error
-		if write.update.Entries, err = write.replica.loadEntries(write.update.Entries); err != nil {
-			return err
+		if write.shouldRelocate {
+			if err := inc.log.RelocateEntries(write.update.Group); err != nil {
+				return err
+			}
 		}
 		updates = append(updates, write.update)
 		inc.syncRecords.setRecord(write.replica.shard, write.record)
@@ -72,6 +75,9 @@ func (r *replica) writeUpdate(update raftlog.Update) {
 	inc := r.incarnation
 	update.Group = uint64(r.shard)
 	r.recordProposedConfiguration(&update)
+	if update.Metadata == nil && r.raft == nil && r.recovery.rebuildFloor != (position{}) {
+		update.Metadata = r.encodeMetadata() // The floor may be from a sync record, which this write deletes.
+	}
 	r.log.applyUpdate(&update)
 	write := unsyncedWrite{firstIndex: math.MaxUint64, last: r.log.last, sizeBytes: getEntriesBytes(update.Entries), startTick: inc.tickCount}
 	if len(update.Entries) > 0 {

@@ -10,7 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/base/wait"
 )
 
-// Purge returns once no file of the log or the engine holds a value whose deletion or replacement the node had
+// Purge returns once no file of the log, the engine or a damaged state holds a value whose deletion or replacement the node had
 // applied before the call. Its flushes and merges yield to requests.
 func (n *Node) Purge(ctx context.Context) error {
 	n.diskMutex.RLock()
@@ -29,7 +29,23 @@ func (n *Node) Purge(ctx context.Context) error {
 			}
 		}
 	}
-	return inc.purgeLog(ctx, 0)
+	if err := inc.purgeLog(ctx, 0); err != nil {
+		return err
+	}
+	return inc.awaitDamagedRelease(ctx)
+}
+
+// awaitDamagedRelease deletes nothing itself, because a damaged state may hold the last copy of a write.
+func (inc *incarnation) awaitDamagedRelease(ctx context.Context) error {
+	for {
+		names, err := inc.node.directory.listDamaged()
+		if err != nil || len(names) == 0 {
+			return err
+		}
+		if err := wait.ForDuration(ctx, inc.config.TickInterval); err != nil {
+			return fmt.Errorf("wait for the rebuild that deletes %s: %w", inc.node.directory.getPath(names[0]), err)
+		}
+	}
 }
 
 // purgeLog removes every byte that the log has written so far. It starts to force their truncation after delay.

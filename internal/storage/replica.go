@@ -64,11 +64,13 @@ type replica struct {
 	// The applier has been given the entries through dispatchedIndex, and the engine's files contain
 	// those through flushedIndex.
 	dispatchedIndex, flushedIndex uint64
+	// nextCopyBytes is the totalAppendedBytes from which the entries may be copied forward again. Copies thus cause no further copies.
+	nextCopyBytes int64
 	// applyProgressTick is the last tick at which the applier was idle or completed a task.
 	applyProgressTick uint64
-	// While queuedApplyCount is zero and hasQueuedChunk is false, the applier's goroutine is idle.
+	// While queuedApplyCount and queuedChunkBytes are zero, the applier's goroutine is idle.
 	queuedApplyCount int
-	hasQueuedChunk   bool
+	queuedChunkBytes int
 	isFlushQueued    bool
 
 	// leader and commitIndex are copies of the state of Raft.

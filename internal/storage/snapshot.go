@@ -26,7 +26,7 @@ const (
 	maxResendTicks = 64
 )
 
-// snapshotTransfer is a snapshot being sent. It has one unacknowledged chunk at a time.
+// snapshotTransfer is a snapshot being sent.
 type snapshotTransfer struct {
 	number            uint64
 	cancel            context.CancelFunc
@@ -36,9 +36,8 @@ type snapshotTransfer struct {
 	isOptional bool
 	// finalIndex is zero until the last chunk. From then on, the log keeps the entries after it.
 	finalIndex atomic.Uint64
-	// These belong to the sending goroutine. receiverDelay is the pause that the last acknowledgment asked for.
-	receiverDelay time.Duration
-	roundNumber   int
+	// roundNumber belongs to the sending goroutine.
+	roundNumber int
 }
 
 func (p *replicaPeer) cancelTransfer() {
@@ -62,6 +61,9 @@ func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 	if r.leadership == nil || r.leadership.term != term || !slices.Contains(r.peers, peer) {
 		return
 	}
+	if peer.transfer != nil && peer.transfer.isOptional {
+		return // Its end is reported to Raft, which asks again if that is still necessary.
+	}
 	peer.cancelTransfer()
 	if inc.activeTransferCount >= maxOutgoingTransfers {
 		r.raft.ReportSnapshot(peer.session.peer, raft.SnapshotFailure)
@@ -80,18 +82,18 @@ func (r *replica) runTransfer(peer *replicaPeer, term uint64, isOptional bool) {
 	peer.transfer = transfer
 	inc.startWorker(func() error {
 		defer cancel()
-		status := raft.SnapshotFailure
+		status, window := raft.SnapshotFailure, &chunkWindow{replica: r, peer: peer, transfer: transfer}
 		isFinalRound := func(index uint64) bool { return r.finishRound(ctx, transfer, index) }
 		err := r.readRounds(isFinalRound, func(chunk *storagepb.SnapshotChunk) (uint64, bool) {
 			if isOptional && chunk.SequenceNumber > 0 && !chunk.IsIncremental {
 				return 0, false
 			}
 			chunk.Term, chunk.TransferNumber = term, transfer.number
-			ack := r.deliverChunk(ctx, peer, transfer, chunk)
+			ack := window.deliverChunk(ctx, chunk)
 			if ack.GetIsComplete() {
 				status = raft.SnapshotFinish
 			}
-			return ack.GetAppliedIndex(), !ack.GetIsComplete() && ack.GetChunkCount() > 0
+			return ack.GetAppliedIndex(), !isFinalAck(ack)
 		})
 		inc.events.pushItem(func() { inc.activeTransferCount-- })
 		if status == raft.SnapshotFinish && transfer.roundNumber > 0 {
@@ -169,43 +171,15 @@ func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(
 	}
 }
 
-// deliverChunk sends chunk until the follower answers it. It returns nil if the transfer is canceled.
-func (r *replica) deliverChunk(ctx context.Context, peer *replicaPeer, transfer *snapshotTransfer, chunk *storagepb.SnapshotChunk) *storagepb.SnapshotAck {
-	inc := r.incarnation
-	sizeBytes := chunk.SizeVT()
-	senderDelay, _ := inc.node.sendLimiter.reserveBytes(getLimitedBytes(sizeBytes, transfer.roundNumber), inc.config.RebuildBytesPerSecond)
-	resend := time.After(max(senderDelay, transfer.receiverDelay))
-	outgoing := &outgoingChunk{chunk: chunk, sizeBytes: sizeBytes}
-	for delayTicks := minResendTicks; ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case ack := <-transfer.acks:
-			if ack.IsComplete || ack.ChunkCount == 0 || ack.ChunkCount > chunk.SequenceNumber {
-				transfer.acknowledgedBytes.Add(int64(sizeBytes))
-				transfer.receiverDelay = time.Duration(ack.DelayNanoseconds)
-				return ack
-			}
-		case <-resend:
-			inc.events.pushItem(func() {
-				if peer.transfer == transfer {
-					r.sendChunk(peer, outgoing)
-				}
-			})
-			resend = time.After(time.Duration(delayTicks) * inc.config.TickInterval)
-			delayTicks = min(2*delayTicks, maxResendTicks)
-		}
-	}
-}
-
 // getLimitedBytes returns what a chunk counts toward the rate limits. From the third round on, each has twice the
 // rate of the one before, so that the transfer overtakes a shard that writes faster than the limit.
 func getLimitedBytes(sizeBytes, roundNumber int) int { return sizeBytes >> max(roundNumber-1, 0) }
 
-// outgoingChunk belongs to the Raft loop.
+// outgoingChunk belongs to the Raft loop once it is queued.
 type outgoingChunk struct {
 	chunk     *storagepb.SnapshotChunk
 	sizeBytes int
+	sendTime  time.Time
 	// A large chunk is not sent again while it is queued, nor before resendTick.
 	isQueued   bool
 	resendTick uint64
@@ -234,10 +208,11 @@ func (r *replica) sendChunk(peer *replicaPeer, outgoing *outgoingChunk) {
 // handleSnapshotChunk stages a chunk on the applier. A snapshot is committed state, so the engine
 // installs it whether or not Raft still needs it, and Raft learns of it afterwards.
 func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.SnapshotChunk) {
-	if r.raft == nil || r.hasQueuedChunk || chunk.Term < r.log.term {
+	if r.raft == nil || r.queuedChunkBytes >= maxWindowBytes || chunk.Term < r.log.term {
 		return
 	}
-	if r.hasQueuedChunk = true; r.isVoter {
+	sizeBytes := messageOverheadBytes + chunk.SizeVT()
+	if r.queuedChunkBytes += sizeBytes; r.isVoter {
 		r.incarnation.catchUpTick = r.incarnation.tickCount
 	}
 	inc, senderIncarnation := r.incarnation, peer.session.peerIncarnation
@@ -247,7 +222,7 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 			return err
 		}
 		inc.events.pushItem(func() {
-			r.hasQueuedChunk = false
+			r.queuedChunkBytes -= sizeBytes
 			if r.isDeleted || peer.session.peerIncarnation != senderIncarnation {
 				return
 			}

@@ -22,9 +22,8 @@ func (inc *incarnation) truncateLog() {
 	usage := inc.log.GetUsage()
 	logBytes := int64(usage.SegmentCount) * inc.config.LogSegmentBytes
 	retentionBytes, catchUpBytes := inc.getLogLimits()
-	// A copy needs space itself, so a lack of space causes none.
-	isCopyDue := logBytes > inc.config.LogRetentionBytes || usage.FirstSegment < inc.firstKeptSegment
-	if logBytes <= retentionBytes && !isCopyDue {
+	isPurgeDue := usage.FirstSegment < inc.firstKeptSegment
+	if logBytes <= retentionBytes && !isPurgeDue {
 		return
 	}
 	for _, pin := range usage.Pins {
@@ -39,7 +38,8 @@ func (inc *incarnation) truncateLog() {
 		case index > r.log.truncated.Index:
 			term, _ := r.log.Term(index) // The index is within the log.
 			r.writeUpdate(raftlog.Update{Truncate: &position{Index: index, Term: term}})
-		case isCopyDue && pin.Index > index && len(r.unsynced) == 0 && r.dispatchedIndex == r.log.applied.Index:
+		case !isPurgeDue && inc.totalAppendedBytes < r.nextCopyBytes:
+		case pin.Index > index && len(r.unsynced) == 0 && r.dispatchedIndex == r.log.applied.Index:
 			r.rewriteUnappliedEntries()
 		}
 	}
@@ -80,14 +80,11 @@ func (r *replica) startFlush() {
 // rewriteUnappliedEntries copies the entries of a shard that cannot commit to the newest segment.
 // Otherwise they would keep all segments that the other shards have written since.
 func (r *replica) rewriteUnappliedEntries() {
-	var update raftlog.Update
-	for index := r.log.applied.Index + 1; index <= r.log.last.Index; {
-		entries, _ := r.log.Entries(index, r.log.last.Index+1, maxAppendBytes) // The range is within the log.
-		update.Entries = append(update.Entries, entries...)
-		index += uint64(len(entries))
-	}
-	if len(update.Entries) > 0 {
-		r.writeUpdate(update)
+	inc := r.incarnation
+	if sizeBytes := inc.log.GetGroupBytes(r.log.group); sizeBytes < inc.freeBytes.Load()/2 {
+		r.nextCopyBytes = inc.totalAppendedBytes + sizeBytes
+		r.writeUpdate(raftlog.Update{})
+		r.partition.queuedWrites[len(r.partition.queuedWrites)-1].shouldRelocate = true
 	}
 }
 
@@ -96,7 +93,8 @@ func (r *replica) hasFollowerBefore(index uint64) bool {
 	for _, peer := range r.peers {
 		if progress, isLive := r.getProgress(peer); isLive {
 			position := max(progress.Match, progress.PendingSnapshot)
-			if peer.transfer != nil {
+			// Raft does not know of an optional transfer, and would ask for a snapshot once the entry after Match is gone.
+			if peer.transfer != nil && (!peer.transfer.isOptional || progress.Match < r.log.truncated.Index) {
 				position = max(progress.Match, peer.transfer.finalIndex.Load())
 			}
 			if position >= r.log.truncated.Index && position < index {

@@ -200,6 +200,7 @@ func TestDirectBatchContinuesAfterFalsePositives(t *testing.T) {
 	engine, err := openEngine(vfs.Default, func(options *Options) { options.Directory, options.MaxOpenFiles = t.TempDir(), 100 })
 	require.NoError(t, err)
 	defer engine.Close()
+	engine.mergePermit <- struct{}{} // The first purge is due at a random time, and would merge the three runs.
 	m, direct := newModelShard(t, engine.OpenShard(1, 0), 1), NewDirectBatch()
 	defer direct.Close()
 	for range 3 {

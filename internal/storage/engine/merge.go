@@ -49,7 +49,7 @@ func (s *Shard) mergeFlushedRuns(job *backgroundJob, purgeTime time.Time) (isCom
 		return s.commitMerge(nil, &runWriter{job: job}, purgeTime)
 	}
 	merge := fullMerge{Shard: s, job: job, runs: slices.Clone(contents.runs), purgeTime: purgeTime}
-	for isCommitted = true; isCommitted && err == nil && merge.runs != nil; {
+	for isCommitted, err = merge.reduceInputs(); isCommitted && err == nil && merge.runs != nil; {
 		isCommitted, err = merge.mergeNextFiles()
 	}
 	return isCommitted, err
@@ -154,9 +154,8 @@ func (w *runWriter) finishBefore(source *mergingIterator, end string) error {
 
 // mergeLargestLevel finds the longest sequence of newer runs that have one level, and replaces its oldest by a run of the next level.
 func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
-	files, writer := s.acquireFiles(), &runWriter{shard: s, job: job}
+	files := s.acquireFiles()
 	defer files.releaseFiles()
-	defer writer.discardFiles()
 	var inputs []*sortedRun
 	for start, end := 0, 1; end < len(files.runs); end++ {
 		if files.runs[end-1].level != files.runs[start].level {
@@ -169,14 +168,10 @@ func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
 	if len(inputs) == 0 {
 		return nil
 	}
-	inputs = inputs[max(len(inputs)-maxPartialMergeRunCount, 0):]
-	writer.level, writer.baseState = inputs[0].level+1, inputs[len(inputs)-1].baseState
-	source := newMergingIterator(inputs, "", "", job)
-	defer source.closeFiles()
-	if err := writer.finishBefore(source, ""); err != nil {
-		return err
+	inputs, err := selectMergeInputs(inputs[max(len(inputs)-maxPartialMergeRunCount, 0):])
+	if err == nil {
+		_, err = s.mergeAdjacentRuns(job, inputs)
 	}
-	_, err := s.commitMerge(inputs, writer, time.Time{})
 	return err
 }
 

@@ -88,6 +88,7 @@ func TestMergesAndCrashesKeepTheFlushedContents(t *testing.T) {
 
 func TestPurgeRewritesOnlyTheFilesThatChanged(t *testing.T) {
 	m := newModelShard(t, openTestShard(t, 0), 1)
+	m.engine.options.fileBytes /= 2
 	m.writeKeys(4000, 0, 4000)
 	require.NoError(t, m.Purge(t.Context()))
 	before := m.getManifest().runs[0].files

@@ -56,10 +56,12 @@ func (e *Engine) runMerger() {
 }
 
 // waitForRecovery leaves the processor and the disk of a restarted node to its catch-up, whose flushes would make a merge late.
+// It ends once a shard has too many runs, because a scan or a snapshot holds a buffer for each.
 func (e *Engine) waitForRecovery() {
 	isRecovering := e.options.IsRecovering
 	for deadline := time.Now().Add(maxRecoveryDelay); isRecovering != nil && isRecovering() && time.Now().Before(deadline); {
-		if wait.ForDuration(e.lifetime, recoveryPollInterval) != nil {
+		hasExcessRuns := slices.ContainsFunc(e.listShards(), func(shard *Shard) bool { return len(shard.getManifest().runs) > maxRunCount })
+		if hasExcessRuns || wait.ForDuration(e.lifetime, recoveryPollInterval) != nil {
 			return
 		}
 	}

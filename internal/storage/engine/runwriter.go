@@ -20,8 +20,10 @@ const (
 	// writeBufferBytes is the size of a write, and writebackBytes that of the steps in which the disk receives a file.
 	writeBufferBytes = 256 << 10
 	writebackBytes   = 512 << 10
-	// A block that does not shrink by an eighth suspends compression for uncompressedBlockCount blocks.
-	uncompressedBlockCount = 64
+	// A sequence of blocks that do not shrink by an eighth suspends compression for 1/compressionBackoffDivisor of its
+	// length, and for at most maxUncompressedBlockCount blocks.
+	compressionBackoffDivisor = 8
+	maxUncompressedBlockCount = 64
 )
 
 // runWriter writes the files of one sorted run. Its methods fail the engine on an I/O error.
@@ -48,6 +50,8 @@ type runWriter struct {
 	// The payload of the open block is buffer[blockStart:].
 	buffer, compressed           []byte
 	blockStart, uncompressedDebt int
+	// uncompressedCount is the number of blocks since the last compressed one.
+	uncompressedCount int
 }
 
 // addRecord copies record. Keys must be added in ascending order.
@@ -122,11 +126,12 @@ func (w *runWriter) sealBlock() {
 	if len(payload) == 0 {
 		return
 	}
+	w.uncompressedCount++
 	if w.uncompressedDebt--; w.isOldest && w.uncompressedDebt < 0 {
 		if w.compressed = snappy.Encode(w.compressed[:cap(w.compressed)], payload); len(w.compressed) < len(payload)/8*7 {
-			w.buffer, codec = append(w.buffer[:w.blockStart], w.compressed...), codecSnappy
+			w.buffer, codec, w.uncompressedCount = append(w.buffer[:w.blockStart], w.compressed...), codecSnappy, 0
 		} else {
-			w.uncompressedDebt = uncompressedBlockCount
+			w.uncompressedDebt = min(w.uncompressedCount/compressionBackoffDivisor, maxUncompressedBlockCount)
 		}
 	}
 	offset := w.current.BlockBytes

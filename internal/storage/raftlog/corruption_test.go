@@ -49,8 +49,9 @@ func TestEveryMissingOrTruncatedFileIsCorruption(t *testing.T) {
 	appendEntries(t, log, 1, 1, 10, testSegmentBytes/4)
 	require.NoError(t, dirsync.SyncDirectory(disk.GetFS(), testDirectory))
 	image, files := disk.TakeImage(), disk.ListFiles(testDirectory)
-	require.Len(t, files, 4)
-	for _, file := range files {
+	require.Len(t, files, 5)
+	require.Contains(t, files[4].Path, "size-") // It holds no data, and a crash can lose it.
+	for _, file := range files[:4] {
 		disk.Restore(image)
 		require.NoError(t, disk.GetFS().Remove(file.Path))
 		_, err := Open(newOptions(disk))

@@ -25,9 +25,12 @@ type directory struct {
 	maxSpareCount int
 	// firstReusable is the first segment whose file may become a spare.
 	firstReusable uint64
-	// listedNumbers and obsoleteMarkerNames are the files that openDirectory found.
+	// sizeMarker is zero until this process has created one.
+	sizeMarker sizeMarker
+	// These are the files that openDirectory found.
 	listedNumbers       []uint64
 	obsoleteMarkerNames []string
+	listedSizeMarkers   []sizeMarker
 }
 
 // openDirectory creates or lists the log directory.
@@ -51,6 +54,8 @@ func openDirectory(options Options) (*directory, error) {
 			// Both bounds only increase, so the newest marker sorts last.
 			d.first, d.last = first, last
 			markerNames = append(markerNames, name)
+		} else if marker, isValid := parseSizeMarker(name); isValid {
+			d.listedSizeMarkers = append(d.listedSizeMarkers, marker)
 		}
 	}
 	switch {
@@ -95,6 +100,9 @@ func (d *directory) removeLeftovers() error {
 	var errs []error
 	for _, name := range d.obsoleteMarkerNames {
 		errs = append(errs, d.fs.Remove(d.fs.PathJoin(d.path, name)))
+	}
+	for _, marker := range d.listedSizeMarkers {
+		errs = append(errs, d.fs.Remove(d.fs.PathJoin(d.path, marker.getName())))
 	}
 	for _, number := range d.listedNumbers {
 		if number < d.first {

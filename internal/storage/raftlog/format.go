@@ -67,9 +67,8 @@ func sealFrame(frame []byte, salt uint64, offset, syncedLength int64) {
 	appendChecksum(header)
 }
 
-// decodeFrameHeader reports whether a frame of the segment with this salt starts at content[offset].
-func decodeFrameHeader(content []byte, salt uint64, offset int64) (frameHeader, bool) {
-	data := content[offset:]
+// decodeFrameHeader reports whether data starts with a frame that belongs at offset in the segment with this salt.
+func decodeFrameHeader(data []byte, salt uint64, offset int64) (frameHeader, bool) {
 	if len(data) < frameHeaderBytes ||
 		binary.LittleEndian.Uint64(data) != salt ||
 		binary.LittleEndian.Uint64(data[8:]) != uint64(offset) ||
@@ -81,16 +80,6 @@ func decodeFrameHeader(content []byte, salt uint64, offset int64) (frameHeader, 
 		payloadLength:   binary.LittleEndian.Uint64(data[24:]),
 		payloadChecksum: binary.LittleEndian.Uint32(data[32:]),
 	}, true
-}
-
-// decodeFrame returns the payload of the frame at content[offset], if that frame is intact.
-func decodeFrame(content []byte, salt uint64, offset int64) ([]byte, bool) {
-	header, isValid := decodeFrameHeader(content, salt, offset)
-	if !isValid || header.payloadLength > uint64(len(content[offset+frameHeaderBytes:])) {
-		return nil, false
-	}
-	payload := content[offset+frameHeaderBytes:][:header.payloadLength]
-	return payload, crc32.Checksum(payload, castagnoli) == header.payloadChecksum
 }
 
 func appendChecksum(data []byte) []byte {

@@ -25,7 +25,7 @@ type Options struct {
 	// exclude other users of it, for example with a file lock.
 	Directory string
 	// SegmentBytes is the length at which the next Write starts a new segment. The default is 32 MiB.
-	// A frame is never split, so a segment exceeds this length by up to one Write.
+	// A frame is never split, so a segment exceeds this length by up to one Write, or holds the copy of one RelocateEntries.
 	SegmentBytes int64
 	// MaxSpareSegments is the number of obsolete files that are kept for reuse. Further ones are
 	// deleted. The default is 8.
@@ -159,7 +159,10 @@ func (l *Log) canDiscardEntries(update *Update) bool {
 }
 
 func (l *Log) syncAndReclaim() error {
-	if err := l.getActiveSegment().syncFrames(); err != nil || !l.isReclaimDue {
+	if err := l.getActiveSegment().syncFrames(); err != nil {
+		return err
+	}
+	if err := l.directory.recordFileSize(l.getActiveSegment()); err != nil || !l.isReclaimDue {
 		return err
 	}
 	return l.reclaimSegments()
@@ -178,21 +181,35 @@ func (l *Log) getFile(segmentNumber uint64) vfs.File {
 
 // startSegment syncs the active segment, if there is one, and makes a new segment active.
 func (l *Log) startSegment() error {
+	next, err := l.prepareSegment()
+	if err != nil {
+		return err
+	}
+	return l.activateSegment(next)
+}
+
+// prepareSegment syncs the active segment, and returns a successor that Open deletes unless activateSegment follows.
+func (l *Log) prepareSegment() (*segment, error) {
 	var previousLength int64
 	if len(l.segments) > 0 {
 		if err := l.getActiveSegment().syncFrames(); err != nil {
-			return err
+			return nil, err
 		}
 		previousLength = l.getActiveSegment().length
 	}
 	file, err := l.directory.openNextSegment()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	next, err := initializeSegment(file, l.directory.last+1, previousLength, encodeCheckpoint(l.groups))
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
+	return next, nil
+}
+
+// activateSegment requires that next is synced.
+func (l *Log) activateSegment(next *segment) error {
 	l.stateMutex.Lock()
 	l.segments = append(l.segments, next)
 	l.stateMutex.Unlock()

@@ -184,11 +184,11 @@ func TestPinsPreventReuseUntilTruncationIsSynced(t *testing.T) {
 	require.Equal(t, Usage{SegmentCount: 7, FirstSegment: 1}, log.GetUsage())
 	require.NoError(t, log.Write(nil, true))
 	require.Equal(t, Usage{SegmentCount: 1, FirstSegment: 7}, log.GetUsage())
-	require.Len(t, disk.ListFiles(testDirectory), 4, "the marker, the active segment and two spares")
+	require.Len(t, disk.ListFiles(testDirectory), 5, "two markers, the active segment and two spares")
 
 	appendEntries(t, log, 2, 25, 29, testSegmentBytes/4)
 	require.Equal(t, 2, log.GetUsage().SegmentCount)
-	require.Len(t, disk.ListFiles(testDirectory), 4, "the new segment is a former spare")
+	require.Len(t, disk.ListFiles(testDirectory), 5, "the new segment is a former spare")
 }
 
 func TestRewriteOfTheLastPinnedEntryRetiresItsSegment(t *testing.T) {

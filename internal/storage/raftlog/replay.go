@@ -2,10 +2,8 @@ package raftlog
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,7 +15,7 @@ func (l *Log) replaySegments() error {
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 	}
-	var content []byte
+	var window segmentWindow
 	for index, current := range l.segments {
 		isLast := index == len(l.segments)-1
 		length := current.fileSize
@@ -27,22 +25,9 @@ func (l *Log) replaySegments() error {
 		if length < segmentHeaderBytes || length > current.fileSize {
 			return fmt.Errorf("%w: segment %d has %d bytes, expected %d", ErrCorrupt, current.number, current.fileSize, length)
 		}
-		content = slices.Grow(content[:0], int(length))[:length]
-		if err := readFully(current.file, content, 0); err != nil {
-			return fmt.Errorf("segment %d: %w", current.number, err)
-		}
-		if err := l.replayFrames(current, content); err != nil {
-			return fmt.Errorf("%w: segment %d, offset %d: %w", ErrCorrupt, current.number, current.length, err)
-		}
-		if current.length < length && (!isLast || isKnownSynced(content, current.salt, current.length)) {
-			return fmt.Errorf("%w: segment %d, offset %d: a synced frame is invalid", ErrCorrupt, current.number, current.length)
-		}
-		if isLast {
-			// Linux marks the pages of a failed sync clean and keeps them readable, so only writing the
-			// tail again makes the next sync cover it.
-			if _, err := current.file.WriteAt(content[current.syncedLength:current.length], current.syncedLength); err != nil {
-				return fmt.Errorf("segment %d: %w", current.number, err)
-			}
+		window = segmentWindow{segment: current, length: length, buffer: window.buffer[:0]}
+		if err := l.replaySegment(&window, isLast); err != nil {
+			return fmt.Errorf("segment %d, offset %d: %w", current.number, current.length, err)
 		}
 	}
 	for id, state := range l.groups {
@@ -75,59 +60,74 @@ func (l *Log) openSegment(number uint64) error {
 	if opened.number != number {
 		return fmt.Errorf("%w: file has the header of segment %d", ErrCorrupt, opened.number)
 	}
-	return nil
+	return l.directory.checkFileSize(opened)
 }
 
-// replayFrames applies the frames of content up to the first invalid one. It sets current.length,
-// and current.syncedLength to the prefix that the last frame knew to be synced.
-func (l *Log) replayFrames(current *segment, content []byte) error {
-	current.length = segmentHeaderBytes
-	payload, isValid := decodeFrame(content, current.salt, current.length)
-	if !isValid {
-		return errors.New("the checkpoint frame is invalid")
+// replaySegment accepts a torn write only at the end of the last segment.
+func (l *Log) replaySegment(window *segmentWindow, isLast bool) (err error) {
+	if err := l.replayFrames(window); err != nil {
+		return err
 	}
-	if current == l.segments[0] {
-		groups, err := decodeCheckpoint(payload)
-		if err != nil {
+	isDamaged := window.segment.length < window.length
+	if isDamaged && isLast {
+		isDamaged, err = window.isKnownSynced(window.segment.length)
+	}
+	if isDamaged {
+		return fmt.Errorf("%w: a synced frame is invalid", ErrCorrupt)
+	} else if err != nil || !isLast {
+		return err
+	}
+	return window.rewriteUnsyncedTail()
+}
+
+// replayFrames applies the frames of a segment up to the first invalid one. It sets the segment's length,
+// and its syncedLength to the prefix that the last frame knew to be synced.
+func (l *Log) replayFrames(window *segmentWindow) error {
+	current := window.segment
+	for current.length = segmentHeaderBytes; ; {
+		header, payload, err := window.readFrame(current.length)
+		switch {
+		case err != nil:
 			return err
+		case current.length == segmentHeaderBytes:
+			err = l.replayCheckpoint(payload, current == l.segments[0])
+		case payload == nil:
+			return nil
+		default:
+			err = l.replayUpdates(payload, current)
 		}
-		l.groups = groups
-	} else if !bytes.Equal(payload, encodeCheckpoint(l.groups)[frameHeaderBytes:]) {
-		return errors.New("the checkpoint differs from the state after the previous segment")
-	}
-	for {
-		header, _ := decodeFrameHeader(content, current.salt, current.length)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		current.syncedLength = min(max(header.syncedLength, 0), current.length)
 		current.length += frameHeaderBytes + int64(len(payload))
-		if payload, isValid = decodeFrame(content, current.salt, current.length); !isValid {
-			return nil
-		}
-		decoder := payloadDecoder{payload: payload}
-		var updates []Update
-		for decoder.hasMore() {
-			updates = append(updates, decoder.readUpdate())
-		}
-		if decoder.err != nil {
-			return decoder.err
-		}
-		if err := l.groups.validateUpdates(updates); err != nil {
-			return err
-		}
-		l.groups.applyUpdates(updates, current, current.length+frameHeaderBytes, decoder.dataOffsets)
 	}
 }
 
-// isKnownSynced reports whether a later frame shows that content[invalidOffset] had been synced.
-func isKnownSynced(content []byte, salt uint64, invalidOffset int64) bool {
-	saltBytes := binary.LittleEndian.AppendUint64(nil, salt)
-	for offset := invalidOffset; ; offset++ {
-		distance := bytes.Index(content[offset:], saltBytes)
-		if distance < 0 {
-			return false
-		}
-		offset += int64(distance)
-		if header, isValid := decodeFrameHeader(content, salt, offset); isValid && header.syncedLength > invalidOffset {
-			return true
-		}
+func (l *Log) replayCheckpoint(payload []byte, isFirst bool) (err error) {
+	switch {
+	case payload == nil:
+		return errors.New("the checkpoint frame is invalid")
+	case isFirst:
+		l.groups, err = decodeCheckpoint(payload)
+	case !bytes.Equal(payload, encodeCheckpoint(l.groups)[frameHeaderBytes:]):
+		return errors.New("the checkpoint differs from the state after the previous segment")
 	}
+	return err
+}
+
+func (l *Log) replayUpdates(payload []byte, current *segment) error {
+	decoder := payloadDecoder{payload: payload}
+	var updates []Update
+	for decoder.hasMore() {
+		updates = append(updates, decoder.readUpdate())
+	}
+	if decoder.err != nil {
+		return decoder.err
+	}
+	if err := l.groups.validateUpdates(updates); err != nil {
+		return err
+	}
+	l.groups.applyUpdates(updates, current, current.length+frameHeaderBytes, decoder.dataOffsets)
+	return nil
 }
