@@ -249,7 +249,8 @@ func TestCommandRefusesInvalidFlags(t *testing.T) {
 		"--log-dir=" + existingPath:            "file exists",
 	} {
 		dataDirectory := t.TempDir()
-		command := exec.Command(testbinary.GetPath(t), append([]string{"bench", "--workload=boards", "--data-dir", dataDirectory}, strings.Fields(flags)...)...)
+		command := exec.Command(testbinary.GetPath(t), append([]string{"bench", "--data-dir", dataDirectory}, strings.Fields(flags)...)...)
+		command.Env = append(command.Environ(), "JUBILEE_WORKLOAD=boards")
 		output, _ := command.CombinedOutput()
 		assert.Equal(t, 2, command.ProcessState.ExitCode(), flags)
 		assert.Contains(t, string(output), expected, flags)

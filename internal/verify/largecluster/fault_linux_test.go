@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,11 +20,15 @@ var benchFlags = flag.String("bench-flags", "", "further flags of jubilee bench,
 
 func TestHistoryIsValidUnderAllFaults(t *testing.T) {
 	logDirectory, counterDirectory := filepath.Join(t.TempDir(), "logs"), t.TempDir()
-	command := exec.CommandContext(t.Context(), buildExecutable(t), append([]string{
+	arguments := slices.DeleteFunc([]string{
 		"bench", "--json", "--workload=boards", "--keys=2000", "--members=100", "--storage-nodes=6", "--shards=6", "--coordinators=1",
 		"--rate=100", "--abandon-rate=5", "--warmup=1s", "--duration=15s", "--timeout=2s", "--faults=all", "--fault-interval=600ms",
-		"--storage-flag=--cache-mib=1", "--tuning", lowThresholds, "--data-dir", t.TempDir(), "--log-dir", logDirectory,
-	}, strings.Fields(*benchFlags)...)...)
+		"--storage-flag=--cache-mib=1", "--tuning=" + lowThresholds, "--data-dir=" + t.TempDir(), "--log-dir=" + logDirectory,
+	}, func(argument string) bool { // A flag cannot be repeated.
+		name, _, _ := strings.Cut(argument, "=")
+		return name != "--storage-flag" && strings.Contains(*benchFlags, name+"=")
+	})
+	command := exec.CommandContext(t.Context(), buildExecutable(t), append(arguments, strings.Fields(*benchFlags)...)...)
 	command.Env, command.Stderr = append(os.Environ(), "GOCOVERDIR="+counterDirectory), t.Output()
 	output, err := command.Output()
 	require.NoError(t, err, "%s", output)
