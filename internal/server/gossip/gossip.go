@@ -24,6 +24,8 @@ const (
 	startupInterval   = 100 * time.Millisecond
 	maxStartupRounds  = 50
 	exchangesPerRound = 2
+	// maxUnansweredCount requests in a row without any message from a node make it silent.
+	maxUnansweredCount = 3
 	// meanCopiesPerExchange bounds the mean size of an exchange. With more shards, some carry only the time.
 	meanCopiesPerExchange = 400
 	// maxExchangeBytes bounds a message. At the bound it carries a random range of the shards.
@@ -44,11 +46,16 @@ type Gossiper struct {
 	time          *clustertime.Estimator
 	// copyCredit counts the copies that this node may still send. It belongs to Run.
 	copyCredit int
+
+	mutex sync.Mutex
+	nodes []topology.NodeID
+	// unansweredCounts holds the number of requests to each node since its last message.
+	unansweredCounts map[topology.NodeID]int
 }
 
 // New returns the Gossiper of the node self. Every node must pass the same set of nodes.
 func New(self topology.NodeID, nodes []topology.NodeID, network Network, resolvedState *record.ResolvedStateTable, estimator *clustertime.Estimator) *Gossiper {
-	gossiper := &Gossiper{network: network, self: self, resolvedState: resolvedState, time: estimator}
+	gossiper := &Gossiper{network: network, self: self, resolvedState: resolvedState, time: estimator, unansweredCounts: map[topology.NodeID]int{}}
 	gossiper.SetNodes(nodes)
 	return gossiper
 }
@@ -56,9 +63,12 @@ func New(self topology.NodeID, nodes []topology.NodeID, network Network, resolve
 // SetNodes replaces the set of nodes, which need not include this node.
 func (g *Gossiper) SetNodes(nodes []topology.NodeID) {
 	g.neighbors.Store(new(findNeighbors(g.self, nodes)))
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.nodes = slices.Clone(nodes)
 }
 
-// GetNeighbors returns the nodes with which this node starts exchanges. The caller must not modify the result.
+// GetNeighbors returns the neighbors among all nodes, silent or not. The caller must not modify the result.
 func (g *Gossiper) GetNeighbors() []topology.NodeID { return *g.neighbors.Load() }
 
 // findNeighbors returns the nodes whose distance from self, on the ring of node IDs, is a power of
@@ -92,11 +102,34 @@ func (g *Gossiper) Run(ctx context.Context) {
 
 func (g *Gossiper) runRound(random *rand.Rand) {
 	g.time.Update()
-	neighbors := g.GetNeighbors()
 	buildCopies := sync.OnceValue(func() *gossippb.Exchange { return g.buildExchange(nil) })
-	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
-		g.network.Send(neighbors[index], transport.ChannelGossip, g.buildRequest(buildCopies), 0)
+	for _, peer := range g.choosePeers(random) {
+		g.network.Send(peer, transport.ChannelGossip, g.buildRequest(buildCopies), 0)
 	}
+}
+
+// choosePeers returns neighbors on the ring without the silent nodes, which connects all running nodes. It adds
+// one silent node, so that the two sides of a partition find each other again.
+func (g *Gossiper) choosePeers(random *rand.Rand) (peers []topology.NodeID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var silentNodes, otherNodes []topology.NodeID
+	for _, node := range g.nodes {
+		if g.unansweredCounts[node] >= maxUnansweredCount {
+			silentNodes = append(silentNodes, node)
+		} else {
+			otherNodes = append(otherNodes, node)
+		}
+	}
+	neighbors := findNeighbors(g.self, otherNodes)
+	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
+		peers = append(peers, neighbors[index])
+		g.unansweredCounts[neighbors[index]]++
+	}
+	if len(silentNodes) > 0 {
+		peers = append(peers, silentNodes[random.IntN(len(silentNodes))])
+	}
+	return peers
 }
 
 // buildRequest returns the result of buildCopies, or a request with only the time.
@@ -132,6 +165,9 @@ func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*gossippb.Exch
 	if err := exchange.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("decode gossip: %w", err)
 	}
+	g.mutex.Lock()
+	delete(g.unansweredCounts, from)
+	g.mutex.Unlock()
 	g.time.Observe(from, exchange.TimeMs)
 	if exchange.IsTimeOnly {
 		return &gossippb.Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs()}, nil

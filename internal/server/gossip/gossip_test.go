@@ -22,6 +22,8 @@ type simulatedNetwork struct {
 	lossProbability float64
 	gossipers       []*Gossiper
 	sender          topology.NodeID
+	// reachableNodes, unless it is nil, holds the only nodes that send and receive.
+	reachableNodes []topology.NodeID
 }
 
 func newSimulatedNetwork(t *testing.T, nodeCount, shardCount int) *simulatedNetwork {
@@ -45,7 +47,8 @@ func (n *simulatedNetwork) Send(node topology.NodeID, _ transport.Channel, paylo
 }
 
 func (n *simulatedNetwork) deliver(from, to topology.NodeID, exchange *gossippb.Exchange) *gossippb.Exchange {
-	if n.random.Float64() < n.lossProbability {
+	isCutOff := n.reachableNodes != nil && (!slices.Contains(n.reachableNodes, from) || !slices.Contains(n.reachableNodes, to))
+	if n.random.Float64() < n.lossProbability || isCutOff {
 		return nil
 	}
 	encoded, err := exchange.MarshalVT()
@@ -91,6 +94,22 @@ func TestCopiesAndTimeReachEveryNode(t *testing.T) {
 		}
 		require.LessOrEqual(t, len(network.gossipers[0].GetNeighbors()), 18)
 		t.Logf("%+v: %d rounds", test, roundCount)
+	}
+}
+
+func TestGossipBypassesSilentNeighbors(t *testing.T) {
+	for nodeCount, reachableNodes := range map[int][]topology.NodeID{6: {1, 2, 4}, 30: {1, 11, 21}} {
+		network := newSimulatedNetwork(t, nodeCount, 1)
+		network.gossipers[0].resolvedState.Update(0, newCopy(1, 1, 0))
+		for _, network.reachableNodes = range [][]topology.NodeID{reachableNodes, network.gossipers[0].nodes} {
+			for range 60 {
+				network.runRound()
+			}
+			for _, node := range network.reachableNodes {
+				require.EqualValues(t, 1234, network.gossipers[node-1].time.GetClusterTimeMs(), "node %d of %d", node, nodeCount)
+				require.NotNil(t, network.gossipers[node-1].resolvedState.Get(0), "node %d of %d", node, nodeCount)
+			}
+		}
 	}
 }
 
