@@ -11,6 +11,8 @@ export const maxTimeoutMs = 2 ** 31 - 1;
 const maxEncodedBytes = 24 << 20;
 /** It doubles with each attempt that uses it up, so that a slow call completes and a hung coordinator is left early. */
 const firstAttemptTimeoutMs = 2000;
+/** It applies while unavailable shards are filling the client, because only its end shows that a call waits for one. */
+const shortAttemptTimeoutMs = 250;
 const maxAttemptTimeoutMs = 60_000;
 const maxBackoffMs = 1000;
 
@@ -72,6 +74,8 @@ function convertCallError(error: api.CallError): JubileeError {
 export class CoordinatorPool {
   #nextIndex: number;
   #inFlightCount = 0;
+  /** The calls in progress that have waited for an unavailable shard. They get half of `maxInFlight`. */
+  readonly #parkedCalls = new Set<symbol>();
   #isClosed = false;
 
   constructor(private readonly coordinators: readonly Coordinator[], private readonly timeoutMs: number, private readonly maxInFlight: number) {
@@ -89,19 +93,22 @@ export class CoordinatorPool {
     if (this.#inFlightCount >= this.maxInFlight) {
       throw new JubileeError("resource_exhausted", `${method}: the client has maxInFlight ${this.maxInFlight} calls in progress`);
     }
+    const call = Symbol();
     this.#inFlightCount++;
     try {
-      return (await this.#repeatRequest(method, parts, context)) as MethodResponse<M>;
+      return (await this.#repeatRequest(call, method, parts, context)) as MethodResponse<M>;
     } finally {
       this.#inFlightCount--;
+      this.#parkedCalls.delete(call);
     }
   }
 
-  async #repeatRequest(method: Method, parts: readonly Uint8Array[], context: CallContext): Promise<Response["value"]> {
+  async #repeatRequest(call: symbol, method: Method, parts: readonly Uint8Array[], context: CallContext): Promise<Response["value"]> {
     const byteCount = parts.reduce((sum, part) => sum + part.length, 0);
     const data = Buffer.concat([new BinaryWriter().uint32(byteCount).finish(), ...parts]);
     const request = { no: api.CallSchema.field[method].number, wireType: WireType.LengthDelimited, data };
-    let attemptTimeoutMs = firstAttemptTimeoutMs;
+    const isFilling = this.#parkedCalls.size > this.maxInFlight / 4 && this.#inFlightCount > (this.maxInFlight * 5) / 8;
+    let attemptTimeoutMs = isFilling ? shortAttemptTimeoutMs : firstAttemptTimeoutMs;
     let lastError: JubileeError | undefined;
     const unavailableCoordinators = new Set<Coordinator>();
     for (let attemptCount = 1; ; attemptCount++) {
@@ -125,6 +132,10 @@ export class CoordinatorPool {
         if (attempt.isSent && !definiteCodes.includes(error.code)) context.onPossibleEffect?.();
         if (error.code === "unavailable") unavailableCoordinators.add(coordinator);
         if (!retryableCodes.includes(error.code)) throw error;
+        if (error.unavailableShard !== undefined && this.#parkedCalls.add(call).size > Math.ceil(this.maxInFlight / 2)) {
+          this.#parkedCalls.delete(call); // Other results of this batch are handled before `finally`.
+          throw error;
+        }
         // The last attempt is often too short to learn which shard is unavailable.
         if (error.unavailableShard !== undefined || lastError?.unavailableShard === undefined) lastError = error;
       }

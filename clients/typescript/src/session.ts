@@ -105,9 +105,10 @@ export class Session {
       checkProperties("commit request", request, ["transactionId", "afterTransactionIds", "conditions", "writes"]);
       const [context, afterTransactionIds] = [this.#newContext(options), [...(request.afterTransactionIds ?? [])]];
       const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
+      const homeKey = (request.writes?.[0] ?? request.conditions?.[0])?.key ?? "";
       const abortedId = await this.#settlePredecessors(call, context);
       if (abortedId !== undefined) await this.#abortAfterPredecessor(call, abortedId, afterTransactionIds, context);
-      const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, context) : this.#sendCommit(call, content, context));
+      const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, homeKey, context) : this.#sendCommit(call, content, context));
       this.#unknownIds.delete(call.transactionId);
       return { transactionId: call.transactionId, version };
     } catch (error) {
@@ -137,14 +138,15 @@ export class Session {
     return (await this.#pool.sendRequest("commit", [identity, content], { ...context, ...observers })).version;
   }
 
-  async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, context: CallContext, mayReplaceId = true): Promise<string> {
+  async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, homeKey: string, context: CallContext, mayReplaceId = true): Promise<string> {
+    call.transactionId = await this.#idSource.moveId(call.transactionId, homeKey, context);
     const startTime = performance.now();
     try {
       return await this.#sendCommit(call, content, context);
     } catch (error) {
       const code = error instanceof JubileeError ? error.code : undefined;
       if (code === "out_of_range" && mayReplaceId && (await this.#replaceId(call, startTime, context))) {
-        return this.#commitWithGeneratedId(call, content, context, false);
+        return this.#commitWithGeneratedId(call, content, homeKey, context, false);
       }
       if (code === "invalid_argument") {
         call.mayBeCommitted = true;

@@ -1,9 +1,14 @@
-import { v7 as generateUuidV7 } from "uuid";
+import { parse as parseUuid, stringify as formatUuid, v7 as generateUuidV7 } from "uuid";
+import loadXxhash from "xxhash-wasm";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { checkName } from "./operations.js";
 import { type CallContext, type CoordinatorPool, encodeRequest } from "./pool.js";
 
 const expiryQueryTimeoutMs = 10_000;
+/** A restore can change the shard count. */
+const shardCountLifetimeMs = 60_000;
+
+const xxhash = loadXxhash();
 
 /** Returns the time in a UUIDv7, in Unix milliseconds. */
 export function getIdTime(transactionId: string): number {
@@ -13,6 +18,9 @@ export function getIdTime(transactionId: string): number {
 /** Generates transaction IDs with the local clock, corrected by `synchronizeClock`. */
 export class TransactionIdSource {
   #clockOffsetMs = 0;
+  #shardCount = 0n;
+  /** A time of `performance.now()`. */
+  #shardCountExpiryTime = -Infinity;
 
   constructor(private readonly pool: CoordinatorPool) {}
 
@@ -23,7 +31,23 @@ export class TransactionIdSource {
 
   async fetchId(homeKey: string, context: CallContext): Promise<string> {
     const encoded = encodeRequest(api.NewTransactionIdRequestSchema, { homeKey: checkName(homeKey) });
-    return (await this.pool.sendRequest("newTransactionId", [encoded], context)).transactionId;
+    const { transactionId, shardCount } = await this.pool.sendRequest("newTransactionId", [encoded], context);
+    [this.#shardCount, this.#shardCountExpiryTime] = [BigInt(Math.max(shardCount, 1)), performance.now() + shardCountLifetimeMs];
+    return transactionId;
+  }
+
+  /**
+   * Returns an ID of the same time whose status is on the shard of `homeKey`, so that its commit needs no further shard.
+   * It mirrors `MoveToShard` of the Go package `record`, because `fetchId` would add a round trip to every commit.
+   */
+  async moveId(transactionId: string, homeKey: string, context: CallContext): Promise<string> {
+    if (performance.now() >= this.#shardCountExpiryTime) await this.fetchId("", context);
+    const { h64, h64Raw } = await xxhash;
+    const [bytes, shardCount] = [Buffer.from(parseUuid(transactionId)), this.#shardCount];
+    const lowBits = BigInt(bytes.readUInt32BE(12) >>> 1);
+    const shard = ((h64Raw(bytes.subarray(0, 12)) >> 1n) + lowBits) % shardCount;
+    bytes.writeUInt32BE(Number(lowBits + ((h64(homeKey) + shardCount - shard) % shardCount)), 12);
+    return formatUuid(bytes);
   }
 
   /** Returns an ID with the cluster's time, which later generated IDs have too. */

@@ -8,6 +8,9 @@ import { v7 as generateUuidV7 } from "uuid";
 import { RejectionSchema, TransactionService } from "../src/generated/jubilee/v1/transaction_pb.js";
 import { addCounter, Client, type CommitRequest, OutcomeUnknownError, putValue, type Session } from "../src/index.js";
 import { FaultProxy, type ProxyMode, reserveClosedPort, startCluster, startHttpProxy } from "./cluster.js";
+import { disableIdPlacement } from "./mock.js";
+
+disableIdPlacement();
 
 const cluster = await startCluster("--shards=4");
 after(() => cluster.stop());

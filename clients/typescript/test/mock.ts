@@ -1,10 +1,11 @@
 import { once } from "node:events";
 import * as http2 from "node:http2";
 import type { AddressInfo } from "node:net";
-import type { TestContext } from "node:test";
+import { mock as mockTracker, type TestContext } from "node:test";
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import * as api from "../src/generated/jubilee/v1/transaction_pb.js";
+import { TransactionIdSource } from "../src/transactionid.js";
 
 export type MockResponse = NonNullable<MessageInitShape<typeof api.CallResultSchema>["response"]>;
 
@@ -28,4 +29,9 @@ export async function startMockCoordinator(t: TestContext, answerCall: (request:
   server.on("session", (session) => mock.sessions.push(session));
   t.after(() => void (server.close(), mock.sessions.forEach((session) => session.destroy())));
   return mock;
+}
+
+/** Omits the query of the shard count, so that a fault that is set before a client's first commit hits that commit. */
+export function disableIdPlacement(): void {
+  mockTracker.method(TransactionIdSource.prototype, "moveId", async (transactionId: string) => transactionId);
 }

@@ -5,7 +5,9 @@ import { Outcome } from "../src/generated/jubilee/v1/transaction_pb.js";
 import { Client, OutcomeUnknownError, putValue } from "../src/index.js";
 import { getIdTime } from "../src/transactionid.js";
 import { reserveClosedPort } from "./cluster.js";
-import { type MockResponse, startMockCoordinator } from "./mock.js";
+import { disableIdPlacement, type MockResponse, startMockCoordinator } from "./mock.js";
+
+disableIdPlacement();
 
 const request = { writes: [putValue("key", "")] };
 const committed: MockResponse = { case: "commit", value: { version: "1" } };

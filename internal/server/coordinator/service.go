@@ -136,5 +136,5 @@ func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTr
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &jubileev1.NewTransactionIdResponse{TransactionId: id.String()}, nil
+	return &jubileev1.NewTransactionIdResponse{TransactionId: id.String(), ShardCount: int32(s.client.GetShardCount())}, nil
 }
