@@ -116,7 +116,7 @@ func (h *admissionHandler) newCallHandler(next http.Handler, call admittedCall) 
 }
 
 func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, writer http.ResponseWriter, request *http.Request) {
-	body := &admittedBody{ReadCloser: request.Body, admittedCall: call, contentLength: request.ContentLength}
+	body := &admittedBody{ReadCloser: request.Body, admittedCall: call, contentLength: request.ContentLength, controller: http.NewResponseController(writer)}
 	defer body.releaseCapacity()
 	if err := h.authenticateCaller(request.Header); err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
@@ -129,8 +129,9 @@ func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, write
 		return
 	}
 	body.reader = chargedReader{source: request.Body, reservation: &body.reservation, quantity: "request body size"}
+	body.hasEnvelopes = isGRPC(request)
 	if request.URL.Path == jubileev1connect.TransactionServiceExecuteProcedure { // A stream counts as one call, apart from its messages.
-		body.controller = http.NewResponseController(writer)
+		body.isStream, body.hasEnvelopes = true, true
 		stream := body.takeReservation()
 		defer stream.releaseCapacity()
 	}

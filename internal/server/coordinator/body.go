@@ -2,9 +2,12 @@ package coordinator
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
+	"os"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -27,24 +30,35 @@ type admittedBody struct {
 	contentLength int64
 	// callContext is set for the methods of TransactionService.
 	callContext context.Context
-	// controller is set for a stream, whose reader counts only the current message.
-	controller *http.ResponseController
-	reader     chargedReader
+	controller  *http.ResponseController
+	// The reader of a stream counts only the current message.
+	reader   chargedReader
+	isStream bool
+	// If hasEnvelopes is set, envelopePrefix holds the flags and the length of the current message.
+	hasEnvelopes   bool
+	envelopePrefix [5]byte
+	// largeDeadline ends the transferTimeout of a message that holds a large share.
+	largeDeadline time.Time
 }
 
 func (b *admittedBody) Read(buffer []byte) (count int, err error) {
 	if b.largeShare.IsEmpty() && b.callContext != nil {
 		switch smallBytes := minLargeBytes - b.reader.readBytes; {
-		case b.contentLength >= minLargeBytes && b.reader.readBytes == 0 && b.controller == nil:
+		case b.contentLength >= minLargeBytes && b.reader.readBytes == 0 && !b.isStream:
 			err = b.waitForLargeShare(b.callContext, b.contentLength)
-		case smallBytes == 0: // gRPC sends no Content-Length.
+		case smallBytes == 0 && b.hasEnvelopes:
+			err = b.waitForLargeShare(b.callContext, min(int64(binary.BigEndian.Uint32(b.envelopePrefix[1:])), record.MaxRequestBytes))
+		case smallBytes == 0:
 			err = b.waitForLargeShare(b.callContext, record.MaxRequestBytes)
 		case smallBytes > 0:
 			buffer = buffer[:min(int64(len(buffer)), smallBytes)]
 		}
+		if !b.largeShare.IsEmpty() {
+			b.largeDeadline = time.Now().Add(transferTimeout)
+		}
 	}
 	if err == nil {
-		count, err = b.reader.Read(buffer)
+		count, err = b.readSource(buffer)
 	}
 	if errors.Is(err, io.EOF) {
 		b.largeShare.ReduceTo(b.reader.readBytes)
@@ -52,6 +66,25 @@ func (b *admittedBody) Read(buffer []byte) (count int, err error) {
 		b.releaseCapacity() // The reply may wait for the rest of the body.
 	}
 	return count, err
+}
+
+// readSource records envelopePrefix, and limits the time for which a slow sender holds a large share.
+func (b *admittedBody) readSource(buffer []byte) (int, error) {
+	if !b.largeShare.IsEmpty() {
+		if time.Now().After(b.largeDeadline) {
+			return 0, os.ErrDeadlineExceeded
+		}
+		defer b.handler.budget.getStallPolicy().WatchTransfer(b.stopReading)()
+	}
+	offset := min(b.reader.readBytes, int64(len(b.envelopePrefix)))
+	count, err := b.reader.Read(buffer)
+	copy(b.envelopePrefix[offset:], buffer[:count])
+	return count, err
+}
+
+// stopReading fails the Read in progress, and all later ones.
+func (b *admittedBody) stopReading() {
+	_ = b.controller.SetReadDeadline(time.Unix(1, 0)) // It fails only for a closed connection.
 }
 
 // takeReservation moves the reservation to the caller. The next message of the stream costs only its bytes.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 )
 
 // budget is the one limit on the calls in progress. A call costs its size in bytes, but at least an
@@ -22,6 +23,17 @@ func newBudget(maxCalls int, maxBytes int64) *budget {
 	minCost := max(maxBytes/int64(maxCalls), 1)
 	capacity := minCost * int64(maxCalls)
 	return &budget{capacity: capacity, minCost: minCost, largeCalls: bulk.NewLimiter(capacity / 2)}
+}
+
+// isLow reports whether more than half of the budget is used, or a large call would wait.
+func (b *budget) isLow() bool {
+	share, isAcquired := b.largeCalls.TryAcquire(minLargeBytes)
+	share.ReduceTo(0)
+	return !isAcquired || b.used.Load() > b.capacity/2
+}
+
+func (b *budget) getStallPolicy() httpserver.StallPolicy {
+	return httpserver.StallPolicy{Timeout: stallTimeout, IsCapacityLow: b.isLow}
 }
 
 // getLimit returns how much of the budget may be used after a reservation has grown to cost. The larger

@@ -10,11 +10,15 @@ import (
 // message is often valid, so a caller could not detect a reply that a proxy has truncated. gRPC has trailers instead.
 func addContentLength(handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if !strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/grpc") {
+		if !isGRPC(request) {
 			writer = contentLengthWriter{writer}
 		}
 		handler.ServeHTTP(writer, request)
 	}
+}
+
+func isGRPC(request *http.Request) bool {
+	return strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/grpc")
 }
 
 // contentLengthWriter serves a handler that writes its body with one call.

@@ -26,6 +26,8 @@ const (
 	maxCallTimeout = time.Minute
 	// transferTimeout bounds the transfer of one request or reply.
 	transferTimeout = time.Minute
+	// stallTimeout ends a transfer without progress, if other calls need its part of the budget.
+	stallTimeout = 2 * time.Second
 	// idleTimeout ends a connection or a stream that carries no call.
 	idleTimeout = 10 * time.Minute
 )
@@ -89,6 +91,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &httpserver.Server{
 		SelectHandler: s.newHandlerSelector(ctx), IsAuthenticated: s.admission.isAuthenticated, Workers: s.service.workers, Logger: s.options.Logger,
 		HandlerTimeout:  max(maxCallTimeout, s.options.DefaultTimeout) + s.options.DefaultTimeout,
+		StallPolicy:     s.admission.budget.getStallPolicy(),
 		TransferTimeout: transferTimeout, IdleTimeout: idleTimeout, ShutdownTimeout: s.options.ShutdownTimeout, MaxDiscardedBytes: maxDiscardedBytes,
 	}
 	var watchers sync.WaitGroup

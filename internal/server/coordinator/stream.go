@@ -48,7 +48,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 	}()
 	stopReceiving := func(reason error) {
 		endReason = reason
-		current.stopReceiving()
+		current.body.stopReading()
 	}
 	idleTimer, shutdown := time.NewTimer(idleTimeout), s.shutdown
 	defer idleTimer.Stop()
@@ -102,10 +102,6 @@ func (s *serverStream) receiveCalls(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-func (s *serverStream) stopReceiving() {
-	_ = s.body.controller.SetReadDeadline(time.Unix(1, 0)) // executeStream has checked the support.
 }
 
 func (s *serverStream) startCalls(ctx context.Context, message *encodedRequest) error {

@@ -25,6 +25,8 @@ type http2Output struct {
 	// outputErr is set when the writer has ended.
 	outputErr  error
 	sendWindow int
+	// dataFrameCount counts the frames of pending data.
+	dataFrameCount int
 	// lastReplyDeadline ends the TransferTimeout of the latest reply body.
 	lastReplyDeadline time.Time
 	// senders holds the streams with pending data and room in their windows, in the order of their next frames.
@@ -113,6 +115,7 @@ func (c *http2Connection) encodePendingData() {
 			stream.pendingData = stream.pendingData[byteCount:]
 			stream.sendWindow -= byteCount
 			c.sendWindow -= byteCount
+			c.dataFrameCount++
 		}
 		if c.queueSender(stream); len(stream.pendingData) == 0 {
 			stream.changed.Broadcast()

@@ -209,7 +209,7 @@ func (s *http2Stream) sendFields(fields []hpack.HeaderField, endsReply bool) {
 	s.isReplyEnded = endsReply
 }
 
-// sendBody resets the stream if data is not in the output after TransferTimeout.
+// sendBody resets the stream if data is not in the output after TransferTimeout, or by the StallPolicy.
 func (s *http2Stream) sendBody(data []byte) error {
 	c, deadline := s.connection, time.Now().Add(s.connection.server.TransferTimeout)
 	c.mutex.Lock()
@@ -219,8 +219,13 @@ func (s *http2Stream) sendBody(data []byte) error {
 		c.queueSender(s)
 		c.encodePendingData()
 	}
-	for len(s.pendingData) > 0 {
-		if s.waitForChange(deadline) != nil {
+	for policy := c.server.StallPolicy; len(s.pendingData) > 0; {
+		progress, checkAt := s.getSendProgress(), time.Now().Add(min(policy.Timeout, time.Until(deadline)))
+		var err error
+		for len(s.pendingData) > 0 && err == nil {
+			err = s.waitForChange(checkAt)
+		}
+		if err != nil && (time.Until(deadline) <= 0 || s.isStalledSince(progress) && policy.IsCapacityLow()) {
 			c.resetStream(s.id, http2.ErrCodeCancel)
 		}
 	}

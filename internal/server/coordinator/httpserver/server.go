@@ -45,6 +45,8 @@ type Server struct {
 	TLSConfig *tls.Config
 	// TransferTimeout bounds the transfer of a request body, and that of a reply. IdleTimeout ends a connection without input.
 	TransferTimeout, IdleTimeout time.Duration
+	// StallPolicy applies to replies.
+	StallPolicy StallPolicy
 	// HandlerTimeout is the longest time that an HTTP/1.1 handler takes apart from its transfers.
 	HandlerTimeout time.Duration
 	// ShutdownTimeout bounds the wait for requests in progress.

@@ -81,6 +81,7 @@ func startServer(t *testing.T, changeOptions ...func(*Server)) *testServer {
 	server := &Server{
 		SelectHandler: func(path, _ string) http.Handler { return cmp.Or(handlers[path], http.NotFoundHandler()) }, Workers: workerpool.New(ctx.Done()), Logger: slog.New(slog.DiscardHandler),
 		IsAuthenticated: func(string) bool { return true },
+		StallPolicy:     StallPolicy{Timeout: time.Hour},
 		TransferTimeout: time.Hour, IdleTimeout: time.Hour, ShutdownTimeout: time.Hour, MaxDiscardedBytes: testMaxDiscardedBytes,
 	}
 	for _, change := range changeOptions {

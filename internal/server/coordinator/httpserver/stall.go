@@ -1,0 +1,73 @@
+package httpserver
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// http1ChunkBytes is the unit in which the progress of an HTTP/1.1 reply is observed.
+const http1ChunkBytes = 64 << 10
+
+// StallPolicy ends the transfers of a peer that has stalled, if other requests need the capacity that they hold.
+type StallPolicy struct {
+	// Timeout is the time without progress after which a transfer is stalled.
+	Timeout time.Duration
+	// IsCapacityLow must not block.
+	IsCapacityLow func() bool
+}
+
+// WatchTransfer calls abort once the transfer is stalled while capacity is low, unless stop was called before.
+func (p StallPolicy) WatchTransfer(abort func()) (stop func()) {
+	var isStopped atomic.Bool
+	timer := time.AfterFunc(p.Timeout, func() {
+		for ; !isStopped.Load(); time.Sleep(p.Timeout) {
+			if p.IsCapacityLow() {
+				abort()
+				return
+			}
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		timer.Stop()
+	}
+}
+
+// http1Writer applies a StallPolicy to an HTTP/1.1 reply.
+type http1Writer struct {
+	http.ResponseWriter
+	policy StallPolicy
+}
+
+func (w http1Writer) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w http1Writer) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
+
+func (w http1Writer) Write(data []byte) (writtenBytes int, err error) {
+	for chunk := range slices.Chunk(data, http1ChunkBytes) {
+		stop := w.policy.WatchTransfer(func() {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // It fails only for a closed connection.
+		})
+		count, err := w.ResponseWriter.Write(chunk)
+		stop()
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// sendProgress is what a stream and its connection have sent.
+type sendProgress struct{ pendingBytes, connectionFrameCount int }
+
+func (s *http2Stream) getSendProgress() sendProgress {
+	return sendProgress{len(s.pendingData), s.connection.dataFrameCount}
+}
+
+// isStalledSince is false for a stream that only waits for its turn on a slow connection.
+func (s *http2Stream) isStalledSince(previous sendProgress) bool {
+	current := s.getSendProgress()
+	return current == previous || current.pendingBytes == previous.pendingBytes && s.sendWindow <= 0
+}
