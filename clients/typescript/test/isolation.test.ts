@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { promisify } from "node:util";
 import { Client, putValue } from "../src/index.js";
 import { reserveClosedPort, startCluster } from "./cluster.js";
-import { startMockCoordinator } from "./mock.js";
+import { type MockResponse, startMockCoordinator } from "./mock.js";
 
 test("a generated ID needs no shard but that of the first key", async (t) => {
   const cluster = await startCluster("--shards=3", "--enable-fault-hooks");
@@ -25,8 +25,8 @@ test("a commit that cannot learn the shard count is not committed", async (t) =>
 });
 
 test("calls that wait for an unavailable shard leave half of maxInFlight", { timeout: 30_000 }, async (t) => {
-  const { url } = await startMockCoordinator(t, (call) =>
-    call.case === "read" && call.value.keys.length > 0 ? { case: "error", value: { code: "unavailable", unavailableShard: { shard: 3 } } } : { case: "read", value: {} });
+  const { url } = await startMockCoordinator(t, (call): MockResponse =>
+    call.case === "read" && call.value.keys.length > 0 ? { case: "error", value: { code: "unavailable", unavailableShard: { shard: 3 } } } : { case: "read", value: { items: [] } });
   const client = new Client({ urls: [url], apiToken: "token", timeoutMs: 600_000, maxInFlight: 2 });
   t.after(() => client.close());
   const reads = [0, 1].map(() => client.newSession().read({ keys: ["down"] }));
