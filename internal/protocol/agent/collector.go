@@ -61,20 +61,24 @@ func (a *Agent) proposeResolvedState() {
 	previousTs, lag := a.proposedShard.ResolvedState.GetResolvedTs(), hlc.ConvertDuration(a.config.HistoryRetention)
 	resolvedTs := max(previousTs, max(a.clock.Read(), lag)-lag)
 	var unresolvedVersions []*record.UnresolvedVersion
+	marked := newMarkedAttempts()
 	for k := range a.activeKeys.iterateValues() {
 		for _, v := range k.unsettled {
-			if v.stored.PrepareTs <= resolvedTs {
+			if v.isMarkStored {
+				marked.addVersion(v.stored)
+			} else if v.stored.PrepareTs <= resolvedTs {
 				unresolvedVersions = append(unresolvedVersions, &record.UnresolvedVersion{Key: k.key, Attempt: v.stored.Attempt, PrepareTs: v.stored.PrepareTs})
 			}
 		}
 	}
 	if len(unresolvedVersions) > a.config.MaxUnresolvedVersions {
 		a.countPath(pathUnresolvedVersionsFull)
+		a.startMarking(resolvedTs, len(marked.entries))
 		slices.SortStableFunc(unresolvedVersions, func(x, y *record.UnresolvedVersion) int { return cmp.Compare(x.PrepareTs, y.PrepareTs) })
 		resolvedTs = max(previousTs, unresolvedVersions[a.config.MaxUnresolvedVersions].PrepareTs-1)
 		unresolvedVersions = slices.DeleteFunc(unresolvedVersions, func(unresolved *record.UnresolvedVersion) bool { return unresolved.PrepareTs > resolvedTs })
 	}
-	if len(unresolvedVersions) > 0 {
+	if unresolvedVersions = append(unresolvedVersions, marked.entries...); len(unresolvedVersions) > 0 {
 		a.countPath(pathUnresolvedVersionsListed)
 	}
 	a.proposedShard.ResolvedState = &record.ResolvedState{ResolvedTs: resolvedTs, UnresolvedVersions: unresolvedVersions}

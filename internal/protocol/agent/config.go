@@ -62,7 +62,7 @@ type Config struct {
 	MaxOvertakingDistance int
 	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
 	MaxKeyVersions int
-	// MaxUnresolvedVersions bounds the unresolved versions of G5. At the bound, resolvedTs stops advancing.
+	// MaxUnresolvedVersions bounds the unresolved versions of G5. At the bound, resolvedTs waits until they are marked (G11).
 	MaxUnresolvedVersions int
 	// CacheBytes bounds the memory of idle keys that have entries; others get a 32nd of it.
 	// Those not recently used are evicted.

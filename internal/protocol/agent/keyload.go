@@ -154,6 +154,7 @@ func (l *keyLoad) installRecord() {
 func (a *Agent) isFromDelayedCAS(k *keyState, stored *record.Version) bool {
 	resolvedState := a.proposedShard.ResolvedState
 	return stored.PrepareTs <= resolvedState.GetResolvedTs() && !slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), func(unresolved *record.UnresolvedVersion) bool {
-		return unresolved.Key == k.key && unresolved.PrepareTs == stored.PrepareTs && unresolved.Attempt.Decode() == stored.Attempt.Decode()
+		return unresolved.Key == k.key && unresolved.PrepareTs == stored.PrepareTs && unresolved.Attempt.Decode() == stored.Attempt.Decode() ||
+			coversMarkedVersion(unresolved, stored)
 	})
 }

@@ -140,6 +140,7 @@ func (a *Agent) buildDataRecord(k *keyState) *record.Data {
 func (k *keyState) markWrittenVersions() int {
 	for _, v := range k.unsettled {
 		v.isResolvedByWrite = v.state != versionUndecided
+		v.isMarkedByWrite = v.stored.IsMarked
 	}
 	return len(k.unsettled)
 }
@@ -148,6 +149,7 @@ func (k *keyState) markWrittenVersions() int {
 func (a *Agent) completeWrite(k *keyState, versionCount int) {
 	for _, v := range k.unsettled[:versionCount] {
 		v.isStored = true
+		v.isMarkStored = v.isMarkedByWrite
 		if v.isResolvedByWrite && v.state == versionExpired {
 			a.countPath(pathExpiredVersionRemoved)
 			k.removeUndecided(v, versionDropped)

@@ -56,6 +56,7 @@ const (
 	pathVersionOverwritten
 	pathUnresolvedVersionsListed
 	pathUnresolvedVersionsFull
+	pathVersionMarked
 	pathDelayedVersionDropped
 	pathTombstoneDeleted
 	pathStatusKept
@@ -146,6 +147,7 @@ var pathNames = [pathCount]string{
 	pathVersionOverwritten:        "G9 overwritten version dropped",
 	pathUnresolvedVersionsListed:  "G5 unresolved versions listed",
 	pathUnresolvedVersionsFull:    "G5 resolvedTs held back",
+	pathVersionMarked:             "G11 version marked",
 	pathDelayedVersionDropped:     "G6 unlisted version dropped",
 	pathTombstoneDeleted:          "G6 tombstone deleted",
 	pathStatusKept:                "G7 status record kept",

@@ -44,6 +44,8 @@ type version struct {
 	// isStored reports that the version was loaded, or that a CAS with it has succeeded.
 	isStored          bool
 	isResolvedByWrite bool
+	// isMarkedByWrite reports that the latest CAS has the mark of G11, and isMarkStored that the store has it.
+	isMarkedByWrite, isMarkStored bool
 }
 
 // addedVersion allocates a version with its stored form.
@@ -91,7 +93,7 @@ func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write,
 
 // restoreVersion adds a version of a loaded record.
 func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
-	v := &version{Write: item.NewWrite(stored.Operations), stored: stored, sizeBytes: stored.SizeVT(), key: k, isStored: true}
+	v := &version{Write: item.NewWrite(stored.Operations), stored: stored, sizeBytes: stored.SizeVT(), key: k, isStored: true, isMarkStored: stored.IsMarked}
 	v.OriginTs = hlc.Infinity // V1: a validation may have followed prepareTs.
 	if stored.CommitTs != 0 {
 		k.insertCommitted(v, stored.CommitTs)

@@ -534,7 +534,9 @@ type Version struct {
 	CommitTs   uint64       `protobuf:"fixed64,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	Operations []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The attempt commits at or below this, unless it is 0 (C4).
-	MaxCommitTs   uint64 `protobuf:"fixed64,5,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
+	MaxCommitTs uint64 `protobuf:"fixed64,5,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
+	// No CAS that creates the record sets this, so the unresolved list needs only the attempt (G11).
+	IsMarked      bool `protobuf:"varint,6,opt,name=is_marked,json=isMarked,proto3" json:"is_marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +604,13 @@ func (x *Version) GetMaxCommitTs() uint64 {
 		return x.MaxCommitTs
 	}
 	return 0
+}
+
+func (x *Version) GetIsMarked() bool {
+	if x != nil {
+		return x.IsMarked
+	}
+	return false
 }
 
 // ChunkRun names the immutable chunks with indexes 0 to chunk_count - 1 that one agent wrote.
@@ -900,10 +909,11 @@ func (x *Status) GetDigest() []byte {
 
 // UnresolvedVersion is an unresolved version at or below resolved_ts (G5).
 type UnresolvedVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Attempt       *AttemptRef            `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	PrepareTs     uint64                 `protobuf:"fixed64,3,opt,name=prepare_ts,json=prepareTs,proto3" json:"prepare_ts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is empty, the entry stands for all marked versions of the attempt from prepare_ts on (G11).
+	Key           string      `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Attempt       *AttemptRef `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	PrepareTs     uint64      `protobuf:"fixed64,3,opt,name=prepare_ts,json=prepareTs,proto3" json:"prepare_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,7 +1583,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x05field\x18\x03 \x01(\fR\x05field\x12\x1f\n" +
 	"\vhas_counter\x18\x04 \x01(\bR\n" +
 	"hasCounter\x12\x18\n" +
-	"\acounter\x18\x05 \x01(\x12R\acounter\"\xe0\x01\n" +
+	"\acounter\x18\x05 \x01(\x12R\acounter\"\xfd\x01\n" +
 	"\aVersion\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -1582,7 +1592,8 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
 	"operations\x12\"\n" +
-	"\rmax_commit_ts\x18\x05 \x01(\x06R\vmaxCommitTs\"f\n" +
+	"\rmax_commit_ts\x18\x05 \x01(\x06R\vmaxCommitTs\x12\x1b\n" +
+	"\tis_marked\x18\x06 \x01(\bR\bisMarked\"f\n" +
 	"\bChunkRun\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rserial_number\x18\x02 \x01(\x04R\fserialNumber\x12\x1f\n" +

@@ -73,11 +73,9 @@ func (s *simulation) waitUntilClear(kind string, findLivenessViolation func() st
 func (s *simulation) checkLiveness() {
 	if slices.Contains(s.isCut[:], true) {
 		s.checkProgress("partition-progress")
-		if s.agentConfig.MaxUnresolvedVersions >= unlimited {
-			s.waitUntilClear("partition-collection", s.findCollectableStatus)
-			s.countPath("partition: healthy shards collected")
-			s.checkProgress("partition-progress")
-		}
+		s.waitUntilClear("partition-collection", s.findCollectableStatus)
+		s.countPath("partition: healthy shards collected")
+		s.checkProgress("partition-progress")
 		s.healPartition()
 	}
 	s.checkSnapshotProgress()

@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file marks the versions that overflow the unresolved list (G11). journal/bug-cut-stops-collection.md has the safety argument.
+
+// maxMarkedAttempts keeps the entries of marked versions below 1 MiB, which the other entries can reach by their keys.
+const maxMarkedAttempts = 16384
+
+// markedAttempts builds the entries without a key. Each covers the marked versions of one attempt from its prepareTs on.
+type markedAttempts struct {
+	entries   []*record.UnresolvedVersion
+	byAttempt map[record.Attempt]*record.UnresolvedVersion
+}
+
+func newMarkedAttempts() *markedAttempts {
+	return &markedAttempts{byAttempt: map[record.Attempt]*record.UnresolvedVersion{}}
+}
+
+func (m *markedAttempts) addVersion(stored *record.Version) {
+	entry := m.byAttempt[stored.Attempt.Decode()]
+	if entry == nil {
+		entry = &record.UnresolvedVersion{Attempt: stored.Attempt, PrepareTs: stored.PrepareTs}
+		m.entries, m.byAttempt[stored.Attempt.Decode()] = append(m.entries, entry), entry
+	}
+	entry.PrepareTs = min(entry.PrepareTs, stored.PrepareTs)
+}
+
+func coversMarkedVersion(entry *record.UnresolvedVersion, stored *record.Version) bool {
+	return stored.IsMarked && entry.Key == "" && entry.PrepareTs <= stored.PrepareTs && entry.Attempt.Decode() == stored.Attempt.Decode()
+}
+
+// marking marks versions after an ownership check. They and their intent records were stored before it, so every later owner loads them.
+type marking struct {
+	task
+	agent    *Agent
+	versions []*version
+}
+
+// startMarking selects the versions at or below resolvedTs whose status shard does not answer.
+func (a *Agent) startMarking(resolvedTs hlc.Timestamp, markedAttemptCount int) {
+	m, attempts := &marking{agent: a}, map[*attemptState]bool{}
+	for k := range a.activeKeys.iterateValues() {
+		for _, v := range k.undecided {
+			hasRoom := attempts[v.attempt] || markedAttemptCount+len(attempts) < maxMarkedAttempts
+			if !hasRoom || !v.isStored || v.stored.IsMarked || v.stored.PrepareTs > resolvedTs || !v.attempt.hasLateQuery() {
+				continue
+			}
+			if a.listKey(k); !k.hasPendingIntent() {
+				m.versions, attempts[v.attempt] = append(m.versions, v), true
+			}
+		}
+	}
+	if m.runner = m; len(m.versions) > 0 {
+		a.wakeTask(&m.task)
+	}
+}
+
+func (m *marking) makeProgress() {
+	if m.isEnded = m.agent.waitForOwnershipCheck(&m.task); !m.isEnded {
+		return
+	}
+	for _, v := range m.versions {
+		if v.state == versionUndecided && !v.stored.IsMarked {
+			m.agent.countPath(pathVersionMarked)
+			v.stored.IsMarked = true
+			m.agent.requestWrite(v.key)
+		}
+	}
+}
