@@ -2,6 +2,7 @@ package writer
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -34,6 +35,8 @@ type Config struct {
 	// IgnoresDurations disables V7, so that real-time order holds under any clock faults. It is off because a client of
 	// many shards then validates half of its reads (journal/real-time-order.md). The simulator sets it with such faults.
 	IgnoresDurations bool
+	// SuspectedShards holds, for each shard, whether any Writer that shares it has found the shard down since its last result.
+	SuspectedShards []atomic.Bool
 	// OverloadTable may be shared by Writers with one origin of elapsed time.
 	OverloadTable *OverloadTable
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
@@ -58,6 +61,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		RequestIDStride:   1,
 		IDClock:           idClock,
 		ShardClocks:       make(ShardClocks, shardCount),
+		SuspectedShards:   make([]atomic.Bool, shardCount),
 		OverloadTable:     &OverloadTable{},
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),

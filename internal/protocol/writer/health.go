@@ -71,6 +71,7 @@ func (p *probe) cancelOperation(error) {
 }
 
 func (w *Writer) markShardDown(shard int) {
+	w.config.SuspectedShards[shard].Store(true)
 	if w.shards[shard].isDown {
 		return
 	}
@@ -92,6 +93,9 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	health := &w.shards[shard]
 	outage := w.now - health.lastResultAt
 	health.lastResultAt, health.isDown = w.now, false
+	if isSuspected := &w.config.SuspectedShards[shard]; isSuspected.Load() { // A store for each result would be contended.
+		isSuspected.Store(false)
+	}
 	if health.probe != nil && &health.probe.task != receiver {
 		health.probe.cancelOperation(nil)
 	}

@@ -107,6 +107,7 @@ func TestParkedReadKeepsNoLaterLock(t *testing.T) {
 	h.writer.markShardDown(1)
 	h.replyRead(request, 5, 10)
 	h.expectMessages("Retract 0")
+	h.writer = New(h.writer.config, h) // Another stripe of the same client.
 	require.Nil(t, startReservingRead().GetRead().Reserver)
 }
 

@@ -47,7 +47,7 @@ func (r *Read) ReserveKeys(id record.ID) error {
 
 // newReserver returns nil if the read takes no locks, or if its round will be parked.
 func (r *Read) newReserver() *message.Reserver {
-	isDown := func(index int) bool { return r.writer.shards[r.snapshot.lookups[index].shard].isDown }
+	isDown := func(index int) bool { return r.writer.config.SuspectedShards[r.snapshot.lookups[index].shard].Load() }
 	if r.reservations == nil || slices.ContainsFunc(r.roundLookups, isDown) {
 		return nil
 	}
