@@ -172,7 +172,8 @@ test("bad input is refused, and is not committed", async () => {
   await assert.rejects(client.newSession("AQ" + "A".repeat(34)).commit({ writes }), refusal);
   await assert.rejects(session.commit({ transactionId: "1", writes }), { ...refusal, name: "JubileeError" });
   await assert.rejects(session.commit({ writes }, { signal: AbortSignal.abort() }), { ...refusal, code: "canceled", transactionId: "" });
-  await assert.rejects(new jubilee.Client({ ...options, apiToken: "wrong" }).newSession().commit({ writes }), { name: "OutcomeUnknownError", code: "unauthenticated" });
+  await assert.rejects(new jubilee.Client({ ...options, apiToken: "wrong" }).newSession().commit({ writes }), { name: "NotCommittedError", code: "unauthenticated" });
+  await assert.rejects(new jubilee.Client({ ...options, apiToken: "wrong" }).newSession().commit({ transactionId: generateUuidV7(), writes }), { name: "OutcomeUnknownError", code: "unauthenticated" });
   for (const makeMistake of [
     () => client.newSession("cookie"),
     () => jubilee.putValue("\ud800", ""),
