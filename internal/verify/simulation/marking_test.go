@@ -49,7 +49,7 @@ func TestRaceEntryOfMarkedVersionsDoesNotCoverLateCreate(t *testing.T) {
 		var createCAS *heldBatch
 		s.interceptBatch = func(host *agentHost, batch kv.Batch, _ func([]kv.Result, error)) bool {
 			for _, operation := range batch.Operations {
-				if createCAS == nil && isCAS(operation) && operation.Key == record.GetDataKey(s.keys[0]) {
+				if createCAS == nil && isCAS(operation) && operation.Key == record.GetDataKey(s.keys[3]) {
 					operation.Value = slices.Clone(operation.Value)
 					createCAS = &heldBatch{host: host, batch: kv.Batch{Operations: []kv.Operation{operation}}}
 				}
@@ -58,13 +58,13 @@ func TestRaceEntryOfMarkedVersionsDoesNotCoverLateCreate(t *testing.T) {
 		}
 		outcomes := s.commitUnknownToShardZero()
 		s.runFor(2 * time.Second) // The deletion then overwrites the version (G9).
-		s.True(s.hasMarkedVersion(s.keys[3]))
-		s.requireCommit(s.addClient(), deleteKey(s.keys[0]))
-		s.waitUntilDeleted(s.keys[0])
+		s.True(s.hasMarkedVersion(s.keys[0])) // Its prepareTs is the lower one.
+		s.requireCommit(s.addClient(), deleteKey(s.keys[3]))
+		s.waitUntilDeleted(s.keys[3])
 		s.Positive(createCAS.applyCASes())
 		s.restartAgent(0)
 		outcomes.isStopped = true
-		s.requireCounters(0, 0, 0, 1)
+		s.requireCounters(1, 0, 0, 0)
 	}, shortenUnresolvedList, func(config *agent.Config) { config.CommitWindow = time.Second })
 }
 
