@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
+import { Coordinator } from "../src/coordinator.js";
 import { Client, putValue } from "../src/index.js";
 import { reserveClosedPort, startCluster } from "./cluster.js";
 import { type MockResponse, startMockCoordinator } from "./mock.js";
@@ -31,5 +32,7 @@ test("calls that wait for an unavailable shard leave half of maxInFlight", { tim
   t.after(() => client.close());
   const reads = [0, 1].map(() => client.newSession().read({ keys: ["down"] }));
   await assert.rejects(Promise.race(reads), { code: "unavailable", unavailableShard: 3 });
+  const { mock: sentCalls } = t.mock.method(Coordinator.prototype, "sendCall");
   assert.deepEqual(await client.newSession().read({ keys: [] }), []);
+  assert.equal(sentCalls.calls[0]?.arguments[1].timeoutMs, 250, "the last free slot is not held for a whole first attempt");
 });

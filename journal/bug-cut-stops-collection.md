@@ -1,0 +1,37 @@
+# Metadata grew without bound during a cut
+
+State: fixed.
+
+Found by a model testing a cluster under load.
+
+## Symptom
+
+One shard was cut off with 32 commits of 1,000 keys in progress. After 3 minutes the others held 713,075 tombstones and 208,324 status records, and reads took up to 8.6 s.
+
+## Cause
+
+The undecided versions overflowed the unresolved lists, which stopped resolvedTs (G5).
+
+## Fix
+
+Versions whose status shard does not answer are *marked* in their own records while the list is full, and then share one entry per attempt (G11).
+
+A longer list would only move the limit, and each ownership check reads it. An entry per attempt without marks is unsafe: a delayed CAS can recreate a deleted
+key with a version of an attempt that another key keeps listed. The marks are safe for these reasons:
+
+1. Store versions never repeat, so only a CAS that creates a record can bring back a resolved version. A version is marked only after it was stored, so no such CAS has a mark.
+   G6 removes the unmarked copy, since an entry without a key does not cover it. A tombstone is still kept while an entry names its key.
+2. A version keeps its own entry until a CAS with its mark has succeeded, or the mark was loaded. Later CASes keep the mark.
+3. The version and its intent record were stored before an ownership check of the marking agent. So every later owner loads it before it advances resolvedTs (G10),
+   and every list covers it until it is durably resolved. A deposed agent cannot mark a version that its successor does not know.
+4. G7 compares only attempts, so either kind of entry keeps the status record.
+5. A slow load can return a marked version that was resolved meanwhile. If its status record may be gone, a list has omitted the attempt, and any later entry is that of a
+   duplicate, with a higher prepareTs. So the version is not covered, and the CAS of G6 finds the record changed.
+
+The cost is one more write per marked version, and a new field in the data record. Earlier releases would ignore it, and refuse the data directory and the lease record.
+resolvedTs still stops if more than 16,384 attempts on one shard wait for cut-off shards.
+
+## Test
+
+`TestRaceCollectionPassesFullUnresolvedList`, `TestRaceEntryOfMarkedVersionsDoesNotCoverLateCreate` and `TestRaceAgentMarksNothingWithoutOwnershipCheck`.
+The simulation now requires collection during a partition for every size of the list, and detects six mutations of G11.
