@@ -30,6 +30,7 @@ What failed:
 - The index and the limit alone left 404 commits/s on an overloaded machine. The queue took longer than the orphan timeout, so the other shards aborted each attempt
   before its turn. In the latency model, a full record at three times its capacity commits 106/s without the rule of 0.6 s, and 862/s with it.
 - Refusing new calls only for 0.1 s after such a Prepare let thousands of retries accumulate until their deadlines. The key now admits 0.2 s of its write rate, until a second passes without a refusal.
+- After a cut, clients resume their old calls gradually. Those kept passing the manager's write for 2 s, while it held back 8,000 younger ones, and the key was nearly idle. A long queue now passes with them.
 - A queue of 150 ms starved bounded additions, whose batches are as large as the queue: 90/s in the model, against 730/s with at least 256 waiters.
 
 Cost: a waiting lock is in up to three indexes. A commit that would have waited for more than about 0.6 s can now fail with `ErrOverloaded`.

@@ -103,7 +103,9 @@ func (l *lock) enqueueLock() {
 	k.pinCount++
 	k.locks.insertLock(l)
 	l.isQueued = true
-	l.resetPredecessor()
+	if l.updateIndexes(); l.predecessor == nil { // A Prepare has just searched for it.
+		l.markCandidate()
+	}
 }
 
 func (l *lock) resetPredecessor() {
@@ -116,6 +118,15 @@ func (l *lock) markCandidate() {
 	if l.isQueued && !l.isCandidate {
 		l.isCandidate, l.key.candidates = true, append(l.key.candidates, l)
 	}
+}
+
+// addSuccessor drops the ended requests before successors grows, so that a long wait does not retain all that were refused meanwhile.
+func (l *lock) addSuccessor(successor *lock) {
+	if len(l.successors) == cap(l.successors) {
+		l.successors = slices.DeleteFunc(l.successors, func(other *lock) bool { return other.predecessor != l || !other.isQueued })
+		l.successors = slices.Grow(l.successors, len(l.successors))
+	}
+	l.successors = append(l.successors, successor)
 }
 
 func (l *lock) resetSuccessors() {
@@ -178,7 +189,7 @@ func (l *lock) findPredecessor() *lock {
 		l.predecessor = indexes[prepareLocks].findBlockingLock(l)
 	}
 	if l.predecessor != nil {
-		l.predecessor.successors = append(l.predecessor.successors, l)
+		l.predecessor.addSuccessor(l)
 		l.updateIndexes()
 	}
 	return l.predecessor
@@ -229,6 +240,24 @@ func (a *Agent) markOvertakenLocks(l *lock) {
 			older.getRequest().lastOvertakerSequence = a.lastSequence
 			older.updateRequestIndexes()
 		}
+	}
+}
+
+// extendOvertakingBatches must be called when the Prepare of l executes. A younger waiter must then wait for l in any case, so a long queue
+// behind it may pass too. The older calls of a backlog would otherwise keep that waiter blocked, and the key nearly idle.
+func (a *Agent) extendOvertakingBatches(l *lock) {
+	var passed []*lock
+	for locks := range l.key.indexes[protectedLocks].iterateLists(l.readPart, l.writtenPart) {
+		for _, younger := range locks[locks.countOlderLocks(l):] {
+			if len(younger.successors) >= a.config.MaxOvertakingDistance && younger.prepare != nil && l.conflictsWith(younger) {
+				passed = append(passed, younger)
+			}
+		}
+	}
+	for _, younger := range passed {
+		younger.getRequest().lastOvertakerSequence = a.lastSequence
+		younger.resetSuccessors()
+		a.markChanged(l.key)
 	}
 }
 

@@ -119,3 +119,25 @@ func TestOverloadedKeyRefusesExcessPrepares(t *testing.T) {
 	}
 	require.Less(t, time.Duration(h.agent.requests.length)*commitLatency, h.agent.config.GuardWindow)
 }
+
+func TestWriteThatOlderConditionsKeepPassingDoesNotHoldBackQueue(t *testing.T) {
+	const manager, waiterCount = transaction(10), 300
+	h := newHarness(nil)
+	t1.sendPrepare(requireAbsent("manager")).run(h)
+	manager.sendPrepare(deleteField("manager")).run(h)
+	(manager + 1).sendPrepare(requireAbsent("manager")).run(h)
+	h.events = nil
+	h.queuePrepares(manager+2, waiterCount, requireAbsent("manager"))
+	h.runUntilIdle()
+	require.Empty(t, h.listReceivers("prepared"))
+
+	t2.sendPrepare(requireAbsent("manager")).run(h)
+	holders := append(h.listReceivers("prepared"), t1, manager+1)
+	require.Len(t, holders, waiterCount+3)
+	h.events = nil
+	h.queuePrepares(1000, 1, requireAbsent("manager"))
+	for _, holder := range holders {
+		holder.sendCommit().run(h)
+	}
+	require.Equal(t, []transaction{manager}, h.listReceivers("prepared"))
+}

@@ -63,6 +63,7 @@ func (r *prepareRequest) waitForLocks() bool {
 	}
 	for index := range r.keys {
 		p := &r.keys[index]
+		r.agent.extendOvertakingBatches(&p.lock)
 		if r.agent.markOvertakenLocks(&p.lock); p.isQueued && p.isUpdatePrepare() {
 			p.key.prepareLoad.grantCount++
 		}
