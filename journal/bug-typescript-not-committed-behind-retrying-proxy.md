@@ -27,8 +27,7 @@ A generated ID that was never sent is not returned, since it could still commit.
 
 The cost: a commit that is refused as overloaded until its timeout needs a retry with its ID, or a `settle`.
 
-One case remains. With a clock that is too far ahead, a proxy could hold a hidden copy of a client's first commit until the cluster's time has caught up, and
-that copy would commit too. Only an ID from the cluster before the first commit excludes that.
+The replacement of an ID from the future has [an open bug](bug-typescript-future-id-replaced.md).
 
 ## Test
 

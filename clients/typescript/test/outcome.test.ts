@@ -48,6 +48,18 @@ for (const [clockErrorMs, expectedCount] of [[-3_600_000, 2], [3_600_000, 2], [-
   });
 }
 
+test("known bug typescript-future-id-replaced: a delayed copy does not apply a commit twice", async (t) => {
+  const [clusterTime, receivedIds] = [Date.now(), new Set<string>()];
+  const { url } = await startMockCoordinator(t, (call) => {
+    if (call.case !== "commit") return { case: "newTransactionId", value: { transactionId: generateUuidV7({ msecs: clusterTime }) } };
+    receivedIds.add(call.value.transactionId); // A copy of each commits once the cluster's time has reached it.
+    return getIdTime(call.value.transactionId) > clusterTime + 600_000 ? newError("out_of_range") : committed;
+  });
+  t.mock.method(Date, "now", () => clusterTime + 601_000);
+  await newSession(url).commit(request);
+  assert.throws(() => assert.equal(receivedIds.size, 1), "the bug is fixed: remove the expected failure");
+});
+
 test("a reply renews a token of the same timestamp", async (t) => {
   const [oldToken, sessionToken] = ["AQ".padEnd(35, "A") + "B", "AQ".padEnd(35, "A") + "C"];
   const session = newSession((await startMockCoordinator(t, () => ({ case: "read", value: { sessionToken } }))).url);
