@@ -10,6 +10,10 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
+// minBootstrapUptime exceeds the time that a running node needs to replace a dead connection. An erased node
+// learns of added nodes only when they connect.
+const minBootstrapUptime = 5 * time.Second
+
 // Bootstrap starts the shards of which no replica has data as empty ones, and returns them once they
 // serve. It first waits for every node that is not marked dead, since one may know where their data is.
 func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
@@ -21,6 +25,9 @@ func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
 		status := c.GetClusterStatus(ctx, nil)
 		if index := slices.IndexFunc(status.Nodes, func(node NodeReport) bool { return node.Status == nil && !node.IsDead }); index >= 0 {
 			return fmt.Errorf("a node does not answer: %s", status.Nodes[index].Error)
+		}
+		if index := slices.IndexFunc(status.Nodes, hasJustStarted); index >= 0 {
+			return fmt.Errorf("node %d has run for less than %s", status.Nodes[index].ID, minBootstrapUptime)
 		}
 		for node, generations := range status.selectEmptyShards() {
 			options := &adminpb.BootstrapOptions{ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro()}
@@ -38,6 +45,10 @@ func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
 	})
 	slices.Sort(shards)
 	return slices.Compact(shards), err
+}
+
+func hasJustStarted(node NodeReport) bool {
+	return node.Status != nil && node.Status.UptimeSeconds < minBootstrapUptime.Seconds()
 }
 
 // selectEmptyShards assigns each shard of which no node has data to one node that awaits its bootstrap. It

@@ -89,11 +89,10 @@ func TestAddedNodePreventsABootstrapOfItsShards(t *testing.T) {
 	client, err := admin.NewClient(c.Config)
 	require.NoError(t, err)
 	defer client.Close()
-	c.waitForStatus("the initial nodes run", func(status *admin.ClusterStatus) bool { return status.ReachableNodeCount == 4 })
 	var shards []int
 	for len(shards) == 0 {
 		require.NoError(t, c.ctx.Err())
-		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 		shards, err = client.Bootstrap(ctx)
 		cancel()
 		require.Error(t, err, "the shards of the added node wait for accept-loss")
