@@ -34,6 +34,9 @@ func (c *cluster) newLoadConfig(keyPrefix string) kvtest.LoadConfig {
 func (c *cluster) startWorkload() *workload {
 	c.t.Helper()
 	config := c.newLoadConfig("cold/")
+	if isClockSimulated() { // It advances only while all clients pause.
+		config.Interval = time.Millisecond
+	}
 	w := &workload{cluster: c, cold: kvtest.StartLoad(config)}
 	err := w.cold.WaitForWrites(100)
 	w.cold.Stop()

@@ -54,7 +54,12 @@ func removeFiles(pattern string) dataLoss {
 }
 
 // checkRebuild damages the disk of the leader of shard 0 under load. The rebuilt node must lead again.
-func checkRebuild(t *testing.T, damage dataLoss) *machine {
+func checkRebuild(t *testing.T, damage dataLoss) (damaged *machine) {
+	runWithSimulatedClock(t, func(t *testing.T) { damaged = runRebuild(t, damage) })
+	return damaged
+}
+
+func runRebuild(t *testing.T, damage dataLoss) *machine {
 	c, load := startLoadedCluster(t)
 	oldImage := c.machines[nodeA].disk.TakeImage()
 	c.waitUntilLogsAreTruncated(nodeA)

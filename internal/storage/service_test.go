@@ -11,7 +11,7 @@ import (
 
 // startLoadedCluster starts a parallel test with three nodes, three shards and a workload.
 func startLoadedCluster(t *testing.T) (*cluster, *workload) {
-	t.Parallel()
+	markParallel(t)
 	c := startClusterWithOptions(t, clusterOptions{shardCount: 3})
 	return c, c.startWorkload()
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -252,18 +253,20 @@ func (c *testCluster) waitUntilPreImagesAreDeleted() {
 
 func TestAbandonedBackupExpiresAndLeavesNothing(t *testing.T) {
 	t.Parallel()
-	c, path, options := startCluster(t, 2), t.TempDir(), newOptions()
-	c.importLines(generateLines(20))
-	options.Lease = 8 * time.Second
-	_, err := c.WriteBackup(t.Context(), path, ShardRange{0, 0}, options)
-	require.NoError(t, err)
-	c.changeAllKeys(20)
-	require.Eventually(t, func() bool { return len(c.listStoreKeys(record.PreImageKeyPrefix)) > 0 }, testTimeout, 10*time.Millisecond)
-	c.waitUntilPreImagesAreDeleted()
-	require.Eventually(t, func() bool { return len(c.listStoreKeys(record.DataKeyPrefix)) == 20 }, testTimeout, 10*time.Millisecond, "tombstones remain")
-	_, err = c.WriteBackup(t.Context(), path, c.getAllShards(), newResumeOptions())
-	require.ErrorIs(t, err, ErrSnapshotLost)
-	require.NoFileExists(t, filepath.Join(path, manifestName))
+	synctest.Test(t, func(t *testing.T) { // The lease cannot expire while the commits wait for a CPU.
+		c, path, options := startCluster(t, 2), t.TempDir(), newOptions()
+		c.importLines(generateLines(20))
+		options.Lease = 8 * time.Second
+		_, err := c.WriteBackup(t.Context(), path, ShardRange{0, 0}, options)
+		require.NoError(t, err)
+		c.changeAllKeys(20)
+		require.Eventually(t, func() bool { return len(c.listStoreKeys(record.PreImageKeyPrefix)) > 0 }, testTimeout, 10*time.Millisecond)
+		c.waitUntilPreImagesAreDeleted()
+		require.Eventually(t, func() bool { return len(c.listStoreKeys(record.DataKeyPrefix)) == 20 }, testTimeout, 10*time.Millisecond, "tombstones remain")
+		_, err = c.WriteBackup(t.Context(), path, c.getAllShards(), newResumeOptions())
+		require.ErrorIs(t, err, ErrSnapshotLost)
+		require.NoFileExists(t, filepath.Join(path, manifestName))
+	})
 }
 
 func TestUnreachableShardFailsTheBackupByName(t *testing.T) {
