@@ -97,6 +97,7 @@ A reviewer then saw that one wide call alone has 8 requests. The counts now leav
 Under the race detector, three tests of the coordinator were then refused, with 200 callers of large values on one node. So the share now applies only with more than three nodes, and the test of many small clients
 has six nodes instead of three. Three nodes with hundreds of clients thus have only their windows. A node that reported its number of clients would be the better rule.
 A busy client can still see some seconds of refusals when the disks of its nodes become much slower, until few enough requests remain.
+Both rules were later replaced: see [many clients](bug-many-clients-collapse.md) and [the normal latency](bug-replication-latency-never-relearned.md).
 
 ## One budget per node
 

@@ -3,31 +3,83 @@ package delay
 import "time"
 
 const (
-	// There is no queue once idleSampleCount consecutive samples had fewer than minQueueLength requests in progress.
-	minQueueLength, idleSampleCount = 8, 8
+	// MinQueueLength is the least number of requests in progress that can be a queue.
+	MinQueueLength = 8
+	// There is no queue once idleSampleCount consecutive samples had fewer.
+	idleSampleCount = 8
 	// baseSmoothing is the number of such samples over which the normal latency rises.
 	baseSmoothing = 4
+	// A run is a sequence of samples that all have minRunDelay. It counts from minRunLength samples.
+	minRunDelay, minRunLength = 20 * time.Millisecond, 3
+	// minAssumptionDuration is the shortest run that starts an assumption.
+	minAssumptionDuration = 5 * time.Second
+	// A run of withdrawalDuration plus twice the assumed latency ends an assumption.
+	withdrawalDuration = 2 * time.Second
+	// assumedExcessWeight multiplies the excess over an assumed latency, so that a wrong assumption adds little to a queue.
+	assumedExcessWeight = 2
 )
 
 // Base holds the normal latency of one kind of request. The zero value is ready to use.
 type Base struct {
+	// latency was measured without a queue.
 	latency time.Duration
 	// loadedCount is the number of further samples with few requests until there is no queue.
 	loadedCount int
+	// assumedLatency counts as normal while it exceeds latency. See reviewAssumption.
+	assumedLatency time.Duration
+	run            delayRun
+}
+
+type delayRun struct {
+	startedAt, minLatency time.Duration
+	length                int
 }
 
 // MeasureDelay adds the latency of one of requestCount requests in progress, and returns its excess over twice the normal one.
-// That falls at once, but rises only while requests are few. So a slow disk or a distant peer does not count as a queue,
-// and a queue that lasts does not become normal.
-func (b *Base) MeasureDelay(latency time.Duration, requestCount int) time.Duration {
-	if b.latency == 0 || latency < b.latency {
+// That falls at once. It rises while requests are few, or if a delay persists. So a slow disk or a distant peer does not
+// count as a queue. Flow control keeps a queue below maxQueueDelay.
+func (b *Base) MeasureDelay(latency time.Duration, requestCount int, maxQueueDelay, now time.Duration) time.Duration {
+	if b.assumedLatency = min(b.assumedLatency, latency); b.latency == 0 || latency < b.latency {
 		b.latency = max(latency, 1)
 	}
-	if b.loadedCount = max(b.loadedCount-1, 0); requestCount >= minQueueLength {
+	if b.loadedCount = max(b.loadedCount-1, 0); requestCount >= MinQueueLength {
 		b.loadedCount = idleSampleCount
 	} else if b.loadedCount == 0 {
 		b.latency += (latency - b.latency) / baseSmoothing
+		b.run = delayRun{}
 		return 0
 	}
-	return max(latency-2*b.latency, 0)
+	b.reviewAssumption(latency, maxQueueDelay, now)
+	return b.getExcess(latency)
+}
+
+func (b *Base) getExcess(latency time.Duration) time.Duration {
+	return max(min(latency-2*b.latency, assumedExcessWeight*(latency-2*b.assumedLatency)), 0)
+}
+
+// reviewAssumption assumes that a persistent delay is normal, which admits more requests. A slow resource then keeps its
+// latency, but a queue grows, and that withdraws the assumption. An assumption never builds on another, so a sustained
+// overload cannot raise the normal latency without bound.
+func (b *Base) reviewAssumption(latency, maxQueueDelay, now time.Duration) {
+	if b.getExcess(latency) < minRunDelay {
+		b.run = delayRun{}
+		return
+	}
+	if b.run.length == 0 {
+		b.run = delayRun{startedAt: now, minLatency: latency}
+	}
+	b.run.length, b.run.minLatency = b.run.length+1, min(b.run.minLatency, latency)
+	switch duration, isAssumed := now-b.run.startedAt, b.assumedLatency > b.latency; {
+	case b.run.length < minRunLength:
+	case isAssumed && duration >= withdrawalDuration+2*b.assumedLatency:
+		b.assumedLatency, b.run = 0, delayRun{}
+	case !isAssumed && duration >= b.getAssumptionDuration(maxQueueDelay):
+		b.assumedLatency, b.run = b.run.minLatency, delayRun{}
+	}
+}
+
+// getAssumptionDuration is longer for a delay below maxQueueDelay, which is weaker evidence against a queue.
+func (b *Base) getAssumptionDuration(maxQueueDelay time.Duration) time.Duration {
+	minDelay := min(max(b.getExcess(b.run.minLatency), minRunDelay), maxQueueDelay)
+	return time.Duration(float64(minAssumptionDuration) * float64(maxQueueDelay) / float64(minDelay))
 }

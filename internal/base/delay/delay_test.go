@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const maxQueueDelay = 350 * time.Millisecond
+
 func TestMeterRisesWithTimeAndFallsAtOnce(t *testing.T) {
 	var m Meter
 	now := time.Hour
@@ -27,15 +29,41 @@ func TestMeterRisesWithTimeAndFallsAtOnce(t *testing.T) {
 
 func TestBaseRisesOnlyWhileRequestsAreFew(t *testing.T) {
 	var b Base
-	require.Zero(t, b.MeasureDelay(10*time.Millisecond, minQueueLength))
+	require.Zero(t, b.MeasureDelay(10*time.Millisecond, MinQueueLength, maxQueueDelay, 0))
 	for range 100 {
-		require.Equal(t, 980*time.Millisecond, b.MeasureDelay(time.Second, minQueueLength))
+		require.Equal(t, 980*time.Millisecond, b.MeasureDelay(time.Second, MinQueueLength, maxQueueDelay, 0))
 	}
 	for range idleSampleCount - 1 {
-		require.Positive(t, b.MeasureDelay(time.Second, minQueueLength-1))
+		require.Positive(t, b.MeasureDelay(time.Second, MinQueueLength-1, maxQueueDelay, 0))
 	}
 	for range baseSmoothing {
-		require.Zero(t, b.MeasureDelay(time.Second, minQueueLength-1))
+		require.Zero(t, b.MeasureDelay(time.Second, MinQueueLength-1, maxQueueDelay, 0))
 	}
-	require.Zero(t, b.MeasureDelay(time.Second, minQueueLength))
+	require.Zero(t, b.MeasureDelay(time.Second, MinQueueLength, maxQueueDelay, 0))
+}
+
+func TestBaseLearnsALatencyThatDoesNotDependOnTheLoad(t *testing.T) {
+	var b Base
+	now := time.Duration(0)
+	for _, latency := range []time.Duration{time.Millisecond, 130 * time.Millisecond, time.Second} {
+		for endsAt := now + 20*time.Second; now < endsAt; now += 10 * time.Millisecond {
+			b.MeasureDelay(latency, 100, maxQueueDelay, now)
+		}
+		require.Zero(t, b.MeasureDelay(2*latency, 100, maxQueueDelay, now))
+	}
+}
+
+// The clients hold the delay at target, so the latency follows each rise of the normal one.
+func TestSustainedQueueDoesNotBecomeNormal(t *testing.T) {
+	const target = 100 * time.Millisecond
+	var b Base
+	latency := time.Millisecond
+	for now := time.Duration(0); now < 10*time.Minute; now += 10 * time.Millisecond {
+		if b.MeasureDelay(latency, 100, maxQueueDelay, now) < target {
+			latency += 5 * time.Millisecond
+		} else {
+			latency -= 5 * time.Millisecond
+		}
+		require.Less(t, latency, 3*target)
+	}
 }

@@ -18,8 +18,7 @@ const (
 	minSheddingWait = time.Second
 	// maxBriefCongestion is the time in which a node that has become slow gives up its leaders.
 	maxBriefCongestion = 2 * time.Second
-	// replicaCount nodes can be slow together because of one disk or machine. A cluster of that size has no admitted share: its
-	// clients are seldom so many, and a client cannot tell their queue from its own.
+	// replicaCount nodes can be slow together because of one disk or machine.
 	replicaCount = 3
 	// For sheddingDuration after a refusal, a call waits at an overloaded gate only if it is expected to start within sheddingWait.
 	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
@@ -85,7 +84,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
 		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(now), now) &&
-			h.nodes.knownCount.Load() > replicaCount && h.isOverloaded(&found.gate, replicaCount+1, now) {
+			found.hasManyClients() && h.isOverloaded(&found.gate, replicaCount+1, now) {
 			h.shedder.extendShedding(now)
 			return reserved[:0], found.wrapError(shard, errShed)
 		}

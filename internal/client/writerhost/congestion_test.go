@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -129,12 +130,10 @@ func TestSaturatedClusterDoesNotCollapse(t *testing.T) {
 // One request of each client is more than a node serves in its target delay, so windows alone cannot hold its queue.
 func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, rate = 6, 2400
+		const nodeCount, rate = 3, 1200
 		m := newModel(t, nodeCount, 160)
 		m.offerLoad(rate, baselineDuration, nil)
-		for _, node := range m.nodes {
-			node.messageCost.Store(int64(2*baselineDuration) / int64(sumCounts(node.takeMessageCounts())))
-		}
+		m.halveCapacity()
 		m.offerLoad(rate, saturationTransient, nil)
 		_, calls := m.offerLoad(rate, steadyDuration, nil)
 		m.offerLoad(rate/4, 2*time.Second, nil)
@@ -145,6 +144,29 @@ func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
 		assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
 		assert.Equal(t, 1.0, laterCalls.getDoneShare())
 	})
+}
+
+// The nodes repeatedly assume that their queueing is normal, and withdraw that.
+func TestLongOverloadDoesNotBecomeNormal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 400
+		m := newModel(t, 3, 40)
+		m.offerLoad(rate, baselineDuration, nil)
+		m.halveCapacity()
+		m.offerLoad(rate, 30*time.Second, nil)
+		_, calls := m.offerLoad(rate, time.Minute, nil)
+		m.group.Wait()
+		t.Log(calls)
+		calls.requireNoCollapse(t)
+		assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
+	})
+}
+
+// halveCapacity lets each node handle half of the messages that it has received in baselineDuration.
+func (m *model) halveCapacity() {
+	for _, node := range m.nodes {
+		node.messageCost.Store(int64(2*baselineDuration) / int64(sumCounts(node.takeMessageCounts())))
+	}
 }
 
 func TestStallingNodeCausesNoFailure(t *testing.T) {
@@ -169,8 +191,8 @@ func TestBriefSaturationOfANodeDelaysItsCalls(t *testing.T) {
 		target.messageCost.Store(0)
 		_, after := m.offerLoad(rate, time.Second, nil)
 		m.group.Wait()
-		assert.Greater(t, during.getDoneShare(), 0.98, during)
-		assert.Greater(t, after.getDoneShare(), 0.98, after)
+		assert.Equal(t, 1.0, during.getDoneShare(), during)
+		assert.Equal(t, 1.0, after.getDoneShare(), after)
 	})
 }
 
@@ -184,7 +206,7 @@ func TestSlowDisksCauseNoRefusalOfALightLoad(t *testing.T) {
 		_, calls := m.offerLoad(2, time.Minute, nil)
 		m.group.Wait()
 		assert.Empty(t, calls.refusalLatencies)
-		assert.Greater(t, calls.getDoneShare(), 0.9, calls)
+		assert.Equal(t, 1.0, calls.getDoneShare(), calls)
 	})
 }
 
@@ -230,4 +252,59 @@ func TestJitterCausesNoFailure(t *testing.T) {
 		return nil
 	})
 	assert.Equal(t, 1.0, result.others.getDoneShare())
+}
+
+// The least windows of these clients keep more than a few requests in progress on each node.
+func TestLightLoadOfManyClientsResumesOnSlowerDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 200
+		m := newModel(t, 3, 16)
+		m.hasUniqueKeys = true // Two such slow commits in turn would exceed modelCallTimeout.
+		m.offerLoad(rate, baselineDuration, nil)
+		for _, diskDelay := range []time.Duration{130 * time.Millisecond, 600 * time.Millisecond} {
+			for _, node := range m.nodes {
+				node.diskDelay.Store(int64(diskDelay))
+			}
+			m.offerLoad(rate, 30*time.Second, nil)
+			_, calls := m.offerLoad(rate, 10*time.Second, nil)
+			m.offerLoad(rate, modelCallTimeout, nil)
+			synctest.Wait()
+			t.Log(calls)
+			assert.Equal(t, 1.0, calls.getDoneShare(), "disk delay %s", diskDelay)
+		}
+		m.group.Wait()
+	})
+}
+
+// Their windows bound the queue, so these callers only wait.
+func TestFewClientsOfSlowNodesAreNotRefused(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, nodeCount, 2)
+			m.offerLoad(100, baselineDuration, nil)
+			for _, node := range m.nodes {
+				node.diskDelay.Store(int64(300 * time.Millisecond))
+			}
+			for caller := range 16 {
+				m.group.Go(func() {
+					for index := range 10 {
+						keys := map[string]bool{}
+						for keyIndex := range modelKeysPerCall {
+							keys[fmt.Sprint(caller, "/", index, "/", keyIndex)] = true
+						}
+						assert.NotErrorIs(t, m.clients[caller%2].runCall(keys, true), writer.ErrOverloaded, "%d nodes", nodeCount)
+					}
+				})
+			}
+			m.group.Wait()
+		})
+	}
+}
+
+func TestReplyToAReadCarriesTheRemainingTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 3, 1)
+		assert.NoError(t, m.clients[0].runCall(map[string]bool{"key": true}, false))
+		assert.InDelta(t, (modelCallTimeout - 2*modelStoreDelay).Milliseconds(), m.replyTimeoutMs.Load(), 6)
+	})
 }

@@ -47,6 +47,10 @@ type model struct {
 	nodes     []*process // By node ID minus 1.
 	clients   []*process
 	group     sync.WaitGroup
+	// hasUniqueKeys makes offerLoad free of conflicts.
+	hasUniqueKeys bool
+	// replyTimeoutMs is the TimeoutMs of the latest reply to a Read.
+	replyTimeoutMs atomic.Uint32
 }
 
 // process is a node or a client. It handles its input in arrival order.
@@ -154,7 +158,9 @@ func (p *process) sendMessage(address agent.Address, m *message.Message) {
 	} else {
 		receiver = p.clients[index-len(p.nodes)]
 	}
-	receiver.countMessage(p, m)
+	if receiver.countMessage(p, m); m.GetReadReply() != nil {
+		p.replyTimeoutMs.Store(m.TimeoutMs)
+	}
 	jitter := time.Duration(rand.ExpFloat64() * float64(p.meanJitter.Load()))
 	receiver.postWork(p.getRemainingStall()+modelNetworkDelay+jitter, func() {
 		time.Sleep(time.Duration(receiver.messageCost.Load()))
@@ -268,6 +274,9 @@ func (m *model) offerLoad(rate int, duration time.Duration, target *process) (af
 		client, group, keys := m.clients[random.IntN(len(m.clients))], others, map[string]bool{}
 		for len(keys) < modelKeysPerCall {
 			key := fmt.Sprint("key/", ranks.Uint64())
+			if m.hasUniqueKeys {
+				key = fmt.Sprint("key/", random.Uint64())
+			}
 			keys[key] = true
 			if client == target || m.nodes[m.getLeader(record.GetKeyShard(key, m.placement.GetShardCount()))-1] == target {
 				group = affected

@@ -28,8 +28,6 @@ type nodeTable struct {
 	// congestedCount is the result of countCongestedNodes until the time.Duration countExpiresAt.
 	congestedCount atomic.Int64
 	countExpiresAt atomic.Int64
-	// knownCount is the length of byID.
-	knownCount atomic.Int64
 	// mutex serializes all changes. byID holds every node that has served a shard.
 	mutex sync.Mutex
 	byID  map[topology.NodeID]*node
@@ -47,7 +45,6 @@ func (h *Host) findNode(shard int) (found *node, expectedReplyInterval time.Dura
 		found = &node{id: id, nodeGate: nodeGate{client: &h.gate}}
 		found.limit.Store(initialLimit)
 		found.peer.Observer, h.nodes.byID[id] = &found.nodeGate, found
-		h.nodes.knownCount.Add(1)
 	}
 	h.nodes.byShard[shard].Store(found)
 	return found, expectedReplyInterval

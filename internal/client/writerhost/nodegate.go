@@ -16,6 +16,8 @@ const (
 	// A window above initialLimit also shrinks when its replies are late by denseReplyDelay. So many requests
 	// can queue in one connection, where the node does not see them, and their replies average out the noise.
 	denseReplyDelay = 50 * time.Millisecond
+	// The windows and the admitted share keep the delay of the replies below maxReplyDelay.
+	maxReplyDelay = 700 * time.Millisecond
 	// Above sparseTarget, each halvingDelay of queueing halves the share of the calls that start, up to maxHalvings times.
 	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
@@ -31,6 +33,8 @@ type nodeGate struct {
 	client *clientGate
 	// These are time.Durations. queueing is the latest report.
 	queueing, reportedAt atomic.Int64
+	// clientCount belongs to the latest report.
+	clientCount atomic.Uint32
 
 	keyLoad             float64
 	keyLoadAt           time.Duration
@@ -53,9 +57,9 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 	// At the least limit, one wide call is in progress, however many requests it has.
 	requestCount := int(min(n.client.usedCost.Load(), n.client.limit.Load()) / requestCost)
 	if sample.Latency > 0 && sample.IsWrite {
-		replyDelay = n.writeBase.MeasureDelay(sample.Latency, requestCount)
+		replyDelay = n.writeBase.MeasureDelay(sample.Latency, requestCount, maxReplyDelay, now)
 	} else if sample.Latency > 0 {
-		replyDelay = n.readBase.MeasureDelay(sample.Latency, requestCount)
+		replyDelay = n.readBase.MeasureDelay(sample.Latency, requestCount, maxReplyDelay, now)
 	}
 	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.
 		sample.Queueing = max(sample.Queueing, replyDelay/2)
@@ -78,8 +82,14 @@ func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) f
 	}
 	n.queueing.Store(int64(sample.Queueing))
 	n.reportedAt.Store(int64(now))
+	n.clientCount.Store(sample.ClientCount)
 	size := math.Log2(float64(min(max(n.usedCost.Load(), minLimit), initialLimit))/minLimit) / math.Log2(initialLimit/minLimit)
 	return max(n.keyLoad, float64(sample.Queueing)/(float64(sparseTarget)-size*float64(sparseTarget-denseTarget)))
+}
+
+// hasManyClients reports whether the least windows of the node's clients can form a queue. Otherwise the windows suffice.
+func (n *nodeGate) hasManyClients() bool {
+	return n.clientCount.Load() >= delay.MinQueueLength*requestCost/minLimit
 }
 
 // getAdmittedShare returns the share of the calls with timeout that may start. It is below 1 if the node has so many

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ const (
 	pingInterval = 200 * time.Millisecond
 	// maxMissedRounds is the number of rounds without a relayed answer after which a detour is abandoned.
 	maxMissedRounds = 3
+	// Up to maxTransferRounds in succession are skipped while the pings wait behind large frames.
+	maxTransferRounds = 25
 	// Without a request for a node, the search for a relay stops after maxSearchRounds, and all pings after maxIdleRounds.
 	maxSearchRounds = 15
 	maxIdleRounds   = 150
@@ -31,8 +34,8 @@ type pathState struct {
 	relay      atomic.Uint32
 	idleRounds atomic.Int32
 	// The remaining fields are guarded by detourTable.mutex. The first two are the result of the direct pings.
-	isDirect, hasTimedOut    bool
-	roundCount, missedRounds int
+	isDirect, hasTimedOut                    bool
+	roundCount, missedRounds, transferRounds int
 }
 
 // detourTable routes around a partial partition. It pings a node that may be unreachable: directly, and after
@@ -43,6 +46,7 @@ type detourTable struct {
 	// sendPing asks relay, which may be destination itself, for an answer of destination. It must not block.
 	sendPing       func(relay, destination topology.NodeID)
 	isClosed       func() bool
+	isTransferring func(topology.NodeID) bool
 	placement      atomic.Pointer[topology.Placement]
 	isLargeCluster atomic.Bool
 
@@ -106,6 +110,14 @@ func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 		return
 	}
 	time.AfterFunc(pingInterval, func() { d.runRound(node, path) })
+	if path.transferRounds < maxTransferRounds && d.isTransferring(cmp.Or(path.relay.Load(), node)) {
+		path.transferRounds++
+		d.sendPing(node, node)
+		if relay := path.relay.Load(); relay != 0 {
+			d.sendPing(relay, node)
+		}
+		return
+	}
 	path.hasTimedOut, path.roundCount = true, path.roundCount+1
 	d.sendPing(node, node)
 	if path.missedRounds++; path.missedRounds > maxMissedRounds {
@@ -155,8 +167,8 @@ func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isNewDetour boo
 	case relay == node:
 		path.isDirect, path.hasTimedOut = true, false
 		path.relay.Store(0)
-	case path.missedRounds > 0:
-		path.missedRounds = 0
+	case relay == path.relay.Load() || path.relay.Load() == 0 && path.missedRounds > 0 || path.missedRounds > 1:
+		path.missedRounds, path.transferRounds = 0, 0
 		return path.relay.Swap(relay) != relay
 	}
 	return false

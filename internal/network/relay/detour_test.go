@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,15 +15,17 @@ import (
 // pingNetwork answers the pings of a client to 400 nodes, in simulated time.
 type pingNetwork struct {
 	detourTable
-	stateMutex     sync.Mutex
-	isDelivered    func(relay, destination topology.NodeID) bool
-	contactedNodes map[topology.NodeID]bool
+	stateMutex       sync.Mutex
+	isDelivered      func(relay, destination topology.NodeID) bool
+	contactedNodes   map[topology.NodeID]bool
+	transferringNode atomic.Uint32
 }
 
 func newPingNetwork(t *testing.T) *pingNetwork {
 	n := &pingNetwork{contactedNodes: map[topology.NodeID]bool{}}
 	n.placement.Store(topology.NewPlacement(topology.NewConfig(2000, time.Minute, make([]string, 400), nil)))
 	n.isClosed = func() bool { return t.Context().Err() != nil }
+	n.isTransferring = func(node topology.NodeID) bool { return node == n.transferringNode.Load() }
 	n.sendPing = func(relay, destination topology.NodeID) {
 		n.stateMutex.Lock()
 		defer n.stateMutex.Unlock()
@@ -54,6 +57,17 @@ func TestDetourFollowsTheWorkingPath(t *testing.T) {
 		}
 		require.Zero(t, n.requestNode(time.Second, func(_, _ topology.NodeID) bool { return true }))
 		require.Zero(t, n.pathCount.Load())
+	})
+}
+
+func TestDetourOutlastsALargeTransferButNotAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newPingNetwork(t)
+		first := n.requestNode(time.Second, func(relay, _ topology.NodeID) bool { return relay != 1 })
+		n.transferringNode.Store(first)
+		isOther := func(relay, _ topology.NodeID) bool { return relay != 1 && relay != first }
+		require.Equal(t, first, n.requestNode(4*time.Second, isOther))
+		require.NotContains(t, []topology.NodeID{0, first}, n.requestNode(2*time.Second, isOther))
 	})
 }
 

@@ -75,6 +75,7 @@ func NewSender(config Config) *Sender {
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	s := &Sender{config: config, tuning: config.Tuning.FillDefaults(), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
+	s.detours.isTransferring = config.Transport.IsTransferring
 	s.isActive.Store(true) // A new client of a busy cluster must not dial every node.
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)
@@ -146,7 +147,7 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	network, g := s.config.Transport, s.grid.Load()
 	request, _ := payload.(*message.Message)
 	if relay := s.detours.getRelay(node); relay != 0 && isRelayable(request) {
-		return network.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
+		return sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 	}
 	m := g.members[node]
 	if m == nil || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {

@@ -81,13 +81,11 @@ func executeRequest(connection *transport.Connection, originID uint32, received 
 func (s *Server) forwardRequest(origin *transport.Connection, received *envelope) {
 	network, node := s.config.Transport, received.address
 	received.hop, received.address = hopForward, uint32(origin.GetID())
-	if origin.GetID() <= maxConnectionID && network.GetFailure(node) == nil {
-		if destination := network.GetNodeConnection(node); destination != nil && destination.Send(transport.ChannelRelay, received, 0) {
-			return
-		}
+	if origin.GetID() <= maxConnectionID && network.GetFailure(node) == nil && sendEnvelope(network.GetNodeConnection(node), received, 0) {
+		return
 	}
 	received.hop, received.address, received.relayLoad = hopRefusal, node, s.meter.getLoad()
-	origin.Send(transport.ChannelRelay, received, 0)
+	sendEnvelope(origin, received, 0)
 }
 
 func (s *Server) returnReply(destination *transport.Connection, received *envelope) {
@@ -106,7 +104,7 @@ func sendToOrigin(origin *transport.Connection, reply *envelope) {
 	if isClient(origin) {
 		maxDelay = reply.relayLoad.getBatchDelay()
 	}
-	origin.Send(transport.ChannelRelay, reply, maxDelay)
+	sendEnvelope(origin, reply, maxDelay)
 }
 
 // SendReply answers a request that Handler.HandleRequest has received.
@@ -120,6 +118,6 @@ func (s *Server) SendReply(returnAddress uint64, reply *message.Message) {
 		sent.hop, sent.address, sent.relayLoad = hopReply, s.config.Self, sent.destinationLoad
 		sendToOrigin(connection, sent)
 	} else {
-		connection.Send(transport.ChannelRelay, sent, 0)
+		sendEnvelope(connection, sent, 0)
 	}
 }

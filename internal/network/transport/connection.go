@@ -90,7 +90,7 @@ func (c *Connection) enqueueFrame(channel Channel, payload Payload, maxDelay tim
 	size := payload.SizeVT()
 	if size >= bulk.MinBytes && size <= MaxPayloadBytes && channel == ChannelProtocol {
 		if message, isMessage := payload.(ProtocolMessage); isMessage {
-			err := c.enqueueLarge(largeMessage{message, size})
+			err := c.enqueueLarge(LargeMessage{Channel: channel, Payload: payload, RequestID: message.GetRequestId(), SizeBytes: size})
 			return err == nil || errors.Is(err, ErrAlreadyQueued)
 		}
 	}
@@ -219,6 +219,9 @@ func (c *Connection) writeFrames(session *tlsSession, frames []byte) error {
 		if err := session.socket.flushOutput(c.transport.config.DeadPeerTimeout); err != nil {
 			return err
 		}
+		if len(frames) >= bulk.MinBytes {
+			c.large.recordTransfer()
+		}
 	}
 	return nil
 }
@@ -231,6 +234,9 @@ func (c *Connection) receiveBatch(reader *frameReader) error {
 	}
 	c.unansweredTicks.stopCount()
 	c.peerPeriod.Store(uint32(reader.peerPeriod))
+	if len(reader.buffer)-reader.parsedBytes > retainedReadBytes {
+		c.large.recordTransfer()
+	}
 	if len(frames) > 0 || reader.hasPartialFrame() {
 		c.unacknowledgedTicks.startCount()
 	}

@@ -3,19 +3,27 @@ package transport
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/base/wait"
 )
 
-// encoderCount is the number of large frames that a process encodes at a time.
-const encoderCount = 2
+const (
+	// encoderCount is the number of large frames that a process encodes at a time.
+	encoderCount = 2
+	// A written reply counts as queued for socketBufferDuration, since it may still be in the buffers of the sockets.
+	// Those hold fewer than maxBufferedReplies.
+	socketBufferDuration, maxBufferedReplies = 3 * time.Second, 256
+	// transferIdleTimeout is how long IsTransferring holds after a part of a large frame.
+	transferIdleTimeout = time.Second
+)
 
 // The errors of SendLarge.
 var (
 	ErrAlreadyQueued = errors.New("a large frame with this request ID is queued on the connection")
-	ErrQueueFull     = errors.New("the large frames of the process exceed MaxLargeQueueBytes")
+	ErrQueueFull     = errors.New("the large frames of the connection exceed its share of MaxLargeQueueBytes")
 )
 
 // ProtocolMessage is the payload of ChannelProtocol. It is never modified after it was sent.
@@ -24,70 +32,130 @@ type ProtocolMessage interface {
 	GetRequestId() uint64
 }
 
+// LargeMessage is the argument of SendLarge. Its Payload is never modified afterwards.
+type LargeMessage struct {
+	Channel Channel
+	Payload Payload
+	// RequestID is the same in all copies.
+	RequestID uint64
+	// SizeBytes may be an estimate.
+	SizeBytes int
+	// IsReply means that the receiver needs no copy once it has the message.
+	IsReply bool
+	// If the message has waited for a positive QueueTimeout, OnTimeout is called instead of sending it. It must not block.
+	QueueTimeout time.Duration
+	OnTimeout    func()
+
+	queuedAt time.Time
+}
+
 // largeQueue holds the large messages of one Connection, whose mutex guards it. A goroutine encodes them one at a
 // time, as fast as the socket accepts them, so small frames pass them and no sender holds a lock during a long copy.
 type largeQueue struct {
-	// messages starts with the one that is being sent.
-	messages []largeMessage
+	// messages starts with the one that is being sent. sizeBytes is their sum.
+	messages  []LargeMessage
+	sizeBytes int
+	// writtenReplies starts with the oldest.
+	writtenReplies []writtenReply
 	// frame is nil unless it waits for runWriter, which signals written after it.
 	frame   *[]byte
 	written chan struct{}
 	// isShared is set by every small message.
 	isShared bool
+	// transferredAt is when a part of a large frame was last written or read. It needs no mutex.
+	transferredAt atomic.Pointer[time.Time]
 }
 
-type largeMessage struct {
-	ProtocolMessage
-	sizeBytes int
+type writtenReply struct {
+	requestID uint64
+	writtenAt time.Time
 }
 
-// SendLarge is Send on ChannelProtocol for a message whose size, about sizeBytes, would take long to compute.
-func (c *Connection) SendLarge(message ProtocolMessage, sizeBytes int) error {
+// SendLarge is Send for a message that is encoded later, and that other frames may pass.
+func (c *Connection) SendLarge(message LargeMessage) error {
 	if faults := c.transport.faults.Load(); faults != nil {
-		faults.sendFrame(c, ChannelProtocol, message, 0)
+		faults.sendFrame(c, message.Channel, message.Payload, 0)
 		return nil
 	}
-	return c.enqueueLarge(largeMessage{message, sizeBytes})
+	return c.enqueueLarge(message)
 }
 
-func (c *Connection) enqueueLarge(added largeMessage) error {
-	t, q := c.transport, &c.large
+// IsTransferring reports whether a large frame to or from node is making progress, and so delays small ones.
+func (t *Transport) IsTransferring(node NodeID) bool {
+	connection := t.GetNodeConnection(node)
+	if connection == nil {
+		return false
+	}
+	transferredAt := connection.large.transferredAt.Load()
+	return transferredAt != nil && time.Since(*transferredAt) < transferIdleTimeout
+}
+
+func (q *largeQueue) recordTransfer() { q.transferredAt.Store(new(time.Now())) }
+
+func (q *largeQueue) recordReply(requestID uint64) {
+	q.writtenReplies = append(q.writtenReplies[max(len(q.writtenReplies)-maxBufferedReplies, 0):], writtenReply{requestID, time.Now()})
+}
+
+func (q *largeQueue) hasCopy(added LargeMessage) bool {
+	return slices.ContainsFunc(q.messages, func(queued LargeMessage) bool { return queued.RequestID == added.RequestID }) ||
+		slices.ContainsFunc(q.writtenReplies, func(written writtenReply) bool {
+			return written.requestID == added.RequestID && time.Since(written.writtenAt) < socketBufferDuration
+		})
+}
+
+// enqueueLarge lets one connection use all of MaxLargeQueueBytes, but not cause refusals on those that hold less than an equal share.
+func (c *Connection) enqueueLarge(added LargeMessage) error {
+	t, q, limitBytes := c.transport, &c.large, int64(c.transport.config.MaxLargeQueueBytes)
+	added.queuedAt = time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case slices.ContainsFunc(q.messages, func(queued largeMessage) bool { return queued.GetRequestId() == added.GetRequestId() }):
+	case q.hasCopy(added):
 		return ErrAlreadyQueued
-	case len(q.messages) > 0 && t.largeQueueBytes.Load() >= int64(t.config.MaxLargeQueueBytes):
+	case t.largeQueueBytes.Load() >= limitBytes && int64(q.sizeBytes)*t.largeQueueCount.Load() >= limitBytes:
 		return ErrQueueFull
 	case c.isClosed || len(q.messages) == 0 && !t.startGoroutine(func() { c.sendLargeQueue(added) }):
 		return ErrClosed
+	case len(q.messages) == 0:
+		t.largeQueueCount.Add(1)
 	}
-	q.messages = append(q.messages, added)
-	t.largeQueueBytes.Add(int64(added.sizeBytes))
+	q.messages, q.sizeBytes = append(q.messages, added), q.sizeBytes+added.SizeBytes
+	t.largeQueueBytes.Add(int64(added.SizeBytes))
 	return nil
 }
 
 // sendLargeQueue returns when the queue is empty. Its pauses let the buffers of both sockets drain, in which small
 // frames cannot pass.
-func (c *Connection) sendLargeQueue(next largeMessage) {
+func (c *Connection) sendLargeQueue(next LargeMessage) {
 	for q := &c.large; ; {
-		writeDuration := c.writeLarge(next)
+		var writeDuration time.Duration
+		isExpired := next.QueueTimeout > 0 && time.Since(next.queuedAt) > next.QueueTimeout
+		if isExpired {
+			next.OnTimeout()
+		} else {
+			writeDuration = c.writeLarge(next)
+		}
 		c.mutex.Lock()
-		c.transport.largeQueueBytes.Add(-int64(next.sizeBytes))
+		if next.IsReply && !isExpired {
+			q.recordReply(next.RequestID)
+		}
+		q.sizeBytes -= next.SizeBytes
+		c.transport.largeQueueBytes.Add(-int64(next.SizeBytes))
 		if q.messages = slices.Delete(q.messages, 0, 1); len(q.messages) == 0 {
+			c.transport.largeQueueCount.Add(-1)
 			c.mutex.Unlock()
 			return
 		}
 		isShared := q.isShared
 		next, q.isShared = q.messages[0], false
-		if c.mutex.Unlock(); isShared && next.sizeBytes > writeChunkBytes { // A timer could last many times as long as a smaller frame.
+		if c.mutex.Unlock(); isShared && next.SizeBytes > writeChunkBytes { // A timer could last many times as long as a smaller frame.
 			_ = wait.ForDuration(c.ctx, bulk.GetPause(writeDuration)) // writeLarge checks the context.
 		}
 	}
 }
 
 // writeLarge drops message if the connection closes.
-func (c *Connection) writeLarge(message largeMessage) (writeDuration time.Duration) {
+func (c *Connection) writeLarge(message LargeMessage) (writeDuration time.Duration) {
 	if c.ctx.Err() != nil {
 		return 0
 	}
@@ -114,13 +182,13 @@ func (c *Connection) writeLarge(message largeMessage) (writeDuration time.Durati
 }
 
 // encodeLarge returns nil if message cannot be sent.
-func (t *Transport) encodeLarge(message largeMessage) (frame *[]byte) {
+func (t *Transport) encodeLarge(message LargeMessage) (frame *[]byte) {
 	t.encoderPermits <- struct{}{}
 	defer func() { <-t.encoderPermits }()
-	size, frame := message.SizeVT(), getBuffer()
+	size, frame := message.Payload.SizeVT(), getBuffer()
 	err := errors.New("its size exceeds MaxPayloadBytes")
 	if size <= MaxPayloadBytes {
-		*frame, err = appendFrame(*frame, ChannelProtocol, message, size)
+		*frame, err = appendFrame(*frame, message.Channel, message.Payload, size)
 	}
 	if err != nil {
 		t.config.Logger.Error("message cannot be encoded", "error", err)

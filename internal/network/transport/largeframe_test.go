@@ -3,6 +3,8 @@ package transport
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +20,33 @@ func newTestMessage(requestID byte, sizeBytes int) testMessage {
 }
 
 func (m testMessage) GetRequestId() uint64 { return uint64(m.Bytes[0]) } //nolint:revive // The generated messages fix the name.
+
+func newLargeReply(requestID byte) LargeMessage {
+	return LargeMessage{Channel: ChannelProtocol, Payload: newTestMessage(requestID, bulk.MinBytes), RequestID: uint64(requestID), SizeBytes: bulk.MinBytes, IsReply: true}
+}
+
+func TestSlowConnectionCausesNoRefusalOnAnother(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	client := startClient(t, cluster, func(config *Config) { config.MaxLargeQueueBytes, config.HandshakeTimeout = 8*bulk.MinBytes, time.Hour })
+	for index, expectedCount := range []byte{8, 4, 3} { // No node answers.
+		connection := client.GetNodeConnection(NodeID(index + 1))
+		for requestID := range expectedCount {
+			require.NoError(t, connection.SendLarge(newLargeReply(requestID)))
+		}
+		require.ErrorIs(t, connection.SendLarge(newLargeReply(expectedCount)), ErrQueueFull)
+	}
+}
+
+func TestWrittenReplyIsNotSentAgainAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue largeQueue
+		queue.recordReply(1)
+		require.True(t, queue.hasCopy(newLargeReply(1)))
+		require.False(t, queue.hasCopy(newLargeReply(2)))
+		time.Sleep(socketBufferDuration)
+		require.False(t, queue.hasCopy(newLargeReply(1)))
+	})
+}
 
 func TestLargeMessagesAreBoundedSentOnceAndPassedBySmallOnes(t *testing.T) {
 	const sizeBytes = 2 * writeChunkBytes
@@ -65,5 +94,5 @@ func TestClosedConnectionReleasesItsLargeMessages(t *testing.T) {
 	connection := client.GetNodeConnection(1)
 	client.Close()
 	require.Zero(t, client.largeQueueBytes.Load())
-	require.ErrorIs(t, connection.SendLarge(newTestMessage(9, bulk.MinBytes), bulk.MinBytes), ErrClosed)
+	require.ErrorIs(t, connection.SendLarge(newLargeReply(9)), ErrClosed)
 }

@@ -93,8 +93,10 @@ type Transport struct {
 	closeMutex sync.Mutex // Orders the start of a goroutine with Close.
 	goroutines sync.WaitGroup
 
-	lastRefusalLogTime                                atomic.Int64
-	delayedBytes, meteredQueueBytes, largeQueueBytes  atomic.Int64
+	lastRefusalLogTime                               atomic.Int64
+	delayedBytes, meteredQueueBytes, largeQueueBytes atomic.Int64
+	// largeQueueCount is the number of connections that share largeQueueBytes.
+	largeQueueCount                                   atomic.Int64
 	receivedFrameCount, droppedFrameCount, writeCount atomic.Uint64
 }
 

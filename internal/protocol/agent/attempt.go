@@ -32,6 +32,8 @@ type attemptState struct {
 	// reviewNumber is the serial number of the entry in reviewQueue.
 	reviewNumber int
 	isEnded      bool
+	// timeoutExtension is that of the agent when the attempt arrived.
+	timeoutExtension time.Duration
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
 	repliedAt  time.Duration
@@ -74,6 +76,7 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 	if attempt == nil {
 		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
 		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
+		attempt.timeoutExtension = a.getTimeoutExtension()
 		a.attempts.addValue(hashAttempt(decoded), attempt)
 		attempt.reviewNumber = a.reviewQueue.pushValue(attempt, a.now)
 	}
@@ -107,7 +110,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 		return
 	}
 	if commitTs != 0 && attempt.hasReplied {
-		addLatencySample(&a.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout)
+		addLatencySample(&a.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout+attempt.timeoutExtension)
 	}
 	for _, v := range attempt.versions {
 		prefetch.LoadObject(v.key)
@@ -174,7 +177,7 @@ func (a *Agent) getOrphanTimeout(attempt *attemptState) time.Duration {
 // scaleOrphanTimeout gives the first three attempts the same timeout, so that a crash in an ordinary
 // retry settles as fast.
 func (s *attemptState) scaleOrphanTimeout(timeout time.Duration) time.Duration {
-	return scaleTimeout(timeout, max(s.Number, 3)-2)
+	return scaleTimeout(timeout, max(s.Number, 3)-2) + s.timeoutExtension
 }
 
 // scaleTimeout doubles timeout for each attempt after the first, so that a slow writer succeeds eventually.

@@ -21,6 +21,9 @@ const handoverLookaheadDivisor = 4
 // maxCeilingExtension bounds, in units of CeilingLookahead, what a slow store adds to the ceiling.
 const maxCeilingExtension = 8
 
+// The default timeouts of an attempt allow for writes of GuardWindow/writesPerAttempt. See getTimeoutExtension.
+const writesPerAttempt = 4
+
 // ownership is the agent's view of the shard record (O1 to O3).
 type ownership struct {
 	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
@@ -52,7 +55,7 @@ func (a *Agent) scaleLookahead(lookahead time.Duration) time.Duration {
 
 // getGuardEndTs returns the maxCommitTs of a new guard. Before a handover, it stays within the ceiling if that leaves a short window.
 func (a *Agent) getGuardEndTs(attemptNumber uint32) hlc.Timestamp {
-	endTs := a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, attemptNumber))
+	endTs := a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, attemptNumber)+a.getTimeoutExtension())
 	if a.now >= a.handoverEndsAt {
 		return endTs
 	}
@@ -171,14 +174,24 @@ func (a *Agent) proposeCeiling(timestamp hlc.Timestamp) {
 	}
 }
 
-// getCeilingExtension is 0 unless the store is so slow that the clock would pass a ceiling before the next
-// is stored. A proposal waits for the write in flight, is written, and must last until the next is stored.
+// getShardWriteDuration takes the shorter of two writes, because one long write is an outage.
+func (a *Agent) getShardWriteDuration() time.Duration {
+	return min(a.shardWriteDurations[0], a.shardWriteDurations[1])
+}
+
+// getTimeoutExtension returns what a slow store adds to each timeout within which writes must complete.
+func (a *Agent) getTimeoutExtension() time.Duration {
+	return min(max(writesPerAttempt*a.getShardWriteDuration()-a.config.GuardWindow, 0), maxCeilingExtension*a.config.CeilingLookahead)
+}
+
+// getCeilingExtension covers the extension of the guards. It is more if the store is so slow that the clock would pass a ceiling
+// before the next is stored. A proposal waits for the write in flight, is written, and must last until the next is stored.
 func (a *Agent) getCeilingExtension() time.Duration {
-	writeDuration := min(a.shardWriteDurations[0], a.shardWriteDurations[1]) // One long write is an outage.
+	writeDuration := a.getShardWriteDuration()
 	if writeDuration < a.config.CeilingLookahead/3 {
-		return 0
+		return a.getTimeoutExtension()
 	}
-	return min(3*writeDuration, maxCeilingExtension*a.config.CeilingLookahead)
+	return a.getTimeoutExtension() + min(3*writeDuration, maxCeilingExtension*a.config.CeilingLookahead)
 }
 
 // proposeHorizon moves the proposed idHorizon up to the start of the retention period.

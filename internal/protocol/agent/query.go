@@ -192,7 +192,7 @@ func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
 // isStatusUnreachable reports whether the status shard of attempt has been silent for so long that
 // waiting requests should fail, instead of filling the request table.
 func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
-	return attempt.hasLateQuery() && a.getTimeWithoutReply(attempt) >= a.config.RequestTimeout/4
+	return attempt.hasLateQuery() && a.getTimeWithoutReply(attempt) >= (a.config.RequestTimeout+a.getTimeoutExtension())/4
 }
 
 // getTimeWithoutReply returns how long attempt, which has a late query, has waited without any reply from its status shard.

@@ -40,6 +40,8 @@ type request struct {
 	isLockWait, waitsForOlder, blocksOlder bool
 	// lockDeadline is the deadline of a reserver's call. Until then a lock wait does not time out.
 	lockDeadline time.Duration
+	// callDeadline follows from the request's TimeoutMs. It is 0 without one.
+	callDeadline time.Duration
 	// hasWaited reports that the request waited for a conflicting transaction, or for another shard.
 	hasWaited    bool
 	isBackground bool
@@ -85,6 +87,9 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	r := a.createRequest(m)
 	r.requestKey, r.agent, r.runner = key, a, r.handler
 	r.arrivedAt, r.sizeBytes, r.blockingShard = a.now, sizeBytes, a.config.Shard
+	if m.TimeoutMs != 0 {
+		r.callDeadline = a.now + time.Duration(m.TimeoutMs)*time.Millisecond
+	}
 	if r.isBackground = m.TrafficClass != message.TrafficClass_FOREGROUND; isDataAccess && !r.isBackground {
 		a.foregroundEndsAt = a.now + foregroundWindow
 	}
@@ -105,7 +110,7 @@ func (a *Agent) checkCapacity(m *message.Message) *message.Failure {
 	if a.requests.length < maxRequests {
 		return nil
 	}
-	return &message.Failure{Reason: message.Failure_OVERLOADED, Detail: fmt.Sprintf("shard %d has %d requests in progress", a.config.Shard, a.requests.length)}
+	return &message.Failure{Reason: message.Failure_OVERLOADED, Detail: fmt.Sprintf("%d requests are in progress", a.requests.length)}
 }
 
 func (a *Agent) createRequest(m *message.Message) *request {
@@ -130,7 +135,7 @@ func (a *Agent) createRequest(m *message.Message) *request {
 func (a *Agent) expireRequests() time.Duration {
 	for a.requestsByAge.length > 0 {
 		oldest := a.requestsByAge.getFirst()
-		if dueAt := oldest.arrivedAt + a.config.RequestTimeout; dueAt > a.now {
+		if dueAt := oldest.arrivedAt + a.config.RequestTimeout + a.getTimeoutExtension(); dueAt > a.now {
 			return dueAt
 		}
 		if oldest.isLockWait && a.now < oldest.lockDeadline {
@@ -158,6 +163,9 @@ func (r *request) finishWithReply(reply *message.Message) {
 	a.requests.prefetchSlot(r.getHash())
 	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
 	reply.OriginAgeUs = a.getOriginAgeUs(reply)
+	if r.callDeadline != 0 {
+		reply.TimeoutMs = uint32(max((r.callDeadline - a.now).Milliseconds(), 1))
+	}
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true
 	a.requests.removeValue(r.getHash(), r)

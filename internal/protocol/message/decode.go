@@ -27,6 +27,17 @@ func Decode(payload []byte) (*Message, error) {
 	return m, m.UnmarshalVT(payload)
 }
 
+// DecodeHeader decodes all but the body. It ignores the rest of a malformed payload.
+func DecodeHeader(payload []byte) *Message {
+	for m := (&Message{}); ; {
+		_, wireType, length := protowire.ConsumeField(payload)
+		if length < 0 || wireType != protowire.BytesType && m.UnmarshalVT(payload[:length]) != nil {
+			return m
+		}
+		payload = payload[length:]
+	}
+}
+
 // findBodyField returns the number of the first length-delimited field, or 0.
 func findBodyField(payload []byte) protowire.Number {
 	for {

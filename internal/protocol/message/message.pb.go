@@ -449,6 +449,10 @@ type Message struct {
 	OriginAgeUs uint32 `protobuf:"varint,44,opt,name=origin_age_us,json=originAgeUs,proto3" json:"origin_age_us,omitempty"`
 	// In a reply: the standing queueing delay of the shard's requests, from all clients.
 	QueueingMs uint32 `protobuf:"varint,45,opt,name=queueing_ms,json=queueingMs,proto3" json:"queueing_ms,omitempty"`
+	// In a reply with queueing_ms: a lower bound of the number of clients that have recently used the node.
+	ClientCount uint32 `protobuf:"varint,60,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	// In a Read and its reply: how much longer the caller waits, at most. 0 means no limit.
+	TimeoutMs uint32 `protobuf:"varint,61,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -574,6 +578,20 @@ func (x *Message) GetOriginAgeUs() uint32 {
 func (x *Message) GetQueueingMs() uint32 {
 	if x != nil {
 		return x.QueueingMs
+	}
+	return 0
+}
+
+func (x *Message) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *Message) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -2584,7 +2602,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xbc\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xfe\n" +
 	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -2600,7 +2618,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fmonotonic_ns\x18+ \x01(\x06R\vmonotonicNs\x12\"\n" +
 	"\rorigin_age_us\x18, \x01(\rR\voriginAgeUs\x12\x1f\n" +
 	"\vqueueing_ms\x18- \x01(\rR\n" +
-	"queueingMs\x125\n" +
+	"queueingMs\x12!\n" +
+	"\fclient_count\x18< \x01(\rR\vclientCount\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18= \x01(\rR\ttimeoutMs\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +

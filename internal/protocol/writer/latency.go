@@ -11,8 +11,9 @@ type LatencySample struct {
 	// Latency is 0 if the request waited for a down shard, a conflicting transaction or other large requests.
 	Latency      time.Duration
 	RequestBytes int
-	// Queueing is the delay that the shard has reported.
-	Queueing time.Duration
+	// Queueing and ClientCount are what the shard has reported.
+	Queueing    time.Duration
+	ClientCount uint32
 	// KeyLoadPercent is that of a PrepareReply.
 	KeyLoadPercent uint32
 	// IsWrite means that the operation is a Commit. IsRefused means that the shard answered OVERLOADED.
@@ -69,6 +70,7 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) {
 		sample = w.recordLatency(r, timeout, reply)
 	}
 	sample.KeyLoadPercent, sample.Queueing = reply.GetPrepareReply().GetKeyLoadPercent(), time.Duration(reply.QueueingMs)*time.Millisecond
+	sample.ClientCount = reply.ClientCount
 	if peer.Observer != nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		peer.Observer.ObserveReply(sample, w.now)
 	}

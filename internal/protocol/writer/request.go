@@ -1,7 +1,9 @@
 package writer
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -50,6 +52,9 @@ func (t *task) sendRequest(r *request, shard int) {
 	w := t.writer
 	r.message.Shard, r.message.RequestId, r.message.Clock = uint32(shard), w.nextRequestID, w.clock
 	w.nextRequestID += w.config.RequestIDStride
+	if timeoutMs := (t.call.Deadline - w.now).Milliseconds(); r.message.GetRead() != nil && timeoutMs <= math.MaxUint32 {
+		r.message.TimeoutMs = uint32(max(timeoutMs, 1))
+	}
 	r.task, r.isLive, r.firstSentAt, r.isWrite = t, true, w.now, t.isCommit()
 	w.requests.addRequest(r)
 	t.requests = append(t.requests, r)
@@ -248,7 +253,7 @@ func (r *request) convertRefusal(failure *message.Failure) error {
 		if failure.Key != "" {
 			return fmt.Errorf("%w: shard %d cannot load key %q: %s", ErrOverloaded, r.getShard(), failure.Key, failure.Detail)
 		}
-		return fmt.Errorf("%w: shard %d has too many requests in progress", ErrOverloaded, r.getShard())
+		return fmt.Errorf("%w: shard %d: %s", ErrOverloaded, r.getShard(), cmp.Or(failure.Detail, "too many requests are in progress"))
 	case message.Failure_LOCK_QUEUE_FULL:
 		return newLockQueueError(failure.Key)
 	case message.Failure_RESTORING:

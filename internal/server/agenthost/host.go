@@ -27,6 +27,7 @@ type Host struct {
 	requesters    requesterTable
 	bulk          bulkQueue
 	budget        budget
+	clients       clientCounter
 	loadBudget    *agent.LoadBudget
 
 	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent.

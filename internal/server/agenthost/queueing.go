@@ -16,6 +16,9 @@ const (
 	kindCount
 )
 
+// maxQueueing is above the report at which clients start the least share of their calls.
+const maxQueueing = 350 * time.Millisecond
+
 // queueingMeter measures the standing queueing of one shard, which each reply reports to its client. It times the agent's store requests:
 // they pass the node's event loop, sockets and disks, and unlike a client's request they never wait for a transaction.
 type queueingMeter [kindCount]kindMeter
@@ -42,17 +45,11 @@ func (q *queueingMeter) findMeter(batch kv.Batch) *kindMeter {
 }
 
 func (m *kindMeter) addLatency(latency time.Duration, requestCount int, now time.Duration) {
-	m.AddSample(m.base.MeasureDelay(latency, requestCount), now)
+	m.AddSample(m.base.MeasureDelay(latency, requestCount, maxQueueing, now), now)
 }
 
 func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {
 	return max(q[loadKind].GetDelay(now), q[checkKind].GetDelay(now), q[writeKind].GetDelay(now))
-}
-
-// countCompetingRequests returns the requests in progress. One wide call has a request on every shard, so those beyond the usual five do not count.
-func (h *Host) countCompetingRequests() int {
-	const usualShardCount = 5
-	return int(h.budget[agent.CountIndex].Load()) - max(h.config.ExpectedAgentCount-usualShardCount, 0)
 }
 
 // GetQueueing returns the highest queueing that a shard of h reports.

@@ -72,6 +72,9 @@ func (s *supervisor) receiveMessage(from agent.Address, m *message.Message) {
 	switch {
 	case s.agent != nil:
 		s.messageCount.Add(1)
+		if m.GetRead() != nil || m.GetPrepare() != nil {
+			s.host.clients.addClient(from, s.elapsed)
+		}
 		s.agent.Receive(from, m)
 	case !message.IsReply(m) && !s.host.holdMessage(from, m):
 		s.host.routeReply(from, s.host.newNotOwnerRefusal(m))
@@ -163,7 +166,9 @@ func (s *supervisor) SendReply(to agent.Address, reply *message.Message) {
 		}
 		reply = host.newNotOwnerRefusal(reply) // An agent does not know the leader.
 	}
-	reply.QueueingMs = s.queueingMs.Load()
+	if reply.QueueingMs = s.queueingMs.Load(); reply.QueueingMs > 0 {
+		reply.ClientCount = host.clients.getCount()
+	}
 	host.routeReply(to, reply)
 }
 
@@ -182,7 +187,7 @@ func bindToAgent[Result any](s *supervisor, meter *kindMeter, done func(Result, 
 	return func(result Result, err error) {
 		s.postCall(func() {
 			if meter != nil && err == nil {
-				meter.addLatency(s.elapsed-submittedAt, s.host.countCompetingRequests(), s.elapsed)
+				meter.addLatency(s.elapsed-submittedAt, int(s.host.budget[agent.CountIndex].Load()), s.elapsed)
 			}
 			if s.agent != nil && s.replacementCount == replacementCount {
 				done(result, err)

@@ -23,7 +23,7 @@ func (o outbox) SendReply(to agent.Address, reply *message.Message) {
 	if relay.IsReturnAddress(uint64(to)) {
 		o.node.relays.SendReply(uint64(to), reply)
 	} else if connection := o.node.transport.GetConnection(uint64(to)); connection != nil {
-		sendReply(connection, reply)
+		relay.SendDirectReply(connection, reply)
 	}
 }
 

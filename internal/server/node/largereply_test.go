@@ -9,6 +9,7 @@ import (
 	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/network/relay"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -28,7 +29,7 @@ func TestLargeReplyThatCannotBeQueuedIsReplacedByTheReason(t *testing.T) {
 
 	for _, requestID := range []uint64{1, 1, 2, 3} {
 		reply := &message.ReadReply{States: []*message.KeyState{{Value: make([]byte, bulk.MinBytes)}}}
-		sendReply(sender.GetNodeConnection(1), &message.Message{RequestId: requestID, Body: &message.Message_ReadReply{ReadReply: reply}})
+		relay.SendDirectReply(sender.GetNodeConnection(1), &message.Message{RequestId: requestID, Body: &message.Message_ReadReply{ReadReply: reply}})
 	}
 	receiver.Serve(cluster.TakeListener(t, 1))
 	var actual [][]any

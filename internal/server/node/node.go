@@ -32,6 +32,9 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 // minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
 const minBalancedRatePerCore = 2000
 
+// maxQueuedReplyBytes bounds the large replies that wait. They share their values with the caches.
+const maxQueuedReplyBytes = 512 << 20
+
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
 	Cluster       *topology.Config
