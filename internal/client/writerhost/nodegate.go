@@ -22,8 +22,6 @@ const (
 	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
 	reportLifetime = 500 * time.Millisecond
-	// keyLoadDuration is how long the report of a nearly full key applies to all replies, which would otherwise outvote it.
-	keyLoadDuration = 100 * time.Millisecond
 )
 
 // nodeGate limits the requests of a client to one node, by the queueing that the node reports. It implements
@@ -36,8 +34,6 @@ type nodeGate struct {
 	// clientCount belongs to the latest report.
 	clientCount atomic.Uint32
 
-	keyLoad             float64
-	keyLoadAt           time.Duration
 	readBase, writeBase delay.Base
 }
 
@@ -74,9 +70,6 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 }
 
 func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) float64 {
-	if sample.KeyLoadPercent > 0 || now-n.keyLoadAt > keyLoadDuration {
-		n.keyLoad, n.keyLoadAt = float64(sample.KeyLoadPercent)/100, now
-	}
 	if sample.IsRefused {
 		return maxLoad
 	}
@@ -84,7 +77,7 @@ func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) f
 	n.reportedAt.Store(int64(now))
 	n.clientCount.Store(sample.ClientCount)
 	size := math.Log2(float64(min(max(n.usedCost.Load(), minLimit), initialLimit))/minLimit) / math.Log2(initialLimit/minLimit)
-	return max(n.keyLoad, float64(sample.Queueing)/(float64(sparseTarget)-size*float64(sparseTarget-denseTarget)))
+	return float64(sample.Queueing) / (float64(sparseTarget) - size*float64(sparseTarget-denseTarget))
 }
 
 // hasManyClients reports whether the least windows of the node's clients can form a queue. Otherwise the windows suffice.

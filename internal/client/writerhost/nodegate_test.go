@@ -32,7 +32,6 @@ func TestReplyChangesTheLimitByItsCostAndLoad(t *testing.T) {
 		"long queue":             {64, writer.LatencySample{Queueing: time.Hour}, -0.9},
 		"long queue, 2 requests": {2, writer.LatencySample{Queueing: time.Hour}, 0},
 		"refused":                {64, writer.LatencySample{IsRefused: true}, -0.9},
-		"full key":               {64, writer.LatencySample{KeyLoadPercent: 125}, -0.25},
 	} {
 		n := newFullGate(test.requestCount)
 		n.ObserveReply(test.sample, time.Second)
@@ -54,16 +53,6 @@ func TestCongestionRemovesTheUnusedLimit(t *testing.T) {
 	n.limit.Store(initialLimit)
 	n.ObserveReply(writer.LatencySample{IsRefused: true}, time.Second)
 	require.EqualValues(t, minLimit, n.limit.Load())
-}
-
-func TestFullKeyShrinksTheWindowDespiteOtherReplies(t *testing.T) {
-	n := newFullGate(10)
-	n.ObserveReply(writer.LatencySample{KeyLoadPercent: 200}, time.Second)
-	n.ObserveReply(writer.LatencySample{}, time.Second+keyLoadDuration)
-	shrunkLimit := n.limit.Load()
-	require.InDelta(t, 8.2, float64(shrunkLimit)/requestCost, 0.001)
-	n.ObserveReply(writer.LatencySample{}, time.Second+2*keyLoadDuration)
-	require.Greater(t, n.limit.Load(), shrunkLimit)
 }
 
 func TestAdmittedShareFollowsTheLatestReport(t *testing.T) {

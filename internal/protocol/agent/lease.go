@@ -9,7 +9,7 @@ import (
 
 // getLease returns how long a grant to reserver lasts (Q4). Orphans and outages raise the stall timeout without bound.
 func (a *Agent) getLease(reserver *message.Reserver) time.Duration {
-	stallTimeout := min(scaleTimeout(a.getStallTimeout(), reserver.Attempt.Number), a.config.OrphanTimeout)
+	stallTimeout := min(scaleTimeout(a.getStallTimeout(), reserver.Attempt.Number), a.config.OrphanTimeout+a.getTimeoutExtension())
 	return max(stallTimeout, min(stallTimeout+time.Duration(reserver.HoldMs)*time.Millisecond, a.config.MaxHoldTime))
 }
 

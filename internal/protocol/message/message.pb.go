@@ -1671,9 +1671,6 @@ type PrepareReply struct {
 	HotKeyIndexes []uint32 `protobuf:"varint,4,rep,packed,name=hot_key_indexes,json=hotKeyIndexes,proto3" json:"hot_key_indexes,omitempty"`
 	// Indexes of the keys that are written so often that status keys should be on other shards (T3).
 	BusyKeyIndexes []uint32 `protobuf:"varint,5,rep,packed,name=busy_key_indexes,json=busyKeyIndexes,proto3" json:"busy_key_indexes,omitempty"`
-	// The versions and waiting Prepares of the fullest key, relative to the versions that it may hold, or 0
-	// below half. Writers slow down above 100.
-	KeyLoadPercent uint32 `protobuf:"varint,6,opt,name=key_load_percent,json=keyLoadPercent,proto3" json:"key_load_percent,omitempty"`
 	// At least every originTs above known_ts of the writes that the conditions saw (V4).
 	OriginTs      uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1743,13 +1740,6 @@ func (x *PrepareReply) GetBusyKeyIndexes() []uint32 {
 		return x.BusyKeyIndexes
 	}
 	return nil
-}
-
-func (x *PrepareReply) GetKeyLoadPercent() uint32 {
-	if x != nil {
-		return x.KeyLoadPercent
-	}
-	return 0
 }
 
 func (x *PrepareReply) GetOriginTs() uint64 {
@@ -2731,14 +2721,13 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
-	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xbf\x02\n" +
+	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\x95\x02\n" +
 	"\fPrepareReply\x12N\n" +
 	"\x10failed_condition\x18\x01 \x01(\v2#.jubilee.message.v1.FailedConditionR\x0ffailedCondition\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
 	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\x12&\n" +
 	"\x0fhot_key_indexes\x18\x04 \x03(\rR\rhotKeyIndexes\x12(\n" +
-	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12(\n" +
-	"\x10key_load_percent\x18\x06 \x01(\rR\x0ekeyLoadPercent\x12\x1b\n" +
+	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12\x1b\n" +
 	"\torigin_ts\x18\a \x01(\x06R\boriginTs\"\x86\x01\n" +
 	"\fBeginRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12%\n" +

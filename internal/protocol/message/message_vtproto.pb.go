@@ -1371,11 +1371,6 @@ func (m *PrepareReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x39
 	}
-	if m.KeyLoadPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyLoadPercent))
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.BusyKeyIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.BusyKeyIndexes {
@@ -2927,9 +2922,6 @@ func (m *PrepareReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.KeyLoadPercent != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyLoadPercent))
 	}
 	if m.OriginTs != 0 {
 		n += 9
@@ -6124,25 +6116,6 @@ func (m *PrepareReply) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BusyKeyIndexes", wireType)
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyLoadPercent", wireType)
-			}
-			m.KeyLoadPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeyLoadPercent |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 7:
 			if wireType != 1 {

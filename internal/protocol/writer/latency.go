@@ -14,8 +14,6 @@ type LatencySample struct {
 	// Queueing and ClientCount are what the shard has reported.
 	Queueing    time.Duration
 	ClientCount uint32
-	// KeyLoadPercent is that of a PrepareReply.
-	KeyLoadPercent uint32
 	// IsWrite means that the operation is a Commit. IsRefused means that the shard answered OVERLOADED.
 	IsWrite, IsRefused bool
 }
@@ -69,8 +67,7 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) {
 	if r != nil && r.peer == peer && (failure == nil || isOwnTimeout(reply)) {
 		sample = w.recordLatency(r, timeout, reply)
 	}
-	sample.KeyLoadPercent, sample.Queueing = reply.GetPrepareReply().GetKeyLoadPercent(), time.Duration(reply.QueueingMs)*time.Millisecond
-	sample.ClientCount = reply.ClientCount
+	sample.Queueing, sample.ClientCount = time.Duration(reply.QueueingMs)*time.Millisecond, reply.ClientCount
 	if peer.Observer != nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		peer.Observer.ObserveReply(sample, w.now)
 	}
