@@ -86,7 +86,9 @@ func (c *client) readKeys(keys []*message.KeyRead, conditions []writer.Condition
 		} else if errors.Is(read.Err, writer.ErrConditionFailed) {
 			c.recordView(observations, read.Result.SnapshotTs)
 		}
-		c.checkConditionError(call, conditions, nil, read.Err)
+		if failure, isFailure := errors.AsType[*writer.ConditionError](read.Err); isFailure {
+			c.checkFailedCondition(call, conditions[failure.Index], getReadConditionNames)
+		}
 		done(read)
 	})
 }
@@ -151,15 +153,18 @@ func (c *client) checkConditionError(call callContext, conditions []writer.Condi
 		}
 		return
 	}
-	var failed predicate
-	if failure.IsCounterBound {
-		c.countPath("client: counter bound failed")
-		failed = newBoundPredicate(writes, failure.Index)
-	} else {
-		c.countPath("client: condition failed")
-		failed = newConditionPredicate(conditions[failure.Index].Key, convertCondition(conditions[failure.Index]))
+	if !failure.IsCounterBound {
+		c.checkFailedCondition(call, conditions[failure.Index], getConditionNames)
+		return
 	}
-	c.observeTimestamp(c.oracle.recordFailedCondition(call, failed, c.session.GetToken()))
+	c.countPath("client: counter bound failed")
+	c.observeTimestamp(c.oracle.recordFailedCondition(call, newBoundPredicate(writes, failure.Index), c.session.GetToken()))
+}
+
+func (c *client) checkFailedCondition(call callContext, failed writer.Condition, getNames func(*record.Condition) nameSet) {
+	c.countPath("client: condition failed")
+	condition := convertCondition(failed)
+	c.observeTimestamp(c.oracle.recordFailedCondition(call, newConditionPredicate(failed.Key, condition, getNames(condition)), c.session.GetToken()))
 }
 
 // newSubmission describes request to the oracle.

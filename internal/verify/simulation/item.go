@@ -42,6 +42,14 @@ func getConditionNames(condition *record.Condition) nameSet {
 	return getNameSet(condition.Name)
 }
 
+// getReadConditionNames is getConditionNames for a read, which learns from a condition on existence only what a read of named entries does.
+func getReadConditionNames(condition *record.Condition) nameSet {
+	if condition.Kind == record.Condition_KEY_EXISTS || condition.Kind == record.Condition_KEY_ABSENT {
+		return wholeItemBit
+	}
+	return getConditionNames(condition)
+}
+
 type entry struct {
 	hasField, hasCounter bool
 	field                string

@@ -14,9 +14,9 @@ type predicate struct {
 	holds            func(state item) bool
 }
 
-func newConditionPredicate(key string, condition *record.Condition) predicate {
+func newConditionPredicate(key string, condition *record.Condition, names nameSet) predicate {
 	holds := func(state item) bool { return state.satisfiesCondition(condition) }
-	return predicate{"{" + formatMessage(condition) + "}", key, getConditionNames(condition), holds}
+	return predicate{"{" + formatMessage(condition) + "}", key, names, holds}
 }
 
 // newBoundPredicate applies writes up to the one at index, which has bounds.

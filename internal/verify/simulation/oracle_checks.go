@@ -9,7 +9,7 @@ import (
 func (r *observation) getNames() nameSet {
 	switch {
 	case r.condition != nil:
-		return getConditionNames(r.condition)
+		return getReadConditionNames(r.condition)
 	case getWrittenNames(r.bufferedOperations) == wholeItem:
 		return 0
 	case r.read.Selection != message.KeyRead_NAMES:
