@@ -1,5 +1,7 @@
 # Starting a shard empty only once
 
+The procedure below has been [replaced by a single-use permit and a command](bug-second-bootstrap-without-records.md).
+
 ## Problem
 
 Three replicas with empty disks started their shard, whether the cluster was new or had lost those disks. Reads then reported stored keys as absent, and

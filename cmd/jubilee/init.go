@@ -50,10 +50,9 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	credentialsDirectory := filepath.Join(c.OutputDir, config.CredentialsDirectory)
-	var markerNames []string
-	if c.ClusterID != "" && config.Store == nil {
-		markerNames = []string{bootstrap.MarkerFileName}
-		if err := bootstrap.WriteMarker(credentialsDirectory); err != nil {
+	needsBootstrap := c.ClusterID == "" && config.Store == nil
+	if needsBootstrap {
+		if err := bootstrap.CreatePermit(credentialsDirectory); err != nil {
 			return err
 		}
 	}
@@ -66,18 +65,20 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 			fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key store-*.password\n  jubilee agent --config cluster.yaml --node-id %[2]d", node.Address, node.ID)
 			continue
 		}
-		text.WriteString(formatStorageInstructions(node, markerNames...))
+		text.WriteString(formatStorageInstructions(node))
 	}
 	for _, node := range config.Coordinators {
 		fmt.Fprintf(&text, "\n%s: ca.crt client.crt client.key coordinator.crt coordinator.key api-token session-token.key\n", node.Address)
 		fmt.Fprintf(&text, "  jubilee coordinator --config cluster.yaml --node-id %d", node.ID)
 	}
+	if needsBootstrap {
+		fmt.Fprintf(&text, "\nWhen all storage nodes run, create the shards. Run this only once, and in no start script:\n  jubilee node bootstrap --config %s", configPath)
+	}
 	return env.printResult(result, text.String())
 }
 
-func formatStorageInstructions(node topology.Node, extraFileNames ...string) string {
-	fileNames := append([]string{fmt.Sprintf("ca.crt storage-%d.crt storage-%[1]d.key", node.ID)}, extraFileNames...)
-	return fmt.Sprintf("\n%s: %s\n  jubilee storage --config cluster.yaml --node-id %d --data-dir DIR", node.Address, strings.Join(fileNames, " "), node.ID)
+func formatStorageInstructions(node topology.Node) string {
+	return fmt.Sprintf("\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key\n  jubilee storage --config cluster.yaml --node-id %[2]d --data-dir DIR", node.Address, node.ID)
 }
 
 // expandHosts replaces each Address of the form HOST[:PORT][@ZONE] by the fields that it stands for.

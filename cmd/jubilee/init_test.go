@@ -7,11 +7,15 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
 )
 
-func TestRecreatedCredentialsIncludeTheBootstrapRecord(t *testing.T) {
-	directory := t.TempDir()
-	output := runInProcess(t, exitSuccess, "init", "--output-dir", directory, "--storage-hosts", "a,b,c", "--cluster-id", uuid.NewString())
-	require.Equal(t, 3, strings.Count(output.stdout, ".key bootstrapped\n"), output.stdout)
-	require.FileExists(t, filepath.Join(directory, "credentials", "bootstrapped"))
+func TestOnlyANewClusterHasABootstrapPermit(t *testing.T) {
+	for clusterID, expected := range map[string]bool{"": true, uuid.NewString(): false} {
+		directory := t.TempDir()
+		output := runInProcess(t, exitSuccess, "init", "--output-dir", directory, "--storage-hosts", "a,b,c", "--cluster-id="+clusterID)
+		require.Equal(t, expected, strings.Contains(output.stdout, "jubilee node bootstrap"), output.stdout)
+		require.Equal(t, expected, bootstrap.HasRecentPermit(filepath.Join(directory, "credentials")))
+	}
 }

@@ -37,7 +37,7 @@ type nodeCommands struct {
 	Configure     nodeConfigureCommand     `cmd:"" help:"Change when dead nodes are rebuilt, and how many replicas move at a time."`
 	WaitBalanced  nodeWaitBalancedCommand  `cmd:"" help:"Wait until no replica has to move and every active node is in service."`
 	WaitStoppable nodeWaitStoppableCommand `cmd:"" help:"Wait until the nodes can stop together with no loss of service."`
-	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start the shards of which no replica has data as empty ones. Their former keys are then absent."`
+	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start a new cluster, or the shards of which no replica has data, as empty. Former keys are then absent."`
 	Purge         nodePurgeCommand         `cmd:"" help:"Remove deleted and overwritten data from the files of all nodes now."`
 	AcceptLoss    nodeAcceptLossCommand    `cmd:"" help:"Resume the shards that wait for lost nodes or disks. Writes that only those held are lost."`
 	PrintConfig   nodePrintConfigCommand   `cmd:"" help:"Print a cluster.yaml with a few current seeds instead of storage_nodes."`

@@ -42,11 +42,19 @@ func (n *Node) ForceConfiguration(ctx context.Context, request ForcedConfigurati
 	return nil
 }
 
+// ShardBootstrap is the argument of Node.BootstrapShard. Its first three fields are as in ForcedConfiguration.
+type ShardBootstrap struct {
+	Shard              int
+	ExpectedGeneration uint64
+	RequestTime        time.Time
+	// IsNewCluster means that no disk of an earlier history exists. The shard then keeps history ID 0.
+	IsNewCluster bool
+}
+
 // BootstrapShard starts an empty history of a shard whose status has IsAwaitingBootstrap. One of its nodes suffices.
-// The parameters are those of ForcedConfiguration.
-func (n *Node) BootstrapShard(ctx context.Context, shard int, expectedGeneration uint64, requestTime time.Time) error {
-	if err := n.runInControlTask(ctx, func(inc *incarnation) error { return inc.bootstrapShard(shard, expectedGeneration, requestTime) }); err != nil {
-		return fmt.Errorf("bootstrap shard %d on node %d: %w", shard, n.config.NodeID, err)
+func (n *Node) BootstrapShard(ctx context.Context, request ShardBootstrap) error {
+	if err := n.runInControlTask(ctx, func(inc *incarnation) error { return inc.bootstrapShard(request) }); err != nil {
+		return fmt.Errorf("bootstrap shard %d on node %d: %w", request.Shard, n.config.NodeID, err)
 	}
 	return nil
 }
@@ -79,15 +87,21 @@ func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
 	return r.startHistory(next, request.ExpectedGeneration, request.RequestTime)
 }
 
-func (inc *incarnation) bootstrapShard(shard int, expectedGeneration uint64, requestTime time.Time) error {
-	r := inc.replicas[uint32(shard)]
+func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
+	r := inc.replicas[uint32(request.Shard)]
 	if r == nil || !r.recovery.isAwaitingBootstrap {
 		return errors.New("the node has no replica that awaits a bootstrap")
 	}
-	return r.startHistory(&configuration{Voters: r.configuration.Voters, BootstrapIncarnations: r.listIncarnations()}, expectedGeneration, requestTime)
+	next := &configuration{Voters: r.configuration.Voters, BootstrapIncarnations: r.listIncarnations()}
+	if request.IsNewCluster && r.configuration.Generation == 0 {
+		next.Generation, next.Members = 1, r.configuration.Members
+		r.spreadConfiguration(next)
+		return nil
+	}
+	return r.startHistory(next, request.ExpectedGeneration, request.RequestTime)
 }
 
-// startHistory completes next, adopts it, and sends it to the previous and the next members.
+// startHistory completes next and spreads it.
 func (r *replica) startHistory(next *configuration, expectedGeneration uint64, requestTime time.Time) error {
 	inc, previous := r.incarnation, r.configuration
 	if previous.Generation != expectedGeneration {
@@ -105,13 +119,19 @@ func (r *replica) startHistory(next *configuration, expectedGeneration uint64, r
 	inc.config.Logger.Warn("forced a configuration; writes that only the other replicas held are lost",
 		"shard_id", r.shard, "generation", next.Generation, "voters", next.Voters, "previous_voters", r.description.Voters)
 	r.recovery.rebuildFloor = position{} // This log is now complete by definition. It is stored with next.
+	r.spreadConfiguration(next)
+	return nil
+}
+
+// spreadConfiguration adopts next, and sends it to the previous and the next members.
+func (r *replica) spreadConfiguration(next *configuration) {
+	inc, previous := r.incarnation, r.configuration
 	inc.learnConfiguration(r.hosted, next)
 	for _, member := range slices.Concat(previous.Members, next.Members) {
 		if member.Node != inc.config.NodeID {
 			inc.getSession(member.Node).sendNotice(r.hosted)
 		}
 	}
-	return nil
 }
 
 // mayStartEmpty limits a bootstrap to the incarnations that it names, so that it has no effect on a later loss.

@@ -91,7 +91,7 @@ func (s *simulation) bootstrapShard(node *simulatedNode) {
 	s.forgetWrites()
 	s.register.observedCount = 0
 	node.runStep(func() {
-		require.NoError(s.t, node.incarnation.bootstrapShard(0, node.getReplica().configuration.Generation, time.Now()))
+		require.NoError(s.t, node.incarnation.bootstrapShard(ShardBootstrap{ExpectedGeneration: node.getReplica().configuration.Generation, RequestTime: time.Now()}))
 	})
 }
 

@@ -86,6 +86,7 @@ type incarnation struct {
 	hasDamagedState bool
 	// shouldRetainDamagedState means that a replica has recovered without the data of some peer.
 	shouldRetainDamagedState bool
+	isBootstrapWaitLogged    bool
 	// transferCount numbers the outgoing snapshots, of which activeTransferCount are in progress.
 	transferCount, activeTransferCount uint64
 	// closeDeadlineTick is zero until the node is being closed.

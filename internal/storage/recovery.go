@@ -10,6 +10,9 @@ import (
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
+// bootstrapWarningTicks exceeds the time that `jubilee up` needs to bootstrap a new cluster.
+const bootstrapWarningTicks = 20 * electionTicks
+
 // recovery is the state of the procedure that makes a replica safe whatever its disk holds. The
 // disk may lack votes and acknowledgments of earlier incarnations, but each of them involved another
 // replica. So the replica stays out of Raft until every other voter has reported its term and the
@@ -244,6 +247,10 @@ func (r *replica) evaluateReports() {
 			return
 		}
 		if r.recovery.isAwaitingBootstrap = !r.mayStartEmpty(); r.recovery.isAwaitingBootstrap {
+			if r.raft == nil && !r.incarnation.isBootstrapWaitLogged && r.incarnation.tickCount > bootstrapWarningTicks {
+				r.incarnation.isBootstrapWaitLogged = true
+				r.incarnation.config.Logger.Warn("no replica has data; restore the data directories, or run `jubilee node bootstrap` to start empty", "shard_id", r.shard)
+			}
 			return
 		}
 	}

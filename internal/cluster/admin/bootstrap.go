@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -17,20 +19,43 @@ const minBootstrapUptime = 5 * time.Second
 // Bootstrap starts the shards of which no replica has data as empty ones, and returns them once they
 // serve. It first waits for every node that is not marked dead, since one may know where their data is.
 func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
+	return c.bootstrapShards(ctx, false)
+}
+
+// BootstrapNewCluster is Bootstrap, but is refused unless it consumes a recent permit.
+func (c *Client) BootstrapNewCluster(ctx context.Context) error {
+	_, err := c.bootstrapShards(ctx, true)
+	return err
+}
+
+func (c *Client) bootstrapShards(ctx context.Context, requiresPermit bool) (shards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, fmt.Errorf("%w: a cluster with an outside store needs no bootstrap", ErrRefused)
 	}
-	shards = []int{}
+	shards, isNewCluster, hasServed := []int{}, false, map[int]bool{}
 	err = repeatUntilSuccess(ctx, func() error {
 		status := c.GetClusterStatus(ctx, nil)
+		for _, report := range status.Shards {
+			hasServed[report.Shard] = hasServed[report.Shard] || report.IsServing
+		}
 		if index := slices.IndexFunc(status.Nodes, func(node NodeReport) bool { return node.Status == nil && !node.IsDead }); index >= 0 {
 			return fmt.Errorf("a node does not answer: %s", status.Nodes[index].Error)
 		}
-		if index := slices.IndexFunc(status.Nodes, hasJustStarted); index >= 0 {
+		if directory := c.cluster.CredentialsDirectory; !isNewCluster && (!requiresPermit || bootstrap.HasRecentPermit(directory)) {
+			isNewCluster = bootstrap.ConsumePermit(directory)
+		}
+		if requiresPermit && !isNewCluster {
+			return fmt.Errorf("%w: the bootstrap permit has been used, has expired, or cannot be deleted", ErrRefused)
+		}
+		if index := slices.IndexFunc(status.Nodes, hasJustStarted); index >= 0 && !isNewCluster {
 			return fmt.Errorf("node %d has run for less than %s", status.Nodes[index].ID, minBootstrapUptime)
 		}
 		for node, generations := range status.selectEmptyShards() {
-			options := &adminpb.BootstrapOptions{ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro()}
+			// A shard that has served during this call, or has lost the configuration from it, is a later loss.
+			maps.DeleteFunc(generations, func(shard uint32, generation uint64) bool {
+				return hasServed[int(shard)] || (generation == 0 && slices.Contains(shards, int(shard)))
+			})
+			options := &adminpb.BootstrapOptions{ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro(), IsNewCluster: isNewCluster}
 			if _, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_Bootstrap{Bootstrap: options}}); err != nil {
 				return fmt.Errorf("storage node %d: %w", node, err)
 			}

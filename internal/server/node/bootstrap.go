@@ -4,42 +4,42 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/config/topology/topologypb"
-	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/storage"
 )
 
-func (n *Node) newBootstrapParticipant() *bootstrap.Participant {
-	var initialNodes []topology.NodeID
-	for _, node := range n.config.Cluster.StorageNodes {
-		initialNodes = append(initialNodes, node.ID)
+// bootstrapNewCluster acts on the first initial node, if that runs from the directory in which the cluster has just been created.
+func (n *Node) bootstrapNewCluster(ctx context.Context) {
+	cluster := n.config.Cluster
+	if len(cluster.StorageNodes) == 0 || cluster.StorageNodes[0].ID != n.config.NodeID || !bootstrap.HasRecentPermit(cluster.CredentialsDirectory) {
+		return
 	}
-	return bootstrap.New(bootstrap.Config{
-		NodeID: n.config.NodeID, InitialNodes: initialNodes,
-		DataDirectory: n.config.DataDirectory, CredentialsDirectory: n.config.Cluster.CredentialsDirectory,
-		GetProgress: n.getBootstrapProgress, Logger: n.config.Logger,
-		Send: func(to topology.NodeID, message *topologypb.Bootstrap) {
-			n.transport.Send(to, transport.ChannelPlacement, &topologypb.Message{Bootstrap: message}, 0)
-		},
-	})
+	n.config.Logger.Info("bootstrapping a new cluster when all nodes run", "node_count", len(cluster.StorageNodes))
+	client, err := admin.NewClient(cluster)
+	if err == nil {
+		bootstrapContext, cancel := context.WithTimeout(ctx, bootstrap.PermitLifetime)
+		defer cancel()
+		err = errors.Join(client.BootstrapNewCluster(bootstrapContext), client.Close())
+	}
+	if err != nil && ctx.Err() == nil {
+		n.config.Logger.Warn("the automatic bootstrap has ended; if shards wait, run `jubilee node bootstrap`", "error", err)
+	}
 }
 
-func (n *Node) getBootstrapProgress() bootstrap.Progress {
-	status := n.store.Load().GetStatus()
-	progress := bootstrap.Progress{IsKnown: status.DiskError == "", HasHistory: n.membership.follower.GetLatestVersion() > topology.InitialVersion}
-	for _, shard := range status.Shards {
-		progress.HasHistory = progress.HasHistory || shard.Term > 0
-		progress.HasUnstartedShard = progress.HasUnstartedShard || shard.CommitIndex == 0
-		if shard.IsAwaitingBootstrap {
-			progress.BlockedShards = append(progress.BlockedShards, shard.Shard)
-		}
+// describeBootstrapWait returns NodeStatus.BootstrapError.
+func describeBootstrapWait(shards []storage.ShardStatus) string {
+	index := slices.IndexFunc(shards, func(shard storage.ShardStatus) bool { return shard.IsAwaitingBootstrap })
+	if index < 0 {
+		return ""
 	}
-	return progress
+	return fmt.Sprintf("no replica of shard %d has data; if the cluster is new, or no data directory can be restored, `jubilee node bootstrap` starts such shards empty", shards[index].Shard)
 }
 
 // Bootstrap implements admin.Member.
@@ -50,7 +50,9 @@ func (n *Node) Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions)
 	}
 	var errs []error
 	for shard, generation := range request.GetExpectedGenerations() {
-		errs = append(errs, store.BootstrapShard(ctx, int(shard), generation, time.UnixMicro(request.UnixTimeUs)))
+		errs = append(errs, store.BootstrapShard(ctx, storage.ShardBootstrap{
+			Shard: int(shard), ExpectedGeneration: generation, RequestTime: time.UnixMicro(request.UnixTimeUs), IsNewCluster: request.IsNewCluster,
+		}))
 	}
 	return cmp.Or(errs...)
 }

@@ -10,7 +10,6 @@ import (
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
-	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
@@ -29,8 +28,6 @@ const (
 type membership struct {
 	follower   *placement.Follower
 	controller *placement.Controller
-	// bootstrap is nil in an agent node.
-	bootstrap *bootstrap.Participant
 	// unsaved holds the newest table that is not in the data directory.
 	unsaved chan *topology.Placement
 	// cacheLoss has an element if the data directory has been emptied since the last table was saved.
@@ -57,9 +54,6 @@ func (n *Node) initializeMembership(current *topology.Placement) {
 		NodeID: n.config.NodeID, Store: &n.store, Follower: m.follower, Network: n.transport, AnswerProbe: n.answerProbe, Logger: n.config.Logger,
 		GetHistoryID: func() uint64 { return n.store.Load().GetHistoryID(placement.TableShard) },
 	})
-	if n.config.External.Store == nil {
-		m.bootstrap = n.newBootstrapParticipant()
-	}
 }
 
 // startMembership does nothing in an agent node, whose cluster has a fixed membership.
@@ -69,7 +63,7 @@ func (n *Node) startMembership(ctx context.Context) {
 	}
 	n.membership.follower.Start()
 	n.workers.Go(func() { n.membership.controller.Run(ctx) })
-	n.workers.Go(func() { n.membership.bootstrap.Run(ctx) })
+	n.workers.Go(func() { n.bootstrapNewCluster(ctx) })
 	n.workers.Go(func() { n.compareVersions(ctx) })
 	n.workers.Go(func() { n.savePlacements(ctx) })
 }
@@ -200,8 +194,6 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 	m, peer := &n.membership, connection.GetPeer().NodeID
 	switch received := m.follower.Receive(connection, payload); {
 	case received == nil || n.store.Load() == nil:
-	case received.Bootstrap != nil:
-		m.bootstrap.Receive(peer, received.Bootstrap)
 	case received.RequestsReport:
 		connection.Send(transport.ChannelPlacement, n.answerProbe(received), 0)
 	case received.Report != nil:
@@ -238,11 +230,6 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 
 func (n *Node) addMembershipStatus(status *adminpb.NodeStatus) {
 	status.PlacementVersion = n.GetPlacement().GetVersion()
-	if participant := n.membership.bootstrap; participant != nil {
-		if err := participant.GetError(); err != nil {
-			status.BootstrapError = err.Error()
-		}
-	}
 	if controller := n.membership.controller.GetStatus(); controller != nil {
 		status.Controller = &adminpb.ControllerStatus{PendingWork: controller.PendingWork}
 		if controller.Version != status.PlacementVersion && controller.PendingWork == "" {

@@ -206,7 +206,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		Replicas:              replicas,
 		Placement:             new(convertPlacement(placement)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.hasCurrentTable() },
-		MayStartEmpty:         n.membership.bootstrap.HasPermit,
+		MayStartEmpty:         func() bool { return false },
 		PurgeInterval:         n.config.PurgeInterval,
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
 		Loop:                  n.transport.GetLoop(),

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -52,6 +53,7 @@ func startTestCluster(t *testing.T, enableFaultHooks bool) *testCluster {
 			c.stopNode(id)
 		}
 	})
+	require.NoError(t, bootstrap.CreatePermit(c.CredentialsDirectory))
 	for _, node := range c.StorageNodes {
 		c.startNode(node.ID, enableFaultHooks)
 	}

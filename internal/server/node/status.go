@@ -37,6 +37,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		ClusterTimeMs:          n.clusterTime.GetClusterTimeMs(),
 		HasFaultHooks:          n.config.EnableFaultHooks,
 		DiskError:              storeStatus.DiskError,
+		BootstrapError:         describeBootstrapWait(storeStatus.Shards),
 		LogBytes:               uint64(storeStatus.LogBytes),
 		EngineBytes:            uint64(storeStatus.EngineBytes),
 		DiskFailureCount:       storeStatus.DiskFailureCount,

@@ -25,6 +25,7 @@ import (
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
@@ -181,6 +182,11 @@ func (c *Cluster) loadConfig(ctx context.Context) error {
 	}
 	if c.Config, err = topology.Load(c.ConfigPath); err != nil {
 		return err
+	}
+	if isNew && c.Config.Store == nil {
+		if err := bootstrap.CreatePermit(c.Config.CredentialsDirectory); err != nil {
+			return err
+		}
 	}
 	c.APIToken, err = credentials.LoadAPIToken(c.Config)
 	return err

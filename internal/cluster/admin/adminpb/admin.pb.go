@@ -282,7 +282,9 @@ type BootstrapOptions struct {
 	// By shard: the generation that the node's replica must have.
 	ExpectedGenerations map[uint32]uint64 `protobuf:"bytes,1,rep,name=expected_generations,json=expectedGenerations,proto3" json:"expected_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in ForcedConfiguration.
-	UnixTimeUs    int64 `protobuf:"varint,2,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	UnixTimeUs int64 `protobuf:"varint,2,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	// The cluster has never served, so no disk of an earlier history exists.
+	IsNewCluster  bool `protobuf:"varint,3,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *BootstrapOptions) GetUnixTimeUs() int64 {
 		return x.UnixTimeUs
 	}
 	return 0
+}
+
+func (x *BootstrapOptions) GetIsNewCluster() bool {
+	if x != nil {
+		return x.IsNewCluster
+	}
+	return false
 }
 
 // ForcedConfiguration makes the node and one other the only replicas of a shard that has no leader.
@@ -1668,11 +1677,12 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
-	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\xec\x01\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x92\x02\n" +
 	"\x10BootstrapOptions\x12n\n" +
 	"\x14expected_generations\x18\x01 \x03(\v2;.jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntryR\x13expectedGenerations\x12 \n" +
 	"\funix_time_us\x18\x02 \x01(\x03R\n" +
-	"unixTimeUs\x1aF\n" +
+	"unixTimeUs\x12$\n" +
+	"\x0eis_new_cluster\x18\x03 \x01(\bR\fisNewCluster\x1aF\n" +
 	"\x18ExpectedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +

@@ -368,6 +368,16 @@ func (m *BootstrapOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNewCluster {
+		i--
+		if m.IsNewCluster {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.UnixTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixTimeUs))
 		i--
@@ -1806,6 +1816,9 @@ func (m *BootstrapOptions) SizeVT() (n int) {
 	if m.UnixTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixTimeUs))
 	}
+	if m.IsNewCluster {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3032,6 +3045,26 @@ func (m *BootstrapOptions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNewCluster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNewCluster = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

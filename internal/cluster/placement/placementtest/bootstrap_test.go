@@ -12,19 +12,14 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/cluster/admin"
-	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/tools/localcluster"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // restartEmpty erases the data directories of nodes together, and starts them.
-func (c *testCluster) restartEmpty(nodes []*localcluster.Node, erasesMarker bool) {
+func (c *testCluster) restartEmpty(nodes []*localcluster.Node) {
 	for _, node := range nodes {
 		require.NoError(c.t, node.Wipe())
-	}
-	if erasesMarker {
-		require.NoError(c.t, os.Remove(filepath.Join(c.Config.CredentialsDirectory, bootstrap.MarkerFileName)))
 	}
 	for _, node := range nodes {
 		require.NoError(c.t, node.Start())
@@ -52,7 +47,9 @@ func (c *testCluster) requireBlocked(nodes []*localcluster.Node) (key string) {
 
 func TestErasedInitialNodesDoNotFormANewCluster(t *testing.T) {
 	c := startCluster(t, 3, "", "", "")
-	c.restartEmpty(c.StorageNodes, false)
+	// As in containers without volumes, no file remains that the first start has written.
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Config.CredentialsDirectory, "bootstrapped")))
+	c.restartEmpty(c.StorageNodes)
 	key := c.requireBlocked(c.StorageNodes)
 
 	require.Contains(t, c.runNodeCommand("bootstrap"), "3 shards were started empty")
@@ -62,19 +59,19 @@ func TestErasedInitialNodesDoNotFormANewCluster(t *testing.T) {
 	require.Contains(t, c.runNodeCommand("bootstrap"), "0 shards were started empty")
 
 	// The command has no effect on a later loss.
-	c.restartEmpty(c.StorageNodes, false)
+	c.restartEmpty(c.StorageNodes)
 	c.requireBlocked(c.StorageNodes)
 }
 
 func TestReinstalledHostsDoNotStartTheirShardsEmpty(t *testing.T) {
-	for name, shard := range map[string]int{"with the arbiter": 0, "without the arbiter": 1} {
+	for name, shard := range map[string]int{"with the table": 0, "without the table": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 6, "", "", "", "", "", "")
 			var nodes []*localcluster.Node
 			for _, id := range c.admin.GetPlacement().GetReplicas(shard) {
 				nodes = append(nodes, c.getNode(id))
 			}
-			c.restartEmpty(nodes, true)
+			c.restartEmpty(nodes)
 			c.requireBlocked(nodes)
 		})
 	}
@@ -84,7 +81,7 @@ func TestAddedNodePreventsABootstrapOfItsShards(t *testing.T) {
 	c := startCluster(t, 4, "", "", "")
 	added := c.addNode("", 0)
 	c.runNodeCommand("wait-balanced")
-	c.restartEmpty(c.StorageNodes[:3], false)
+	c.restartEmpty(c.StorageNodes[:3])
 	// Unlike c.admin, a new client knows only the initial nodes.
 	client, err := admin.NewClient(c.Config)
 	require.NoError(t, err)
@@ -99,12 +96,4 @@ func TestAddedNodePreventsABootstrapOfItsShards(t *testing.T) {
 	}
 	require.Len(t, shards, 1)
 	require.NotContains(t, c.admin.GetPlacement().GetShards(added.ID), shards[0])
-}
-
-func TestInitialNodesWithoutAnyRecordDoNotFormANewCluster(t *testing.T) {
-	c := startCluster(t, 3, "", "", "")
-	c.restartEmpty(c.StorageNodes, true)
-	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
-	defer cancel()
-	knownbug.ExpectFailure(t, "second-bootstrap-without-records", func(t require.TestingT) { require.Error(t, c.admin.WaitUntilReady(ctx)) })
 }

@@ -26,7 +26,7 @@ func TestErasedMajorityStaysDownUntilTheLossIsAccepted(t *testing.T) {
 	c.runNodeCommand("wait-stoppable", 1)
 	require.NoError(t, c.getNode(3).Stop())
 	c.addMarkers()
-	c.restartEmpty(c.StorageNodes[:2], false)
+	c.restartEmpty(c.StorageNodes[:2])
 	require.NoError(t, c.getNode(3).Start())
 	status := c.waitForStatus("the nodes have decided", func(status *admin.ClusterStatus) bool {
 		return status.ServingShardCount > 0 || strings.Contains(status.Format(false), "Shards [0 1 2] wait: nodes [1 2] have lost their data.")

@@ -78,55 +78,6 @@ func (Node_State) EnumDescriptor() ([]byte, []int) {
 	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{1, 0}
 }
 
-type Bootstrap_Kind int32
-
-const (
-	Bootstrap_REQUEST Bootstrap_Kind = 0
-	Bootstrap_GRANT   Bootstrap_Kind = 1
-	Bootstrap_DENIAL  Bootstrap_Kind = 2
-)
-
-// Enum value maps for Bootstrap_Kind.
-var (
-	Bootstrap_Kind_name = map[int32]string{
-		0: "REQUEST",
-		1: "GRANT",
-		2: "DENIAL",
-	}
-	Bootstrap_Kind_value = map[string]int32{
-		"REQUEST": 0,
-		"GRANT":   1,
-		"DENIAL":  2,
-	}
-)
-
-func (x Bootstrap_Kind) Enum() *Bootstrap_Kind {
-	p := new(Bootstrap_Kind)
-	*p = x
-	return p
-}
-
-func (x Bootstrap_Kind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Bootstrap_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_topology_v1_topology_proto_enumTypes[1].Descriptor()
-}
-
-func (Bootstrap_Kind) Type() protoreflect.EnumType {
-	return &file_jubilee_topology_v1_topology_proto_enumTypes[1]
-}
-
-func (x Bootstrap_Kind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Bootstrap_Kind.Descriptor instead.
-func (Bootstrap_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6, 0}
-}
-
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 is the table that cluster.yaml implies. Every change adds 1, or continues from the history ID of shard 0.
@@ -524,7 +475,6 @@ type Message struct {
 	// With requests_report: for how long each node that is not marked dead has been out of service.
 	// The next controller continues these timers.
 	OutageDurationsMs map[uint32]uint64 `protobuf:"bytes,6,rep,name=outage_durations_ms,json=outageDurationsMs,proto3" json:"outage_durations_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Bootstrap         *Bootstrap        `protobuf:"bytes,7,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -601,76 +551,6 @@ func (x *Message) GetOutageDurationsMs() map[uint32]uint64 {
 	return nil
 }
 
-func (x *Message) GetBootstrap() *Bootstrap {
-	if x != nil {
-		return x.Bootstrap
-	}
-	return nil
-}
-
-// Bootstrap is a message between an initial node and the arbiter of the bootstrap. See package bootstrap.
-type Bootstrap struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  Bootstrap_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=jubilee.topology.v1.Bootstrap_Kind" json:"kind,omitempty"`
-	// Identifies the data directory of the requesting node.
-	DirectoryId uint64 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	// In a request: the node knows of no earlier bootstrap, and can record this one outside its data directory.
-	IsEligible    bool `protobuf:"varint,3,opt,name=is_eligible,json=isEligible,proto3" json:"is_eligible,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Bootstrap) Reset() {
-	*x = Bootstrap{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Bootstrap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Bootstrap) ProtoMessage() {}
-
-func (x *Bootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Bootstrap.ProtoReflect.Descriptor instead.
-func (*Bootstrap) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Bootstrap) GetKind() Bootstrap_Kind {
-	if x != nil {
-		return x.Kind
-	}
-	return Bootstrap_REQUEST
-}
-
-func (x *Bootstrap) GetDirectoryId() uint64 {
-	if x != nil {
-		return x.DirectoryId
-	}
-	return 0
-}
-
-func (x *Bootstrap) GetIsEligible() bool {
-	if x != nil {
-		return x.IsEligible
-	}
-	return false
-}
-
 // Report is the state of a storage node, for the controller.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -688,7 +568,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +580,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +593,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetIsHealthy() bool {
@@ -760,7 +640,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +652,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +665,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetBody() isChange_Body {
@@ -871,7 +751,7 @@ type Change_AddNode struct {
 
 func (x *Change_AddNode) Reset() {
 	*x = Change_AddNode{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +763,7 @@ func (x *Change_AddNode) String() string {
 func (*Change_AddNode) ProtoMessage() {}
 
 func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +776,7 @@ func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_AddNode.ProtoReflect.Descriptor instead.
 func (*Change_AddNode) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 0}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Change_AddNode) GetNode() *Node {
@@ -924,7 +804,7 @@ type Change_SetState struct {
 
 func (x *Change_SetState) Reset() {
 	*x = Change_SetState{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +816,7 @@ func (x *Change_SetState) String() string {
 func (*Change_SetState) ProtoMessage() {}
 
 func (x *Change_SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +829,7 @@ func (x *Change_SetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetState.ProtoReflect.Descriptor instead.
 func (*Change_SetState) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 1}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *Change_SetState) GetId() uint32 {
@@ -977,7 +857,7 @@ type Change_SetAddress struct {
 
 func (x *Change_SetAddress) Reset() {
 	*x = Change_SetAddress{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +869,7 @@ func (x *Change_SetAddress) String() string {
 func (*Change_SetAddress) ProtoMessage() {}
 
 func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +882,7 @@ func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetAddress.ProtoReflect.Descriptor instead.
 func (*Change_SetAddress) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 2}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 2}
 }
 
 func (x *Change_SetAddress) GetId() uint32 {
@@ -1036,7 +916,7 @@ type Change_SetSettings struct {
 
 func (x *Change_SetSettings) Reset() {
 	*x = Change_SetSettings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +928,7 @@ func (x *Change_SetSettings) String() string {
 func (*Change_SetSettings) ProtoMessage() {}
 
 func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +941,7 @@ func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetSettings.ProtoReflect.Descriptor instead.
 func (*Change_SetSettings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 3}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 3}
 }
 
 func (x *Change_SetSettings) GetDeadNodeTimeoutMs() uint64 {
@@ -1116,28 +996,17 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"X\n" +
 	"\bSettings\x12/\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
-	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xa7\x03\n" +
+	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xe9\x02\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\fR\x05table\x12'\n" +
 	"\x0frequests_report\x18\x04 \x01(\bR\x0erequestsReport\x123\n" +
 	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\x12c\n" +
-	"\x13outage_durations_ms\x18\x06 \x03(\v23.jubilee.topology.v1.Message.OutageDurationsMsEntryR\x11outageDurationsMs\x12<\n" +
-	"\tbootstrap\x18\a \x01(\v2\x1e.jubilee.topology.v1.BootstrapR\tbootstrap\x1aD\n" +
+	"\x13outage_durations_ms\x18\x06 \x03(\v23.jubilee.topology.v1.Message.OutageDurationsMsEntryR\x11outageDurationsMs\x1aD\n" +
 	"\x16OutageDurationsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x01\n" +
-	"\tBootstrap\x127\n" +
-	"\x04kind\x18\x01 \x01(\x0e2#.jubilee.topology.v1.Bootstrap.KindR\x04kind\x12!\n" +
-	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x1f\n" +
-	"\vis_eligible\x18\x03 \x01(\bR\n" +
-	"isEligible\"*\n" +
-	"\x04Kind\x12\v\n" +
-	"\aREQUEST\x10\x00\x12\t\n" +
-	"\x05GRANT\x10\x01\x12\n" +
-	"\n" +
-	"\x06DENIAL\x10\x02\"\x8a\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x03\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x12[\n" +
@@ -1189,51 +1058,47 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 	return file_jubilee_topology_v1_topology_proto_rawDescData
 }
 
-var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(Node_State)(0),            // 0: jubilee.topology.v1.Node.State
-	(Bootstrap_Kind)(0),        // 1: jubilee.topology.v1.Bootstrap.Kind
-	(*Table)(nil),              // 2: jubilee.topology.v1.Table
-	(*Node)(nil),               // 3: jubilee.topology.v1.Node
-	(*Shard)(nil),              // 4: jubilee.topology.v1.Shard
-	(*Move)(nil),               // 5: jubilee.topology.v1.Move
-	(*Settings)(nil),           // 6: jubilee.topology.v1.Settings
-	(*Message)(nil),            // 7: jubilee.topology.v1.Message
-	(*Bootstrap)(nil),          // 8: jubilee.topology.v1.Bootstrap
-	(*Report)(nil),             // 9: jubilee.topology.v1.Report
-	(*Change)(nil),             // 10: jubilee.topology.v1.Change
-	nil,                        // 11: jubilee.topology.v1.Message.OutageDurationsMsEntry
-	nil,                        // 12: jubilee.topology.v1.Report.ConvergedShardsEntry
-	nil,                        // 13: jubilee.topology.v1.Report.NewHistoriesEntry
-	(*Change_AddNode)(nil),     // 14: jubilee.topology.v1.Change.AddNode
-	(*Change_SetState)(nil),    // 15: jubilee.topology.v1.Change.SetState
-	(*Change_SetAddress)(nil),  // 16: jubilee.topology.v1.Change.SetAddress
-	(*Change_SetSettings)(nil), // 17: jubilee.topology.v1.Change.SetSettings
+	(*Table)(nil),              // 1: jubilee.topology.v1.Table
+	(*Node)(nil),               // 2: jubilee.topology.v1.Node
+	(*Shard)(nil),              // 3: jubilee.topology.v1.Shard
+	(*Move)(nil),               // 4: jubilee.topology.v1.Move
+	(*Settings)(nil),           // 5: jubilee.topology.v1.Settings
+	(*Message)(nil),            // 6: jubilee.topology.v1.Message
+	(*Report)(nil),             // 7: jubilee.topology.v1.Report
+	(*Change)(nil),             // 8: jubilee.topology.v1.Change
+	nil,                        // 9: jubilee.topology.v1.Message.OutageDurationsMsEntry
+	nil,                        // 10: jubilee.topology.v1.Report.ConvergedShardsEntry
+	nil,                        // 11: jubilee.topology.v1.Report.NewHistoriesEntry
+	(*Change_AddNode)(nil),     // 12: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),    // 13: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),  // 14: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil), // 15: jubilee.topology.v1.Change.SetSettings
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
-	3,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
-	4,  // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
-	6,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
+	2,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
+	3,  // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
+	5,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
 	0,  // 3: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
-	5,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
-	9,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
-	11, // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
-	8,  // 7: jubilee.topology.v1.Message.bootstrap:type_name -> jubilee.topology.v1.Bootstrap
-	1,  // 8: jubilee.topology.v1.Bootstrap.kind:type_name -> jubilee.topology.v1.Bootstrap.Kind
-	12, // 9: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	13, // 10: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
-	14, // 11: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	15, // 12: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	16, // 13: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	17, // 14: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
-	3,  // 15: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
-	0,  // 16: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
+	7,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
+	9,  // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
+	10, // 7: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	11, // 8: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
+	12, // 9: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	13, // 10: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	14, // 11: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	15, // 12: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	2,  // 13: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 14: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
@@ -1241,20 +1106,20 @@ func file_jubilee_topology_v1_topology_proto_init() {
 	if File_jubilee_topology_v1_topology_proto != nil {
 		return
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[8].OneofWrappers = []any{
+	file_jubilee_topology_v1_topology_proto_msgTypes[7].OneofWrappers = []any{
 		(*Change_AddNode_)(nil),
 		(*Change_SetState_)(nil),
 		(*Change_SetAddress_)(nil),
 		(*Change_SetSettings_)(nil),
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[15].OneofWrappers = []any{}
+	file_jubilee_topology_v1_topology_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
