@@ -15,10 +15,12 @@ The waiting calls resumed after a delay that depended only on the backlog of the
 ## Fix
 
 A parked call resumes through the host, which holds it while one of its windows is full or one of its nodes reports more than 20 ms of queueing.
-That lasts at most three times as long as the call was parked, and at most half of its remaining time. That is also the cost, in a saturated cluster.
+That lasts at most three times as long as the call was parked. The cost is that an old call can time out in a saturated cluster although its shard has returned.
+A further limit of half of the remaining time let the backlog start at twice its rate of arrival, and 614 of 8,792 healthy commits failed in one of two runs.
 
 Sending resumed calls through the queues of new calls was wrong: they were shed after a mere slowdown, in 6 of 40 runs of `TestSlowDisksCauseNoRefusalOfALightLoad`.
 
 ## Test
 
-`TestParkedOperationsResumeThroughAdmission`, `TestResumedCallYieldsOnlyWhileItsNodeIsBusy`.
+`TestParkedOperationsResumeThroughAdmission`, `TestResumedCallYieldsOnlyWhileItsNodeIsBusy`. On real processes and a busy machine, no healthy commit failed after the cut
+in three of four runs. In the fourth, 36 did, and 380 had failed before the shard returned.

@@ -37,11 +37,11 @@ func tryPark(ctx context.Context) bool {
 	return !isSet || observer.TryPark()
 }
 
-// yieldToNewCalls delays an operation that was parked at parkedAt until its nodes have spare capacity, for at most half of
-// its remaining time. It joins no queue, where it would cause the shedding of new calls.
+// yieldToNewCalls delays an operation that was parked at parkedAt until its nodes have spare capacity. An old one may
+// reach its deadline first. It joins no queue, where it would cause the shedding of new calls.
 func (h *Host) yieldToNewCalls(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) {
 	now := h.getElapsed()
-	end := now + min(yieldFactor*(now-parkedAt), (deadline-now)/2)
+	end := now + min(yieldFactor*(now-parkedAt), deadline-now)
 	for ; now < end && len(w.events) == 0 && !h.hasSpareCapacity(w.shards, now); now = h.getElapsed() {
 		if wait.ForDuration(ctx, min(rand.N(maxYieldInterval), end-now)) != nil {
 			return

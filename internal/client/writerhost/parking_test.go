@@ -19,7 +19,7 @@ func TestResumedCallYieldsOnlyWhileItsNodeIsBusy(t *testing.T) {
 		windowCost := c.node.limit.Load()
 		c.node.usedCost.Add(windowCost)
 		require.Equal(t, yieldFactor*time.Second, measureYield(time.Second, time.Minute))
-		require.Equal(t, time.Second, measureYield(time.Minute, 2*time.Second))
+		require.Equal(t, 2*time.Second, measureYield(time.Minute, 2*time.Second))
 
 		time.AfterFunc(time.Second, func() { c.node.removeCost(windowCost) })
 		require.InDelta(t, time.Second+maxYieldInterval/2, measureYield(time.Minute, time.Minute), float64(maxYieldInterval/2))
