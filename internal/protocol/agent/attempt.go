@@ -127,9 +127,8 @@ func (a *Agent) learnExpiry(attempt *attemptState) {
 		a.requestWrite(v.key)
 		a.markChanged(v.key)
 	}
-	for _, g := range attempt.guards { // C3
+	for range attempt.guards { // C3: the Status reply has moved the clock to any commitTs of the attempt.
 		a.countPath(pathGuardOfExpiredAttempt)
-		a.clock.Observe(g.maxCommitTs)
 	}
 	a.endAttempt(attempt)
 }
