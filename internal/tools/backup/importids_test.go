@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func (c *testCluster) exportContent() string {
@@ -76,4 +77,15 @@ func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
 	content = fmt.Sprintf(`{"key":"a","value":"","id_horizon":%q}`, time.Now().Add(time.Hour).Format(time.RFC3339))
 	_, err = target.Import(t.Context(), target.client, writeTemporaryFile(t, content), ConflictFail, newOptions().Options)
 	require.ErrorContains(t, err, "ahead of the cluster time")
+}
+
+func TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
+	t.Parallel()
+	source, target, increment := startCluster(t, 1), startCluster(t, 1), newIncrement(time.Now(), 0)
+	require.NoError(t, source.commitRequest(increment))
+	expected := source.exportLines()
+	target.importLines(expected)
+	_ = target.commitRequest(increment) // A refusal is right too.
+	actual := target.exportLines()
+	knownbug.ExpectFailure(t, "retry-after-import-without-horizon", func(t require.TestingT) { require.Equal(t, expected, actual) })
 }
