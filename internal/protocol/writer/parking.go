@@ -36,15 +36,24 @@ func (r *request) isBlockedByShard(failure *message.Failure) bool {
 	return failure.Reason == message.Failure_BLOCKED && !failure.IsLockWait && int(failure.BlockingShard) != r.getShard()
 }
 
+// hasParkingRoom reports whether a request may join groupCount others that wait for the same reason. A group leaves
+// a quarter of its size free, so that a long outage does not fail the calls that wait briefly for another shard.
+func (w *Writer) hasParkingRoom(groupCount int) bool {
+	return w.parkedCount+groupCount/4 < w.config.MaxParkedRequests
+}
+
 // setBlocked counts a task that polls a blocked key as one parked request.
 func (t *task) setBlocked(isBlocked bool) {
 	switch w := t.writer; {
 	case isBlocked && !t.isBlocked:
-		if w.parkedCount++; w.parkedCount > w.config.MaxParkedRequests {
+		if !w.hasParkingRoom(w.blockedCount) {
 			t.refuseParking()
 		}
+		w.parkedCount++
+		w.blockedCount++
 	case !isBlocked && t.isBlocked:
 		w.parkedCount--
+		w.blockedCount--
 	}
 	t.isBlocked = isBlocked
 }

@@ -40,6 +40,20 @@ func TestCallsOnBlockedKeyShareTheParkedLimit(t *testing.T) {
 	h.requireIdle()
 }
 
+func TestBlockedKeyLeavesRoomToWaitForAnotherShard(t *testing.T) {
+	h := newHarness(t)
+	h.writer.config.MaxParkedRequests = 10
+	for range h.writer.config.MaxParkedRequests {
+		h.startRead(1)
+		h.replyFailure(h.takeMessages("Read 1")[0], newBlockedFailure())
+		h.advanceTime(0)
+	}
+	h.writer.markShardDown(2)
+	read := h.startRead(2)
+	h.advanceTime(0)
+	require.False(t, read.isDone, read.Err)
+}
+
 func TestBlockedCommitRepeatsOnlyItsBlockedKey(t *testing.T) {
 	h := newHarness(t)
 	commit := h.startCommit(CommitRequest{Writes: newPuts(0, 1, 2)})

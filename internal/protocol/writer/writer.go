@@ -38,11 +38,12 @@ type Writer struct {
 	// late replies are the only samples of a node that is too slow for any call to finish.
 	abandonedRequests *simplelru.LRU[uint64, transmission]
 	// tasks holds every running operation.
-	tasks       taskHeap
-	shards      []shardHealth
-	parkedCount int
-	latency     latencyEstimator
-	hotKeys     hotKeyCache
+	tasks  taskHeap
+	shards []shardHealth
+	// parkedCount includes the blockedCount tasks that poll a blocked key.
+	parkedCount, blockedCount int
+	latency                   latencyEstimator
+	hotKeys                   hotKeyCache
 	// clockSamples is the last result of sampleAllClocks.
 	clockSamples []clockSample
 	pathCounts   map[string]uint64
