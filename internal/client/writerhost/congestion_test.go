@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/writer"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 var (
@@ -193,10 +191,8 @@ func TestBriefSaturationOfANodeDelaysItsCalls(t *testing.T) {
 		target.messageCost.Store(0)
 		_, after := m.offerLoad(rate, time.Second, nil)
 		m.group.Wait()
-		for _, calls := range []*callGroup{during, after} {
-			assert.Greater(t, calls.getDoneShare(), 0.98, calls)
-			knownbug.AllowFailure(t, "congestion-tests-relaxed", func(t require.TestingT) { assert.Equal(t, 1.0, calls.getDoneShare(), calls) })
-		}
+		assert.Equal(t, 1.0, during.getDoneShare(), during)
+		assert.Equal(t, 1.0, after.getDoneShare(), after)
 	})
 }
 

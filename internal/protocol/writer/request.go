@@ -208,10 +208,10 @@ func (r *request) resumeRequest(spread time.Duration) {
 	if r.message.GetRead() == nil && r.message.GetStatus() == nil {
 		spread = 0
 	}
-	if spread = min(spread, max(0, r.task.call.Deadline-w.now)/2); r.peer != nil {
-		spread = max(spread, w.getTimeout(r.getShard()))
+	if r.peer != nil {
+		spread = max(spread, min(w.getTimeout(r.getShard()), w.config.MaxTimeout))
 	}
-	if spread == 0 {
+	if spread = min(spread, max(0, r.task.call.Deadline-w.now)/2); spread == 0 {
 		r.sendCopy(false)
 		return
 	}

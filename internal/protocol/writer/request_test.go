@@ -257,3 +257,17 @@ func TestBriefBlockageAfterAnOutageDoesNotHideTheOutage(t *testing.T) {
 	h.writer.Cancel(read, context.DeadlineExceeded)
 	require.ErrorContains(t, read.Err, "no result from shard 1")
 }
+
+func TestRequestToANodeThatWasSlowResumesWithinMaxTimeout(t *testing.T) {
+	const readCount, timeout = 10, 4 * time.Second
+	h, peer := newHarness(t), &Peer{}
+	h.writer.config.FindPeer = func(int) (*Peer, time.Duration) { return peer, timeout }
+	for range readCount {
+		h.startRead(1)
+	}
+	h.takeMessages("Read 1")
+	h.writer.markShardDown(1)
+	h.writer.markShardUp(1, nil)
+	h.advanceTime(h.writer.config.MaxTimeout)
+	require.Len(t, h.takeMessages("Read 1"), readCount)
+}

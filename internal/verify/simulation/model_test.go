@@ -20,7 +20,7 @@ const (
 )
 
 // latencyModel runs any number of agents and writers with their default configuration. It has no
-// faults, no processor costs and no oracle: it measures waits and counts messages.
+// faults but lost messages, no processor costs and no oracle: it measures waits and counts messages.
 type latencyModel struct {
 	*scheduler
 	agents, writers []*modelProcess
@@ -28,6 +28,8 @@ type latencyModel struct {
 	idleWriterCount int
 	// speedup divides every latency.
 	speedup time.Duration
+	// dropProbability applies to each message.
+	dropProbability float64
 	// countRequest sees every request that is sent.
 	countRequest func(sender *modelProcess, request *message.Message)
 }
@@ -118,6 +120,9 @@ func (p *modelProcess) flushMachine() {
 
 // deliverMessage keeps the order of the messages from one sender, as a connection does.
 func (p *modelProcess) deliverMessage(from agent.Address, m *message.Message) {
+	if p.dropProbability > 0 && p.random.Float64() < p.dropProbability {
+		return
+	}
 	p.lastArrivals[from] = max(p.lastArrivals[from], p.now+p.extraLatency+p.drawModelLatency(modelMessageLatency))
 	if p.timePerEntry > 0 && m.GetReadReply() != nil && !p.isAnswered[m.RequestId] {
 		p.isAnswered[m.RequestId] = true
@@ -173,6 +178,9 @@ func (p *modelProcess) executeOperation(operation kv.Operation) kv.Result {
 	case !isCAS(operation):
 		return stored
 	case stored.Version != operation.ExpectedVersion:
+		if p.dropProbability > 0 {
+			return kv.Result{Mismatch: true}
+		}
 		panic(fmt.Sprintf("CAS of %q expects version %d instead of %d", operation.Key, operation.ExpectedVersion, stored.Version))
 	case operation.Kind == kv.CompareAndDelete:
 		delete(p.records, operation.Key)

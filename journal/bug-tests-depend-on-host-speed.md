@@ -1,0 +1,17 @@
+# Some tests depended on the speed of the host
+
+State: open after an attempt.
+
+Found by a model reading the journal. None of these tests failed here before the changes, at a load average of 60 to 90 on 32 cores.
+
+| Tests | Before | Change | After |
+|---|---|---|---|
+| `TestAbandonedBackupExpiresAndLeavesNothing` | Its commits had to fit in a lease of 8 s. | Virtual time | 20 of 20 with the race detector |
+| The 12 cases of `checkRebuild`, which include those of the store's fault suite that had failed | The whole suite passed once, with the detector on two shared cores. | Virtual time. The cold load pauses for 1 ms, so that the clock advances. | 72 of 72 with the detector |
+| The membership tests | The package passed twice on two shared cores. The slowest commit took 4.7 of 30 s. | None: they run real processes. | |
+| `TestSaturatedClusterDoesNotCollapse` | 60 of 60 | None: it already has virtual time. | No failure in over 500 runs of this and near variants; the worst did 1,234 calls of the 1,080 required. |
+
+In the worst runs of the last, one node keeps 500 ms of queueing for seconds. Two guesses changed nothing in 210 runs each: that it learns a wrong normal latency while few
+requests are in progress, and that its report expires while requests are in flight.
+
+The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.
