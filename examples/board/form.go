@@ -77,7 +77,7 @@ func (scope *requestScope) commitSubmission(request jubilee.CommitRequest, redir
 	request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(key))
 	request.Writes = append(request.Writes, jubilee.PutValue(key, []byte(redirectPath)))
 	// A post must not commit if a removal before it, whose reply was lost, did not.
-	request.AfterTransactionIDs = scope.listRequiredCommitIDs()
+	request.ID, request.AfterTransactionIDs = scope.announcedID, scope.listRequiredCommitIDs()
 	result, err := scope.session.Commit(ctx, request)
 	if errors.Is(err, jubilee.ErrOutcomeUnknown) {
 		scope.saveUnknownCommit(result.ID, unknownCommit{submissionKey: key})
@@ -87,6 +87,9 @@ func (scope *requestScope) commitSubmission(request jubilee.CommitRequest, redir
 	condition, isConditionError := errors.AsType[*jubilee.ConditionError](err)
 	if !isConditionError {
 		return response{redirectPath: redirectPath}, err
+	}
+	if scope.announcedID != (jubilee.TransactionID{}) { // This reply reports its outcome.
+		scope.setCookie(scope.getUnknownCommitCookieName(scope.announcedID.String()), "")
 	}
 	// The error names only one false condition, so it does not exclude a duplicate.
 	switch original, err := scope.session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)}); {

@@ -114,3 +114,21 @@ func TestErrorPageNamesTheChangeAndLinksToItsBoard(t *testing.T) {
 		require.Contains(t, page, `href="`+path+`"`)
 	}
 }
+
+func TestPostDependsOnARemovalWhoseReplyTheBrowserNeverGets(t *testing.T) {
+	for isSent, expectedStatus := range map[bool]int{true: http.StatusSeeOther, false: http.StatusConflict} {
+		_, ana, _, path := startBoard(t)
+		form := ana.loadForm("member", "carl")
+		navigate := func(user *testUser, expectedStatus int, path string) string {
+			request := newFormRequest(path, form)
+			request.Header.Set("Sec-Fetch-Mode", "navigate")
+			return user.sendRequest(expectedStatus, request).Header().Get("Location")
+		}
+		location := navigate(ana, http.StatusTemporaryRedirect, path+"/members/remove")
+		if closedTab, _ := ana.openTab(); isSent {
+			navigate(closedTab, http.StatusSeeOther, location)
+		}
+		ana.postForm(expectedStatus, path+"/cards", "text", "confidential")
+		require.NotEqual(t, location, navigate(ana, http.StatusTemporaryRedirect, location), "a reload takes a new ID")
+	}
+}

@@ -43,6 +43,8 @@ type requestScope struct {
 	// changeName describes the submitted form on an error page.
 	changeName     string
 	unknownCommits map[jubilee.TransactionID]unknownCommit
+	// announcedID is the element of unknownCommits under which this request commits, or zero.
+	announcedID jubilee.TransactionID
 }
 
 func (scope *requestScope) getCookie(name string) string {

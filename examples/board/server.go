@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"embed"
 	"errors"
 	"fmt"
@@ -30,9 +31,10 @@ var limits = map[string]any{"NameRule": nameRule, "TitleLength": maxTitleLength,
 
 // response is a redirect, or a template and its data.
 type response struct {
-	redirectPath string
-	templateName string
-	data         any
+	redirectPath   string
+	redirectStatus int
+	templateName   string
+	data           any
 }
 
 type action func(*requestScope) (response, error)
@@ -49,7 +51,7 @@ func newHandler(client *jubilee.Client) http.Handler {
 		{"POST /boards", "Create a board", requireUser(createBoard)},
 		{"GET /boards/{board}", "", requireUser(showBoard)},
 		{"POST /boards/{board}/members", "Add a member", requireUser(changeMember(buildMemberAddition))},
-		{"POST /boards/{board}/members/remove", "Remove a member", requireUser(changeMember(buildMemberRemoval))},
+		{"POST /boards/{board}/members/remove", "Remove a member", requireUser(announceCommit(client, changeMember(buildMemberRemoval)))},
 		{"POST /boards/{board}/cards", "Post a card", requireUser(createCard)},
 		{"POST /boards/{board}/cards/{card}/delete", "Delete a card", requireUser(deleteCard)},
 	} {
@@ -90,7 +92,7 @@ func serveAction(scope *requestScope, run action) {
 	}
 	scope.saveToken() // A failed call extends the token too.
 	if result.redirectPath != "" && err == nil {
-		http.Redirect(scope.writer, scope.request, result.redirectPath, http.StatusSeeOther)
+		http.Redirect(scope.writer, scope.request, result.redirectPath, cmp.Or(result.redirectStatus, http.StatusSeeOther))
 		return
 	}
 	scope.writer.Header().Set("Content-Type", "text/html; charset=utf-8")

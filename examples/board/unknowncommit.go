@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/http"
 	"strings"
 
 	"jubilee.example/jubilee"
@@ -56,7 +57,7 @@ func (scope *requestScope) deleteUnknownCommits(shouldDelete func(unknownCommit)
 // listRequiredCommitIDs returns the unknown commits, except those that were reported before the submitted form was rendered.
 func (scope *requestScope) listRequiredCommitIDs() (ids []jubilee.TransactionID) {
 	for id := range scope.unknownCommits {
-		if !strings.Contains(scope.getSubmittedFormState().ReportedCommit, id.String()) {
+		if id != scope.announcedID && !strings.Contains(scope.getSubmittedFormState().ReportedCommit, id.String()) {
 			ids = append(ids, id)
 		}
 	}
@@ -72,4 +73,27 @@ func (scope *requestScope) formatReportedCommits() string {
 		}
 	}
 	return strings.Join(ids, ",")
+}
+
+// announceCommit gives a browser the ID of a change before the change starts, by a redirect that repeats the form. A browser
+// drops the reply when the user sends another form from the loading page, and that form must still depend on this one.
+func announceCommit(client *jubilee.Client, run action) action {
+	return func(scope *requestScope) (response, error) {
+		address, query := scope.request.URL, scope.request.URL.Query()
+		id, _ := jubilee.ParseTransactionID(query.Get("commit"))
+		query.Del("commit")
+		address.RawQuery = query.Encode()
+		if commit, isAnnounced := scope.unknownCommits[id]; isAnnounced && commit == (unknownCommit{submissionKey: scope.getSubmissionKey()}) {
+			scope.announcedID = id
+		} else if scope.request.Header.Get("Sec-Fetch-Mode") == "navigate" {
+			id, err := client.NewTransactionID(scope.request.Context(), getAccessListKey(scope.request.PathValue("board")))
+			if err != nil {
+				return response{}, err
+			}
+			scope.saveUnknownCommit(id, unknownCommit{submissionKey: scope.getSubmissionKey()})
+			query.Set("commit", id.String())
+			return response{redirectPath: address.Path + "?" + query.Encode(), redirectStatus: http.StatusTemporaryRedirect}, nil
+		}
+		return run(scope)
+	}
 }
