@@ -46,7 +46,7 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 	switch c.Kind {
 	case "certificates":
 		files, err = credentials.RotateCertificates(cluster, c.Step, func(fingerprint string) ([]topology.NodeID, error) {
-			return c.waitForNodes(ctx, fingerprint)
+			return c.waitForNodes(ctx, cluster, fingerprint)
 		})
 	case "api-token":
 		files, err = credentials.RotateAPIToken(cluster, c.Step)
@@ -66,7 +66,7 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 
 // waitForNodes returns the IDs of the storage nodes once the step can disconnect none of them. With
 // --force it waits only for one node, whose placement table lists the nodes that need a certificate.
-func (c *rotateCommand) waitForNodes(ctx context.Context, fingerprint string) (nodes []topology.NodeID, err error) {
+func (c *rotateCommand) waitForNodes(ctx context.Context, cluster *topology.Config, fingerprint string) (nodes []topology.NodeID, err error) {
 	if c.Force && c.Step == credentials.StepFinish {
 		return nil, nil
 	}
@@ -74,8 +74,8 @@ func (c *rotateCommand) waitForNodes(ctx context.Context, fingerprint string) (n
 		var status *admin.ClusterStatus
 		if err := wait.ForSuccess(ctx, rotationPollInterval, func() error {
 			status = client.GetClusterStatus(ctx, nil)
-			if c.Step == credentials.StepSwitch && status.ReachableNodeCount == 0 {
-				return fmt.Errorf("no storage node answers, so the nodes that need a certificate are unknown; start one: %s", status.Nodes[0].Error)
+			if c.Step == credentials.StepSwitch && status.ReachableNodeCount == 0 && !credentials.HasEmptyStorageCertificate(cluster) {
+				return fmt.Errorf("no storage node answers, so the nodes that need a certificate are unknown; start one, or create an empty storage-N.crt for each added node: %s", status.Nodes[0].Error)
 			}
 			if err := status.CheckAuthority(fingerprint, c.Step == credentials.StepFinish); err != nil && !c.Force {
 				return fmt.Errorf("%w (--force skips this check)", err)

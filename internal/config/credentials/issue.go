@@ -2,8 +2,10 @@ package credentials
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"jubilee.example/jubilee/internal/config/topology"
 )
@@ -29,4 +31,14 @@ func IssueStorageCertificate(config *topology.Config, node topology.NodeID) erro
 		return err
 	}
 	return files.writeFiles(config.CredentialsDirectory, 0o600)
+}
+
+// HasEmptyStorageCertificate reports whether the operator has named an added node by an empty certificate file.
+func HasEmptyStorageCertificate(config *topology.Config) bool {
+	directory := os.DirFS(config.CredentialsDirectory)
+	names, _ := fs.Glob(directory, "storage-*"+certificateSuffix) // The pattern is valid.
+	return slices.ContainsFunc(names, func(name string) bool {
+		info, err := fs.Stat(directory, name)
+		return err == nil && info.Size() == 0
+	})
 }

@@ -53,8 +53,8 @@ func SelectListenAddress(node topology.Node, cluster *topology.Config, lookupIP 
 	}
 	isRemote := func(address string) bool {
 		host, _, _ := net.SplitHostPort(address)
-		addresses, err := lookupIP(host)
-		return err == nil && !slices.ContainsFunc(addresses, net.IP.IsLoopback)
+		addresses, _ := lookupIP(host) // A name that does not resolve yet counts as remote.
+		return !slices.ContainsFunc(addresses, net.IP.IsLoopback)
 	}
 	if ownAddresses, _ := lookupIP(host); slices.ContainsFunc(ownAddresses, net.IP.IsLoopback) && slices.ContainsFunc(clusterAddresses, isRemote) {
 		return net.JoinHostPort("", port)

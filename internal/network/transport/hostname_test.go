@@ -54,6 +54,9 @@ func TestLookupThatOutlastsEachDialCompletes(t *testing.T) {
 
 func TestHostNameThatIsLoopbackOnlyLocallyBindsAllInterfaces(t *testing.T) {
 	lookupIP := func(host string) ([]net.IP, error) {
+		if host == "unknown" {
+			return nil, &net.DNSError{IsNotFound: true}
+		}
 		return []net.IP{net.ParseIP(map[string]string{"db1": "127.0.1.1", "db2": "192.0.2.2", "alias": "127.0.0.1"}[host])}, nil
 	}
 	for _, test := range []struct {
@@ -61,6 +64,7 @@ func TestHostNameThatIsLoopbackOnlyLocallyBindsAllInterfaces(t *testing.T) {
 		peerAddress, expected string
 	}{
 		{topology.Node{Address: "db1:1"}, "db2:1", ":1"},
+		{topology.Node{Address: "db1:1"}, "unknown:1", ":1"},
 		{topology.Node{Address: "db1:1"}, "alias:2", "db1:1"},
 		{topology.Node{Address: "db2:1"}, "db2:2", "db2:1"},
 		{topology.Node{Address: "localhost:1"}, "db2:1", "localhost:1"},

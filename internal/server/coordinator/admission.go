@@ -12,7 +12,6 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
-	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -82,26 +81,25 @@ func (h *admissionHandler) admitRequest(next http.Handler, contentType string) h
 	return h.newCallHandler(next, call)
 }
 
-// findTokenIndex returns the index in tokens of the bearer token in authorization, or -1.
-func findTokenIndex(tokens *credentials.Secrets, authorization string) int {
+// findTokenIndex returns the index of the bearer token in authorization among the API tokens, or -1.
+func (h *admissionHandler) findTokenIndex(authorization string) int {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return -1
 	}
-	return tokens.FindIndex(token)
+	if index := h.options.APITokens.GetCurrent().FindIndex(token); index >= 0 {
+		return index
+	}
+	return h.options.APITokens.ReadLatest().FindIndex(token)
 }
 
 func (h *admissionHandler) isAuthenticated(authorization string) bool {
-	return findTokenIndex(h.options.APITokens.GetCurrent(), authorization) >= 0
+	return h.findTokenIndex(authorization) >= 0
 }
 
 // authenticateCaller checks the header Authorization against the tokens that are accepted now.
 func (h *admissionHandler) authenticateCaller(header http.Header) error {
-	index := findTokenIndex(h.options.APITokens.GetCurrent(), header.Get("Authorization"))
-	if index < 0 {
-		index = findTokenIndex(h.options.APITokens.ReadLatest(), header.Get("Authorization"))
-	}
-	switch {
+	switch index := h.findTokenIndex(header.Get("Authorization")); {
 	case index < 0:
 		h.metrics.unauthenticated.Inc()
 		return newAPIError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token`))

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/anonymous"
+	"jubilee.example/jubilee/internal/base/filelimit"
 )
 
 // These bound what callers without valid credentials take. A connection is anonymous until its first authenticated request.
 const (
-	maxAnonymousConnections = 2048
+	// maxAnonymousConnections admits a burst of valid callers with one connection for each call of a coordinator.
+	maxAnonymousConnections = 8192
 	anonymousGracePeriod    = 500 * time.Millisecond
 	// maxAnonymousOutputBytes replaces maxOutputBytes.
 	maxAnonymousOutputBytes = 16 << 10
@@ -21,6 +23,10 @@ const (
 
 // socketKey is the context key of the net.Conn of an HTTP/1.1 request.
 type socketKey struct{}
+
+func getMaxAnonymousConnections() int {
+	return max(min(maxAnonymousConnections, filelimit.GetMaxConnections()/2), 1)
+}
 
 func unwrapTLS(socket net.Conn) net.Conn {
 	if secured, isTLS := socket.(*tls.Conn); isTLS {

@@ -50,9 +50,23 @@ func TestOnlyAnonymousConnectionsAreEvicted(t *testing.T) {
 	requireReplies(1)
 	anonymousClient.openStream(1, "/echo", true)
 	anonymousClient.requireFrames("1 status 200")
-	for range min(maxAnonymousConnections, filelimit.GetMaxHandshakes()) {
+	for range getMaxAnonymousConnections() {
 		s.dialHTTP2()
 	}
 	anonymousClient.requireFrames("EOF")
 	requireReplies(3)
+}
+
+func TestBurstOfSlowValidConnectionsIsServed(t *testing.T) {
+	s := startServer(t, requireTestToken)
+	clients := make([]frameClient, min(3000, filelimit.GetMaxConnections()/6))
+	for index := range clients {
+		clients[index] = s.dialHTTP2()
+	}
+	_ = clients[len(clients)-1].WritePing(false, [8]byte{})
+	clients[len(clients)-1].requireFrames("ping")
+	for _, c := range clients {
+		c.openStream(1, "/echo", true, "authorization", "token")
+		c.requireFrames("1 status 200")
+	}
 }

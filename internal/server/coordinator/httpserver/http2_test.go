@@ -180,11 +180,14 @@ func TestHTTP2IdleTimeoutClosesTheConnection(t *testing.T) {
 
 func TestShutdownWaitsForAPeerThatIsReadingItsReply(t *testing.T) {
 	s := startServer(t)
-	c := s.dialHTTP2()
-	c.openStream(1, "/text", true)
-	c.requireFrames("1 status 200", `1 data "a reply of several bytes"`, `1 data ""`)
+	c, body := s.dialHTTP2(), bytes.Repeat([]byte{'a'}, maxFrameBytes)
+	for id := uint32(1); id <= 199; id += 2 {
+		c.openStream(id, "/echo", false)
+		_, _ = c.WriteData(id, true, body), c.WriteWindowUpdate(0, maxFrameBytes)
+		c.requireFrames(fmt.Sprint(id, " status 200"), fmt.Sprintf("%d data %q", id, body), fmt.Sprint(id, ` data ""`))
+	}
 	go s.stop()
-	c.requireFrames("goaway 1 NO_ERROR", "EOF")
+	c.requireFrames("goaway 199 NO_ERROR", "EOF")
 	// A closed socket answers input with a reset, which discards the data that a slow link has not carried yet.
 	for range 4 {
 		time.Sleep(lingerTimeout)
@@ -194,4 +197,13 @@ func TestShutdownWaitsForAPeerThatIsReadingItsReply(t *testing.T) {
 
 func TestEmptyGRPCEncodingIsOmitted(t *testing.T) {
 	require.Empty(t, appendFields(nil, map[string][]string{"Grpc-Encoding": {""}}, false))
+}
+
+func TestShutdownDoesNotWaitForAnIdlePeer(t *testing.T) {
+	s := startServer(t)
+	c := s.dialHTTP2()
+	c.openStream(1, "/text", true)
+	c.requireFrames("1 status 200", `1 data "a reply of several bytes"`, `1 data ""`)
+	go s.stop()
+	require.Eventually(t, func() bool { return c.WriteWindowUpdate(0, 1) != nil }, testTimeout/2, 100*time.Millisecond)
 }

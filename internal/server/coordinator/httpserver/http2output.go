@@ -15,6 +15,9 @@ import (
 // Reply bodies wait while the output holds maxDataOutputBytes, and the reader of the connection waits above maxOutputBytes.
 const maxDataOutputBytes, maxOutputBytes = 128 << 10, 1 << 20
 
+// minLinkBytesPerSecond bounds how long written bytes can remain in the socket.
+const minLinkBytesPerSecond = 16 << 10
+
 // http2Output holds the frames that wait for the socket. Its encoders write to memory, so they cannot fail.
 type http2Output struct {
 	output, fieldBlock bytes.Buffer
@@ -27,8 +30,6 @@ type http2Output struct {
 	sendWindow int
 	// dataFrameCount counts the frames of pending data.
 	dataFrameCount int
-	// lastReplyDeadline ends the TransferTimeout of the latest reply body.
-	lastReplyDeadline time.Time
 	// senders holds the streams with pending data and room in their windows, in the order of their next frames.
 	senders []*http2Stream
 }
@@ -60,7 +61,10 @@ func (c *http2Connection) isFinished() bool { return c.isClosing && len(c.stream
 func (c *http2Connection) writeOutput() {
 	var batch bytes.Buffer
 	var err error
+	var drainedAt time.Time
 	for err == nil && c.takeOutput(&batch) {
+		drainTime := max(time.Until(drainedAt), 0) + time.Duration(batch.Len())*time.Second/minLinkBytesPerSecond
+		drainedAt = time.Now().Add(min(drainTime, c.server.TransferTimeout))
 		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.TransferTimeout))
 		_, err = batch.WriteTo(c.socket)
 	}
@@ -69,7 +73,7 @@ func (c *http2Connection) writeOutput() {
 	c.outputTaken.Signal()
 	timeout := lingerTimeout
 	if err == nil { // The last reply may still be in the socket. The peer closes the connection once it has read it.
-		timeout = max(timeout, time.Until(c.lastReplyDeadline))
+		timeout = max(timeout, time.Until(drainedAt))
 	}
 	c.mutex.Unlock()
 	c.closeOutput(timeout)

@@ -215,7 +215,7 @@ func (s *http2Stream) sendBody(data []byte) error {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
 	if s.err == nil {
-		s.pendingData, c.lastReplyDeadline = data, deadline
+		s.pendingData = data
 		c.queueSender(s)
 		c.encodePendingData()
 	}

@@ -77,7 +77,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	lifetime, closeConnections := context.WithCancel(context.Background())
 	defer closeConnections()
 	s.lifetime, s.shutdown, s.logLimiter.Interval = lifetime, shutdown, time.Second
-	s.anonymousLimiter = anonymous.NewLimiter(func() int { return min(maxAnonymousConnections, filelimit.GetMaxHandshakes()) })
+	s.anonymousLimiter = anonymous.NewLimiter(getMaxAnonymousConnections)
 	s.sharedAnonymousStreams = semaphore.NewWeighted(maxSharedAnonymousStreams)
 	server := &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP1), ConnState: s.trackConnection, ErrorLog: log.New(errorLog{s}, "", 0),
