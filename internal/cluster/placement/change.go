@@ -62,6 +62,9 @@ func addNode(table *topologypb.Table, request *topologypb.Change_AddNode) error 
 		return fmt.Errorf("id %d belongs to a removed node, and is never used again", added.Id)
 	case existing.Address != added.Address || existing.Zone != added.Zone:
 		return fmt.Errorf("node %d exists, with address %q and zone %q", added.Id, existing.Address, existing.Zone)
+	case existing.State != topologypb.Node_ACTIVE:
+		return fmt.Errorf("address %q belongs to node %d, which is %s: run `jubilee node activate %[2]d`, or add the address after that node has been removed",
+			added.Address, added.Id, strings.ToLower(existing.State.String()))
 	}
 	if replacedID == 0 {
 		return nil
@@ -71,6 +74,11 @@ func addNode(table *topologypb.Table, request *topologypb.Change_AddNode) error 
 	}
 	if replaced.State != topologypb.Node_REMOVED {
 		replaced.Successor = added.Id
+	}
+	for _, node := range table.Nodes {
+		if node.Successor == replacedID {
+			node.Successor = added.Id
+		}
 	}
 	return nil
 }

@@ -73,3 +73,13 @@ func TestChangedAddressOverridesAnOutdatedConfig(t *testing.T) {
 		requireDialAddress("edited:1", "edited:1")
 	}
 }
+
+func TestAdditionOfAnInactiveNodeIsRefused(t *testing.T) {
+	for _, state := range []topologypb.Node_State{topologypb.Node_DRAINING, topologypb.Node_LEAVING} {
+		m := newModel(t, 1, 5, 5, 1)
+		require.NoError(t, m.tryChange(newStateChange(4, state)))
+		for _, replacedID := range []topology.NodeID{0, 1} {
+			require.ErrorContains(t, m.tryChange(newAddition(4, "0", replacedID)), "jubilee node activate 4")
+		}
+	}
+}

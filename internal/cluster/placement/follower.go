@@ -35,6 +35,8 @@ const (
 	// fetchWidth is the number of addresses that Fetch dials at a time, and fetchTimeout its limit for each.
 	fetchWidth   = 4
 	fetchTimeout = 2 * time.Second
+	// After slowFetchThreshold, an address no longer counts toward fetchWidth. The last of 32 seeds is then dialed within 1.4 s.
+	slowFetchThreshold = 200 * time.Millisecond
 )
 
 // FollowerConfig configures a Follower. Cluster, Initial and Transport are required.
@@ -339,23 +341,29 @@ func (f *Follower) fetchFromAddresses(ctx context.Context, addresses []string, r
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hasAnswer := false
-	for group := range slices.Chunk(addresses, fetchWidth) {
-		results := make(chan error, len(group))
-		for _, address := range group {
+	hasAnswer, results, permits := false, make(chan error, len(addresses)), make(chan struct{}, fetchWidth)
+	for startedCount, finishedCount := 0, 0; finishedCount < len(addresses); {
+		nextPermit := permits
+		if startedCount == len(addresses) {
+			nextPermit = nil
+		}
+		select {
+		case nextPermit <- struct{}{}:
+			address, releasePermit := addresses[startedCount], sync.OnceFunc(func() { <-permits })
+			startedCount++
+			time.AfterFunc(slowFetchThreshold, releasePermit)
 			fetches.Go(func() {
-				if err := f.fetchFromAddress(ctx, address); err != nil {
-					results <- fmt.Errorf("get placement table from %s: %w", address, err)
-				} else {
-					results <- nil
+				err := f.fetchFromAddress(ctx, address)
+				if err != nil {
+					err = fmt.Errorf("get placement table from %s: %w", address, err)
+				}
+				if results <- err; err != nil || !requirement(f.GetPlacement()) {
+					releasePermit()
 				}
 			})
-		}
-		for range group {
-			if err = <-results; err != nil {
-				continue
-			}
-			if hasAnswer = true; requirement(f.GetPlacement()) {
+		case err = <-results:
+			finishedCount++
+			if hasAnswer = hasAnswer || err == nil; err == nil && requirement(f.GetPlacement()) {
 				return nil
 			}
 		}

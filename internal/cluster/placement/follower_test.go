@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -63,4 +64,23 @@ func TestOnlyStorageNodesCanReplaceThePlacementTable(t *testing.T) {
 		}
 		require.Len(t, receiver.received, expectedTableCount, "sender %d", senderID)
 	}
+}
+
+func TestSilentSeedsDoNotDelayLaterSeedsByTheirTimeout(t *testing.T) {
+	t.Parallel()
+	const silentSeedCount = 31
+	cluster := transporttest.NewCluster(t, 3, 3)
+	newTestFollower(t, cluster, cluster.Config, 1)
+	config := *cluster.Config
+	config.StorageNodes = nil
+	for range silentSeedCount {
+		listener, err := transport.Listen("127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		config.Seeds = append(config.Seeds, listener.Addr().String())
+	}
+	config.Seeds = append(config.Seeds, cluster.StorageNodes[0].Address)
+	ctx, cancel := context.WithTimeout(t.Context(), (silentSeedCount/fetchWidth-1)*fetchTimeout)
+	defer cancel()
+	require.NoError(t, newTestFollower(t, cluster, &config, 0).Fetch(ctx))
 }

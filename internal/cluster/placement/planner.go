@@ -65,7 +65,7 @@ type nodeState struct {
 	replicaCount, holdingCount, incomingCount int
 	// sharedCounts maps each Raft peer to the number of shards in common.
 	sharedCounts map[*nodeState]int
-	// isReserved marks the successor of a leaving node, which receives only that node's replicas.
+	// isReserved marks the successor of a leaving node, which receives only that node's replicas, and those that have no other target.
 	isReserved bool
 }
 
@@ -327,9 +327,9 @@ func (p *planner) redirectMoves() {
 		}
 		move := candidateMove{shard: index, position: position, target: source}
 		if slices.Contains(shard.Replicas, source.Id) || !source.IsInService || source.IsDead {
-			move.target = p.chooseTarget(index, position)
+			move.target = p.chooseReplacement(index, position)
 		}
-		if move.target != nil && (move.target == source || isUrgent || move.target.incomingCount < maxIncomingMoves) {
+		if move.target != nil && move.target.IsInService && (move.target == source || isUrgent || move.target.incomingCount < maxIncomingMoves) {
 			p.applyMove(move)
 		}
 	}

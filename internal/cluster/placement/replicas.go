@@ -13,39 +13,52 @@ func (p *planner) evacuateNodes() (isEvacuated bool) {
 	isEvacuated = true
 	for _, isInService := range []bool{false, true} {
 		for shard := range p.replicas {
-			position := slices.IndexFunc(p.replicas[shard][:], func(node *nodeState) bool { return !node.isRetained() && node.IsInService == isInService })
-			if position < 0 || p.table.Shards[shard].Move != nil {
-				continue
-			}
-			sourceNode := p.replicas[shard][position]
-			target := p.getSuccessor(sourceNode)
-			if target == nil || slices.Contains(p.replicas[shard][:], target) {
-				target = p.chooseTarget(shard, position)
-			}
-			switch {
-			case target == nil:
-				p.notePendingWork("no node in service can take the replica of shard %d from node %d", shard, sourceNode.Id)
-			case !target.IsInService:
-				p.notePendingWork("node %d, which replaces node %d, is not in service", target.Id, sourceNode.Id)
-			case !p.hasQuorum(shard):
-				p.notePendingWork("shard %d cannot move, because fewer than 2 of its replicas vote", shard)
-			// Until its move starts, a replica that is out of service keeps the other two from restarting.
-			case p.canStart(target) || !isInService && p.freeMoveCount > 0:
-				p.applyMove(candidateMove{shard, position, target})
-			default:
-				isEvacuated = false
+			for position, node := range p.replicas[shard] {
+				if !node.isRetained() && node.IsInService == isInService && p.table.Shards[shard].Move == nil {
+					isEvacuated = !p.evacuateReplica(shard, position) && isEvacuated
+				}
 			}
 		}
 	}
 	return isEvacuated
 }
 
-// chooseTarget returns the best node for the replica at position of shard, or nil. It ignores the
+// evacuateReplica starts a move of the replica at position of shard. It reports whether only the limits on concurrent moves prevent that.
+func (p *planner) evacuateReplica(shard, position int) (isThrottled bool) {
+	switch sourceNode, target := p.replicas[shard][position], p.chooseReplacement(shard, position); {
+	case target == nil:
+		p.notePendingWork("no node in service can take the replica of shard %d from node %d", shard, sourceNode.Id)
+	case !target.IsInService:
+		p.notePendingWork("node %d, which replaces node %d, is not in service", target.Id, sourceNode.Id)
+	case !p.hasQuorum(shard):
+		p.notePendingWork("shard %d cannot move, because fewer than 2 of its replicas vote", shard)
+	// Until its move starts, a replica that is out of service keeps the other two from restarting.
+	case p.canStart(target) || !sourceNode.IsInService && p.freeMoveCount > 0:
+		p.applyMove(candidateMove{shard, position, target})
+	default:
+		return true
+	}
+	return false
+}
+
+// chooseReplacement returns the target for a replica that must leave its node, or nil. Only that node's successor may be
+// out of service. The successors of other nodes come last, but are not excluded: their reservations may depend on this move.
+func (p *planner) chooseReplacement(shard, position int) *nodeState {
+	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && !slices.Contains(p.replicas[shard][:], successor) {
+		return successor
+	}
+	if target := p.chooseTarget(shard, position, (*nodeState).canReceive); target != nil {
+		return target
+	}
+	return p.chooseTarget(shard, position, func(node *nodeState) bool { return node.isReserved && node.IsInService })
+}
+
+// chooseTarget returns the best eligible node for the replica at position of shard, or nil. It ignores the
 // limits on concurrent moves: waiting for the best node saves a later move.
-func (p *planner) chooseTarget(shard, position int) (best *nodeState) {
+func (p *planner) chooseTarget(shard, position int, isEligible func(*nodeState) bool) (best *nodeState) {
 	var bestCost [5]int
 	for _, target := range p.nodes {
-		if !target.canReceive() || slices.Contains(p.replicas[shard][:], target) {
+		if !isEligible(target) || slices.Contains(p.replicas[shard][:], target) {
 			continue
 		}
 		move := candidateMove{shard, position, target}
@@ -127,7 +140,7 @@ func (p *planner) spreadOverZones() {
 		if unusedZoneCount == 0 {
 			continue
 		}
-		move := candidateMove{shard, position, p.chooseTarget(shard, position)}
+		move := candidateMove{shard, position, p.chooseTarget(shard, position, (*nodeState).canReceive)}
 		if move.target == nil || move.target.replicaCount >= p.capacity || p.getZoneGain(move) <= 0 {
 			continue
 		}
