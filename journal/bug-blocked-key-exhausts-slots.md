@@ -18,7 +18,7 @@ Locks and byte limits had no such bound at all.
 One rule, in `internal/protocol/writer/parking.go`: a call that waits for a down shard or a blocked key is *parked*. It counts toward that half, and releases its locks
 and its admission. The Writer applies the rule after each step of an operation, so no kind of request needs a case of its own.
 
-That still failed 51 healthy reads in one of five runs: their own shard stalled briefly, and found the half taken. So the calls of blocked keys
+That still failed 51 healthy reads in one of five runs: their own shard stalled briefly, and found the half taken. So the calls of one down shard, or of all blocked keys,
 get at most four fifths of it.
 
 Safety does not depend on it: conditions validate what a lock protected, and a call at the bound ends as it would at its deadline.
@@ -26,4 +26,5 @@ The cost is that such a call fails at once, although the key might have become f
 
 ## Test
 
-`TestCallsOnBlockedKeyShareTheParkedLimit`, `TestBlockedKeyLeavesRoomToWaitForAnotherShard`. On real processes, 0 of 2,000 and 0 of 1,060 unrelated reads failed.
+`TestCallsOnBlockedKeyShareTheParkedLimit`, `TestBlockedKeyLeavesRoomToWaitForAnotherShard`,
+`TestDownShardLeavesRoomToWaitForAnotherShard`. On real processes, 0 of 2,000 and 0 of 1,060 unrelated reads failed.

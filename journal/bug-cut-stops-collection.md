@@ -35,3 +35,6 @@ resolvedTs still stops if more than 16,384 attempts on one shard wait for cut-of
 
 `TestRaceCollectionPassesFullUnresolvedList`, `TestRaceEntryOfMarkedVersionsDoesNotCoverLateCreate` and `TestRaceAgentMarksNothingWithoutOwnershipCheck`.
 The simulation now requires collection during a partition for every size of the list, and detects six mutations of G11.
+
+On real processes, a cut of 3 minutes began with 21,591 status records and 19,036 tombstones, and ended with 22,000 and 18,922. No healthy call failed.
+In a cut of 14 minutes the counts stayed level too, and the resident memory of three nodes rose to 3.3 GiB in 7 minutes and stayed there.

@@ -54,6 +54,19 @@ func TestBlockedKeyLeavesRoomToWaitForAnotherShard(t *testing.T) {
 	require.False(t, read.isDone, read.Err)
 }
 
+func TestDownShardLeavesRoomToWaitForAnotherShard(t *testing.T) {
+	h := newHarness(t)
+	h.markShardOneDown()
+	for range h.writer.config.MaxParkedRequests {
+		h.startRead(1)
+	}
+	h.advanceTime(0)
+	h.writer.markShardDown(2)
+	read := h.startRead(2)
+	h.advanceTime(0)
+	require.False(t, read.isDone, read.Err)
+}
+
 func TestBlockedCommitRepeatsOnlyItsBlockedKey(t *testing.T) {
 	h := newHarness(t)
 	commit := h.startCommit(CommitRequest{Writes: newPuts(0, 1, 2)})

@@ -63,7 +63,7 @@ func (t *task) sendRequest(r *request, shard int) {
 		r.sendCopy(false)
 		return
 	}
-	if w.parkedCount >= w.config.MaxParkedRequests {
+	if !w.hasParkingRoom(w.shards[shard].parkedCount) {
 		t.isOverParkedLimit = true
 		t.scheduleTimer(w.now)
 	}
