@@ -14,4 +14,11 @@ Found by a model reading the journal. None of these tests failed here before the
 In the worst runs of the last, one node keeps 500 ms of queueing for seconds. Two guesses changed nothing in 210 runs each: that it learns a wrong normal latency while few
 requests are in progress, and that its report expires while requests are in flight.
 
+Two other tests each failed once, and the product was wrong in both:
+
+- `TestSaturatedNodeGetsOnlyWhatItCanServe` had refusals only after 3.75 s. A client assumes at least 100 replies/s from a node, so with 8 it never expected a long wait.
+  A call that times out in the queue now starts the shedding (`TestOverloadOfASlowNodeIsRefusedAtOnceAfterAQueueTimeout`).
+- `TestClientsFollowTheReplacementOfEveryNode` had a call refused as overloaded. It was not reproduced. By the code, 224 ms of queueing started the shedding, although the calls had 30 s. That threshold now follows a
+  long timeout, up to 1 s (`TestCallWithALongTimeoutStartsSheddingOnlyAtALongerQueue`).
+
 The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.

@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -98,6 +99,10 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 			h.shedder.waitingCount.Add(1)
 			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now)
 			h.shedder.waitingCount.Add(-1)
+			// estimateWait is too low for a gate with few replies, so a wait that really was too long also starts shedding.
+			if endedAt := h.getElapsed(); errors.Is(err, errQueueTimeout) && endedAt-now >= minSheddingWait {
+				h.shedder.extendShedding(endedAt)
+			}
 		}
 		if err != nil && fullIndex >= 0 {
 			return reserved[:0], reserved[fullIndex].wrapError(shards[fullIndex], err)

@@ -182,3 +182,27 @@ func TestWaitingCallEndsByCancellationTimeoutOrClose(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// The node answers far fewer requests than estimateWait assumes.
+func TestOverloadOfASlowNodeIsRefusedAtOnceAfterAQueueTimeout(t *testing.T) {
+	runModel(t, 8, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
+		var lateTimeoutCount atomic.Int64
+		for index := range 400 {
+			time.Sleep(time.Second / 16)
+			c.group.Go(func() error {
+				now := c.getElapsed()
+				reserved, err := c.host.reserveRoom(context.Background(), nil, []int{0}, now, now+2*time.Second)
+				if err == nil {
+					c.serveCall()
+					c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay}, c.getElapsed())
+					releaseRoom(reserved)
+				} else if index >= 200 && errors.Is(err, errQueueTimeout) {
+					lateTimeoutCount.Add(1)
+				}
+				return nil
+			})
+		}
+		require.NoError(t, c.group.Wait())
+		assert.Zero(t, lateTimeoutCount.Load())
+	})
+}

@@ -20,6 +20,8 @@ const (
 	maxReplyDelay = 700 * time.Millisecond
 	// Above sparseTarget, each halvingDelay of queueing halves the share of the calls that start, up to maxHalvings times.
 	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
+	// A call has time to wait while its timeout is queueingsPerTimeout times the queueing.
+	queueingsPerTimeout = 24
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
 	reportLifetime = 500 * time.Millisecond
 )
@@ -87,11 +89,11 @@ func (n *nodeGate) hasManyClients() bool {
 
 // getAdmittedShare returns the share of the calls with timeout that may start. It is below 1 if the node has so many
 // clients that their least windows overload it, or if its queueing would take up the timeout of a commit.
-// Unless isShedding, that takes twice the queueing, which a burst or a stall seldom causes.
+// Unless isShedding, that takes twice the queueing, which a burst or a stall seldom causes, and more if the timeout leaves time to wait.
 func (n *nodeGate) getAdmittedShare(timeout time.Duration, isShedding bool, now time.Duration) float64 {
 	target := min(sparseTarget, max(timeout/4, denseTarget))
 	excess := time.Duration(n.queueing.Load()) - target
-	if excess <= 0 || !isShedding && (excess < target || n.limit.Load() > minLimit) {
+	if excess <= 0 || !isShedding && (excess < max(target, min(timeout/queueingsPerTimeout, minSheddingWait)-target) || n.limit.Load() > minLimit) {
 		return 1
 	}
 	excess = min(excess, maxHalvings*halvingDelay) - max(now-time.Duration(n.reportedAt.Load())-reportLifetime, 0)/2

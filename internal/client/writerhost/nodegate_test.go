@@ -74,3 +74,10 @@ func TestOnlyALongQueueStartsShedding(t *testing.T) {
 	n.limit.Store(2 * minLimit)
 	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, false, 0), 0, "the window can still shrink")
 }
+
+func TestCallWithALongTimeoutStartsSheddingOnlyAtALongerQueue(t *testing.T) {
+	n := newFullGate(1)
+	n.ObserveReply(writer.LatencySample{Queueing: 900 * time.Millisecond}, 0)
+	require.InDelta(t, 1.0/32, n.getAdmittedShare(10*time.Second, false, 0), 0.001)
+	require.InDelta(t, 1, n.getAdmittedShare(30*time.Second, false, 0), 0)
+}

@@ -15,18 +15,24 @@ import (
 )
 
 func TestDetourSendsNoCopyOfAQueuedLargeRequest(t *testing.T) {
+	t.Run("first hop", func(t *testing.T) { checkLargeRequestsToNodeOne(t, 1) })
+	t.Run("both hops", func(t *testing.T) { checkLargeRequestsToNodeOne(t, 2) })
+}
+
+func checkLargeRequestsToNodeOne(t *testing.T, relay topology.NodeID) {
 	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
-	destination, client, path := startEndpoint(t, cluster, 1), startClient(t, cluster), &pathState{}
-	path.relay.Store(2)
+	client, path := startClient(t, cluster), &pathState{}
+	endpoints := map[topology.NodeID]*endpoint{3 - relay: startEndpoint(t, cluster, 3-relay)}
+	path.relay.Store(relay)
 	client.detours.paths.Store(topology.NodeID(1), path)
 	client.detours.pathCount.Store(1)
 	body := &message.Message_Read{Read: &message.ReadRequest{Keys: []*message.KeyRead{{Key: string(make([]byte, bulk.MinBytes))}}}}
 	for _, requestID := range []uint64{1, 1, 1, 2} {
 		require.True(t, client.Send(1, transport.ChannelProtocol, &message.Message{RequestId: requestID, Body: body}, 0))
 	}
-	startEndpoint(t, cluster, 2)
+	endpoints[relay] = startEndpoint(t, cluster, relay)
 	for _, expectedID := range []uint64{1, 2} {
-		require.Equal(t, expectedID, transporttest.Receive(t, destination.deliveries).requestID)
+		require.Equal(t, expectedID, transporttest.Receive(t, endpoints[1].deliveries).requestID)
 	}
 }
 
