@@ -25,7 +25,6 @@ type storageCommand struct {
 	RuntimeDirectory    string            `name:"runtime-dir" placeholder:"DIRECTORY" help:"Private directory in memory that outlasts the process. It lets two replicas restart while the third is down (default: /dev/shm/jubilee-UID)."`
 	LostNodes           []topology.NodeID `hidden:""` // Removed. It is parsed so that the error can name its replacement.
 	CacheMiB            int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: 1536, or half of the memory budget if that is less)."`
-	LeaseReads          bool              `help:"Confirm reads by a 150 ms lease instead of a quorum. Set it on all nodes or none. A clock that stops or runs slow can then cause a stale read."`
 	RebuildMiBPerSecond int64             `name:"rebuild-mib-per-second" default:"128" help:"Limit on the replica data that the node sends, and on what it receives, to move or rebuild shards."`
 	PurgeInterval       time.Duration     `default:"1h" help:"Time within which deleted and overwritten data leaves all files. A node may rewrite all its data once per interval."`
 	ListenAddress       string            `placeholder:"HOST:PORT" help:"Address to bind instead of the one in cluster.yaml or in the placement table."`
@@ -47,7 +46,6 @@ func (c *storageCommand) Run(ctx context.Context, env *environment) error {
 		config.DataDirectory, config.RuntimeDirectory, config.ListenAddress = c.DataDirectory, c.RuntimeDirectory, c.ListenAddress
 		config.CacheBytes, config.RebuildBytesPerSecond = c.CacheMiB<<20, c.RebuildMiBPerSecond<<20
 		config.PurgeInterval = c.PurgeInterval
-		config.LeaseReads = c.LeaseReads
 		config.External.ServesRawStore = c.ExternalAgents
 		return func() {}, nil
 	})

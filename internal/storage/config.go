@@ -84,13 +84,6 @@ type Config struct {
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
 
-	// LeaseReads lets a leader serve Get without a quorum for 3 ticks after a quorum has
-	// confirmed it. Get is then linearizable only if the monotonic clocks of the nodes run at nearly
-	// the same rate and never stop, as they can when a machine is suspended. All nodes must have the same
-	// setting. It cut the median read latency to a third (journal/storage-engine.md), and is off because
-	// of that assumption. Enable it only on machines that are never suspended.
-	LeaseReads bool
-
 	// TickInterval is the unit of Raft timing: a heartbeat is sent every 3 ticks, and an election
 	// starts after 10 to 12 ticks without one. The default is 50 ms.
 	TickInterval time.Duration

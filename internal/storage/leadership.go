@@ -59,7 +59,6 @@ func (r *replica) updateLeadership() {
 		r.leader, r.stableSinceTick = status.Lead, max(r.stableSinceTick, tick)
 	}
 	if r.leadership != nil && (!isLeader || status.GetTerm() != r.leadership.term) {
-		r.revokeLease()
 		r.leadership = nil
 		r.publishStatus()
 		r.hosted.requests.failAll("leadership was lost")
@@ -145,7 +144,6 @@ func (r *replica) startPlannedHandover() {
 
 func (r *replica) startHandover(successor NodeID) {
 	if l := r.leadership; l != nil && l.successor == 0 && successor != 0 {
-		r.revokeLease()
 		l.successor, l.isTransferStarted, l.handoverTick = successor, false, r.incarnation.tickCount
 		r.publishStatus()
 		r.markDirty()
@@ -233,10 +231,9 @@ func (r *replica) detectSilentLeader() {
 }
 
 // handlePeerLoss lets this replica grant pre-votes if peer is its leader. The two followers campaign on
-// different ticks, to avoid a split vote: first the one after the leader in the table. With leases
-// they must wait for the election timeout, since the leader may be alive.
+// different ticks, to avoid a split vote: first the one after the leader in the table.
 func (r *replica) handlePeerLoss(peer NodeID) {
-	if r.raft == nil || r.leader != peer || r.incarnation.config.LeaseReads {
+	if r.raft == nil || r.leader != peer {
 		return
 	}
 	inc := r.incarnation

@@ -162,7 +162,6 @@ func (inc *incarnation) startCreation(hosted *hostedShard) {
 // term and the configuration. The keys are deleted once that is durable, since a log without them is corrupt.
 func (r *replica) startDeletion() {
 	inc, hosted := r.incarnation, r.hosted
-	r.revokeLease()
 	for _, peer := range r.peers {
 		peer.cancelTransfer()
 	}

@@ -133,7 +133,6 @@ func (r *replica) switchConfiguration(next *configuration) {
 			r.stepDown()
 			r.raiseTerm(next.HistoryId)
 		}
-		r.revokeLease()
 		r.reconfigureRaft(previous, next)
 	}
 	r.setConfiguration(next)

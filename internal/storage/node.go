@@ -248,7 +248,7 @@ func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) 
 	r.keys.IsForWrite = r.mutationCount > 0
 	switch target := n.admitRequest(shard, r, batch.Validate()); {
 	case target == nil:
-	case isRelaxed || (r.mutationCount == 0 && target.hasLease()):
+	case isRelaxed:
 		target.startRead(r)
 	default:
 		target.submitRequest(r)

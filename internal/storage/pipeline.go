@@ -26,8 +26,6 @@ type pipeline struct {
 	// readRounds is in the order of their numbers.
 	readRounds     []readRound
 	readRoundCount uint64
-	// The rounds through revokedRoundCount start no lease.
-	revokedRoundCount uint64
 	// pruneTick is the tick at which expired requests were last removed from the waiting lists.
 	pruneTick uint64
 }

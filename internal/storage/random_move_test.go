@@ -11,7 +11,6 @@ func TestRandomMoves(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		injector := newFaultInjector(startClusterWithOptions(t, clusterOptions{
 			seed: seed, nodeCount: 4 + int(seed%3), shardCount: 1 + int(seed/3%3), hasConfigurationsInTable: seed%2 == 0,
-			adjustConfig: func(config *Config) { config.LeaseReads = *useLeaseReads },
 		}))
 		for range *faultCount {
 			injector.reassignRandomly()

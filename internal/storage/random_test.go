@@ -18,10 +18,9 @@ import (
 )
 
 var (
-	seedCount     = flag.Uint64("seeds", 4, "number of runs of TestRandomFaults")
-	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first run of TestRandomFaults")
-	useLeaseReads = flag.Bool("lease-reads", false, "set LeaseReads in TestRandomFaults")
-	faultCount    = flag.Int("faults", 16, "number of faults in each run of TestRandomFaults")
+	seedCount  = flag.Uint64("seeds", 4, "number of runs of TestRandomFaults")
+	firstSeed  = flag.Uint64("first-seed", 1, "seed of the first run of TestRandomFaults")
+	faultCount = flag.Int("faults", 16, "number of faults in each run of TestRandomFaults")
 )
 
 // TestRandomFaults overlaps faults of every kind under load.
@@ -31,7 +30,6 @@ func TestRandomFaults(t *testing.T) {
 		if seed%4 == 0 {
 			options.nodeCount, options.shardCount = 5, 5
 		}
-		options.adjustConfig = func(config *Config) { config.LeaseReads = *useLeaseReads }
 		injector := newFaultInjector(startClusterWithOptions(t, options))
 		for range *faultCount {
 			injector.injectRandomFault()
@@ -45,7 +43,7 @@ func TestRandomFaults(t *testing.T) {
 func TestRandomFaultsWithCacheMisses(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startClusterWithOptions(t, clusterOptions{seed: seed, shardCount: 1 + int(seed/4%2), adjustConfig: func(config *Config) {
-			config.LeaseReads, config.KeyCacheBytes = *useLeaseReads, []int64{1, 4 << 10, 16 << 10, 1 << 20}[seed%4]
+			config.KeyCacheBytes = []int64{1, 4 << 10, 16 << 10, 1 << 20}[seed%4]
 		}})
 		injector, config := newFaultInjector(c), c.newLoadConfig("warm/")
 		config.KeyCount, config.ClientCount, config.Interval = 64, 24, time.Millisecond

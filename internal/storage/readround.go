@@ -66,8 +66,8 @@ func (r *replica) handleReadMessage(peer *replicaPeer, message *storagepb.RaftMe
 		peer.confirmedRound = max(peer.confirmedRound, binary.LittleEndian.Uint64(message.Context))
 		r.markDirty()
 		return true
-	case messageType != raftpb.MsgHeartbeat || message.Commit != 0 || r.leader != peer.session.peer || r.incarnation.config.LeaseReads:
-		return false // Raft must learn the commit index or the leader, or restart the election timeout on which a lease rests.
+	case messageType != raftpb.MsgHeartbeat || message.Commit != 0 || r.leader != peer.session.peer:
+		return false // Raft must learn the commit index or the leader.
 	}
 	r.sendEncoded(peer, &storagepb.RaftMessage{Shard: r.shard, Type: int32(raftpb.MsgHeartbeatResp), Term: message.Term, Context: message.Context})
 	return true
@@ -93,7 +93,6 @@ func (r *replica) isConfirmed(round *readRound) bool {
 func (r *replica) startConfirmedReads() {
 	for l := r.leadership; l != nil && len(l.readRounds) > 0 && r.isConfirmed(&l.readRounds[0]); {
 		round := &l.readRounds[0]
-		r.renewLease(round)
 		for _, confirmed := range round.requests {
 			r.startRead(confirmed)
 		}

@@ -60,3 +60,13 @@ func TestReadRoundRepeatsLostHeartbeats(t *testing.T) {
 		require.Greater(t, heartbeatCount.Load(), int32(2))
 	})
 }
+
+// No simulated time passes between the two reads, as on a suspended machine whose monotonic clock stops.
+func TestEveryReadNeedsAQuorumAlthoughNoTimeHasPassed(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.writeValue("old", nodeA)
+		c.isolateNode(nodeA)
+		require.ErrorIs(t, (<-c.machines[nodeA].startOperation(scriptedGet)).err, kv.ErrUnavailable)
+	})
+}

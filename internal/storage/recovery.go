@@ -304,7 +304,6 @@ func (r *replica) handlePeerRestart(id NodeID) {
 	*peer = replicaPeer{
 		session: peer.session, joinGeneration: peer.joinGeneration, isVoter: peer.isVoter, startTick: r.incarnation.tickCount, isLost: peer.isLost,
 	}
-	r.revokeLease() // The peer has forgotten its promise not to vote.
 	if r.leadership != nil {
 		r.resetProgress(peer)
 	} else if r.leader == id {

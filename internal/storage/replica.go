@@ -4,7 +4,6 @@ import (
 	"io"
 	"log"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,8 +36,6 @@ type replica struct {
 	shard       uint32
 	hosted      *hostedShard
 	applier     *applier
-	// leaseEnd is nil unless the replica has had a read lease in its current term.
-	leaseEnd atomic.Pointer[time.Time]
 
 	// configuration is committed, and description is its form in the status. proposed is the last one
 	// that was appended to the log.

@@ -46,8 +46,6 @@ type Config struct {
 	EnableFaultHooks bool
 	// CacheBytes is the total size of the caches of the store and the agents. GetCacheSizes has the default.
 	CacheBytes int64
-	// LeaseReads is storage.Config.LeaseReads.
-	LeaseReads bool
 	// External separates the agents from the store. An agent node needs no DataDirectory.
 	External ExternalConfig
 	// RebuildBytesPerSecond is storage.Config.RebuildBytesPerSecond.
@@ -214,7 +212,6 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		Network:               raftNetwork{n.transport},
 		KeyCacheBytes:         GetCacheSizes(n.config.CacheBytes).KeyBytes,
 		BlockCacheBytes:       GetCacheSizes(n.config.CacheBytes).BlockBytes,
-		LeaseReads:            n.config.LeaseReads,
 		OnLeaderChange:        n.handleLeaderChange,
 		OnDirectoryEmptied:    n.membership.reportCacheLoss,
 		OnHandoverPlanned:     n.agents.ExpectHandover,
