@@ -26,6 +26,14 @@ func (r *replica) isIncomplete() bool {
 	}
 }
 
+// mustRebuildBeforeVoting exempts one of two voters, because only a leader can rebuild it, and none is elected without its
+// vote. That leader commits and answers nothing until the rebuild is complete.
+func (r *replica) mustRebuildBeforeVoting() bool {
+	return r.isIncomplete() && !slices.ContainsFunc([][]NodeID{r.configuration.Voters, r.configuration.OutgoingVoters}, func(voters []NodeID) bool {
+		return len(voters) == 2 && slices.Contains(voters, r.incarnation.config.NodeID)
+	})
+}
+
 // hasIncompleteQuorum requires the reports of all voters. In a joint configuration either side counts, since
 // it commits alone in the previous or the next generation.
 func (r *replica) hasIncompleteQuorum() bool {

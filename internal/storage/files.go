@@ -65,6 +65,7 @@ func (inc *incarnation) startEngine(log *raftlog.Log) error {
 func (inc *incarnation) verifyTables() error {
 	skippedCount, err := inc.engine.VerifyTables(verificationTimeout)
 	if err == nil && skippedCount > 0 {
+		inc.hasUnverifiedFiles.Store(true)
 		inc.config.Logger.Info("table files are left to the background scrub", "file_count", skippedCount, "verification_timeout", verificationTimeout)
 	}
 	return err

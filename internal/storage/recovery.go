@@ -48,7 +48,7 @@ type recovery struct {
 }
 
 func (r *replica) canVoteFor(candidateLast position) bool {
-	return r.recovery.isCaughtUp || comparePositions(candidateLast, r.recovery.floor) >= 0
+	return r.recovery.isCaughtUp || (!r.mustRebuildBeforeVoting() && comparePositions(candidateLast, r.recovery.floor) >= 0)
 }
 
 func (r *replica) canCampaign() bool {

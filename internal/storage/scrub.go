@@ -18,6 +18,7 @@ func (inc *incarnation) scrubEngine() error {
 		if err := inc.engine.ScrubTables(inc.lifetime, maxUnverifiedAge); err != nil {
 			return err
 		}
+		inc.hasUnverifiedFiles.Store(false)
 		if !inc.awaitDelay(scrubInterval) {
 			return nil
 		}

@@ -81,6 +81,8 @@ type Status struct {
 	DiskError string
 	// RecurringDiskError describes a failure that has recurred, until the disk has worked for long enough to count as healthy.
 	RecurringDiskError string
+	// HasUnverifiedFiles means that some table files have not been verified since the disk was opened.
+	HasUnverifiedFiles bool
 	// LogBytes and EngineBytes are the disk space in use. LogBytes counts whole segments.
 	LogBytes, EngineBytes int64
 	// DiskFailureCount and InstalledSnapshotCount count events since Open.
@@ -123,7 +125,7 @@ func (n *Node) GetStatus() Status {
 	defer n.diskMutex.RUnlock()
 	if current := n.current.Load(); current != nil {
 		status.LogBytes = int64(current.log.GetUsage().SegmentCount) * n.config.LogSegmentBytes
-		status.EngineBytes = current.engine.GetDiskBytes()
+		status.EngineBytes, status.HasUnverifiedFiles = current.engine.GetDiskBytes(), current.hasUnverifiedFiles.Load()
 	}
 	return status
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 
 	"github.com/cespare/xxhash/v2"
@@ -66,11 +65,13 @@ type syncRecordFile struct {
 func (inc *incarnation) loadSyncRecords() error {
 	config := inc.config
 	f := &syncRecordFile{config: config, records: map[uint32]syncRecord{}}
-	if inc.syncRecords = f; config.RuntimeDirectory == "" {
-		return nil
+	if inc.syncRecords = f; config.RuntimeDirectory != "" {
+		f.path = config.RuntimeFS.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d-cluster-%016x", config.NodeID, xxhash.Sum64String(config.ClusterID)))
 	}
-	f.path = config.RuntimeFS.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d-cluster-%016x", config.NodeID, xxhash.Sum64String(config.ClusterID)))
 	f.checksumSeed = computeChecksumSeed(config, inc.node.directory.syncRecordVersion)
+	if err := f.replaceFormerPath(inc.node.directory); err != nil || f.path == "" {
+		return err
+	}
 	records := f.readRecords()
 	if records == nil && inc.node.directory.syncRecordVersion == FormatVersion {
 		// The file may belong to a running process of which this one is a duplicate. The first log write deletes it.
@@ -99,12 +100,7 @@ func computeChecksumSeed(config *Config, formatVersion int) uint64 {
 
 // readRecords returns nil unless the file is intact.
 func (f *syncRecordFile) readRecords() map[uint32]syncRecord {
-	file, err := f.config.RuntimeFS.Open(f.path)
-	if err != nil {
-		return nil
-	}
-	defer func() { _ = file.Close() }()
-	data, err := io.ReadAll(file)
+	data, err := readFile(f.config.RuntimeFS, f.path)
 	if err != nil || len(data) < syncHeaderBytes {
 		return nil
 	}

@@ -129,6 +129,8 @@ func describeState(status *adminpb.NodeStatus) string {
 		}
 	}
 	switch {
+	case status.HasUnverifiedFiles:
+		return "table files are not verified yet"
 	case status.ClusterTimeMs == 0:
 		return "cluster time is unknown"
 	case math.Abs(status.ClockOffsetSeconds) > maxQuietClockOffsetSeconds:

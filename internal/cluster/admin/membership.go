@@ -212,9 +212,13 @@ func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []t
 			replicas[shard] = map[topology.NodeID]*adminpb.ReplicaStatus{}
 		}
 	}
+	var unverifiedErr error
 	for _, report := range reports {
 		for _, replica := range report.Status.GetReplicas() {
 			if shardReplicas := replicas[int(replica.Shard)]; shardReplicas != nil {
+				if report.Status.HasUnverifiedFiles && !slices.Contains(nodes, report.ID) {
+					unverifiedErr = fmt.Errorf("node %d has not verified its table files since its start", report.ID)
+				}
 				shardReplicas[report.ID] = replica
 			}
 		}
@@ -226,7 +230,7 @@ func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []t
 			}
 		}
 	}
-	return nil
+	return unverifiedErr
 }
 
 func checkShardSurvives(current *topology.Placement, shard int, replicas map[topology.NodeID]*adminpb.ReplicaStatus, stoppedNodes []topology.NodeID) error {

@@ -38,6 +38,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		HasFaultHooks:          n.config.EnableFaultHooks,
 		DiskError:              storeStatus.DiskError,
 		BootstrapError:         describeBootstrapWait(storeStatus.Shards),
+		HasUnverifiedFiles:     storeStatus.HasUnverifiedFiles,
 		LogBytes:               uint64(storeStatus.LogBytes),
 		EngineBytes:            uint64(storeStatus.EngineBytes),
 		DiskFailureCount:       storeStatus.DiskFailureCount,

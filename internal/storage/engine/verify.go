@@ -55,6 +55,9 @@ func (e *Engine) ScrubTables(ctx context.Context, maxAge time.Duration) error {
 	bytesPerSecond := max(e.GetDiskBytes()/scrubSeconds, minScrubBytesPerSecond)
 	for _, file := range e.listUnverifiedFiles(time.Now().Add(-maxAge)) {
 		job, duration := e.startJob(ctx, isLateAfter(time.Minute)), time.Duration(file.getSizeBytes())*time.Second/time.Duration(bytesPerSecond)
+		if file.verificationTime.IsZero() {
+			duration = 0 // VerifyTables has skipped it, and the node does not count as an intact copy yet.
+		}
 		var err error
 		files := file.shard.acquireFiles()
 		if slices.Contains(slices.Collect(files.iterateFiles), file) {

@@ -718,7 +718,9 @@ type NodeStatus struct {
 	// Why the outside store of an agent node does not serve one of its shards, if it does not.
 	StoreError string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// Why a shard of which no replica has data does not start, if there is one.
-	BootstrapError         string `protobuf:"bytes,50,opt,name=bootstrap_error,json=bootstrapError,proto3" json:"bootstrap_error,omitempty"`
+	BootstrapError string `protobuf:"bytes,50,opt,name=bootstrap_error,json=bootstrapError,proto3" json:"bootstrap_error,omitempty"`
+	// The node has not verified all its table files since its start, so its replicas do not count as intact copies.
+	HasUnverifiedFiles     bool   `protobuf:"varint,70,opt,name=has_unverified_files,json=hasUnverifiedFiles,proto3" json:"has_unverified_files,omitempty"`
 	LogBytes               uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	EngineBytes            uint64 `protobuf:"varint,10,opt,name=engine_bytes,json=engineBytes,proto3" json:"engine_bytes,omitempty"`
 	DiskFailureCount       uint64 `protobuf:"varint,11,opt,name=disk_failure_count,json=diskFailureCount,proto3" json:"disk_failure_count,omitempty"`
@@ -864,6 +866,13 @@ func (x *NodeStatus) GetBootstrapError() string {
 		return x.BootstrapError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetHasUnverifiedFiles() bool {
+	if x != nil {
+		return x.HasUnverifiedFiles
+	}
+	return false
 }
 
 func (x *NodeStatus) GetLogBytes() uint64 {
@@ -1714,7 +1723,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xa0\t\n" +
+	"durationMs\"\xd2\t\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1735,7 +1744,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"disk_error\x18\b \x01(\tR\tdiskError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
 	"storeError\x12'\n" +
-	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12\x1b\n" +
+	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x120\n" +
+	"\x14has_unverified_files\x18F \x01(\bR\x12hasUnverifiedFiles\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12!\n" +
 	"\fengine_bytes\x18\n" +
 	" \x01(\x04R\vengineBytes\x12,\n" +

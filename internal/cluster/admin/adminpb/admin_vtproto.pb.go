@@ -769,6 +769,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnverifiedFiles {
+		i--
+		if m.HasUnverifiedFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DiskReadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReadCount))
 		i--
@@ -2043,6 +2055,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DiskReadCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskReadCount))
+	}
+	if m.HasUnverifiedFiles {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4528,6 +4543,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnverifiedFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnverifiedFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,201 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/knownbug"
+)
+
+// listServedValues allows time for an election, and returns the values of the scripted key that the nodes then serve.
+func (c *cluster) listServedValues() (values []string) {
+	advanceClock(c.t, 20*electionTimeout)
+	for _, id := range c.ids {
+		if result := <-c.machines[id].startOperation(scriptedGet); result.err == nil {
+			values = append(values, string(result.Value))
+		}
+	}
+	return values
+}
+
+// loseLeaderBeforeCatchUp restarts node B on disk, and crashes the leader once B has its floor but no further entry.
+func (c *cluster) loseLeaderBeforeCatchUp(disk *faultfs.Disk) {
+	c.writeValue("new", nodeA)
+	c.requireEqualReplicas()
+	c.crashNode(nodeB)
+	hasJoined := make(chan struct{}, 1)
+	c.network.setFilter(func(sent sentMessage) bool {
+		if sent.from == nodeB && sent.hasRaftMessage(raftpb.MsgHeartbeatResp) && len(hasJoined) == 0 {
+			hasJoined <- struct{}{}
+		}
+		return sent.to != nodeB || !sent.hasRaftMessage(raftpb.MsgApp) && len(sent.frame.SnapshotChunks) == 0
+	})
+	c.startNode(nodeB, disk)
+	c.waitUntil("node B has joined", func() bool { return len(hasJoined) > 0 })
+	c.crashNode(nodeA)
+	c.network.setFilter(nil)
+	require.Equal(c.t, RoleRecovering, c.machines[nodeB].getShardStatus(0).Role)
+}
+
+func TestEmptyReplicaDoesNotVoteBeforeItIsRebuilt(t *testing.T) {
+	for name, resumeShard := range map[string]func(*cluster){
+		"leader returns": func(c *cluster) { c.startNodes(nodeA) },
+		"loss is accepted": func(c *cluster) {
+			require.NoError(c.t, c.getNode(nodeC).ForceConfiguration(c.t.Context(), ForcedConfiguration{SecondVoter: nodeB}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startCluster(t, 1)
+				c.loseLeaderBeforeCatchUp(newDisk())
+				require.Empty(t, c.listServedValues())
+				resumeShard(c)
+				c.requireValue("new", c.ids...)
+			})
+		})
+	}
+}
+
+func TestOldCopyDoesNotVoteBeforeItHasCaughtUp(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		c.loseLeaderBeforeCatchUp(c.copyDisk(nodeB))
+		values := c.listServedValues()
+		require.NotContains(t, values, "old")
+		knownbug.ExpectFailure(t, "replica-votes-before-catch-up", func(t require.TestingT) { require.Empty(t, values) })
+	})
+}
+
+// startClusterWithOldValue returns once all three nodes have synced the value "old".
+func startClusterWithOldValue(t *testing.T, adjustments ...func(*Config)) *cluster {
+	c := startCluster(t, 1, adjustments...)
+	c.writeValue("old", nodeA)
+	advanceClock(t, quietPeriod)
+	return c
+}
+
+func enableDemotion(config *Config) { config.DemotionTimeout = 6 * electionTimeout }
+
+func (c *cluster) demoteNodeC() {
+	c.isolateNode(nodeC)
+	advanceClock(c.t, 20*electionTimeout)
+	require.Equal(c.t, []NodeID{nodeA, nodeB}, c.machines[nodeB].getShardStatus(0).Configuration.Voters)
+}
+
+func (c *cluster) expectStaleValue(bugName string) {
+	values := c.listServedValues()
+	knownbug.ExpectFailure(c.t, bugName, func(t require.TestingT) { require.NotContains(t, values, "old") })
+}
+
+// rollBackNodeB restarts node B without a write that only A and B had, while A is down.
+func (c *cluster) rollBackNodeB() {
+	oldCopy := c.copyDisk(nodeB)
+	c.isolateNode(nodeC)
+	c.writeValue("new", nodeA)
+	c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+	c.startNode(nodeB, oldCopy)
+	c.reconnectNode(nodeC)
+}
+
+func TestOldDiskAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		c.rollBackNodeB()
+		c.startNode(nodeA, newDisk())
+		c.expectStaleValue("old-disk-and-second-loss")
+	})
+}
+
+// A test cannot copy a process, so it gives node B the Raft state that its memory had at the time of the copy.
+func TestNodeFromAMemorySnapshotDoesNotLoseAWrite(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		c.rollBackNodeB()
+		require.Empty(t, c.listServedValues())
+		inc := c.getNode(nodeB).current.Load()
+		inc.events.pushItem(func() {
+			inc.replicas[0].startRaft()
+			inc.replicas[0].updateCaughtUp()
+		})
+		c.expectStaleValue("memory-snapshot-skips-recovery")
+	})
+}
+
+func TestVotersWithOldDisksAndOldSyncRecordsDoNotServe(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion)
+		c.demoteNodeC()
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		oldMachines := map[NodeID]*machine{}
+		for _, id := range []NodeID{nodeA, nodeB} {
+			oldMachines[id] = &machine{disk: c.copyDisk(id), memory: c.machines[id].memory}
+			c.machines[id].detachMemory()
+		}
+		c.startNodes(nodeA, nodeB)
+		c.writeValue("new", nodeA, nodeB)
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		c.network.forgetLeaders()
+		for id, old := range oldMachines {
+			c.machines[id].memory = old.memory
+			c.startNode(id, old.disk)
+		}
+		c.expectStaleValue("two-old-voters-serve")
+	})
+}
+
+func TestFormerRuntimeDirectoriesDoNotProveOldDisksCurrent(t *testing.T) {
+	for name, otherDirectory := range map[string]string{"other directory": "/other", "no directory": ""} {
+		t.Run(name, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				runtimeDirectory := "/"
+				c := startClusterWithOldValue(t, enableDemotion, func(config *Config) {
+					require.NoError(t, config.RuntimeFS.MkdirAll("/other", 0o700))
+					config.RuntimeDirectory = runtimeDirectory
+				})
+				c.demoteNodeC()
+				c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+				copyA, copyB := c.copyDisk(nodeA), c.copyDisk(nodeB)
+				runtimeDirectory = otherDirectory
+				c.reconnectNode(nodeC)
+				c.startNodes(nodeA, nodeB)
+				c.writeValue("new", c.ids...)
+				for _, id := range c.ids {
+					c.closeNode(id)
+				}
+				c.network.forgetLeaders()
+				runtimeDirectory = "/"
+				c.startNode(nodeA, copyA)
+				c.startNode(nodeB, copyB)
+				require.Empty(t, c.listServedValues())
+			})
+		})
+	}
+}
+
+func TestCopyOfAllDisksDoesNotServeAfterTheOriginalHasContinued(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		copies := []*faultfs.Disk{c.copyDisk(nodeA), c.copyDisk(nodeB), c.copyDisk(nodeC)}
+		c.writeValue("new", nodeA)
+		c.crashNodes(faultfs.DropUnsynced, c.ids...)
+		for index, id := range c.ids {
+			c.startNode(id, copies[index])
+		}
+		c.expectStaleValue("cluster-copy-accepted")
+	})
+}
+
+func TestVoterAndDemotedReplicaResumeWithoutAnOperator(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion)
+		c.demoteNodeC()
+		c.writeValue("new", nodeA)
+		c.crashNode(nodeB)
+		c.reconnectNode(nodeC)
+		values := c.listServedValues()
+		knownbug.ExpectFailure(t, "two-intact-replicas-wait", func(t require.TestingT) { require.Equal(t, []string{"new"}, values) })
+	})
+}

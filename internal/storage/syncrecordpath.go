@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
+)
+
+// syncRecordPathName is the file of the data directory that holds the syncRecordFile.path of the last start.
+const syncRecordPathName = "sync-record-path"
+
+// replaceFormerPath deletes the records that the node has left in another runtime directory. They are no longer updated,
+// so they would prove an old copy of the disk current. It deletes only a file with this data directory's checksum.
+func (f *syncRecordFile) replaceFormerPath(directory *dataDirectory) error {
+	formerPath, err := readFile(directory.fs, directory.getPath(syncRecordPathName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	former := syncRecordFile{config: f.config, path: string(formerPath), checksumSeed: f.checksumSeed}
+	if former.path == f.path {
+		return nil
+	}
+	if former.path != "" && former.readRecords() != nil {
+		if err := f.config.RuntimeFS.Remove(former.path); err != nil {
+			return fmt.Errorf("delete the sync records of the former runtime directory: %w", err)
+		}
+	}
+	file, err := directory.fs.Create(directory.getPath(syncRecordPathName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(f.path))
+	return errors.Join(err, file.Sync(), file.Close(), dirsync.SyncDirectory(directory.fs, directory.path))
+}
+
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return io.ReadAll(file)
+}

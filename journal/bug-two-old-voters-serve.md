@@ -1,0 +1,18 @@
+# Two voters with old disks and old sync records serve old data
+
+State: open after an attempt.
+
+A model found it among the manual's limits. Two voters restart without their demoted replica if their [sync records](storage-lost-replicas.md) prove their disks current.
+Records in a runtime directory that a node had stopped using still proved a copy of the disk from that time.
+
+The data directory now names the file of its records in `sync-record-path`. A start with another runtime directory, or with none, first deletes that file, if
+its checksum is that of this data directory. Deleting a record only removes a proof, so it cannot be unsafe.
+`TestFormerRuntimeDirectoriesDoNotProveOldDisksCurrent` returned the old value before. **Cost:** one synced file at the first start with each runtime directory.
+
+The case remains if the node cannot reach its former records: they are on another machine, belong to another user, or return with a snapshot of memory.
+
+1. C is down and demoted. A and B stop, and later restart. They must serve.
+2. As 1, but meanwhile copies of their disks run on other machines, acknowledge a write, and stop. A and B must not serve.
+
+A and B have the same files, clocks and messages in both. The only fix left is to give up execution 1, so that with one node down, a restart of the other two needs an operator.
+`TestVotersWithOldDisksAndOldSyncRecordsDoNotServe` is expected to fail.
