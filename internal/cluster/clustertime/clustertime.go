@@ -49,6 +49,9 @@ type sample struct{ offsetMs, receivedAtMs int64 }
 
 // Estimator holds one node's view of the cluster time. It is safe for concurrent use.
 type Estimator struct {
+	// MinIDTime is independent of the cluster time.
+	MinIDTime MinIDTime
+
 	clock         Clock
 	clusterOffset atomic.Int64
 
@@ -64,6 +67,7 @@ func New(nodeCount int, clock Clock) *Estimator {
 	elapsedMs := clock.GetElapsedMs()
 	estimator := &Estimator{
 		clock: clock, ownOffsetMs: clock.GetSystemMs() - elapsedMs, slewedAtMs: elapsedMs, samples: map[topology.NodeID]sample{},
+		MinIDTime: MinIDTime{GetElapsedMs: clock.GetElapsedMs},
 	}
 	estimator.SetNodeCount(nodeCount)
 	return estimator

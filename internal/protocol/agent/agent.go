@@ -60,6 +60,7 @@ func New(config Config, environment Environment) *Agent {
 		queryTable:   queryTable{queries: map[uint64]*query{}, queryQueues: map[int]*queryQueue{}, lastQueryID: config.Owner},
 		reservations: map[record.ID][]*reservation{},
 	}
+	a.horizonAdvancedAt = now
 	a.scheduleAfter(0, a.readShardForTakeover)
 	return a
 }

@@ -10,9 +10,15 @@ type Config struct {
 	// ReportRefusal is told when the store refuses a data record permanently. It must not block.
 	ReportRefusal func(error)
 
-	// IDRetention is how far idHorizon trails the cluster time (G7).
+	// GetOwnEstimateMs returns the node's own estimate of wall time in Unix milliseconds. It bounds IDs while there is no cluster time.
+	GetOwnEstimateMs func() int64
+	// RaiseMinIDTimeMs raises the minimum ID time, which all agents share, to at least timeMs, and returns it. That time
+	// advances more slowly than real time (G7). It must not block.
+	RaiseMinIDTimeMs func(timeMs int64) int64
+
+	// IDRetention is how far idHorizon trails the ID time (G7).
 	IDRetention time.Duration
-	// IDFutureTolerance is how far the time in an ID may exceed the cluster time.
+	// IDFutureTolerance is how far the time in an ID may exceed the ID time.
 	IDFutureTolerance time.Duration
 	// CeilingLookahead is how far ceilingTs is raised above the clock (O2). It must exceed GuardWindow.
 	CeilingLookahead time.Duration
@@ -84,6 +90,8 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ShardCount:               shardCount,
 		Owner:                    owner,
 		ReportRefusal:            func(error) {},
+		GetOwnEstimateMs:         func() int64 { return 0 },
+		RaiseMinIDTimeMs:         func(timeMs int64) int64 { return timeMs },
 		IDRetention:              idRetention,
 		IDFutureTolerance:        min(max(idRetention, time.Minute), 10*time.Minute),
 		CeilingLookahead:         time.Second,

@@ -29,7 +29,9 @@ type ownership struct {
 	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
 	// is the value to store next; none of its bounds is below that of any value written before.
 	storedShard, proposedShard *record.Shard
-	shardVersion               kv.Version
+	// horizonAdvancedAt is when the agent was created, or last advanced idHorizon.
+	horizonAdvancedAt time.Duration
+	shardVersion      kv.Version
 	// writingShard is the value of the CAS in flight, or nil.
 	writingShard  *record.Shard
 	isShardDirty  bool
@@ -198,12 +200,13 @@ func (a *Agent) getCeilingExtension() time.Duration {
 func (a *Agent) proposeHorizon() {
 	if horizonMs := a.getRetentionStartMs(); horizonMs > a.proposedShard.IdHorizonMs {
 		a.proposedShard.IdHorizonMs, a.isShardDirty = horizonMs, true
+		a.horizonAdvancedAt = a.now
 	}
 }
 
 // getRetentionStartMs is negative while there is no cluster time.
 func (a *Agent) getRetentionStartMs() int64 {
-	return a.environment.GetClusterTimeMs() - a.config.IDRetention.Milliseconds()
+	return a.getExpiryTimeMs() - a.config.IDRetention.Milliseconds()
 }
 
 // waitForIDHorizon reports whether the stored idHorizon is current for id, so that an ID expires at the

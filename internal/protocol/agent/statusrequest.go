@@ -45,18 +45,39 @@ func (a *Agent) applyHorizon(id record.ID, outcome *message.Outcome) {
 // getIDTimeMs returns the time that new IDs should carry, or 0 if there is no cluster time yet. That
 // is the cluster time, unless a wrong clock or a restore has moved idHorizon beyond it.
 func (a *Agent) getIDTimeMs() int64 {
-	clusterTimeMs := a.environment.GetClusterTimeMs()
-	if clusterTimeMs == 0 || clusterTimeMs >= a.proposedShard.IdHorizonMs {
-		return clusterTimeMs
+	timeMs := a.getExpiryTimeMs()
+	if timeMs == 0 || timeMs >= a.proposedShard.IdHorizonMs {
+		return timeMs
 	}
 	// Other shards may have followed the wrong clock until their next collection.
 	return a.proposedShard.IdHorizonMs + a.config.CollectInterval.Milliseconds()
 }
 
+// getExpiryTimeMs returns the time that idHorizon trails, or 0 if there is no cluster time yet. If idHorizon is far
+// ahead of the cluster time, that time continues from idHorizon, so that collection does too (G7).
+func (a *Agent) getExpiryTimeMs() int64 {
+	clusterTimeMs, minTimeMs := a.environment.GetClusterTimeMs(), int64(0)
+	if clusterTimeMs == 0 {
+		return 0
+	}
+	if horizonMs := a.proposedShard.IdHorizonMs; horizonMs > clusterTimeMs+2*a.config.IDFutureTolerance.Milliseconds() {
+		minTimeMs = horizonMs + a.config.IDRetention.Milliseconds()
+	}
+	return max(clusterTimeMs, a.config.RaiseMinIDTimeMs(minTimeMs))
+}
+
+// estimateIDTimeMs replaces getIDTimeMs while there is no cluster time. Either estimate alone can be far behind.
+func (a *Agent) estimateIDTimeMs() int64 {
+	return max(a.config.GetOwnEstimateMs(), a.proposedShard.IdHorizonMs+(a.config.IDRetention+a.now-a.horizonAdvancedAt).Milliseconds())
+}
+
 // checkFutureID refuses an ID whose status record would outlive the retention period by too much.
 func (a *Agent) checkFutureID(id record.ID) *message.Failure {
 	timeMs := a.getIDTimeMs()
-	if id.GetTimeMs() <= timeMs+a.config.IDFutureTolerance.Milliseconds() || timeMs == 0 {
+	if timeMs == 0 {
+		timeMs = a.estimateIDTimeMs()
+	}
+	if id.GetTimeMs() <= timeMs+a.config.IDFutureTolerance.Milliseconds() {
 		return nil
 	}
 	a.countPath(pathFutureIDRefused)

@@ -135,7 +135,7 @@ func (g *Gossiper) choosePeers(random *rand.Rand) (peers []topology.NodeID) {
 // buildRequest returns the result of buildCopies, or a request with only the time.
 func (g *Gossiper) buildRequest(buildCopies func() *gossippb.Exchange) *gossippb.Exchange {
 	if g.copyCredit += meanCopiesPerExchange; g.copyCredit < g.resolvedState.GetShardCount() {
-		return &gossippb.Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs()}
+		return &gossippb.Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0)}
 	}
 	g.copyCredit %= g.resolvedState.GetShardCount()
 	return buildCopies()
@@ -143,7 +143,7 @@ func (g *Gossiper) buildRequest(buildCopies func() *gossippb.Exchange) *gossippb
 
 // buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.
 func (g *Gossiper) buildExchange(peerVersions []record.ResolvedStateVersion) *gossippb.Exchange {
-	exchange := &gossippb.Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs()}
+	exchange := &gossippb.Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0)}
 	shardCount := g.resolvedState.GetShardCount()
 	firstShard, byteCount := rand.N(shardCount), 0
 	for offset := 0; offset < shardCount && byteCount < maxExchangeBytes; offset++ {
@@ -169,8 +169,9 @@ func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*gossippb.Exch
 	delete(g.unansweredCounts, from)
 	g.mutex.Unlock()
 	g.time.Observe(from, exchange.TimeMs)
+	g.time.MinIDTime.RaiseTimeMs(exchange.MinIdTimeMs)
 	if exchange.IsTimeOnly {
-		return &gossippb.Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs()}, nil
+		return &gossippb.Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0)}, nil
 	}
 	peerVersions := make([]record.ResolvedStateVersion, g.resolvedState.GetShardCount())
 	for _, received := range exchange.Copies {

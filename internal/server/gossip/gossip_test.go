@@ -162,3 +162,15 @@ func TestMalformedExchangeIsRefused(t *testing.T) {
 	_, err = gossiper.Receive(2, encoded[:len(encoded)-1])
 	require.ErrorContains(t, err, "decode gossip")
 }
+
+func TestHighestMinIDTimeReachesEveryNode(t *testing.T) {
+	network := newSimulatedNetwork(t, 6, 1)
+	network.gossipers[0].time.MinIDTime.RaiseTimeMs(5000)
+	network.gossipers[1].time.MinIDTime.RaiseTimeMs(4000)
+	for range 5 {
+		network.runRound()
+	}
+	for _, gossiper := range network.gossipers {
+		require.EqualValues(t, 5000, gossiper.time.MinIDTime.RaiseTimeMs(0))
+	}
+}

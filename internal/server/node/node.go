@@ -21,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/relay"
 	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/server/agenthost"
 	"jubilee.example/jubilee/internal/server/gossip"
 	"jubilee.example/jubilee/internal/storage"
@@ -180,9 +181,13 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
 		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
-		GetLeaderHint:      func(shard int) uint32 { return n.leaders[shard].Load() },
-		IsShardCutOff:      func(shard int) bool { return n.cutOffShards[shard].Load() },
-		Logger:             config.Logger,
+		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
+			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
+			return agent.New(agentConfig, environment)
+		},
+		GetLeaderHint: func(shard int) uint32 { return n.leaders[shard].Load() },
+		IsShardCutOff: func(shard int) bool { return n.cutOffShards[shard].Load() },
+		Logger:        config.Logger,
 	})
 	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetResolvedStateTable(), n.clusterTime)
 	n.initializeMembership(placement)

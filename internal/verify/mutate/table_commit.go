@@ -14,7 +14,7 @@ var commitMutations = []mutation{
 		"case outcome.State != message.Outcome_UNDECIDED:\n\t\tr.outcome = outcome",
 		"case outcome.State != message.Outcome_UNDECIDED && status.getAttempt() != r.attempt:\n\t\tr.outcome = outcome"),
 	newMutation("C1.futureID", "all", "protocol/agent/statusrequest.go",
-		" || timeMs == 0 {", " || true {"),
+		"<= timeMs+a.config.IDFutureTolerance.Milliseconds() {", "<= timeMs || true {"),
 	newMutation("C1.horizonFirst", "all", "protocol/agent/statuscache.go",
 		"(!status.isLoaded || isOutdated)", "(!status.isLoaded || isOutdated && false)").
 		addEdit("protocol/agent/statuscache.go", "s.id.GetTimeMs() < s.horizonMs:", "s.id.GetTimeMs() < s.horizonMs+20:"),

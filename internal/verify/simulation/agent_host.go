@@ -38,10 +38,11 @@ func (s *simulation) startAgent(shard int) *agentHost {
 		host.clusterTimeError = s.drawDuration(-s.maxClusterTimeError, s.maxClusterTimeError)
 	}
 	if s.maxClusterTimeError > 0 && s.drawFault(0.2) {
-		host.clusterTimeKnownAt, s.mayStoreFutureIDs = s.now+s.drawLongDelay(s.maxDelay), true
+		host.clusterTimeKnownAt = s.now + s.drawLongDelay(s.maxDelay)
 	}
 	config := s.agentConfig
 	config.Shard, config.Owner = shard, s.random.Uint64()|1
+	config.GetOwnEstimateMs = host.getOwnEstimateMs
 	host.agent = agent.New(config, host)
 	host.machine, host.handleFault = host, host.replaceAfterFault
 	s.hosts[shard] = append(s.hosts[shard], host)
@@ -150,6 +151,10 @@ func (h *agentHost) GetClusterTimeMs() int64 {
 	if h.now < h.clusterTimeKnownAt {
 		return 0
 	}
+	return h.getOwnEstimateMs()
+}
+
+func (h *agentHost) getOwnEstimateMs() int64 {
 	return h.getWallTimeMs() + h.clusterTimeError.Milliseconds()
 }
 

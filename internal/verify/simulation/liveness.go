@@ -23,9 +23,6 @@ func (s *simulation) stopFaults() {
 	s.areFaultsEnabled = false
 	// New IDs must be above an idHorizon that a wrong cluster time has advanced.
 	s.wallTimeOffset = s.maxClusterTimeError
-	if s.mayStoreFutureIDs {
-		s.skipToNewestID()
-	}
 	for _, hosts := range s.hosts {
 		for _, host := range hosts {
 			host.clusterTimeKnownAt, host.clusterTimeError = 0, 0
@@ -37,18 +34,6 @@ func (s *simulation) stopFaults() {
 			p.adjustClock(0, 1)
 		}
 	}
-}
-
-// skipToNewestID advances the wall time to the newest ID in use, whose record is kept until then.
-func (s *simulation) skipToNewestID() {
-	newestMs := s.getWallTimeMs()
-	for _, id := range s.knownIDs {
-		newestMs = max(newestMs, id.GetTimeMs())
-	}
-	for attempt := range s.oracle.attempts {
-		newestMs = max(newestMs, attempt.ID.GetTimeMs())
-	}
-	s.wallTimeOffset += time.Duration(newestMs-s.getWallTimeMs()) * time.Millisecond
 }
 
 // waitUntilClear runs events until findLivenessViolation returns "", or reports its last result as a violation.

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/clustertime"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -36,8 +37,6 @@ type simulation struct {
 	resolvedStateCopies [maxShardCount][]*record.ResolvedState
 	// wallTimeOffset is added to the wall time.
 	wallTimeOffset time.Duration
-	// mayStoreFutureIDs reports that an agent had no cluster time, and so could not refuse IDs from the future.
-	mayStoreFutureIDs bool
 
 	knownIDs   []record.ID
 	valueCount int64
@@ -53,6 +52,8 @@ type simulation struct {
 func newSimulation(s *scheduler, p parameters) *simulation {
 	created := &simulation{scheduler: s, parameters: p, oracle: newOracle(s), hosts: make([][]*agentHost, p.shardCount)}
 	created.agentConfig.ShardCount = p.shardCount
+	minIDTime := &clustertime.MinIDTime{GetElapsedMs: func() int64 { return s.now.Milliseconds() }}
+	created.agentConfig.RaiseMinIDTimeMs = minIDTime.RaiseTimeMs
 	created.store = newStore(s, p.shardCount, &created.storeFaults)
 	created.store.observeWrite = created.observeWrite
 	for index := range p.keyCount {

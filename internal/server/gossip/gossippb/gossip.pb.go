@@ -32,7 +32,9 @@ type Exchange struct {
 	TimeMs int64   `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Copies []*Copy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	// Neither this request nor its reply carries copies.
-	IsTimeOnly    bool `protobuf:"varint,4,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
+	IsTimeOnly bool `protobuf:"varint,4,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
+	// The sender's lower bound of the time in new transaction IDs, in Unix milliseconds, or 0.
+	MinIdTimeMs   int64 `protobuf:"varint,5,opt,name=min_id_time_ms,json=minIdTimeMs,proto3" json:"min_id_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *Exchange) GetIsTimeOnly() bool {
 		return x.IsTimeOnly
 	}
 	return false
+}
+
+func (x *Exchange) GetMinIdTimeMs() int64 {
+	if x != nil {
+		return x.MinIdTimeMs
+	}
+	return 0
 }
 
 // Copy is one whole copy of a shard's resolvedTs and unresolved versions, without the unresolved versions' keys.
@@ -168,13 +177,14 @@ var File_jubilee_gossip_v1_gossip_proto protoreflect.FileDescriptor
 
 const file_jubilee_gossip_v1_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1ejubilee/gossip/v1/gossip.proto\x12\x11jubilee.gossip.v1\x1a\x1ejubilee/record/v1/record.proto\"\x91\x01\n" +
+	"\x1ejubilee/gossip/v1/gossip.proto\x12\x11jubilee.gossip.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb6\x01\n" +
 	"\bExchange\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12/\n" +
 	"\x06copies\x18\x03 \x03(\v2\x17.jubilee.gossip.v1.CopyR\x06copies\x12 \n" +
 	"\fis_time_only\x18\x04 \x01(\bR\n" +
-	"isTimeOnly\"\x97\x01\n" +
+	"isTimeOnly\x12#\n" +
+	"\x0emin_id_time_ms\x18\x05 \x01(\x03R\vminIdTimeMs\"\x97\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -50,6 +50,11 @@ func (m *Exchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinIdTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIdTimeMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsTimeOnly {
 		i--
 		if m.IsTimeOnly {
@@ -180,6 +185,9 @@ func (m *Exchange) SizeVT() (n int) {
 	}
 	if m.IsTimeOnly {
 		n += 2
+	}
+	if m.MinIdTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIdTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -336,6 +344,25 @@ func (m *Exchange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTimeOnly = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinIdTimeMs", wireType)
+			}
+			m.MinIdTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinIdTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

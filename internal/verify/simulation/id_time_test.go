@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
+)
+
+func shortenFutureTolerance(config *agent.Config) { config.IDFutureTolerance = time.Second }
+
+// runWithWallTimeOffset changes the cluster time, and restarts all agents.
+func (s *scenario) runWithWallTimeOffset(offset time.Duration) {
+	s.wallTimeOffset = offset
+	for shard := range s.shardCount {
+		s.restartAgent(shard)
+	}
+	s.runFor(time.Second)
+}
+
+func TestCollectionResumesAfterClocksThatWereAheadAreCorrected(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const clockError = time.Minute
+		s.runWithWallTimeOffset(clockError)
+		s.runWithWallTimeOffset(0)
+		request := s.newIncrement()
+		request.ID = record.NewID(s.loadShardRecord(2).IdHorizonMs+scenarioRetention.Milliseconds(), 1, 1).MoveToShard(2, s.shardCount)
+		s.NoError(s.startCommit(s.addClient(), request)().Err)
+		s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{Writes: request.Writes})().Err)
+		s.runFor(scenarioRetention)
+		s.False(s.isExpired(request.ID))
+		s.waitUntilCollected()
+		s.ErrorIs(s.startCommit(s.addClient(), request)().Err, writer.ErrIDOutOfRange)
+		s.requireCounters(2, 2)
+		s.runFor(2 * clockError)
+		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err, "an ID with the wall time")
+	}, shortenFutureTolerance)
+}
+
+func TestClocksThatWereBehindLeaveNoLeadOfTheIDTime(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.runWithWallTimeOffset(-24 * time.Hour)
+		s.runWithWallTimeOffset(0)
+		s.LessOrEqual(s.loadShardRecord(2).IdHorizonMs, s.getWallTimeMs()-scenarioRetention.Milliseconds())
+		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
+	})
+}
+
+func TestAgentWithoutClusterTimeRefusesAFutureID(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for shard := range s.shardCount {
+			s.getNewestHost(shard).clusterTimeKnownAt = time.Hour
+		}
+		s.getNewestHost(2).clusterTimeError = -24 * time.Hour // Its own clock alone would refuse current IDs.
+		s.runFor(2 * s.agentConfig.IDFutureTolerance)
+		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err)
+		request := s.newIncrement()
+		request.ID = record.NewID(s.getWallTimeMs()+time.Hour.Milliseconds(), 1, 1)
+		s.ErrorIs(s.startCommit(s.addClient(), request)().Err, writer.ErrIDOutOfRange)
+		s.requireCounters(1, 1)
+	}, shortenFutureTolerance)
+}
+
+func TestStartWithClocksAheadExpiresNoRecentID(t *testing.T) {
+	s := newScenario(t, 0, nil)
+	request := s.newIncrement()
+	s.NoError(s.startCommit(s.addClient(), request)().Err)
+	s.runWithWallTimeOffset(time.Hour)
+	knownbug.ExpectFailure(t, "clock-ahead-stops-collection", func(t require.TestingT) { require.False(t, s.isExpired(request.ID)) })
+}
