@@ -71,7 +71,7 @@ type (
 	OutcomeUnknownError = writer.OutcomeUnknownError
 	// UnsettledCommitError has the ID of the earlier commit, and the Cause.
 	UnsettledCommitError = writer.UnsettledCommitError
-	// PredecessorAbortedError has the ID of the earlier commit.
+	// PredecessorAbortedError has the IDs of the earlier commits.
 	PredecessorAbortedError = writer.PredecessorAbortedError
 	// IDRangeError has IsFromFuture, the IDTime and the ClusterTime.
 	IDRangeError = writer.IDRangeError

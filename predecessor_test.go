@@ -3,11 +3,13 @@ package jubilee_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -20,11 +22,11 @@ func commitWithUnknownOutcome(t *testing.T, cluster *jubileetest.Cluster, sessio
 	return result.ID
 }
 
-func requirePredecessorAborted(t *testing.T, err error, expected jubilee.TransactionID) {
+func requirePredecessorAborted(t *testing.T, err error, expected ...jubilee.TransactionID) {
 	t.Helper()
 	var aborted *jubilee.PredecessorAbortedError
 	require.ErrorAs(t, err, &aborted)
-	require.Equal(t, expected, aborted.ID)
+	require.ElementsMatch(t, expected, aborted.IDs)
 	require.ErrorIs(t, err, jubilee.ErrPredecessorAborted)
 	require.ErrorIs(t, err, jubilee.ErrNotCommitted)
 }
@@ -128,4 +130,38 @@ func TestClosureRunsAfterItsPredecessorsAreSettled(t *testing.T) {
 	_, err = cluster.Client.NewSession().RunTransaction(t.Context(), options, countRun)
 	require.NoError(t, err)
 	require.Equal(t, 1, runCount)
+}
+
+func TestOutOfRangeIDBlocksItsSessionUntilItIsWaived(t *testing.T) {
+	t.Parallel()
+	session := startCluster(t).Client.NewSession()
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		removalID := record.NewID(time.Now().Add(offset).UnixMilli(), 1, 1).UUID()
+		_, err := session.Commit(t.Context(), newIncrement(removalID, "removal"))
+		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+		_, err = session.Commit(t.Context(), newIncrement(uuid.Nil, "card"))
+		require.ErrorIs(t, err, jubilee.ErrUnsettledCommit)
+		require.False(t, readItem(t, session, "card").Exists)
+		session.WaiveUnknownCommit(removalID)
+		commitWrites(t, session, jubilee.PutValue("other", nil))
+	}
+}
+
+func TestOneErrorReportsAllAbortedPredecessors(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session := cluster.Client.NewSession()
+	for range 20 {
+		require.NoError(t, session.AddUnknownCommit(generateID(t, cluster)))
+	}
+	abortedIDs, post := session.GetUnknownCommits(), newIncrement(uuid.Nil, "card")
+	require.NoError(t, session.AddUnknownCommit(commitWrites(t, cluster.Client.NewSession(), jubilee.PutValue("other", nil)).ID))
+
+	post.AfterTransactionIDs = abortedIDs[:1]
+	_, err := session.Commit(t.Context(), post)
+	require.ErrorIs(t, err, jubilee.ErrConditionFailed, "this error names only the after ID")
+	_, err = session.Commit(t.Context(), newIncrement(uuid.Nil, "card"))
+	requirePredecessorAborted(t, err, abortedIDs[1:]...)
+	require.False(t, readItem(t, session, "card").Exists)
+	commitWrites(t, session, jubilee.PutValue("other", nil))
 }

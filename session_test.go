@@ -162,12 +162,15 @@ func TestSettleAndAfterTransactionIDs(t *testing.T) {
 func TestIDFromTheFutureIsUnknown(t *testing.T) {
 	t.Parallel()
 	session := startCluster(t).Client.NewSession()
-	_, err := session.Commit(t.Context(), newIncrement(record.NewID(time.Now().Add(time.Hour).UnixMilli(), 1, 2).UUID(), "key"))
+	id := record.NewID(time.Now().Add(time.Hour).UnixMilli(), 1, 2).UUID()
+	_, err := session.Commit(t.Context(), newIncrement(id, "key"))
 	var rangeError *jubilee.IDRangeError
 	require.ErrorAs(t, err, &rangeError)
 	require.True(t, rangeError.IsFromFuture)
 	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
 	require.False(t, readItem(t, session, "key").Exists)
+	require.Equal(t, []jubilee.TransactionID{id}, session.GetUnknownCommits())
+	session.WaiveUnknownCommit(id)
 	commitWrites(t, session, jubilee.PutValue("key", nil))
 }
 

@@ -1,6 +1,6 @@
 # A replaced ID from the future could still commit
 
-State: not reached.
+State: fixed.
 
 Found by a model reading the TypeScript client. It was not shown on real processes.
 
@@ -11,13 +11,14 @@ is delayed until the cluster's time has caught up. The commit then applies twice
 
 ## Cause
 
-The client replaces an ID that is refused as being from the future. Such an ID cannot be aborted, so a delayed copy can commit it.
+The client replaced an ID that was refused as being from the future. Such an ID cannot be aborted, so a delayed copy can commit it.
 
 ## Fix
 
-None yet. The client could fetch the cluster's time before its first commit, as the Go library does, and never replace an ID. Six fault tests expect that the first
-request of a client is its commit, and would have to be replaced.
+The client never replaces an ID from the future: that commit's outcome is unknown. So that a wrong local clock still fails no commit, an ID has the cluster's
+time from the query of the shard count, which precedes the first commit, plus the monotonic time since that reply. This adds no request. The cost is that a step of the cluster's time
+by over 10 minutes backward leaves the commits in progress unknown. Their sessions then wait for that time, or for a waiver.
 
 ## Test
 
-"known bug typescript-future-id-replaced" in `clients/typescript/test/outcome.test.ts`, whose assertion is expected to fail.
+"with a clock error of ... each commit has one ID" and "after a step of ... an ID is replaced only if no copy can commit" in `clients/typescript/test/outcome.test.ts`.

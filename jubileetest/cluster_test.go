@@ -33,7 +33,7 @@ func TestIDsExpireAfterTheRetention(t *testing.T) {
 	_, err = session.Commit(t.Context(), jubilee.CommitRequest{ID: id, Writes: []jubilee.Write{jubilee.PutValue("key", nil)}})
 	require.ErrorIs(t, err, jubilee.ErrIDOutOfRange)
 	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
-	require.Empty(t, session.GetUnknownCommits())
+	require.Equal(t, []jubilee.TransactionID{id}, session.GetUnknownCommits())
 }
 
 // The timeout of an hour makes the test binary time out if a call waits for its deadline.

@@ -90,6 +90,8 @@ func checkCommitAndSettle(t *testing.T, up *upProcess) {
 		require.Empty(t, output.stdout)
 	}
 	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "count").stdout, `counter "n" = 2`)
+	require.Contains(t, up.runClient(t, exitFailure, "", "put", "card", "").stderr, oldID)
+	up.runClient(t, exitSuccess, "", "settle", oldID, "--waive")
 }
 
 // checkCommandsShareASession advances the clock of one shard by many hours. A later command on another shard must commit above it.

@@ -27,7 +27,7 @@ interface ErrorDetails {
   readonly cause?: unknown;
   readonly failedCondition?: FailedCondition | undefined;
   readonly unavailableShard?: number | undefined;
-  readonly abortedTransactionId?: string | undefined;
+  readonly abortedTransactionIds?: readonly string[] | undefined;
 }
 
 /**
@@ -38,14 +38,14 @@ export class JubileeError extends Error {
   override readonly name: string = "JubileeError";
   readonly failedCondition: FailedCondition | undefined;
   readonly unavailableShard: number | undefined;
-  /** With `predecessor_aborted`, the session's earlier commit that is aborted. */
-  readonly abortedTransactionId: string | undefined;
+  /** With `predecessor_aborted`, the session's earlier commits that are aborted. */
+  readonly abortedTransactionIds: readonly string[] | undefined;
 
   constructor(readonly code: ErrorCode, message: string, details: ErrorDetails = {}) {
     super(message, details.cause === undefined ? {} : { cause: details.cause });
     this.failedCondition = details.failedCondition;
     this.unavailableShard = details.unavailableShard;
-    this.abortedTransactionId = details.abortedTransactionId;
+    this.abortedTransactionIds = details.abortedTransactionIds;
   }
 }
 

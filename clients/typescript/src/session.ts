@@ -5,6 +5,7 @@ import { type Condition, convertKeyRead, type KeyRead, type Write } from "./oper
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
 import { mergeTokens } from "./token.js";
 import { getIdTime, type TransactionIdSource } from "./transactionid.js";
+import { UnknownCommits } from "./unknowncommits.js";
 
 export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[]> {
   /** Evaluated in the same snapshot. If one is false, the read throws `failed_precondition`. */
@@ -37,6 +38,7 @@ const finalCodes: readonly ErrorCode[] = ["failed_precondition", "aborted", "alr
 
 /** The state of one call of `commit`. */
 interface CommitCall {
+  /** Empty until the client generates it. */
   transactionId: string;
   readonly isGenerated: boolean;
   /** Set from the first attempt on. A refusal then proves nothing, because a proxy may have sent another copy. */
@@ -51,8 +53,7 @@ interface CommitCall {
 export class Session {
   readonly #pool: CoordinatorPool;
   readonly #idSource: TransactionIdSource;
-  /** Bounded by the number of concurrent commits, since a commit first empties it. */
-  readonly #unknownIds = new Set<string>();
+  readonly #unknownCommits = new UnknownCommits((transactionId, context) => this.#settlePredecessor(transactionId, context));
   #token = "";
 
   constructor(pool: CoordinatorPool, idSource: TransactionIdSource) {
@@ -72,12 +73,12 @@ export class Session {
 
   /** Returns the IDs that ended with `OutcomeUnknownError`, and that the next commit settles first. */
   getUnknownCommits(): string[] {
-    return [...this.#unknownIds];
+    return this.#unknownCommits.getIds();
   }
 
   /** Lets later commits proceed without settling `transactionId`. They may then be ordered before it. */
   waiveUnknownCommit(transactionId: string): void {
-    this.#unknownIds.delete(transactionId.toLowerCase());
+    this.#unknownCommits.removeId(transactionId.toLowerCase());
   }
 
   /** Returns one item per key, from one snapshot. Put the access check in `conditions`: another read has another snapshot. */
@@ -98,7 +99,7 @@ export class Session {
    */
   async commit(request: CommitRequest, options: CallOptions = {}): Promise<CommitResult> {
     const call: CommitCall = {
-      transactionId: request.transactionId?.toLowerCase() ?? this.#idSource.generateId(), isGenerated: request.transactionId == null,
+      transactionId: request.transactionId?.toLowerCase() ?? "", isGenerated: request.transactionId == null,
       isAttempted: false, mayBeCommitted: false, isAborted: false,
     };
     try {
@@ -106,10 +107,10 @@ export class Session {
       const [context, afterTransactionIds] = [this.#newContext(options), [...(request.afterTransactionIds ?? [])]];
       const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
       const homeKey = (request.writes?.[0] ?? request.conditions?.[0])?.key ?? "";
-      const abortedId = await this.#settlePredecessors(call, context);
-      if (abortedId !== undefined) await this.#abortAfterPredecessor(call, abortedId, afterTransactionIds, context);
+      const abortedIds = await this.#unknownCommits.settlePredecessors(call.transactionId, context);
+      if (abortedIds.length > 0) await this.#abortAfterPredecessor(call, abortedIds, afterTransactionIds, context);
       const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, homeKey, context) : this.#sendCommit(call, content, context));
-      this.#unknownIds.delete(call.transactionId);
+      this.#unknownCommits.removeId(call.transactionId);
       return { transactionId: call.transactionId, version };
     } catch (error) {
       throw error instanceof JubileeError ? this.#classifyFailure(error, call) : error;
@@ -139,7 +140,7 @@ export class Session {
   }
 
   async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, homeKey: string, context: CallContext, mayReplaceId = true): Promise<string> {
-    call.transactionId = await this.#idSource.moveId(call.transactionId, homeKey, context);
+    call.transactionId = await this.#idSource.generateId(homeKey, context);
     const startTime = performance.now();
     try {
       return await this.#sendCommit(call, content, context);
@@ -157,15 +158,13 @@ export class Session {
     }
   }
 
-  /** Replaces an ID from a wrong clock, unless a copy that was sent since `startTime` may commit it. It reports whether it did. */
+  /** Discards an ID that is out of range, unless a copy that was sent since `startTime` may commit it. It reports whether it did. */
   async #replaceId(call: CommitCall, startTime: number, context: CallContext): Promise<boolean> {
-    const transactionId = await this.#idSource.synchronizeClock(context);
-    if (getIdTime(call.transactionId) <= getIdTime(transactionId)) {
-      call.mayBeCommitted = true; // The query may fail.
-      call.mayBeCommitted = !(await this.#idSource.wasExpiredAt(call.transactionId, startTime, context));
-    }
-    if (call.mayBeCommitted) return false;
-    [call.transactionId, call.isAttempted] = [transactionId, false];
+    call.mayBeCommitted = true; // The queries may fail.
+    // A delayed copy commits an ID from the future once the cluster's time has reached it.
+    const isFromFuture = getIdTime(call.transactionId) > getIdTime(await this.#idSource.fetchId("", context));
+    if (isFromFuture || !(await this.#idSource.wasExpiredAt(call.transactionId, startTime, context))) return false;
+    [call.transactionId, call.isAttempted, call.mayBeCommitted] = ["", false, false];
     return true;
   }
 
@@ -179,42 +178,33 @@ export class Session {
   #classifyFailure(error: JubileeError, call: CommitCall): JubileeError {
     const { transactionId } = call;
     if (call.isAborted || finalCodes.includes(error.code)) {
-      this.#unknownIds.delete(transactionId);
+      this.#unknownCommits.removeId(transactionId);
       return new NotCommittedError(transactionId, error);
     }
-    // The session could never settle an ID that is malformed or out of range.
-    if (call.mayBeCommitted || (call.isAttempted && error.code !== "invalid_argument" && error.code !== "out_of_range")) this.#unknownIds.add(transactionId);
-    if (this.#unknownIds.has(transactionId) || error.code === "out_of_range") return new OutcomeUnknownError(transactionId, error);
+    if (call.mayBeCommitted || error.code === "out_of_range" || (call.isAttempted && error.code !== "invalid_argument")) this.#unknownCommits.addId(transactionId);
+    if (this.#unknownCommits.hasId(transactionId)) return new OutcomeUnknownError(transactionId, error);
     return call.isGenerated ? new NotCommittedError("", error) : error;
   }
 
-  /** Settles the session's unknown commits, and returns the first that is aborted. It stays unknown until an error reports it. */
-  async #settlePredecessors(call: CommitCall, context: CallContext): Promise<string | undefined> {
-    const ids = this.getUnknownCommits().filter((id) => id !== call.transactionId);
-    const outcomes = await Promise.all(ids.map((id) => this.#settlePredecessor(id, context)));
-    return ids[outcomes.indexOf("aborted")];
+  async #settlePredecessor(transactionId: string, context: CallContext): Promise<"committed" | "aborted"> {
+    const { outcome } = await this.#fetchOutcome("settle", transactionId, this.#token, context);
+    if (outcome !== "committed" && outcome !== "aborted") throw new JubileeError("out_of_range", "its ID has expired");
+    return outcome;
   }
 
-  async #settlePredecessor(transactionId: string, context: CallContext): Promise<OutcomeResult["outcome"]> {
-    try {
-      const { outcome } = await this.#fetchOutcome("settle", transactionId, this.#token, context);
-      if (outcome === "committed") this.#unknownIds.delete(transactionId);
-      else if (outcome !== "aborted") throw new JubileeError("out_of_range", "its ID has expired");
-      return outcome;
-    } catch (error) {
-      if (!(error instanceof JubileeError)) throw error;
-      throw new JubileeError("unsettled_commit", `commit: settle the session's earlier transaction ${transactionId}: ${error.message}`, error);
-    }
-  }
-
-  /** Throws the error that reports `abortedId`, unless the caller's ID is committed or expired. Its request then writes nothing. */
-  async #abortAfterPredecessor(call: CommitCall, abortedId: string, afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
+  /**
+   * Throws the error that reports `abortedIds`, unless the caller's ID is committed or expired. Its request then writes nothing.
+   * Only the IDs that the error names leave the unknown commits.
+   */
+  async #abortAfterPredecessor(call: CommitCall, abortedIds: readonly string[], afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
     if (!call.isGenerated && (await this.#abortOwnId(call, context)).outcome !== "aborted") return;
-    this.#unknownIds.delete(abortedId);
-    const message = `commit: the session's earlier transaction ${abortedId}, whose outcome was unknown, is aborted`;
-    const index = afterTransactionIds.findIndex((id) => id.toLowerCase() === abortedId);
-    if (index < 0) throw new JubileeError("predecessor_aborted", message, { abortedTransactionId: abortedId });
-    throw new JubileeError("failed_precondition", message, { failedCondition: { index, key: "", field: "", afterTransactionId: abortedId } });
+    const index = afterTransactionIds.findIndex((id) => abortedIds.includes(id.toLowerCase()));
+    const afterTransactionId = afterTransactionIds[index]?.toLowerCase();
+    const reportedIds = afterTransactionId === undefined ? abortedIds : [afterTransactionId];
+    for (const id of reportedIds) this.#unknownCommits.removeId(id);
+    const message = `commit: each listed earlier transaction of the session, whose outcome was unknown, is aborted: ${reportedIds.join(", ")}`;
+    if (afterTransactionId === undefined) throw new JubileeError("predecessor_aborted", message, { abortedTransactionIds: abortedIds });
+    throw new JubileeError("failed_precondition", message, { failedCondition: { index, key: "", field: "", afterTransactionId } });
   }
 
   async #queryOutcome(method: "settle" | "getOutcome", transactionId: string, context: CallContext): Promise<OutcomeResult> {

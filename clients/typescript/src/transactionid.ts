@@ -15,46 +15,42 @@ export function getIdTime(transactionId: string): number {
   return parseInt(transactionId.replace("-", "").slice(0, 12), 16);
 }
 
-/** Generates transaction IDs with the local clock, corrected by `synchronizeClock`. */
+/** Generates transaction IDs with the cluster's time: that of the last `fetchId`, plus the monotonic time since its reply. */
 export class TransactionIdSource {
+  /** The cluster's time minus `performance.now()`. */
   #clockOffsetMs = 0;
   #shardCount = 0n;
-  /** A time of `performance.now()`. */
-  #shardCountExpiryTime = -Infinity;
+  /** A time of `Date.now()`, which unlike `performance.now()` advances while the host is suspended. */
+  #lastFetchTime = -Infinity;
 
   constructor(private readonly pool: CoordinatorPool) {}
 
-  generateId(): string {
-    // Without msecs the generator is monotonic, and would keep the time of a clock that was once ahead.
-    return generateUuidV7({ msecs: Date.now() + this.#clockOffsetMs });
+  /** Returns an ID whose status is on the shard of `homeKey`, so that its commit needs no further shard. */
+  async generateId(homeKey: string, context: CallContext): Promise<string> {
+    if (Math.abs(Date.now() - this.#lastFetchTime) >= shardCountLifetimeMs) await this.fetchId("", context);
+    return this.#moveId(generateUuidV7({ msecs: Math.floor(performance.now() + this.#clockOffsetMs) }), homeKey);
   }
 
   async fetchId(homeKey: string, context: CallContext): Promise<string> {
     const encoded = encodeRequest(api.NewTransactionIdRequestSchema, { homeKey: checkName(homeKey) });
+    const startTime = Date.now();
     const { transactionId, shardCount } = await this.pool.sendRequest("newTransactionId", [encoded], context);
-    [this.#shardCount, this.#shardCountExpiryTime] = [BigInt(Math.max(shardCount, 1)), performance.now() + shardCountLifetimeMs];
+    [this.#shardCount, this.#lastFetchTime] = [BigInt(Math.max(shardCount, 1)), startTime];
+    this.#clockOffsetMs = getIdTime(transactionId) - performance.now();
     return transactionId;
   }
 
   /**
-   * Returns an ID of the same time whose status is on the shard of `homeKey`, so that its commit needs no further shard.
+   * Returns an ID of the same time whose status is on the shard of `homeKey`.
    * It mirrors `MoveToShard` of the Go package `record`, because `fetchId` would add a round trip to every commit.
    */
-  async moveId(transactionId: string, homeKey: string, context: CallContext): Promise<string> {
-    if (performance.now() >= this.#shardCountExpiryTime) await this.fetchId("", context);
+  async #moveId(transactionId: string, homeKey: string): Promise<string> {
     const { h64, h64Raw } = await xxhash;
     const [bytes, shardCount] = [Buffer.from(parseUuid(transactionId)), this.#shardCount];
     const lowBits = BigInt(bytes.readUInt32BE(12) >>> 1);
     const shard = ((h64Raw(bytes.subarray(0, 12)) >> 1n) + lowBits) % shardCount;
     bytes.writeUInt32BE(Number(lowBits + ((h64(homeKey) + shardCount - shard) % shardCount)), 12);
     return formatUuid(bytes);
-  }
-
-  /** Returns an ID with the cluster's time, which later generated IDs have too. */
-  async synchronizeClock(context: CallContext): Promise<string> {
-    const transactionId = await this.fetchId("", context);
-    this.#clockOffsetMs = getIdTime(transactionId) - Date.now();
-    return transactionId;
   }
 
   /**

@@ -112,8 +112,9 @@ test("an ID commits once and has one outcome", async () => {
   assert.deepEqual(await session.settle(transactionId), { outcome: "aborted" });
   await assert.rejects(session.commit({ ...request, transactionId }), { name: "NotCommittedError", code: "aborted" });
   await assert.rejects(session.commit({ afterTransactionIds: [transactionId], writes: request.writes }), { code: "failed_precondition" });
-  await assert.rejects(session.commit({ ...request, transactionId: generateUuidV7({ msecs: 1 }) }), { name: "OutcomeUnknownError", code: "out_of_range" });
-  assert.deepEqual(session.getUnknownCommits(), []);
+  const expiredId = generateUuidV7({ msecs: 1 });
+  await assert.rejects(session.commit({ ...request, transactionId: expiredId }), { name: "OutcomeUnknownError", code: "out_of_range" });
+  assert.deepEqual(session.getUnknownCommits(), [expiredId]);
 });
 
 test("concurrent updates with reservations lose none", async () => {

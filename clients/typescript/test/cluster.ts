@@ -119,15 +119,20 @@ export class FaultProxy {
   }
 }
 
-/** Starts an HTTP/2 proxy that forwards each request, waits for the coordinator's reply, and calls `replaceReply` instead of forwarding that. */
+/**
+ * Starts an HTTP/2 proxy that forwards each request, waits for the coordinator's reply, and calls `replaceReply` instead of forwarding that.
+ * It forwards the replies of the first stream, which has a client's query of the cluster's time.
+ */
 export async function startHttpProxy(t: TestContext, targetUrl: string, replaceReply: (stream: http2.ServerHttp2Stream, contentType: string) => void): Promise<string> {
   const upstream = http2.connect(targetUrl);
   const server = http2.createServer().listen(0, "127.0.0.1");
   server.on("session", (session) => t.after(() => session.destroy()));
+  let streamCount = 0;
   server.on("stream", (stream: http2.ServerHttp2Stream, headers) => {
     const request = upstream.request(headers).on("error", () => undefined);
     stream.on("error", () => undefined).pipe(request);
-    request.once("data", () => stream.destroyed || replaceReply(stream, headers["content-type"] ?? ""));
+    if (++streamCount === 1) request.once("response", (replyHeaders) => (stream.respond(replyHeaders), request.pipe(stream)));
+    else request.once("data", () => stream.destroyed || replaceReply(stream, headers["content-type"] ?? ""));
   });
   t.after(() => void (upstream.destroy(), server.close()));
   await once(server, "listening");

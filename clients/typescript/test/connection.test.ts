@@ -11,7 +11,7 @@ import { type MockCoordinator, startMockCoordinator } from "./mock.js";
 const request = { writes: [putValue("key", "")] };
 
 async function connectClient(t: TestContext): Promise<[Client, MockCoordinator]> {
-  const mock = await startMockCoordinator(t, (call) => (call.case === "commit" ? { case: "commit", value: {} } : { case: "newTransactionId", value: {} }));
+  const mock = await startMockCoordinator(t, () => ({ case: "commit", value: {} }));
   const client = new Client({ urls: [mock.url], apiToken: "token", timeoutMs: 30_000 });
   await client.newSession().commit(request);
   return [client, mock];

@@ -8,15 +8,19 @@ import { v7 as generateUuidV7 } from "uuid";
 import { RejectionSchema, TransactionService } from "../src/generated/jubilee/v1/transaction_pb.js";
 import { addCounter, Client, type CommitRequest, OutcomeUnknownError, putValue, type Session } from "../src/index.js";
 import { FaultProxy, type ProxyMode, reserveClosedPort, startCluster, startHttpProxy } from "./cluster.js";
-import { disableIdPlacement } from "./mock.js";
-
-disableIdPlacement();
 
 const cluster = await startCluster("--shards=4");
 after(() => cluster.stop());
 
 function newClient(urls: string[]): Client {
   return new Client({ urls, apiToken: cluster.apiToken, timeoutMs: 60_000 });
+}
+
+/** Returns a client that has the cluster's time and shard count, so that the next fault hits a commit and not that query. */
+async function connectClient(urls: string[]): Promise<Client> {
+  const client = newClient(urls);
+  await client.newTransactionId();
+  return client;
 }
 
 async function startProxy(t: TestContext, url: string): Promise<FaultProxy> {
@@ -54,8 +58,8 @@ async function loseCommit(proxy: FaultProxy, session: Session, mode: ProxyMode, 
 for (const mode of ["resetOnReply", "dropReplies", "dropRequests"] as const) {
   test(`${mode}: the commit moves to another coordinator and applies once`, async (t) => {
     const proxy = await startProxy(t, cluster.urls[0]);
+    const session = (await connectClient([proxy.url, cluster.urls[1]])).newSession();
     proxy.mode = mode;
-    const session = newClient([proxy.url, cluster.urls[1]]).newSession();
     await session.commit(newIncrement(mode));
     await session.commit(newIncrement(mode)); // One of two consecutive calls starts at the proxy.
     assert.ok(proxy.droppedCount > 0);
@@ -65,10 +69,10 @@ for (const mode of ["resetOnReply", "dropReplies", "dropRequests"] as const) {
   const isCommitted = mode !== "dropRequests";
   test(`${mode}: the session settles its unknown commit before its next commit`, async (t) => {
     const proxy = await startProxy(t, cluster.urls[0]);
-    const session = newClient([proxy.url]).newSession();
+    const session = (await connectClient([proxy.url])).newSession();
     const transactionId = await loseCommit(proxy, session, mode, `settle/${mode}`);
     if (!isCommitted) {
-      const failure = { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionId: transactionId };
+      const failure = { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionIds: [transactionId] };
       const post = { ...newIncrement("card"), transactionId: generateUuidV7() };
       await Promise.all([post, newIncrement("card")].map((request) => assert.rejects(session.commit(request), failure)));
       await assert.rejects(session.commit(post), { name: "NotCommittedError", code: "aborted" });
@@ -84,7 +88,7 @@ for (const mode of ["resetOnReply", "dropReplies", "dropRequests"] as const) {
 
   test(`${mode}: the caller's retry applies once, and a refused retry stays unknown`, async (t) => {
     const proxy = await startProxy(t, cluster.urls[0]);
-    const session = newClient([proxy.url]).newSession();
+    const session = (await connectClient([proxy.url])).newSession();
     const key = `retry/${mode}`;
     const request = { ...newIncrement(key), transactionId: (await loseCommit(proxy, session, mode, key)).toUpperCase() };
     await assert.rejects(session.commit(request, { signal: AbortSignal.abort() }), OutcomeUnknownError);
@@ -93,6 +97,16 @@ for (const mode of ["resetOnReply", "dropReplies", "dropRequests"] as const) {
     assert.equal(await readCount(key), 1n);
   });
 }
+
+test("a first commit whose query of the cluster's time is lost is not committed, and the next one repeats the query", async (t) => {
+  const proxy = await startProxy(t, cluster.urls[0]);
+  const session = newClient([proxy.url]).newSession();
+  proxy.mode = "dropRequests";
+  await assert.rejects(session.commit(newIncrement("first"), { timeoutMs: 200 }), { name: "NotCommittedError", transactionId: "" });
+  proxy.heal();
+  await session.commit(newIncrement("first"));
+  assert.equal(await readCount("first"), 1n);
+});
 
 test("an abort fails one commit, unless another result has reported it", async (t) => {
   const committed = { ...newIncrement("reported"), transactionId: generateUuidV7() };
@@ -106,7 +120,7 @@ test("an abort fails one commit, unless another result has reported it", async (
     },
   ]) {
     const proxy = await startProxy(t, cluster.urls[0]);
-    const session = newClient([proxy.url]).newSession();
+    const session = (await connectClient([proxy.url])).newSession();
     await reportAbort(session, await loseCommit(proxy, session, "dropRequests", "reported"));
     await session.commit(newIncrement("next"));
   }
@@ -115,7 +129,7 @@ test("an abort fails one commit, unless another result has reported it", async (
 
 test("a commit does not start while an earlier one cannot be settled", async (t) => {
   const proxy = await startProxy(t, cluster.urls[0]);
-  const session = newClient([proxy.url]).newSession();
+  const session = (await connectClient([proxy.url])).newSession();
   proxy.mode = "resetOnReply";
   await assert.rejects(session.commit(newIncrement("removal"), { timeoutMs: 500 }), { name: "OutcomeUnknownError", code: "unavailable" });
   await assert.rejects(session.commit(newIncrement("post"), { timeoutMs: 500 }), { name: "NotCommittedError", code: "unsettled_commit" });
@@ -124,7 +138,7 @@ test("a commit does not start while an earlier one cannot be settled", async (t)
 
 test("an expired unknown commit blocks the session until it is waived", async (t) => {
   const proxy = await startProxy(t, cluster.urls[0]);
-  const session = newClient([proxy.url]).newSession();
+  const session = (await connectClient([proxy.url])).newSession();
   const transactionId = generateUuidV7({ msecs: 1 });
   proxy.mode = "dropRequests";
   await assert.rejects(session.commit({ ...newIncrement("expired"), transactionId }, { timeoutMs: 200 }), OutcomeUnknownError);
@@ -151,8 +165,8 @@ test("concurrent commits apply once each while connections break and a coordinat
 
 test("close ends a commit in progress as unknown", async (t) => {
   const proxy = await startProxy(t, cluster.urls[0]);
+  const client = await connectClient([proxy.url]);
   proxy.mode = "dropReplies";
-  const client = newClient([proxy.url]);
   const rejection = assert.rejects(client.newSession().commit(newIncrement("closed")), { name: "OutcomeUnknownError", code: "canceled" });
   await waitUntil(() => proxy.droppedCount > 0);
   client.close();
@@ -161,7 +175,7 @@ test("close ends a commit in progress as unknown", async (t) => {
 
 test("the attempt after a silent connection loss uses a new connection", async (t) => {
   const proxy = await startProxy(t, cluster.urls[0]);
-  const session = newClient([proxy.url]).newSession();
+  const session = (await connectClient([proxy.url])).newSession();
   await session.commit(newIncrement("silent"));
   proxy.freezeConnections();
   // Calls with short timeouts add up to the same evidence as a long one. The last ones may already succeed.

@@ -1,11 +1,11 @@
 import { once } from "node:events";
 import * as http2 from "node:http2";
 import type { AddressInfo } from "node:net";
-import { mock as mockTracker, type TestContext } from "node:test";
+import type { TestContext } from "node:test";
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
+import { v7 as generateUuidV7 } from "uuid";
 import * as api from "../src/generated/jubilee/v1/transaction_pb.js";
-import { TransactionIdSource } from "../src/transactionid.js";
 
 export type MockResponse = NonNullable<MessageInitShape<typeof api.CallResultSchema>["response"]>;
 
@@ -16,11 +16,13 @@ export interface MockCoordinator {
   onStalledStream?: (() => void) | undefined;
 }
 
-/** Starts a server whose `Execute` answers each call with the result of `answerCall`. */
-export async function startMockCoordinator(t: TestContext, answerCall: (request: api.Call["request"]) => MockResponse): Promise<MockCoordinator> {
+/** Starts a server whose `Execute` answers `newTransactionId` with an ID of the time `getClusterTime()`, and each other call with the result of `answerCall`. */
+export async function startMockCoordinator(t: TestContext, answerCall: (request: api.Call["request"]) => MockResponse, getClusterTime: () => number = Date.now): Promise<MockCoordinator> {
+  const getResponse = (request: api.Call["request"]): MockResponse =>
+    request.case === "newTransactionId" ? { case: request.case, value: { transactionId: generateUuidV7({ msecs: getClusterTime() }), shardCount: 4 } } : answerCall(request);
   const serveRequest = connectNodeAdapter({
     routes: (router) => router.rpc(api.TransactionService.method.execute, async function* (messages) {
-      for await (const { calls } of messages) yield { results: calls.map(({ callId, request }) => ({ callId, response: answerCall(request) })) };
+      for await (const { calls } of messages) yield { results: calls.map(({ callId, request }) => ({ callId, response: getResponse(request) })) };
     }),
   });
   const server = http2.createServer((request, response) => (mock.onStalledStream ?? serveRequest)(request, response)).listen(0, "127.0.0.1");
@@ -29,9 +31,4 @@ export async function startMockCoordinator(t: TestContext, answerCall: (request:
   server.on("session", (session) => mock.sessions.push(session));
   t.after(() => void (server.close(), mock.sessions.forEach((session) => session.destroy())));
   return mock;
-}
-
-/** Omits the query of the shard count, so that a fault that is set before a client's first commit hits that commit. */
-export function disableIdPlacement(): void {
-  mockTracker.method(TransactionIdSource.prototype, "moveId", async (transactionId: string) => transactionId);
 }

@@ -1,13 +1,10 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { v7 as generateUuidV7 } from "uuid";
+import { test, type TestContext } from "node:test";
 import { Outcome } from "../src/generated/jubilee/v1/transaction_pb.js";
 import { Client, OutcomeUnknownError, putValue } from "../src/index.js";
 import { getIdTime } from "../src/transactionid.js";
 import { reserveClosedPort } from "./cluster.js";
-import { disableIdPlacement, type MockResponse, startMockCoordinator } from "./mock.js";
-
-disableIdPlacement();
+import { type MockResponse, startMockCoordinator } from "./mock.js";
 
 const request = { writes: [putValue("key", "")] };
 const committed: MockResponse = { case: "commit", value: { version: "1" } };
@@ -29,36 +26,46 @@ test("a refused commit succeeds if its first copy has committed", async (t) => {
   assert.equal((await newSession(url).commit(request)).version, "7");
 });
 
-for (const [clockErrorMs, expectedCount] of [[-3_600_000, 2], [3_600_000, 2], [-600_001, 0]] as const) {
-  test(`with a clock error of ${clockErrorMs} ms and a stopped coordinator, an ID is replaced only if it was never valid`, async (t) => {
-    const clusterTime = Date.now();
-    let [commitCount, refusalCount] = [0, 0];
-    const { url } = await startMockCoordinator(t, (call) => {
-      if (call.case !== "commit" && call.case !== "getOutcome") return { case: "newTransactionId", value: { transactionId: generateUuidV7({ msecs: clusterTime }) } };
-      const isValid = Math.abs(getIdTime(call.value.transactionId) - clusterTime) <= 600_000;
-      if (call.case === "getOutcome") return { case: "getOutcome", value: { outcome: isValid ? Outcome.UNDECIDED : Outcome.EXPIRED } };
-      return isValid ? (commitCount++, committed) : (refusalCount++, newError("out_of_range"));
-    });
-    t.mock.method(Math, "random", () => 0); // The first call goes to the first URL.
-    t.mock.method(Date, "now", () => clusterTime + clockErrorMs);
-    const session = newSession(`http://127.0.0.1:${await reserveClosedPort(t)}`, url);
-    if (expectedCount === 0) await assert.rejects(session.commit(request), { name: "OutcomeUnknownError", code: "out_of_range" });
-    for (let index = 0; index < expectedCount; index++) await session.commit(request);
-    assert.deepEqual([commitCount, refusalCount], [expectedCount, 1]);
+/** Starts a coordinator that commits the IDs within 10 minutes of `clusterTime`, and records the IDs of all commits. */
+async function startRangeCheckingCoordinator(t: TestContext): Promise<{ url: string; clusterTime: number; committedIds: string[]; refusedIds: string[] }> {
+  const state = { url: "", clusterTime: Date.now(), committedIds: [] as string[], refusedIds: [] as string[] };
+  ({ url: state.url } = await startMockCoordinator(t, (call) => {
+    assert.ok(call.case === "commit" || call.case === "getOutcome");
+    const isValid = Math.abs(getIdTime(call.value.transactionId) - state.clusterTime) <= 600_000;
+    if (call.case === "getOutcome") return { case: "getOutcome", value: { outcome: isValid ? Outcome.UNDECIDED : Outcome.EXPIRED } };
+    (isValid ? state.committedIds : state.refusedIds).push(call.value.transactionId);
+    return isValid ? committed : newError("out_of_range");
+  }, () => state.clusterTime));
+  return state;
+}
+
+for (const clockErrorMs of [-3_600_000, 3_600_000, -600_001, 601_000]) {
+  test(`with a clock error of ${clockErrorMs} ms, each commit has one ID`, async (t) => {
+    const coordinator = await startRangeCheckingCoordinator(t);
+    t.mock.method(Date, "now", () => coordinator.clusterTime + clockErrorMs);
+    const session = newSession(coordinator.url);
+    for (let index = 0; index < 2; index++) await session.commit(request);
+    assert.deepEqual([coordinator.committedIds.length, coordinator.refusedIds], [2, []]);
   });
 }
 
-test("known bug typescript-future-id-replaced: a delayed copy does not apply a commit twice", async (t) => {
-  const [clusterTime, receivedIds] = [Date.now(), new Set<string>()];
-  const { url } = await startMockCoordinator(t, (call) => {
-    if (call.case !== "commit") return { case: "newTransactionId", value: { transactionId: generateUuidV7({ msecs: clusterTime }) } };
-    receivedIds.add(call.value.transactionId); // A copy of each commits once the cluster's time has reached it.
-    return getIdTime(call.value.transactionId) > clusterTime + 600_000 ? newError("out_of_range") : committed;
+for (const [clockStepMs, expectedCount] of [[3_600_000, 2], [600_001, 0], [-601_000, 0], [-3_600_000, 0]] as const) {
+  test(`after a step of ${clockStepMs} ms in the cluster's time and with a stopped coordinator, an ID is replaced only if no copy can commit`, async (t) => {
+    const coordinator = await startRangeCheckingCoordinator(t);
+    let elapsedMs = 0;
+    t.mock.method(performance, "now", () => elapsedMs);
+    t.mock.method(Math, "random", () => 0); // The query of the time goes to the first URL, and the commit to the second.
+    const client = new Client({ urls: [coordinator.url, `http://127.0.0.1:${await reserveClosedPort(t)}`], apiToken: "token", timeoutMs: 60_000 });
+    await client.newTransactionId();
+    elapsedMs = 5000;
+    coordinator.clusterTime += elapsedMs + clockStepMs;
+    const session = client.newSession();
+    if (expectedCount === 0) await assert.rejects(session.commit(request), { name: "OutcomeUnknownError", code: "out_of_range" });
+    for (let index = 0; index < expectedCount; index++) await session.commit(request);
+    assert.deepEqual([coordinator.committedIds.length, coordinator.refusedIds.length], [expectedCount, 1]);
+    assert.deepEqual(session.getUnknownCommits(), expectedCount === 0 ? coordinator.refusedIds : []);
   });
-  t.mock.method(Date, "now", () => clusterTime + 601_000);
-  await newSession(url).commit(request);
-  assert.throws(() => assert.equal(receivedIds.size, 1), "the bug is fixed: remove the expected failure");
-});
+}
 
 test("a reply renews a token of the same timestamp", async (t) => {
   const [oldToken, sessionToken] = ["AQ".padEnd(35, "A") + "B", "AQ".padEnd(35, "A") + "C"];

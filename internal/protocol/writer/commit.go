@@ -81,10 +81,10 @@ type Commit struct {
 	isSettlement bool
 	// unknownIDs are the session's unknown commits that phaseSettling settles.
 	unknownIDs []record.ID
-	// knownAbortedID is the session's lastAbortedID at the start of the call.
-	knownAbortedID *record.ID
-	// abortedPredecessorID is the aborted transaction that failure names, or zero.
-	abortedPredecessorID record.ID
+	// knownAbortedIDs is the session's lastAbortedIDs at the start of the call.
+	knownAbortedIDs *[]record.ID
+	// abortedIDs are the aborted predecessors that phaseSettling has found. reportedIDs are those that failure names.
+	abortedIDs, reportedIDs []record.ID
 	// failure is the error to report, unless the ID turns out to be committed.
 	failure error
 	// shouldAbortID means that failure aborts a caller-supplied ID permanently. Otherwise it is a refusal.
@@ -118,7 +118,7 @@ func NewCommit(shardCount int, session *Session, request CommitRequest) (*Commit
 		identity: identity{id: request.ID, isGenerated: request.ID == record.ID{}},
 		afterIDs: slices.Clone(request.AfterIDs),
 
-		knownAbortedID: session.lastAbortedID.Load(),
+		knownAbortedIDs: session.lastAbortedIDs.Load(),
 	}
 	err := validateIDs(request.ID, request.AfterIDs)
 	if err == nil && len(request.Writes)+len(request.Conditions)+len(request.AfterIDs) == 0 {
@@ -150,9 +150,9 @@ func (c *Commit) startOperation() {
 	if c.transaction != nil && !c.isSettlement && c.startClosureCommit() {
 		return
 	}
-	c.unknownIDs = slices.DeleteFunc(c.session.GetUnknownIDs(), func(id record.ID) bool { return id == c.id })
-	if abortedID := c.session.lastAbortedID.Load(); abortedID != c.knownAbortedID && *abortedID != c.id {
-		c.handleAbortedPredecessor(*abortedID)
+	c.unknownIDs, c.abortedIDs = c.session.getPredecessors(c.id)
+	if reportedIDs := c.session.lastAbortedIDs.Load(); reportedIDs != c.knownAbortedIDs && !slices.Contains(*reportedIDs, c.id) {
+		c.handleAbortedPredecessors(*reportedIDs)
 		return
 	}
 	for index, id := range slices.Concat(c.unknownIDs, c.afterIDs) {
@@ -163,8 +163,12 @@ func (c *Commit) startOperation() {
 	}
 }
 
-// finishSettling continues once every predecessor is committed, and so is covered by the session's token.
+// finishSettling continues once every predecessor is aborted, or committed and so covered by the session's token.
 func (c *Commit) finishSettling() {
+	if len(c.abortedIDs) > 0 {
+		c.handleAbortedPredecessors(c.abortedIDs)
+		return
+	}
 	if !c.isSettlement {
 		c.startAttempt()
 		return
@@ -197,8 +201,13 @@ func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
 		id = c.unknownIDs[index]
 	}
 	switch state := c.learnOutcome(id, outcome).State; {
+	case state == message.Outcome_ABORTED && afterIndex >= 0:
+		c.handleAbortedPredecessors([]record.ID{id})
 	case state == message.Outcome_ABORTED:
-		c.handleAbortedPredecessor(id)
+		c.session.markAborted(id)
+		if c.abortedIDs = append(c.abortedIDs, id); c.liveCount == 0 {
+			c.finishSettling()
+		}
 	case state != message.Outcome_COMMITTED && afterIndex >= 0:
 		c.abortWithFailure(&ConditionError{Index: afterIndex, AfterID: id.UUID()})
 	case state != message.Outcome_COMMITTED:
@@ -208,14 +217,19 @@ func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
 	}
 }
 
-// handleAbortedPredecessor fails the commit, whose caller may rely on the writes of id (T2).
-func (c *Commit) handleAbortedPredecessor(id record.ID) {
-	c.abortedPredecessorID = id
-	if afterIndex := slices.Index(c.afterIDs, id); afterIndex >= 0 {
-		c.abortWithFailure(&ConditionError{Index: afterIndex, AfterID: id.UUID()})
-	} else {
-		c.abortWithFailure(&PredecessorAbortedError{ID: id.UUID()})
+// handleAbortedPredecessors fails the commit, whose caller may rely on the writes of ids (T2).
+func (c *Commit) handleAbortedPredecessors(ids []record.ID) {
+	if index := slices.IndexFunc(c.afterIDs, func(id record.ID) bool { return slices.Contains(ids, id) }); index >= 0 {
+		c.reportedIDs = c.afterIDs[index : index+1]
+		c.abortWithFailure(&ConditionError{Index: index, AfterID: c.afterIDs[index].UUID()})
+		return
 	}
+	failure := &PredecessorAbortedError{}
+	for _, id := range ids {
+		failure.IDs = append(failure.IDs, id.UUID())
+	}
+	c.reportedIDs = ids
+	c.abortWithFailure(failure)
 }
 
 func (c *Commit) abortWithFailure(failure error) {
@@ -302,14 +316,13 @@ func (c *Commit) handleIDOutOfRange(clusterTimeMs int64, isFromFuture bool) {
 	const maxRegenerationCount = 3
 	cause := newIDRangeError(c.id, clusterTimeMs, isFromFuture)
 	if c.mayCommit() {
-		c.finishUnknown(cause)
+		c.finishUnknown(fmt.Errorf("%w: %w", ErrIDExpiredDuringCall, cause))
 		return
 	}
 	c.resolveAttempt(0)
 	switch {
 	case !c.isGenerated:
-		// The session could never settle this ID, and this call sent no Commit that is undecided.
-		c.finishOperation(newUnknownError(c.id, cause))
+		c.finishUnknown(cause)
 	case c.regenerationCount == maxRegenerationCount:
 		c.finishOperation(markNotCommitted(errors.New("generate an ID: " + cause.Error())))
 	default:
@@ -382,8 +395,8 @@ func (c *Commit) finishRefused(cause error) {
 
 func (c *Commit) finishOperation(err error) {
 	c.Result.ID, c.Err = c.id, err
-	if c.abortedPredecessorID != (record.ID{}) && errors.Is(err, c.failure) {
-		c.session.reportAbort(c.abortedPredecessorID)
+	if len(c.reportedIDs) > 0 && errors.Is(err, c.failure) {
+		c.session.reportAbort(c.reportedIDs...)
 	}
 	if c.transaction != nil {
 		c.transaction.identity = c.identity

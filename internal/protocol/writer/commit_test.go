@@ -88,6 +88,40 @@ func TestRefusedRetryOfUnknownCommitStaysUnknown(t *testing.T) {
 	}
 }
 
+func TestExpiryErrorStatesWhetherTheCallMayHaveCommitted(t *testing.T) {
+	for _, isCommitSent := range []bool{false, true} {
+		h := newHarness(t)
+		commit := h.startCommit(CommitRequest{ID: newTestID(0), Writes: newPuts(0, 1)})
+		round := h.expectMessages("Begin 0", "Prepare 0", "Prepare 1")
+		if isCommitSent {
+			h.acceptFirstRound(round)
+			round = h.expectMessages("Commit 0")
+		}
+		h.replyOutcome(round[0], &message.Outcome{State: message.Outcome_EXPIRED})
+		require.ErrorIs(t, commit.Err, ErrIDOutOfRange)
+		require.Equal(t, isCommitSent, matchesAny(commit.Err, ErrIDExpiredDuringCall))
+		require.Equal(t, []record.ID{newTestID(0)}, h.session.GetUnknownIDs())
+	}
+}
+
+func TestUnreportedAbortNeedsNoSecondQuery(t *testing.T) {
+	h := newHarness(t)
+	h.session.AddUnknownID(newTestID(1))
+	h.session.AddUnknownID(newTestID(2))
+	commit := h.startCommit(CommitRequest{Writes: newPuts(0)})
+	aborted := newAbortedOutcome(record.GetFinalAttempt(newTestID(1)).Number)
+	h.replyOutcome(h.expectMessages("Abort 1", "Abort 2")[0], aborted)
+	h.writer.Cancel(commit, context.Canceled)
+	require.ErrorIs(t, commit.Err, ErrUnsettledCommit)
+	h.session.RemoveUnknownID(newTestID(2))
+
+	commit = h.startCommit(CommitRequest{Writes: newPuts(0)})
+	h.expectMessages()
+	require.ErrorIs(t, commit.Err, ErrPredecessorAborted)
+	require.ErrorContains(t, commit.Err, newTestID(1).UUID().String())
+	require.Empty(t, h.session.GetUnknownIDs())
+}
+
 func TestCancellationBeforeCommitRetracts(t *testing.T) {
 	for id, expected := range map[record.ID]error{{}: ErrNotCommitted, newTestID(0): ErrOutcomeUnknown} {
 		h := newHarness(t)

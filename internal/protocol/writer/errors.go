@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -28,6 +29,9 @@ var (
 
 	ErrPredecessorAborted = errors.New("an earlier commit of the session is aborted")
 )
+
+// ErrIDExpiredDuringCall accompanies ErrIDOutOfRange if an attempt of this call may have committed.
+var ErrIDExpiredDuringCall = errors.New("the ID expired during the call")
 
 // ErrRestart tells the caller of a Transaction's operation to call Restart and run its closure again.
 var ErrRestart = errors.New("transaction must restart")
@@ -122,11 +126,12 @@ func (e *UnsettledCommitError) Error() string {
 
 func (e *UnsettledCommitError) Unwrap() []error { return []error{ErrUnsettledCommit, e.Cause} }
 
-// PredecessorAbortedError names the session's earlier commit whose outcome was unknown, and is an abort (T2).
-type PredecessorAbortedError struct{ ID uuid.UUID }
+// PredecessorAbortedError names the session's earlier commits whose outcome was unknown, and is an abort (T2).
+type PredecessorAbortedError struct{ IDs []uuid.UUID }
 
 func (e *PredecessorAbortedError) Error() string {
-	return fmt.Sprintf("the session's earlier transaction %s, whose outcome was unknown, is aborted", e.ID)
+	ids := strings.Join(uuid.UUIDs(e.IDs).Strings(), ", ")
+	return "each listed earlier transaction of the session, whose outcome was unknown, is aborted: " + ids
 }
 
 func (e *PredecessorAbortedError) Unwrap() error { return ErrPredecessorAborted }

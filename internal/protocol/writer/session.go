@@ -15,9 +15,11 @@ type Session struct {
 	mutex sync.Mutex
 	// unknownIDs is bounded by the number of concurrent commits, since a commit first empties it.
 	unknownIDs []record.ID
-	// lastAbortedID is the latest unknown commit that a call has reported as aborted, or nil. A commit
-	// fails if it changes between the start of its call and its first attempt.
-	lastAbortedID atomic.Pointer[record.ID]
+	// isAborted has the elements of unknownIDs that are settled as aborted, which no result has reported yet.
+	isAborted map[record.ID]bool
+	// lastAbortedIDs are the latest unknown commits that a call has reported as aborted, or nil. A commit
+	// fails if the pointer changes between the start of its call and its first attempt.
+	lastAbortedIDs atomic.Pointer[[]record.ID]
 }
 
 // GetToken returns the session token.
@@ -52,15 +54,51 @@ func (s *Session) RemoveUnknownID(id record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(other record.ID) bool { return other == id })
+	delete(s.isAborted, id)
 }
 
-// reportAbort removes id from the unknown commits, because the result of a call states that it is aborted.
-// lastAbortedID changes first, so a commit that misses id in GetUnknownIDs finds it there.
-func (s *Session) reportAbort(id record.ID) {
+// markAborted stores the outcome of id if it is an unknown commit, so that it needs no further query and cannot expire.
+func (s *Session) markAborted(id record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := slices.Index(s.unknownIDs, id); index >= 0 {
-		s.lastAbortedID.Store(new(id))
-		s.unknownIDs = slices.Delete(s.unknownIDs, index, index+1)
+	if s.isAborted[id] || !slices.Contains(s.unknownIDs, id) {
+		return
+	}
+	if s.isAborted == nil {
+		s.isAborted = map[record.ID]bool{}
+	}
+	s.isAborted[id] = true
+}
+
+// getPredecessors returns the unknown commits other than ownID: those that need a query, and those of markAborted.
+func (s *Session) getPredecessors(ownID record.ID) (unsettledIDs, abortedIDs []record.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.unknownIDs {
+		switch {
+		case id == ownID:
+		case s.isAborted[id]:
+			abortedIDs = append(abortedIDs, id)
+		default:
+			unsettledIDs = append(unsettledIDs, id)
+		}
+	}
+	return unsettledIDs, abortedIDs
+}
+
+// reportAbort removes ids from the unknown commits, because the result of a call states that they are aborted.
+// lastAbortedIDs changes under the mutex, so a commit that misses an ID in getPredecessors sees that change.
+func (s *Session) reportAbort(ids ...record.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var removedIDs []record.ID
+	for _, id := range ids {
+		if index := slices.Index(s.unknownIDs, id); index >= 0 {
+			s.unknownIDs, removedIDs = slices.Delete(s.unknownIDs, index, index+1), append(removedIDs, id)
+			delete(s.isAborted, id)
+		}
+	}
+	if removedIDs != nil {
+		s.lastAbortedIDs.Store(new(removedIDs))
 	}
 }

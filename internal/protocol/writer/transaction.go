@@ -29,8 +29,8 @@ type Transaction struct {
 	session    *Session
 	afterIDs   []record.ID
 	isReadOnly bool
-	// knownAbortedID is the session's lastAbortedID at the start of the call.
-	knownAbortedID *record.ID
+	// knownAbortedIDs is the session's lastAbortedIDs at the start of the call.
+	knownAbortedIDs *[]record.ID
 
 	snapshot   snapshot
 	hasRead    bool
@@ -68,7 +68,7 @@ func NewTransaction(shardCount int, session *Session, options TransactionOptions
 		isReadOnly:   options.IsReadOnly,
 		runStartedAt: Never,
 
-		knownAbortedID: session.lastAbortedID.Load(),
+		knownAbortedIDs: session.lastAbortedIDs.Load(),
 	}, nil
 }
 
@@ -202,7 +202,7 @@ func (t *Transaction) NewCommit() *Commit {
 // first, it settles a caller-supplied ID, and succeeds if that turns out to be committed: the
 // closure may have failed because it saw its own earlier commit.
 func (t *Transaction) NewRollback(cause error) *Commit {
-	c := &Commit{task: t.newTask(), identity: t.identity, transaction: t, afterIDs: t.afterIDs, knownAbortedID: t.knownAbortedID, failure: t.err}
+	c := &Commit{task: t.newTask(), identity: t.identity, transaction: t, afterIDs: t.afterIDs, knownAbortedIDs: t.knownAbortedIDs, failure: t.err}
 	if t.err == nil && cause != nil {
 		c.failure, c.shouldAbortID = cause, true
 	} else if errors.Is(cause, t.err) {

@@ -9,6 +9,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/base/workerpool"
+	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
@@ -78,8 +79,8 @@ func (s *service) executeCommit(ctx context.Context, message *jubileev1.CommitRe
 		result, err = session.Commit(ctx, request)
 		// out_of_range states that this call executed nothing, which is false if the ID expired after
 		// the call had sent its Commit message.
-		if errors.Is(err, jubilee.ErrIDOutOfRange) && len(session.GetUnknownCommits()) > 0 {
-			return &jubilee.OutcomeUnknownError{ID: request.ID, Cause: errors.New("the ID expired during the call")}
+		if errors.Is(err, writer.ErrIDExpiredDuringCall) {
+			return &jubilee.OutcomeUnknownError{ID: request.ID, Cause: writer.ErrIDExpiredDuringCall}
 		}
 		return err
 	})

@@ -250,7 +250,9 @@ func (c *client) recordCommitResult(commit *writer.Commit, submitted *submission
 	c.checkRefusal(commit.Err)
 	if aborted, isAborted := errors.AsType[*writer.PredecessorAbortedError](commit.Err); isAborted {
 		c.countPath("client: commit failed after an aborted predecessor")
-		c.recordAborted(c.oracle.getTransaction(record.ConvertUUID(aborted.ID)))
+		for _, id := range aborted.IDs {
+			c.recordAborted(c.oracle.getTransaction(record.ConvertUUID(id)))
+		}
 	}
 	switch {
 	case commit.Err == nil:
@@ -259,10 +261,7 @@ func (c *client) recordCommitResult(commit *writer.Commit, submitted *submission
 		return
 	case errors.Is(commit.Err, writer.ErrOutcomeUnknown):
 		c.countPath("client: commit outcome unknown")
-		// An ID that was out of range when the call began is not ordered with later commits (T2).
-		if !errors.Is(commit.Err, writer.ErrIDOutOfRange) || slices.Contains(c.session.GetUnknownIDs(), t.id) {
-			c.unknownTransactions = append(c.unknownTransactions, t)
-		}
+		c.unknownTransactions = append(c.unknownTransactions, t)
 		return
 	case errors.Is(commit.Err, writer.ErrIDReused):
 		c.countPath("client: ID reused with different writes")

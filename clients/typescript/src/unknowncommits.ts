@@ -1,0 +1,81 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { JubileeError } from "./errors.js";
+import type { CallContext } from "./pool.js";
+
+/** Overlapping commits wait for the same IDs in the same order, so this also bounds the requests of their session. */
+const maxConcurrentSettleCount = 64;
+
+type FinalOutcome = "committed" | "aborted";
+
+interface UnknownCommit {
+  readonly transactionId: string;
+  outcome?: FinalOutcome;
+  /** The request in progress, which all commits of the session share. */
+  settlement?: Promise<void> | undefined;
+}
+
+/** The commits of a session that ended with `OutcomeUnknownError`. An aborted one stays until a result reports the abort. */
+export class UnknownCommits {
+  /** Bounded by the number of concurrent commits, since a commit first empties it. */
+  readonly #commits = new Map<string, UnknownCommit>();
+
+  /** `sendSettle` throws `out_of_range` for an ID that has expired or is from the future. */
+  constructor(private readonly sendSettle: (transactionId: string, context: CallContext) => Promise<FinalOutcome>) {}
+
+  getIds(): string[] {
+    return [...this.#commits.keys()];
+  }
+
+  hasId(transactionId: string): boolean {
+    return this.#commits.has(transactionId);
+  }
+
+  addId(transactionId: string): void {
+    if (!this.hasId(transactionId)) this.#commits.set(transactionId, { transactionId });
+  }
+
+  removeId(transactionId: string): void {
+    this.#commits.delete(transactionId);
+  }
+
+  /** Settles every ID except `ownId`, and returns those that are aborted. It throws `unsettled_commit` if one has no final outcome. */
+  async settlePredecessors(ownId: string, context: CallContext): Promise<string[]> {
+    const commits = [...this.#commits.values()].filter((commit) => commit.transactionId !== ownId);
+    if (commits.length === 0) return [];
+    const controller = new AbortController();
+    const signal = AbortSignal.any([controller.signal, ...(context.signal ? [context.signal] : [])]);
+    const cancellation = sleep(Math.max(context.deadline - performance.now(), 0), undefined, { signal }).then(
+      () => new JubileeError("deadline_exceeded", "settle: the timeout has passed"),
+      () => new JubileeError("canceled", "settle: the signal is aborted", { cause: signal.reason }),
+    );
+    const queue = commits.values();
+    const runWorker = async (): Promise<void> => {
+      for (const commit of queue) if (!controller.signal.aborted) await this.#waitForOutcome(commit, context, cancellation);
+    };
+    await Promise.all(commits.slice(0, maxConcurrentSettleCount).map(runWorker)).finally(() => controller.abort());
+    return commits.filter((commit) => commit.outcome === "aborted").map((commit) => commit.transactionId);
+  }
+
+  async #waitForOutcome(commit: UnknownCommit, context: CallContext, cancellation: Promise<JubileeError>): Promise<void> {
+    try {
+      while (commit.outcome === undefined) {
+        if (commit.settlement === undefined) {
+          await (commit.settlement = this.#settleCommit(commit, context).finally(() => (commit.settlement = undefined)));
+          continue;
+        }
+        // Any other failure may come from the deadline or signal of the call that sent the request, so this call sends the next one.
+        const sharedFailure = commit.settlement.catch((error: unknown) => (error instanceof JubileeError && error.code === "out_of_range" ? error : undefined));
+        const failure = await Promise.race([sharedFailure, cancellation]);
+        if (failure) throw failure;
+      }
+    } catch (error) {
+      if (!(error instanceof JubileeError)) throw error;
+      throw new JubileeError("unsettled_commit", `commit: settle the session's earlier transaction ${commit.transactionId}: ${error.message}`, error);
+    }
+  }
+
+  async #settleCommit(commit: UnknownCommit, context: CallContext): Promise<void> {
+    commit.outcome = await this.sendSettle(commit.transactionId, context);
+    if (commit.outcome === "committed") this.removeId(commit.transactionId);
+  }
+}
