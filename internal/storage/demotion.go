@@ -19,7 +19,7 @@ const (
 	leavingTimeoutTicks = 12 * electionTicks
 )
 
-// canDemote reports whether the timeout of a silent voter has expired, and the other follower has answered since then.
+// canDemote reports whether the timeout of a silent or blocking voter has expired, and the other follower has answered since then.
 // Every quorum of the next configuration needs that follower, and the silent voter may return and commit the change.
 func (r *replica) canDemote(id NodeID, isLeaving bool) bool {
 	peer, config := r.findPeer(id), r.incarnation.config
@@ -31,7 +31,10 @@ func (r *replica) canDemote(id NodeID, isLeaving bool) bool {
 	if isLeaving {
 		expiryTick = min(expiryTick, raftTick+leavingTimeoutTicks)
 	}
-	return slices.ContainsFunc(r.peers, func(other *replicaPeer) bool { return other.isVoter && other.receiveTick > expiryTick })
+	if isLeaving && r.isBlockingMove(peer) {
+		expiryTick = min(expiryTick, peer.blockedInterval.startTick+leavingTimeoutTicks)
+	}
+	return slices.ContainsFunc(r.peers, func(other *replicaPeer) bool { return other != peer && other.isVoter && other.receiveTick > expiryTick })
 }
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is

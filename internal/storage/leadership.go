@@ -30,6 +30,7 @@ type leadership struct {
 	// configurationIndex is the index of the last configuration that it has proposed.
 	configurationIndex uint64
 	progress           []ReplicaProgress
+	quorumMonitor      quorumMonitor
 	// requestRate is a moving average of Config.TakeRequestCount, per second.
 	requestRate     float64
 	rateSampleCount int

@@ -42,6 +42,7 @@ func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice
 		s.sendNotice(hosted)
 	case !notice.IsReportRequest:
 	case peer != nil && !peer.isLost:
+		r.recordAwaitedNode(peer, notice.AwaitedNode)
 		r.sendReport(peer, notice)
 	case findMember(hosted.configuration, inc.config.NodeID) == nil:
 		frame := s.getFrame(messageOverheadBytes)

@@ -44,6 +44,8 @@ func (r *replica) planConfiguration() *configuration {
 	next := cmp.Or(r.planVoterChange(assigned), r.planLearnerChange(assigned))
 	if next != nil {
 		next.PlacementVersion = version
+	} else if r.isReplacementSilent() && r.isHandoverAllowed() {
+		r.planHandover(r.findSuccessor())
 	}
 	return next
 }
@@ -56,7 +58,7 @@ func (r *replica) planVoterChange(assigned []NodeID) *configuration {
 	if len(c.Voters) < replicaCount {
 		// Any third voter is better than none.
 		for _, id := range slices.Concat(assigned, learners) {
-			if slices.Contains(learners, id) {
+			if slices.Contains(learners, id) && !r.isBlockingMove(r.findPeer(id)) {
 				candidates = append(candidates, append(slices.Clone(c.Voters), id))
 			}
 		}
@@ -134,4 +136,5 @@ func (r *replica) updateProgress() {
 		}
 	}
 	r.leadership.progress = described
+	r.updateQuorumMonitor()
 }

@@ -73,6 +73,7 @@ func (r *replica) requestReport(s *peerSession) {
 	frame := s.getFrame(messageOverheadBytes)
 	frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{
 		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: r.listIncarnations(), CommitIndex: r.getCommitIndex(),
+		AwaitedNode: r.getAwaitedNode(),
 	})
 }
 

@@ -106,6 +106,7 @@ type replicaPeer struct {
 	receiveTick uint64
 	// indirectReceiveTick is the tick at which a follower last reported a message from it.
 	indirectReceiveTick uint64
+	blockedInterval     blockedInterval
 	// acceptedTerm is the term of its last append response, or zero if that was a rejection. In any other
 	// term Raft is probing its log, and probeTick is the tick of the last heartbeat response that was used.
 	acceptedTerm, probeTick uint64
@@ -357,7 +358,7 @@ func (r *replica) publishStatus() {
 		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.isIncomplete(),
 	}
 	if r.leadership != nil {
-		status.Progress = r.leadership.progress
+		status.Progress, status.IsQuorumStalled = r.leadership.progress, r.leadership.quorumMonitor.isStalled
 	} else if !r.recovery.isCaughtUp {
 		status.WaitingFor, status.IsAwaitingBootstrap, status.IsQuorumIncomplete = r.listMissingReports(), r.recovery.isAwaitingBootstrap, r.recovery.isQuorumIncomplete
 	}

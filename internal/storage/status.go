@@ -16,11 +16,11 @@ const (
 	// RoleFailed means that the disk hangs, or that it failed and the node is trying to reopen it.
 	RoleFailed Role = "failed"
 	// RoleRecovering means that the replica has not yet established that its state is current, or that it
-	// was demoted while its node was down. The shard does not yet tolerate the loss of another replica.
+	// has no vote while only two replicas have one. The shard does not yet tolerate the loss of another replica.
 	RoleRecovering Role = "recovering"
 	// RoleFollower is a voting replica that is not the leader.
 	RoleFollower Role = "follower"
-	// RoleLearner is a fourth or further replica, which receives the log: it is being added or removed.
+	// RoleLearner receives the log beside three voters: it is being added or removed.
 	RoleLearner Role = "learner"
 	// RoleLeader is the Raft leader.
 	RoleLeader Role = "leader"
@@ -31,7 +31,7 @@ func (r *replica) getRole() Role {
 	switch {
 	case r.leadership != nil:
 		return RoleLeader
-	case !hasFullVote && len(r.configuration.Members) > replicaCount:
+	case !hasFullVote && len(r.configuration.Voters) == replicaCount && (!isJoint(r.configuration) || len(r.configuration.OutgoingVoters) == replicaCount):
 		return RoleLearner
 	case !hasFullVote || !r.recovery.isCaughtUp:
 		return RoleRecovering
@@ -47,9 +47,11 @@ type ShardStatus struct {
 	Leader NodeID // Zero if unknown.
 	// IsReadyLeader reports that this node serves requests for the shard.
 	IsReadyLeader bool
-	Term          uint64
-	CommitIndex   uint64
-	AppliedIndex  uint64
+	// IsQuorumStalled means that this leader cannot commit, because too few voters acknowledge its entries.
+	IsQuorumStalled bool
+	Term            uint64
+	CommitIndex     uint64
+	AppliedIndex    uint64
 	// FirstIndex is the index of the oldest entry that the Raft log retains.
 	FirstIndex uint64
 	// LastTerm and LastIndex identify the last entry of the Raft log.

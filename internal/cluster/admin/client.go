@@ -84,7 +84,9 @@ func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request 
 		}
 	}
 	request.PlacementVersion = c.GetPlacement().GetVersion()
-	reply, err := c.exchangeMessages(ctx, node, request)
+	reply, err := exchangeMessages(ctx, request, func(handler transport.Handler) (*transport.Connection, error) {
+		return c.transport.Dial(ctx, node, handler)
+	})
 	if len(reply.GetPlacementTable()) > 0 {
 		err = c.follower.InstallEncoded(reply.PlacementTable)
 	}
@@ -95,9 +97,9 @@ func (c *Client) sendRequest(ctx context.Context, node topology.NodeID, request 
 }
 
 // exchangeMessages uses a new connection, so that a reply is lost only together with its connection.
-func (c *Client) exchangeMessages(ctx context.Context, node topology.NodeID, request *adminpb.Request) (*adminpb.Reply, error) {
+func exchangeMessages(ctx context.Context, request *adminpb.Request, dialNode func(transport.Handler) (*transport.Connection, error)) (*adminpb.Reply, error) {
 	replies := make(chan *adminpb.Reply, 1)
-	connection, err := c.transport.Dial(ctx, node, func(connection *transport.Connection, frames []transport.Frame) {
+	connection, err := dialNode(func(connection *transport.Connection, frames []transport.Frame) {
 		reply := &adminpb.Reply{}
 		if err := reply.UnmarshalVT(frames[0].Payload); err != nil {
 			connection.Refuse(fmt.Errorf("decode reply: %w", err))

@@ -62,9 +62,8 @@ func (c *Client) askController(ctx context.Context, request *adminpb.Request, is
 // ChangeMembership repeats change until the controller has stored or refused it. If ctx ends first, the
 // change may or may not take effect.
 func (c *Client) ChangeMembership(ctx context.Context, change *topologypb.Change) error {
-	request := &adminpb.Request{Body: &adminpb.Request_ChangeMembership{ChangeMembership: change}}
 	return repeatUntilSuccess(ctx, func() error {
-		reply, err := c.askController(ctx, request, func(reply *adminpb.Reply) bool { return !reply.IsRetryable })
+		reply, err := c.submitChange(ctx, change)
 		if reply.GetError() != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, reply.Error)
 		}
@@ -197,7 +196,7 @@ func (c *Client) WaitUntilStoppable(ctx context.Context, nodes []topology.NodeID
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		reports := c.querySomeNodes(attemptContext, peers, nil, func(*adminpb.NodeStatus) {})
+		reports := c.querySomeNodes(attemptContext, peers, &adminpb.StatusOptions{ProbePeers: true}, func(*adminpb.NodeStatus) {})
 		return cmp.Or(c.checkUnchanged(current), checkStoppable(current, reports, nodes))
 	})
 }
@@ -213,7 +212,9 @@ func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []t
 		}
 	}
 	var unverifiedErr error
+	connectedNodes := map[topology.NodeID][]topology.NodeID{}
 	for _, report := range reports {
+		connectedNodes[report.ID] = report.Status.GetConnectedNodes()
 		for _, replica := range report.Status.GetReplicas() {
 			if shardReplicas := replicas[int(replica.Shard)]; shardReplicas != nil {
 				if report.Status.HasUnverifiedFiles && !slices.Contains(nodes, report.ID) {
@@ -225,12 +226,24 @@ func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []t
 	}
 	for shard := range current.GetShardCount() {
 		if replicas[shard] != nil {
-			if err := checkShardSurvives(current, shard, replicas[shard], nodes); err != nil {
+			if err := cmp.Or(checkShardSurvives(current, shard, replicas[shard], nodes), checkSurvivorsConnected(replicas[shard], connectedNodes, nodes)); err != nil {
 				return err
 			}
 		}
 	}
 	return unverifiedErr
+}
+
+// checkSurvivorsConnected requires that the voters that stay receive each other's frames. Their leader cannot know that.
+func checkSurvivorsConnected(replicas map[topology.NodeID]*adminpb.ReplicaStatus, connectedNodes map[topology.NodeID][]topology.NodeID, stoppedNodes []topology.NodeID) error {
+	for node, replica := range replicas {
+		for _, voter := range replica.Voters {
+			if voter != node && !slices.Contains(stoppedNodes, node) && !slices.Contains(stoppedNodes, voter) && !slices.Contains(connectedNodes[node], voter) {
+				return fmt.Errorf("node %d receives nothing from node %d, with which it shares shard %d", node, voter, replica.Shard)
+			}
+		}
+	}
+	return nil
 }
 
 func checkShardSurvives(current *topology.Placement, shard int, replicas map[topology.NodeID]*adminpb.ReplicaStatus, stoppedNodes []topology.NodeID) error {

@@ -18,6 +18,8 @@ type ShardOutage struct {
 	// IncompleteNodes are voters that run, but have lost their data.
 	IncompleteNodes []topology.NodeID `json:"incomplete_nodes"`
 
+	// connectedNodes lists the DownNodes that do not answer at their addresses, but from which other nodes receive frames.
+	connectedNodes []topology.NodeID
 	// survivors lists the running nodes that have a replica or should have one, in the order of sortSurvivors.
 	survivors []topology.NodeID
 	// hasData means that the log of the first survivor is not empty.
@@ -45,6 +47,15 @@ func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 			}
 		}
 	}
+	isConnected := map[topology.NodeID]bool{}
+	for _, node := range s.Nodes {
+		for _, peer := range node.Status.GetConnectedNodes() {
+			isConnected[peer] = true
+		}
+	}
+	for _, node := range s.Nodes {
+		isConnected[node.ID] = isConnected[node.ID] && node.Status == nil
+	}
 	for shard := range s.Shards {
 		switch report, holders := &s.Shards[shard], placement.GetHolders(shard); {
 		case report.Leader != 0:
@@ -52,6 +63,9 @@ func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 			report.Outage = findOutage(replicas[shard], holders, isRunning)
 		case !slices.ContainsFunc(holders, func(node topology.NodeID) bool { return isRunning[node] }):
 			report.Outage = &ShardOutage{DownNodes: mergeNodes(holders), IncompleteNodes: []topology.NodeID{}, isConverged: true}
+		}
+		if outage := s.Shards[shard].Outage; outage != nil {
+			outage.connectedNodes = slices.DeleteFunc(slices.Clone(outage.DownNodes), func(node topology.NodeID) bool { return !isConnected[node] })
 		}
 	}
 }
@@ -122,6 +136,9 @@ func (o *ShardOutage) isResumable() bool { return o.hasData && len(o.survivors) 
 
 // describeOutage states the cause and the remedies.
 func (o *ShardOutage) describeOutage() string {
+	if len(o.connectedNodes) > 0 {
+		return fmt.Sprintf("nodes %v do not answer at their addresses, but nodes %v are running. If they have moved, run `jubilee node set-address` for each", o.DownNodes, o.connectedNodes)
+	}
 	var causes []string
 	if len(o.DownNodes) > 0 {
 		causes = append(causes, fmt.Sprintf("nodes %v are down", o.DownNodes))

@@ -70,7 +70,7 @@ func (t *Transport) dialSession(ctx context.Context, node NodeID, lane lane) (*t
 		purpose = purposeNode
 	}
 	dial := func() (*tlsSession, error) {
-		return t.dialAddress(ctx, *destination.address.Load(), lane, purpose, t.config.Credentials.NewClientConfig(node))
+		return t.dialAddress(ctx, t.selectDialAddress(ctx, node, destination), lane, purpose, t.config.Credentials.NewClientConfig(node))
 	}
 	reference := t.getReferenceProcess(purpose)
 	opened, err := dial()

@@ -16,7 +16,9 @@ var (
 // destination is one storage node.
 type destination struct {
 	address atomic.Pointer[string]
-	links   [laneCount]link
+	// fallbackAddress is nil except from SetFallbackAddress until address changes.
+	fallbackAddress atomic.Pointer[string]
+	links           [laneCount]link
 }
 
 func (t *Transport) getDestination(node NodeID) *destination { return (*t.nodes.Load())[node] }
@@ -54,6 +56,7 @@ func (t *Transport) SetNodes(placement *topology.Placement) {
 			}
 		}
 		if replaced := entry.address.Swap(&address); replaced != nil && *replaced != address {
+			entry.fallbackAddress.Store(nil)
 			for _, connection := range t.listConnections(func(peer nodeProcess) bool { return peer.Node == node }) {
 				if connection.link != nil {
 					connection.cancel(errAddressChanged)
@@ -70,6 +73,26 @@ func (t *Transport) SetNodes(placement *topology.Placement) {
 			connection.cancel(err) // The next handshake has the node's current version.
 		}
 	}
+}
+
+// SetFallbackAddress lets dials reach node at address while no process answers at its own, until that changes.
+// It ignores an unknown node.
+func (t *Transport) SetFallbackAddress(node NodeID, address string) {
+	if destination := t.getDestination(node); destination != nil {
+		destination.fallbackAddress.Store(&address)
+	}
+}
+
+func (t *Transport) selectDialAddress(ctx context.Context, node NodeID, destination *destination) string {
+	isAnswering := func(address string) bool {
+		_, err := t.probeAddress(ctx, node, address)
+		return err == nil
+	}
+	address, fallback := *destination.address.Load(), destination.fallbackAddress.Load()
+	if fallback != nil && *fallback != address && !isAnswering(address) && isAnswering(*fallback) {
+		return *fallback
+	}
+	return address
 }
 
 // DialSeed is Dial for whichever storage node of the cluster has address.

@@ -14,6 +14,9 @@ import (
 // handleFrames passes each frame to the component of its channel. The transport has authorized it.
 func (n *Node) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	peerNode := connection.GetPeer().NodeID // 0 unless the peer is a storage node.
+	if peerNode != 0 {
+		n.membership.contactTable.recordFrame(connection)
+	}
 	router.DecodeFrames(connection, frames, func(messages []*message.Message) {
 		if peerNode == 0 {
 			messages = slices.DeleteFunc(messages, message.IsReply) // Only agents answer an agent.

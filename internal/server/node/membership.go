@@ -26,8 +26,9 @@ const (
 
 // membership is the part of a Node that follows the placement table.
 type membership struct {
-	follower   *placement.Follower
-	controller *placement.Controller
+	follower     *placement.Follower
+	controller   *placement.Controller
+	contactTable contactTable
 	// unsaved holds the newest table that is not in the data directory.
 	unsaved chan *topology.Placement
 	// cacheLoss has an element if the data directory has been emptied since the last table was saved.
@@ -44,7 +45,7 @@ type membership struct {
 func (n *Node) initializeMembership(current *topology.Placement) {
 	m := &n.membership
 	m.unsaved, m.comparedNodes = make(chan *topology.Placement, 1), map[topology.NodeID]bool{}
-	m.cacheLoss = make(chan struct{}, 1)
+	m.cacheLoss, m.contactTable.contacts = make(chan struct{}, 1), map[topology.NodeID]contact{}
 	m.unsaved <- current
 	m.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: n.config.Cluster, Initial: current, Transport: n.transport,
@@ -87,7 +88,23 @@ func (n *Node) ChangeMembership(ctx context.Context, change *topologypb.Change) 
 		return errors.New("a cluster with an outside store has a fixed membership")
 	}
 	_, err := n.membership.controller.Change(ctx, change)
+	if change.GetSetAddress() != nil && errors.Is(err, placement.ErrUnavailable) {
+		n.announceFallbackAddress(change.GetSetAddress())
+	}
 	return err
+}
+
+// announceFallbackAddress lets the replicas of the table's shard connect to a moved node, without which they may be unable
+// to store its address. A replica that has moved too is reachable only over the connection that it has dialed.
+func (n *Node) announceFallbackAddress(moved *topologypb.Change_SetAddress) {
+	n.transport.SetFallbackAddress(moved.Id, moved.Address)
+	announcement := n.membership.follower.NewAnnouncement()
+	announcement.FallbackAddress = moved
+	for _, holder := range n.GetPlacement().GetHolders(placement.TableShard) {
+		if holder != n.config.NodeID {
+			n.transport.Send(holder, transport.ChannelPlacement, announcement, 0)
+		}
+	}
 }
 
 // applyPlacement passes a new table to every component.
@@ -194,6 +211,8 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 	m, peer := &n.membership, connection.GetPeer().NodeID
 	switch received := m.follower.Receive(connection, payload); {
 	case received == nil || n.store.Load() == nil:
+	case received.FallbackAddress != nil:
+		n.transport.SetFallbackAddress(received.FallbackAddress.Id, received.FallbackAddress.Address)
 	case received.RequestsReport:
 		connection.Send(transport.ChannelPlacement, n.answerProbe(received), 0)
 	case received.Report != nil:

@@ -20,6 +20,10 @@ const countPageSize = 4096
 
 // GetStatus implements admin.Node.
 func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*adminpb.NodeStatus, error) {
+	connectedNodes := n.listConnectedNodes(time.Now().Add(-contactTimeout))
+	if options.GetProbePeers() {
+		connectedNodes = n.probePeers(ctx)
+	}
 	agentStatuses, err := n.agents.GetStatuses(ctx)
 	if err != nil {
 		return nil, err
@@ -43,6 +47,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		EngineBytes:            uint64(storeStatus.EngineBytes),
 		DiskFailureCount:       storeStatus.DiskFailureCount,
 		InstalledSnapshotCount: storeStatus.InstalledSnapshotCount,
+		ConnectedNodes:         connectedNodes,
 		ConnectionCount:        uint32(statistics.ConnectionCount),
 		ReceivedFrameCount:     statistics.ReceivedFrameCount,
 		DroppedFrameCount:      statistics.DroppedFrameCount,
@@ -72,9 +77,10 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 				replica.LaggingNodes = append(replica.LaggingNodes, topology.NodeID(progress.Node))
 			}
 		}
-		replica.IsServing = shard.IsReadyLeader && n.config.External.ServesRawStore
+		canCommit := shard.IsReadyLeader && !shard.IsQuorumStalled
+		replica.IsServing = canCommit && n.config.External.ServesRawStore
 		if agentStatus, hasAgent := agents[shard.Shard]; hasAgent {
-			replica.IsServing = shard.IsReadyLeader && agentStatus.IsReady && !n.cutOffShards[shard.Shard].Load()
+			replica.IsServing = canCommit && agentStatus.IsReady && !n.cutOffShards[shard.Shard].Load()
 			replica.Agent = convertAgentStatus(agentStatus, options)
 			if options.GetCountStatusRecords() {
 				replica.Agent.StatusRecords = countStatusRecords(ctx, n.getAgentStore(), shard.Shard)

@@ -965,7 +965,9 @@ type ConfigurationNotice struct {
 	// From a follower to its leader: a voter that has just asked the follower for a pre-vote.
 	LiveNode uint64 `protobuf:"varint,5,opt,name=live_node,json=liveNode,proto3" json:"live_node,omitempty"`
 	// In a request: the sender's commit index.
-	CommitIndex   uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// In a request of a learner that has not joined Raft: the member whose report it lacks, if that is only one.
+	AwaitedNode   uint64 `protobuf:"varint,7,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1040,13 @@ func (x *ConfigurationNotice) GetLiveNode() uint64 {
 func (x *ConfigurationNotice) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ConfigurationNotice) GetAwaitedNode() uint64 {
+	if x != nil {
+		return x.AwaitedNode
 	}
 	return 0
 }
@@ -1539,14 +1548,15 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x84\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa7\x02\n" +
 	"\x13ConfigurationNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11is_report_request\x18\x03 \x01(\bR\x0fisReportRequest\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
 	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\x12!\n" +
-	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\"\xec\x03\n" +
+	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12!\n" +
+	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\"\xec\x03\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +

@@ -922,6 +922,11 @@ func (m *ConfigurationNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitedNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedNode))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
 		i--
@@ -1706,6 +1711,9 @@ func (m *ConfigurationNotice) SizeVT() (n int) {
 	}
 	if m.CommitIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.AwaitedNode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedNode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4301,6 +4309,25 @@ func (m *ConfigurationNotice) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedNode", wireType)
+			}
+			m.AwaitedNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedNode |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -418,7 +418,9 @@ type StatusOptions struct {
 	// Fills AgentStatus.path_counts.
 	IncludePathCounts bool `protobuf:"varint,2,opt,name=include_path_counts,json=includePathCounts,proto3" json:"include_path_counts,omitempty"`
 	// If not empty, the node that serves this key fills NodeStatus.key.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Asks each Raft peer for a frame, and waits up to 1 s. NodeStatus.connected_nodes then counts no earlier frame.
+	ProbePeers    bool `protobuf:"varint,4,opt,name=probe_peers,json=probePeers,proto3" json:"probe_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,13 @@ func (x *StatusOptions) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *StatusOptions) GetProbePeers() bool {
+	if x != nil {
+		return x.ProbePeers
+	}
+	return false
 }
 
 // Faults replaces the faults of a node; the empty message removes them. Each probability applies to
@@ -719,6 +728,8 @@ type NodeStatus struct {
 	StoreError string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// Why a shard of which no replica has data does not start, if there is one.
 	BootstrapError string `protobuf:"bytes,50,opt,name=bootstrap_error,json=bootstrapError,proto3" json:"bootstrap_error,omitempty"`
+	// The storage nodes from which a frame has arrived in the last second.
+	ConnectedNodes []uint32 `protobuf:"varint,71,rep,packed,name=connected_nodes,json=connectedNodes,proto3" json:"connected_nodes,omitempty"`
 	// The node has not verified all its table files since its start, so its replicas do not count as intact copies.
 	HasUnverifiedFiles     bool   `protobuf:"varint,70,opt,name=has_unverified_files,json=hasUnverifiedFiles,proto3" json:"has_unverified_files,omitempty"`
 	LogBytes               uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
@@ -866,6 +877,13 @@ func (x *NodeStatus) GetBootstrapError() string {
 		return x.BootstrapError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetConnectedNodes() []uint32 {
+	if x != nil {
+		return x.ConnectedNodes
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetHasUnverifiedFiles() bool {
@@ -1700,11 +1718,13 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12!\n" +
 	"\fsecond_voter\x18\x03 \x01(\rR\vsecondVoter\x12 \n" +
 	"\funix_time_us\x18\x04 \x01(\x03R\n" +
-	"unixTimeUs\"\x83\x01\n" +
+	"unixTimeUs\"\xa4\x01\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
 	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xfc\x03\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1f\n" +
+	"\vprobe_peers\x18\x04 \x01(\bR\n" +
+	"probePeers\"\xfc\x03\n" +
 	"\x06Faults\x12)\n" +
 	"\x10drop_probability\x18\x01 \x01(\x01R\x0fdropProbability\x123\n" +
 	"\x15duplicate_probability\x18\x02 \x01(\x01R\x14duplicateProbability\x12/\n" +
@@ -1723,7 +1743,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xd2\t\n" +
+	"durationMs\"\xfb\t\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1744,7 +1764,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"disk_error\x18\b \x01(\tR\tdiskError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
 	"storeError\x12'\n" +
-	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x120\n" +
+	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12'\n" +
+	"\x0fconnected_nodes\x18G \x03(\rR\x0econnectedNodes\x120\n" +
 	"\x14has_unverified_files\x18F \x01(\bR\x12hasUnverifiedFiles\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12!\n" +
 	"\fengine_bytes\x18\n" +

@@ -475,8 +475,10 @@ type Message struct {
 	// With requests_report: for how long each node that is not marked dead has been out of service.
 	// The next controller continues these timers.
 	OutageDurationsMs map[uint32]uint64 `protobuf:"bytes,6,rep,name=outage_durations_ms,json=outageDurationsMs,proto3" json:"outage_durations_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An operator's change that the sender could not store. The receiver dials that address while the node does not answer at its own.
+	FallbackAddress *Change_SetAddress `protobuf:"bytes,7,opt,name=fallback_address,json=fallbackAddress,proto3" json:"fallback_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -547,6 +549,13 @@ func (x *Message) GetReport() *Report {
 func (x *Message) GetOutageDurationsMs() map[uint32]uint64 {
 	if x != nil {
 		return x.OutageDurationsMs
+	}
+	return nil
+}
+
+func (x *Message) GetFallbackAddress() *Change_SetAddress {
+	if x != nil {
+		return x.FallbackAddress
 	}
 	return nil
 }
@@ -996,14 +1005,15 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"X\n" +
 	"\bSettings\x12/\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
-	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xe9\x02\n" +
+	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xbc\x03\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\fR\x05table\x12'\n" +
 	"\x0frequests_report\x18\x04 \x01(\bR\x0erequestsReport\x123\n" +
 	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\x12c\n" +
-	"\x13outage_durations_ms\x18\x06 \x03(\v23.jubilee.topology.v1.Message.OutageDurationsMsEntryR\x11outageDurationsMs\x1aD\n" +
+	"\x13outage_durations_ms\x18\x06 \x03(\v23.jubilee.topology.v1.Message.OutageDurationsMsEntryR\x11outageDurationsMs\x12Q\n" +
+	"\x10fallback_address\x18\a \x01(\v2&.jubilee.topology.v1.Change.SetAddressR\x0ffallbackAddress\x1aD\n" +
 	"\x16OutageDurationsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x03\n" +
@@ -1086,19 +1096,20 @@ var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	4,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
 	7,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
 	9,  // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
-	10, // 7: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	11, // 8: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
-	12, // 9: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	13, // 10: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	14, // 11: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	15, // 12: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
-	2,  // 13: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
-	0,  // 14: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 7: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	10, // 8: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	11, // 9: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
+	12, // 10: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	13, // 11: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	14, // 12: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	15, // 13: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	2,  // 14: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 15: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
