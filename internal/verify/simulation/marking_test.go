@@ -57,7 +57,7 @@ func TestRaceEntryOfMarkedVersionsDoesNotCoverLateCreate(t *testing.T) {
 			return false
 		}
 		outcomes := s.commitUnknownToShardZero()
-		s.runFor(2 * time.Second) // The deletion then overwrites the version (G9).
+		s.runFor(2 * time.Second)             // The deletion then overwrites the version (G9).
 		s.True(s.hasMarkedVersion(s.keys[0])) // Its prepareTs is the lower one.
 		s.requireCommit(s.addClient(), deleteKey(s.keys[3]))
 		s.waitUntilDeleted(s.keys[3])
