@@ -39,7 +39,9 @@ record_run() {
 }
 
 # run_bench LABEL FLAG... runs boards for 4 s, unless the flags say otherwise.
-run_bench() { record_run "$1" "$binary" bench --json --workload boards --coordinators 0 --keys "$KEYS" --warmup 1s --duration 4s "${@:2}"; }
+run_bench() {
+  record_run "$1" env JUBILEE_WORKLOAD=boards JUBILEE_COORDINATORS=0 JUBILEE_KEYS="$KEYS" JUBILEE_WARMUP=1s JUBILEE_DURATION=4s "$binary" bench --json "${@:2}"
+}
 
 measure_steady() {
   run_bench "$STEADY_RATE" --keys "$STEADY_KEYS" --id-retention 1m --warmup 3s --duration "${STEADY_SECONDS}s" --rate "$STEADY_RATE" --progress
