@@ -219,13 +219,16 @@ func (s *http2Stream) sendBody(data []byte) error {
 		c.queueSender(s)
 		c.encodePendingData()
 	}
-	for policy := c.server.StallPolicy; len(s.pendingData) > 0; {
-		progress, checkAt := s.getSendProgress(), time.Now().Add(min(policy.Timeout, time.Until(deadline)))
+	for policy, checkCount := c.server.StallPolicy, 0; len(s.pendingData) > 0; {
+		progress, checkAt := s.getSendProgress(), time.Now().Add(min(policy.getCheckInterval(), time.Until(deadline)))
 		var err error
 		for len(s.pendingData) > 0 && err == nil {
 			err = s.waitForChange(checkAt)
 		}
-		if err != nil && (time.Until(deadline) <= 0 || s.isStalledSince(progress) && policy.IsCapacityLow()) {
+		if checkCount++; !s.isStalledSince(progress) {
+			checkCount = 0
+		}
+		if err != nil && (time.Until(deadline) <= 0 || policy.shouldAbort(checkCount)) {
 			c.resetStream(s.id, http2.ErrCodeCancel)
 		}
 	}

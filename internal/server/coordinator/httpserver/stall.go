@@ -10,6 +10,10 @@ import (
 // http1ChunkBytes is the unit in which the progress of an HTTP/1.1 reply is observed.
 const http1ChunkBytes = 64 << 10
 
+// stallCheckCount is the number of checks in StallPolicy.Timeout. Each follows the previous one, so
+// a pause of this process counts as one check, and not as a stall of the peer.
+const stallCheckCount = 20
+
 // StallPolicy ends the transfers of a peer that has stalled, if other requests need the capacity that they hold.
 type StallPolicy struct {
 	// Timeout is the time without progress after which a transfer is stalled.
@@ -18,15 +22,23 @@ type StallPolicy struct {
 	IsCapacityLow func() bool
 }
 
+func (p StallPolicy) getCheckInterval() time.Duration { return p.Timeout / stallCheckCount }
+
+// shouldAbort takes the number of consecutive checks that found no progress.
+func (p StallPolicy) shouldAbort(checkCount int) bool {
+	return checkCount >= stallCheckCount && p.IsCapacityLow()
+}
+
 // WatchTransfer calls abort once the transfer is stalled while capacity is low, unless stop was called before.
 func (p StallPolicy) WatchTransfer(abort func()) (stop func()) {
 	var isStopped atomic.Bool
-	timer := time.AfterFunc(p.Timeout, func() {
-		for ; !isStopped.Load(); time.Sleep(p.Timeout) {
-			if p.IsCapacityLow() {
+	timer := time.AfterFunc(p.getCheckInterval(), func() {
+		for checkCount := 1; !isStopped.Load(); checkCount++ {
+			if p.shouldAbort(checkCount) {
 				abort()
 				return
 			}
+			time.Sleep(p.getCheckInterval())
 		}
 	})
 	return func() {
