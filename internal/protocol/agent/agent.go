@@ -43,8 +43,6 @@ type Agent struct {
 	reservations map[record.ID][]*reservation
 	// suspectedWriters have let a lease expire, and have sent no message since (Q7).
 	suspectedWriters []Address
-	// watermarkHistory is in ascending order (V7).
-	watermarkHistory []timedWatermark
 	// chunkRunCount is the serial number of the newest chunk run of this epoch.
 	chunkRunCount uint64
 }
@@ -108,7 +106,6 @@ func (a *Agent) Flush() time.Duration {
 	}
 	a.flushTs = a.clock.Tick()
 	a.runTasks()
-	a.recordWatermark()
 	deadline := min(a.expireRequests(), a.reviewAttempts(), a.evictStatuses(), a.trimHistories(), a.maintainCeiling(), a.queueRewrites())
 	if a.err != nil {
 		return never

@@ -14,8 +14,7 @@ type Address uint64
 // Environment is everything outside an Agent. No method may block or call back into the Agent
 // before it returns.
 type Environment interface {
-	// GetElapsed returns monotonic time since an arbitrary origin. It never decreases. V7 needs a reading
-	// from after the arrival of every event that the Agent has been given.
+	// GetElapsed returns monotonic time since an arbitrary origin. It never decreases.
 	GetElapsed() time.Duration
 	// GetClusterTimeMs returns the cluster's estimate of wall time in Unix milliseconds, or 0 if it
 	// has none yet. It decides only when IDs expire.

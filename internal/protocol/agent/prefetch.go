@@ -33,7 +33,6 @@ func (a *Agent) prefetchFlush() {
 	prefetchStart(a.trimQueue.entries)
 	prefetchStart(a.rewriteQueue.entries)
 	prefetchStart(a.coldRewriteQueue.entries)
-	prefetchStart(a.watermarkHistory[max(len(a.watermarkHistory)-1, 0):])
 	if k := a.idlePlainKeys.getValue(0); k != nil {
 		prefetch.LoadObject(&k.residency)
 	}

@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -12,53 +10,11 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// This file holds the agent's side of real-time order (V1 to V7). journal/real-time-order.md has the safety argument.
+// This file holds the agent's side of real-time order (V1 to V6). journal/real-time-order.md has the safety argument.
 
 // getWatermark returns a timestamp below every later reading of the shard's clock, also by a later owner (V1).
 func (a *Agent) getWatermark() hlc.Timestamp {
 	return min(a.clock.Read(), a.storedShard.GetCeilingTs())
-}
-
-const (
-	watermarkInterval = 500 * time.Microsecond
-	// At maxWatermarkCount, the history is thinned to intervals of about its age divided by watermarkAgeDivisor.
-	maxWatermarkCount   = 256
-	watermarkAgeDivisor = 6
-)
-
-type timedWatermark struct {
-	recordedAt time.Duration
-	timestamp  hlc.Timestamp
-}
-
-func (a *Agent) recordWatermark() {
-	history := a.watermarkHistory
-	if len(history) > 0 && a.now-history[len(history)-1].recordedAt < watermarkInterval {
-		return
-	}
-	if len(history) >= maxWatermarkCount {
-		history = history[:1]
-		for _, entry := range a.watermarkHistory[1:] {
-			if entry.recordedAt-history[len(history)-1].recordedAt >= (a.now-entry.recordedAt)/watermarkAgeDivisor {
-				history = append(history, entry)
-			}
-		}
-	}
-	history = append(history, timedWatermark{a.now, a.getWatermark()})
-	a.watermarkHistory = history
-}
-
-// getOriginAgeUs returns Message.origin_age_us for reply (V7).
-func (a *Agent) getOriginAgeUs(reply *message.Message) uint32 {
-	history, originTs := a.watermarkHistory, max(reply.GetReadReply().GetOriginTs(), reply.GetPrepareReply().GetOriginTs())
-	if originTs == 0 {
-		return 0
-	}
-	index := sort.Search(len(history), func(index int) bool { return history[index].timestamp >= originTs })
-	if index == len(history) {
-		return 0
-	}
-	return uint32(min((a.now - history[index].recordedAt).Microseconds(), math.MaxUint32))
 }
 
 // findOriginTs is item.Base.FindOriginTs, including the committed versions that are not folded.

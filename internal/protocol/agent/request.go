@@ -162,7 +162,6 @@ func (r *request) finishWithReply(reply *message.Message) {
 	a := r.agent
 	a.requests.prefetchSlot(r.getHash())
 	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
-	reply.OriginAgeUs = a.getOriginAgeUs(reply)
 	if r.callDeadline != 0 {
 		reply.TimeoutMs = uint32(max((r.callDeadline - a.now).Milliseconds(), 1))
 	}
@@ -191,6 +190,6 @@ func (a *Agent) sendReply(key requestKey, reply *message.Message) {
 		return
 	}
 	reply.Shard, reply.RequestId, reply.Clock = uint32(a.config.Shard), key.id, a.clock.Read()
-	reply.Owner, reply.WatermarkTs, reply.MonotonicNs = a.config.Owner, a.getWatermark(), a.config.Owner+uint64(a.now)
+	reply.Owner, reply.WatermarkTs = a.config.Owner, a.getWatermark()
 	a.environment.SendReply(key.from, reply)
 }

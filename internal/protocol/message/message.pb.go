@@ -443,10 +443,6 @@ type Message struct {
 	WatermarkTs uint64 `protobuf:"fixed64,42,opt,name=watermark_ts,json=watermarkTs,proto3" json:"watermark_ts,omitempty"`
 	// In a reply: the random ID of the agent. Its watermarks apply only to its own replies (V1).
 	Owner uint64 `protobuf:"fixed64,50,opt,name=owner,proto3" json:"owner,omitempty"`
-	// In a reply: the agent's monotonic time in nanoseconds, from a random origin and modulo 2^64 (V7).
-	MonotonicNs uint64 `protobuf:"fixed64,43,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
-	// In a reply with an origin_ts: how long ago the watermark had reached it, at least (V7).
-	OriginAgeUs uint32 `protobuf:"varint,44,opt,name=origin_age_us,json=originAgeUs,proto3" json:"origin_age_us,omitempty"`
 	// In a reply: the standing queueing delay of the shard's requests, from all clients.
 	QueueingMs uint32 `protobuf:"varint,45,opt,name=queueing_ms,json=queueingMs,proto3" json:"queueing_ms,omitempty"`
 	// In a reply with queueing_ms: a lower bound of the number of clients that have recently used the node.
@@ -557,20 +553,6 @@ func (x *Message) GetWatermarkTs() uint64 {
 func (x *Message) GetOwner() uint64 {
 	if x != nil {
 		return x.Owner
-	}
-	return 0
-}
-
-func (x *Message) GetMonotonicNs() uint64 {
-	if x != nil {
-		return x.MonotonicNs
-	}
-	return 0
-}
-
-func (x *Message) GetOriginAgeUs() uint32 {
-	if x != nil {
-		return x.OriginAgeUs
 	}
 	return 0
 }
@@ -2592,7 +2574,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xfe\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb7\n" +
 	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -2604,9 +2586,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12.\n" +
 	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12!\n" +
 	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x12\x14\n" +
-	"\x05owner\x182 \x01(\x06R\x05owner\x12!\n" +
-	"\fmonotonic_ns\x18+ \x01(\x06R\vmonotonicNs\x12\"\n" +
-	"\rorigin_age_us\x18, \x01(\rR\voriginAgeUs\x12\x1f\n" +
+	"\x05owner\x182 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vqueueing_ms\x18- \x01(\rR\n" +
 	"queueingMs\x12!\n" +
 	"\fclient_count\x18< \x01(\rR\vclientCount\x12\x1d\n" +

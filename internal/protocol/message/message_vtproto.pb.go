@@ -89,21 +89,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.OriginAgeUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginAgeUs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.MonotonicNs != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MonotonicNs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd9
-	}
 	if m.WatermarkTs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WatermarkTs))
@@ -2335,12 +2320,6 @@ func (m *Message) SizeVT() (n int) {
 	if m.WatermarkTs != 0 {
 		n += 10
 	}
-	if m.MonotonicNs != 0 {
-		n += 10
-	}
-	if m.OriginAgeUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OriginAgeUs))
-	}
 	if m.QueueingMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueingMs))
 	}
@@ -4032,35 +4011,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WatermarkTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 43:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicNs", wireType)
-			}
-			m.MonotonicNs = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MonotonicNs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 44:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OriginAgeUs", wireType)
-			}
-			m.OriginAgeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OriginAgeUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueingMs", wireType)

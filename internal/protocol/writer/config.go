@@ -13,8 +13,7 @@ const Never = time.Duration(math.MaxInt64)
 
 // Environment is everything outside a Writer. No method may block or call back into the Writer.
 type Environment interface {
-	// GetElapsed returns monotonic time since an arbitrary origin. It never decreases. V7 needs a reading
-	// from after the arrival of every reply that the Writer has been given.
+	// GetElapsed returns monotonic time since an arbitrary origin. It never decreases.
 	GetElapsed() time.Duration
 	// GetRandom returns 64 random bits.
 	GetRandom() uint64
@@ -30,11 +29,8 @@ type Config struct {
 	FirstRequestID, RequestIDStride uint64
 	// IDClock supplies the time in new IDs. Writers with one origin of elapsed time may share it.
 	IDClock *IDClock
-	// ShardClocks may be shared by Writers with one origin of elapsed time.
+	// ShardClocks may be shared by Writers.
 	ShardClocks ShardClocks
-	// IgnoresDurations disables V7, so that real-time order holds under any clock faults. It is off because a client of
-	// many shards then validates half of its reads (journal/real-time-order.md). The simulator sets it with such faults.
-	IgnoresDurations bool
 	// SuspectedShards holds, for each shard, whether any Writer that shares it has found the shard down since its last result.
 	SuspectedShards []atomic.Bool
 	// OverloadTable may be shared by Writers with one origin of elapsed time.

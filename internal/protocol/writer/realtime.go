@@ -8,31 +8,25 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// This file holds the client's side of real-time order (V1 to V7). journal/real-time-order.md has the safety argument.
+// This file holds the client's side of real-time order (V1 to V6). journal/real-time-order.md has the safety argument.
 
-const (
-	// sampleAgePerShard, times the shard count, is how long closures share one sample of all shards.
-	sampleAgePerShard = 4 * time.Microsecond
-	// driftDivisor sets the difference in rate that each test of V7 tolerates by itself, 0.4%.
-	driftDivisor = 256
-)
+// sampleAgePerShard, times the shard count, is how long closures share one sample of all shards.
+const sampleAgePerShard = 4 * time.Microsecond
 
 // ShardClocks holds what the latest replies have shown of each shard's clocks.
 type ShardClocks []atomic.Pointer[agentClocks]
 
 // agentClocks belongs to one agent. The clock of its successor can be lower, if the store has lost writes in between.
 type agentClocks struct {
-	owner                 uint64
-	watermarkTs, offsetNs atomic.Uint64
+	owner       uint64
+	watermarkTs atomic.Uint64
 }
 
 // clockSample is what a client knew of one shard at sampledAt.
 type clockSample struct {
 	owner       uint64
 	watermarkTs hlc.Timestamp
-	// offsetNs, plus discountDrift of a later time of the client, is at most the agent's monotonic time then (V7).
-	offsetNs  uint64
-	sampledAt time.Duration
+	sampledAt   time.Duration
 }
 
 // setOwner discards the watermark of another agent (V1).
@@ -41,8 +35,6 @@ func (s *clockSample) setOwner(owner uint64) {
 		s.owner, s.watermarkTs = owner, 0
 	}
 }
-
-func discountDrift(duration time.Duration) uint64 { return uint64(duration - duration/driftDivisor) }
 
 // recordClocks may lose an update to that of another Writer, which is safe.
 func (w *Writer) recordClocks(reply *message.Message) {
@@ -56,7 +48,6 @@ func (w *Writer) recordClocks(reply *message.Message) {
 	}
 	if reply.WatermarkTs > clocks.watermarkTs.Load() {
 		clocks.watermarkTs.Store(reply.WatermarkTs)
-		clocks.offsetNs.Store(reply.MonotonicNs - discountDrift(w.now))
 	}
 }
 
@@ -65,7 +56,7 @@ func (w *Writer) sampleClocks(shard int) clockSample {
 	if clocks == nil {
 		return clockSample{sampledAt: w.now}
 	}
-	return clockSample{clocks.owner, clocks.watermarkTs.Load(), clocks.offsetNs.Load(), w.now}
+	return clockSample{clocks.owner, clocks.watermarkTs.Load(), w.now}
 }
 
 // sampleAllClocks returns a recent sample of each shard. The caller must not modify the result.
@@ -79,21 +70,13 @@ func (w *Writer) sampleAllClocks() []clockSample {
 	return w.clockSamples
 }
 
-// recordOrigin adds the originTs of reply to view. It counts as known if its age exceeds the time since
-// the sample, both by the client's clock and by the agent's (V7). The origin of another agent's clock fails that.
+// recordOrigin adds the originTs of reply to view. No watermark covers the origin of another agent's clock (V1).
 func (w *Writer) recordOrigin(view *shardView, originTs hlc.Timestamp, reply *message.Message) {
 	if view.known.owner != reply.Owner && view.originTs != 0 {
 		view.originTs = hlc.Infinity
 	}
 	view.known.setOwner(reply.Owner)
 	view.originTs = max(view.originTs, originTs)
-	known, age := &view.known, time.Duration(reply.OriginAgeUs)*time.Microsecond
-	isOldForClient := discountDrift(age) > uint64(w.now-known.sampledAt)
-	isOldForAgent := uint64(age) > reply.MonotonicNs-known.offsetNs-discountDrift(known.sampledAt)
-	if originTs > known.watermarkTs && isOldForClient && isOldForAgent && !w.config.IgnoresDurations {
-		w.countPath("V7 origin known by its age")
-		known.watermarkTs = originTs
-	}
 }
 
 // shardView is what a snapshot, or the conditions of an attempt, have seen of one shard.

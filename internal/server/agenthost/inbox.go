@@ -80,7 +80,7 @@ func (s *supervisor) handleEvents() {
 		if s.takeEvents(iteration == maxIterations-1); len(s.events) == 0 && iteration > 0 {
 			break
 		}
-		s.elapsed = time.Since(s.host.startTime) // V7 requires a time after the arrival of the events.
+		s.elapsed = time.Since(s.host.startTime)
 		for index, event := range s.events {
 			s.prefetchEvents(index)
 			if event.call != nil {

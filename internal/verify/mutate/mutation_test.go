@@ -32,7 +32,7 @@ func TestEveryMutationApplies(t *testing.T) {
 }
 
 func TestEveryRuleHasDetectedMutation(t *testing.T) {
-	for group, ruleCount := range map[string]int{"T": 4, "O": 5, "C": 11, "Q": 8, "R": 6, "G": 8, "L": 3, "V": 7} {
+	for group, ruleCount := range map[string]int{"T": 4, "O": 5, "C": 11, "Q": 8, "R": 6, "G": 8, "L": 3, "V": 6} {
 		for number := 1; number <= ruleCount; number++ {
 			prefix := fmt.Sprintf("%s%d.", group, number)
 			isDetected := func(m mutation) bool { return strings.HasPrefix(m.name, prefix) && m.detector != "" }

@@ -47,10 +47,4 @@ var realTimeMutations = []mutation{
 		"a.releasePin(pin.SnapshotTs)", "a.endBarrier(pin.SnapshotTs)"),
 	newMutation("V6.durableRelease", "TestBarrierOfStalledReaderEndsOnlyWithItsPin", "protocol/agent/realtime.go",
 		"{a.proposedShard, a.writingShard, a.storedShard}", "{a.proposedShard}"),
-	newMutation("V7.clientClock", "TestRealTimeOrderAfterClockOfReaderJumps", "protocol/writer/realtime.go",
-		"&& isOldForClient &&", "&& (isOldForClient || true) &&"),
-	newMutation("V7.agentClock", "TestRealTimeOrderWhileClockOfReaderStops", "protocol/writer/realtime.go",
-		"&& isOldForAgent &&", "&& (isOldForAgent || true) &&"),
-	newMutation("V7.age", "real-time", "protocol/agent/realtime.go",
-		"a.now - history[index].recordedAt", "a.now - history[index/2].recordedAt"),
 }

@@ -19,12 +19,11 @@ import (
 const modelCallTimeout = 5 * time.Second
 
 var (
-	modelRateFlag             = flag.Float64("model-rate", 70_000, "transactions per second of BenchmarkBoardsModel")
-	modelWritersFlag          = flag.Int("model-writers", 70, "clients of BenchmarkBoardsModel")
-	modelWarmUpFlag           = flag.Duration("model-warm-up", time.Second, "simulated duration of the load before BenchmarkBoardsModel measures")
-	modelIgnoresDurationsFlag = flag.Bool("model-ignores-durations", false, "disable rule V7 in the latency model")
-	modelShardsFlag           = flag.Int("model-shards", 2000, "shards of BenchmarkBoardsModel")
-	modelDurationFlag         = flag.Duration("model-duration", time.Second, "simulated duration of the load of BenchmarkBoardsModel")
+	modelRateFlag     = flag.Float64("model-rate", 70_000, "transactions per second of BenchmarkBoardsModel")
+	modelWritersFlag  = flag.Int("model-writers", 70, "clients of BenchmarkBoardsModel")
+	modelWarmUpFlag   = flag.Duration("model-warm-up", time.Second, "simulated duration of the load before BenchmarkBoardsModel measures")
+	modelShardsFlag   = flag.Int("model-shards", 2000, "shards of BenchmarkBoardsModel")
+	modelDurationFlag = flag.Duration("model-duration", time.Second, "simulated duration of the load of BenchmarkBoardsModel")
 )
 
 // modelLoad holds the results of the transactions that one call of offerLoad started.

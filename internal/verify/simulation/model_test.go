@@ -64,7 +64,6 @@ func newLatencyModel(shardCount, writerCount int, adjustments ...func(*agent.Con
 			m.agents = append(m.agents, p)
 		} else {
 			config := writer.NewConfig(shardCount, m.random.Uint64(), writer.NewIDClock(startTimeMs, 0))
-			config.IgnoresDurations = *modelIgnoresDurationsFlag
 			p.writer = writer.New(config, p)
 			m.writers = append(m.writers, p)
 		}

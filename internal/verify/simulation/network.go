@@ -72,7 +72,7 @@ func (s *simulation) sendMessage(e envelope) {
 	}
 	if m := e.message; s.drawFault(s.clockLossRate) {
 		e.message = &message.Message{Shard: m.Shard, RequestId: m.RequestId, Owner: m.Owner, Body: m.Body}
-		e.message.WatermarkTs, e.message.MonotonicNs, e.message.OriginAgeUs = m.WatermarkTs, m.MonotonicNs, m.OriginAgeUs
+		e.message.WatermarkTs = m.WatermarkTs
 	}
 	if s.interceptMessage != nil && s.interceptMessage(e) {
 		return

@@ -66,8 +66,6 @@ type parameters struct {
 	takeoverInterval                           time.Duration
 	hasTemporaryPartition, hasLastingPartition bool
 	clockErrors                                clockErrors
-	// ignoresDurations is that field of writer.Config.
-	ignoresDurations bool
 	// suggestsEveryDelegation makes each reply that grants a lock suggest a delegation, unless the ID is from the future (C11).
 	suggestsEveryDelegation bool
 	// snapshotReaderCount is the number of processes that read pinned snapshots.
@@ -107,7 +105,6 @@ func drawParameters(s *scheduler) parameters {
 		hasTemporaryPartition: s.drawChance(0.2), hasLastingPartition: s.drawChance(0.1),
 	}
 	p.agentConfig, p.clockErrors = drawAgentConfig(s), choose(s, anyClockErrors, anyClockErrors, writersGainTime, agentsGainTime)
-	p.ignoresDurations = p.clockErrors == anyClockErrors
 	return p
 }
 

@@ -56,7 +56,7 @@ func (p *process) GetElapsed() time.Duration {
 	return p.clockBase + time.Duration(float64(p.now-p.clockBaseTime)*p.clockRate)
 }
 
-// clockErrors limits the errors of the monotonic clocks of a seed. V7 tolerates any in one direction.
+// clockErrors limits the errors of the monotonic clocks of a seed.
 type clockErrors int
 
 const (

@@ -137,11 +137,36 @@ func TestRealTimeOrderAfterClockOfReaderJumps(t *testing.T) {
 	})
 }
 
-func TestQuietClientReadsOldWritesInOneRound(t *testing.T) {
+// The clock of the card's agent stops before the read, and that of the reader during it.
+func TestRealTimeOrderWhileTwoClocksStopInTurn(t *testing.T) {
+	s := newScenario(t, 0, nil)
+	reader, cardHost := s.addInformedClient(), s.getNewestHost(1)
+	cardHost.adjustClock(0, 0)
+	s.runFor(50 * time.Millisecond)
+	cardHost.adjustClock(0, 1)
+	s.advanceClock(0, time.Minute)
+	cardReads := s.holdCardRequests(reader)
+	var read *writer.Read
+	reader.host.runStep(func() { reader.readKeys(selectAll(s.keys[:2]...), nil, func(result *writer.Read) { read = result }) })
+	s.runFor(10 * time.Millisecond)
+	reader.host.adjustClock(0, 0)
+	s.commitInversion(putCounter(s.keys[1], 2))
+	s.runFor(100 * time.Millisecond)
+	reader.host.adjustClock(0, 1)
+	cardReads.deliverAll()
+	s.runFor(time.Second)
+	s.NotNil(read)
+	s.NoError(read.Err)
+	s.Equal([]int64{2, 2}, getCounters(read.Result.States))
+	s.requireNoViolation()
+}
+
+func TestQuietClientValidatesOldWritesOnlyOnce(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		reader := s.addInformedClient()
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 2), putCounter(s.keys[1], 2))
 		s.runFor(100 * time.Millisecond)
+		s.Equal(2, s.startRead(reader, s.keys[0], s.keys[1])().Result.RoundCount)
 		s.Equal(1, s.startRead(reader, s.keys[0], s.keys[1])().Result.RoundCount)
 	})
 }

@@ -72,7 +72,7 @@ var expectedPaths = []string{
 	"writer: T2 unknown commit settled", "writer: T3 generated ID replaced", "writer: T4 attempt superseded",
 	"writer: attempt retried", "writer: attempt waited for a down shard", "writer: request timed out",
 	"writer: shard marked down", "writer: shard probed",
-	"writer: V2 read validated", "writer: V4 conditions validated", "writer: V7 origin known by its age",
+	"writer: V2 read validated", "writer: V4 conditions validated",
 }
 
 func TestSeedsAreReproducible(t *testing.T) {
