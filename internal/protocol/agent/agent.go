@@ -150,7 +150,7 @@ func (a *Agent) stopWithError(err error) {
 		return
 	}
 	a.err = err
-	a.releaseCharges(func(*keyState) bool { return true })
+	a.releaseLoadBudget()
 	for r := range a.requestsByAge.iterateValues() {
 		a.sendFailure(r.requestKey, &message.Failure{Reason: message.Failure_NOT_OWNER})
 	}

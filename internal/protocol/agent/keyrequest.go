@@ -20,6 +20,8 @@ type keyRequest struct {
 	newestAwaitedTs hlc.Timestamp
 	// unverifiedStatusCount is that field of the agent before the request's ownership check began.
 	unverifiedStatusCount uint64
+	// needsReserve reports that the request is in the queue of the loadReserve, and hasReserve that it is the first.
+	needsReserve, hasReserve bool
 }
 
 type keyPin struct {
@@ -38,6 +40,7 @@ func (r *keyRequest) waitForLoads() bool {
 		}
 		pin.generation = pin.key.generation
 	}
+	r.releaseReserve()
 	r.refreshes, r.newestAwaitedTs = nil, 0
 	return true
 }
@@ -71,6 +74,7 @@ func (r *keyRequest) setBlocker(k *keyState, blocker *attemptState) {
 }
 
 func (r *keyRequest) unpinKeys() {
+	r.releaseReserve()
 	for _, pin := range r.pins {
 		if pin.key.pinCount--; !pin.key.isLoadStarted {
 			r.agent.abandonLoad(pin.key)

@@ -1,12 +1,10 @@
 package agent
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -22,9 +20,10 @@ const (
 type LoadBudget struct {
 	limitBytes int
 	usedBytes  atomic.Int64
+	reserve    loadReserve
 }
 
-// NewLoadBudget returns a budget of limitBytes. One key alone may exceed it.
+// NewLoadBudget returns a budget of limitBytes that all loads share, with a reserve of the same size. One key alone may exceed either.
 func NewLoadBudget(limitBytes int) *LoadBudget { return &LoadBudget{limitBytes: limitBytes} }
 
 // loadCharge is the part of a keyState that the LoadBudget concerns.
@@ -32,8 +31,10 @@ type loadCharge struct {
 	// chargedBytes is the key's part of the budget since chargedAt.
 	chargedBytes int
 	chargedAt    time.Duration
-	// isPostponed reports that the load waits for the budget.
-	isLoadStarted, isPostponed bool
+	// decodedBytes is the most that a load of the key has decoded, including the discarded ones.
+	decodedBytes int
+	// isPostponed reports that the load waits for the budget, and hasReserve that the holder of the reserve has pinned the key.
+	isLoadStarted, isPostponed, hasReserve bool
 }
 
 // chargeLoad raises the charge of k to sizeBytes, and reports whether the budget allows that. A reload replaces what was in memory.
@@ -42,7 +43,11 @@ func (a *Agent) chargeLoad(k *keyState, sizeBytes int) bool {
 	if budget == nil || a.err != nil || k.generation > 0 || addedBytes <= 0 || sizeBytes < budget.limitBytes/maxChargedKeys {
 		return true
 	}
-	if budget.usedBytes.Add(addedBytes) > int64(max(budget.limitBytes, sizeBytes)) {
+	limitBytes := max(budget.limitBytes, sizeBytes)
+	if k.hasReserve {
+		limitBytes += budget.limitBytes
+	}
+	if budget.usedBytes.Add(addedBytes) > int64(limitBytes) {
 		budget.usedBytes.Add(-addedBytes)
 		return false
 	}
@@ -73,7 +78,8 @@ func (a *Agent) isChargeEnded(k *keyState) bool {
 // discards the load, and starts another once the budget has room. It reports whether the load continues.
 func (l *keyLoad) chargeRecord(encoded []byte, entries []*record.Entry) bool {
 	a, k := l.agent, l.key
-	if l.sizeBytes += len(encoded) + entryOverheadBytes*len(entries); a.chargeLoad(k, l.sizeBytes) {
+	l.sizeBytes += len(encoded) + entryOverheadBytes*len(entries)
+	if k.decodedBytes = max(k.decodedBytes, l.sizeBytes); a.chargeLoad(k, l.sizeBytes) {
 		return true
 	}
 	a.releaseCharges(func(charged *keyState) bool { return charged == k })
@@ -86,6 +92,9 @@ func (l *keyLoad) chargeRecord(encoded []byte, entries []*record.Entry) bool {
 func (a *Agent) resumeLoad(k *keyState, sizeBytes int) {
 	a.wakeTasks(&k.watchers)
 	a.scheduleAfter(a.config.RetryInterval/budgetPollsPerRetry, func() {
+		if k.hasReserve { // An overestimate could take the room of the request's other keys.
+			sizeBytes = k.decodedBytes
+		}
 		switch {
 		case a.abandonLoad(k):
 		case a.chargeLoad(k, sizeBytes):
@@ -106,20 +115,18 @@ func (a *Agent) startLoad(k *keyState) {
 }
 
 // startLoads loads the next keys of the request, whose first loadedCount are loaded. Their sizes are unknown, so it starts with
-// few, and takes more at a time while all are small. It fails a request that has large keys, and gets no memory for the next.
+// few, and takes more at a time while all are small. It may fail the request.
 func (r *keyRequest) startLoads(loadedCount int) {
 	a, unloaded := r.agent, r.pins[loadedCount:]
 	if budget := a.config.LoadBudget; budget != nil {
-		const initialDivisor, timeoutDivisor = 4, 2
+		if r.requestReserve(); r.refuseLoads() {
+			return
+		}
+		const initialDivisor = 4
 		maxCount := max(budget.limitBytes/record.MaxItemBytes, 1)
 		count := max(maxCount/initialDivisor, 1)
 		if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return pin.key.chargedBytes > 0 }) {
 			count = min(count+loadedCount, maxCount)
-		} else if unloaded[0].key.isPostponed && a.now-r.arrivedAt >= a.config.RequestTimeout/timeoutDivisor {
-			a.countPath(pathOverloaded)
-			detail := fmt.Sprintf("the items of the request exceed the node's %d bytes for loading keys", budget.limitBytes)
-			r.finishWithFailure(&message.Failure{Reason: message.Failure_OVERLOADED, Key: unloaded[0].key.key, Detail: detail})
-			return
 		}
 		unloaded = unloaded[:min(count, len(unloaded))]
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -87,8 +88,40 @@ func TestConcurrentReadsWaitForLoadBudget(t *testing.T) {
 func TestStoppedAgentReleasesLoadBudget(t *testing.T) {
 	keys := listTestKeys(2 * budgetItemCount)
 	h := newLargeItemHarness(t, keys, record.Operation_PUT)
-	t1.sendMessage(newMetadataRead(keys...)).run(h)
-	require.Positive(t, h.agent.config.LoadBudget.usedBytes.Load())
+	for requestKeys := range slices.Chunk(keys, budgetItemCount) {
+		h.queueMessage(t1, newMetadataRead(requestKeys...))
+	}
+	h.runUntilIdle()
+	budget := h.agent.config.LoadBudget
+	require.Positive(t, budget.usedBytes.Load())
+	require.NotEmpty(t, budget.reserve.waiters)
 	h.agent.StopServing()
-	require.Zero(t, h.agent.config.LoadBudget.usedBytes.Load())
+	require.Zero(t, budget.usedBytes.Load())
+	require.Empty(t, budget.reserve.waiters)
+}
+
+func TestRequestsThatEachHoldPartOfLoadBudgetAllComplete(t *testing.T) {
+	const requestCount = 2 * budgetItemCount
+	keys := listTestKeys(requestCount * budgetItemCount)
+	for _, kind := range []record.Operation_Kind{record.Operation_PUT, record.Operation_SET_FIELD} {
+		h := newLargeItemHarness(t, keys, kind)
+		for requestKeys := range slices.Chunk(keys, budgetItemCount) {
+			h.queueMessage(t1, newMetadataRead(slices.Concat(requestKeys, requestKeys)...)) // A repeated key counts once.
+		}
+		for h.runUntilIdle(); h.agent.requests.length > 0; h.advanceTime(time.Millisecond) {
+			require.LessOrEqual(t, int(h.agent.config.LoadBudget.usedBytes.Load()), 2*h.agent.config.LoadBudget.limitBytes)
+		}
+		require.Len(t, h.listReceivers("answered"), requestCount, h.events)
+	}
+}
+
+// The undecided attempt stands for one whose Prepare on another shard waits for the budget.
+func TestPrepareLoadsWhileUndecidedAttemptHoldsLoadBudget(t *testing.T) {
+	keys := listTestKeys(budgetItemCount + 1)
+	h := newLargeItemHarness(t, keys, record.Operation_SET_FIELD)
+	for index, key := range keys {
+		transaction(len(keys)+index+1).sendPrepare(setField("b"), func(r *message.PrepareRequest) { r.Keys[0].Key = key }).run(h)
+	}
+	h.advanceTime(h.agent.config.RetryInterval)
+	require.Len(t, h.listReceivers("prepared"), len(keys))
 }

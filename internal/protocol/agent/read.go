@@ -14,9 +14,6 @@ import (
 // maxUnmeasuredKeys items cannot exceed MaxReplyBytes, even if encoding doubles their size.
 const maxUnmeasuredKeys = record.MaxReplyBytes / (2 * record.MaxItemBytes)
 
-// maxDifferenceEntries deletions add at most half of MaxItemBytes to a reply.
-const maxDifferenceEntries = record.MaxItemBytes / 2 / record.MaxNameBytes
-
 type readPhase uint8
 
 const (
@@ -285,7 +282,7 @@ func (r *readRequest) buildReply() *message.Message {
 		footprint := &r.footprints[index]
 		state := pin.key.getStateAt(r.refreshTs, footprint)
 		selected := &states[index]
-		if !pin.key.selectDifference(selected, state, r.body.Keys[index], r.refreshTs) {
+		if !pin.key.selectDifference(selected, state, r.body.Keys[index], footprint, r.refreshTs) {
 			selectState(selected, state, r.body.Keys[index], footprint)
 		}
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
@@ -301,22 +298,6 @@ func (r *readRequest) buildReply() *message.Message {
 		}
 	}
 	return &parts.message
-}
-
-// selectDifference selects the entries of state, which holds at snapshotTs, that were written since the reader's copy (V2). It reports whether it could.
-func (k *keyState) selectDifference(selected *message.KeyState, state item.State, read *message.KeyRead, snapshotTs hlc.Timestamp) bool {
-	if read.KnownTs == 0 || read.Selection != message.KeyRead_ALL {
-		return false
-	}
-	names, isKnown := k.base.ListWrittenNames(read.KnownTs, snapshotTs, appendWrites(nil, k.committed))
-	if !isKnown || len(names) > min(state.Item.CountEntries(), maxDifferenceEntries) {
-		return false
-	}
-	selected.Exists, selected.Version, selected.IsDifference = state.Item != nil, state.Version, true
-	for _, name := range names {
-		selected.Entries = append(selected.Entries, state.Item.GetEntryOrDeletion(name))
-	}
-	return true
 }
 
 func selectState(selected *message.KeyState, state item.State, read *message.KeyRead, footprint *item.Footprint) {

@@ -134,6 +134,7 @@ func (r *snapshotScan) resolveRows() bool {
 		if isResolved {
 			isResolved = false
 			r.waitForKey(k, attempt)
+			r.requestReserve()
 		}
 	}
 	return isResolved

@@ -826,7 +826,7 @@ type KeyRead struct {
 	Limit      uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// With ReadRequest.reserver (Q4).
 	LockMode KeyRead_LockMode `protobuf:"varint,6,opt,name=lock_mode,json=lockMode,proto3,enum=jubilee.message.v1.KeyRead_LockMode" json:"lock_mode,omitempty"`
-	// With ALL: the reader has the item's state at this timestamp, unless it is 0, so the reply may be a difference (V2).
+	// The reader has the selection's state at this timestamp, unless it is 0, so the reply may be a difference (V2).
 	KnownTs       uint64 `protobuf:"fixed64,7,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1087,6 +1087,7 @@ type KeyState struct {
 	// With has_more: the name of the first of them.
 	NextName string `protobuf:"bytes,6,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
 	// The value and the other entries are those at known_ts. An entry with no field and no counter is deleted.
+	// With has_more, the entries from next_name on are no longer in the page.
 	IsDifference  bool `protobuf:"varint,7,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -15,6 +15,9 @@ const maxUnchangedPagedItems = 4
 // addPagedItemLookups adds a lookup of the whole item for the keys of which the run has requested several pages, and that may
 // have caused its restart. It returns the keys that have such a lookup.
 func (t *Transaction) addPagedItemLookups() map[string]bool {
+	if t.prefetchMode != prefetchItems {
+		return nil
+	}
 	isPaged, pageCounts := map[string]bool{}, map[string]int{}
 	for _, previous := range t.snapshot.lookups {
 		key := previous.selection.Key

@@ -291,7 +291,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 		}
 	}
 	if err := cmp.Or(checkLimit("reply size in bytes", replyBytes, record.MaxReplyBytes), r.setReplyBytes(replyBytes)); err != nil {
-		r.finishOperation(err)
+		r.finishOversized(err)
 	} else if r.liveCount == 0 {
 		r.writer.clock = max(r.writer.clock, s.timestamp)
 		r.startRound()
@@ -301,7 +301,11 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	if refusal := request.convertRefusal(failure); refusal != nil {
 		r.writer.recordOverload(request.message.GetRead(), failure)
-		r.finishOperation(refusal)
+		if exceedsLoadBudget := failure.Reason == message.Failure_OVERLOADED && failure.Key != ""; exceedsLoadBudget || failure.Reason == message.Failure_INVALID {
+			r.finishOversized(refusal)
+		} else {
+			r.finishOperation(refusal)
+		}
 		return
 	}
 	if failure.Reason != message.Failure_SNAPSHOT_TOO_OLD {

@@ -44,7 +44,7 @@ func isValidReadReply(request *message.ReadRequest, reply *message.ReadReply) bo
 	}
 	for keyIndex, state := range reply.States {
 		if state == nil || state.IsDifference && request.Keys[keyIndex].KnownTs == 0 || state.Exists != (state.Version != 0) || state.Version > hlc.MaxValid ||
-			state.HasMore && len(state.Entries) == 0 {
+			state.HasMore && len(state.Entries) == 0 && !state.IsDifference {
 			return false
 		}
 		for index, entry := range state.Entries {

@@ -72,7 +72,8 @@ func convertToMs(duration time.Duration) uint32 {
 func (r *Read) setLockModes(keys []*message.KeyRead, lookupIndexes []int) {
 	for offset, key := range keys {
 		if mode := r.getLockMode(lookupIndexes[offset]); mode != message.KeyRead_NO_LOCK {
-			keys[offset] = &message.KeyRead{Key: key.Key, Selection: key.Selection, Names: key.Names, StartAfter: key.StartAfter, Limit: key.Limit, LockMode: mode}
+			keys[offset] = copySelection(key)
+			keys[offset].LockMode = mode
 		}
 	}
 }

@@ -89,12 +89,18 @@ func (s *snapshot) assignViews() {
 	}
 }
 
-// getRequestedSelection permits a difference as the reply to a further read of a whole item (V2).
+// getRequestedSelection permits a difference as the reply to a further read (V2).
 func (s *lookup) getRequestedSelection() *message.KeyRead {
-	if s.selection.Selection != message.KeyRead_ALL || len(s.state.GetEntries()) == 0 {
+	if len(s.state.GetEntries()) == 0 {
 		return s.selection
 	}
-	return &message.KeyRead{Key: s.selection.Key, KnownTs: s.validUntilTs}
+	requested := copySelection(s.selection)
+	requested.KnownTs = s.validUntilTs
+	return requested
+}
+
+func copySelection(selection *message.KeyRead) *message.KeyRead {
+	return &message.KeyRead{Key: selection.Key, Selection: selection.Selection, Names: selection.Names, StartAfter: selection.StartAfter, Limit: selection.Limit}
 }
 
 // applyDifference returns the whole state that the reply received stands for.
@@ -113,7 +119,12 @@ func (s *lookup) applyDifference(received *message.KeyState) *message.KeyState {
 			entries = append(entries, entry)
 		}
 	}
-	return &message.KeyState{Exists: received.Exists, Version: received.Version, Value: s.state.Value, Entries: append(entries, known[start:]...)}
+	state := &message.KeyState{Exists: received.Exists, Version: received.Version, Value: s.state.Value, Entries: append(entries, known[start:]...)}
+	if received.HasMore {
+		end, _ := findEntry(state, received.NextName)
+		state.Entries, state.HasMore, state.NextName = state.Entries[:end], true, received.NextName
+	}
+	return state
 }
 
 // isUnchanged reports whether a closure that saw the lookup's state could equally have seen state.
@@ -121,6 +132,7 @@ func (s *lookup) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
 	if kind := s.selection.Selection; kind != message.KeyRead_NAMES && (kind != message.KeyRead_RANGE || isReadOnly) {
 		return state.Version == s.state.Version
 	}
+	state = s.applyDifference(state)
 	return state.Exists == s.state.Exists && state.HasMore == s.state.HasMore && slices.EqualFunc(state.Entries, s.state.Entries, func(a, b *record.Entry) bool {
 		return a.Name == b.Name && a.HasField == b.HasField && bytes.Equal(a.Field, b.Field) &&
 			a.HasCounter == b.HasCounter && a.Counter == b.Counter

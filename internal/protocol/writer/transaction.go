@@ -40,6 +40,7 @@ type Transaction struct {
 	// ignores an error cannot commit.
 	err          error
 	restartCount int
+	prefetchMode prefetchMode
 	longestWait  shardWait
 	// failedValidationCount counts the restarts of a read-only transaction that a validation caused (V5).
 	failedValidationCount int
@@ -97,9 +98,10 @@ func (t *Transaction) Restart() {
 	lookups := t.snapshot.lookups[:0]
 	for _, previous := range t.snapshot.lookups {
 		isDerived := previous.selection.Selection == message.KeyRead_RANGE && isPaged[previous.selection.Key]
-		if previous.isRequested && !isDerived || previous.isBoundedCounter {
+		if previous.isRequested && !isDerived && t.prefetchMode != prefetchNothing || previous.isBoundedCounter {
 			lookups = append(lookups, lookup{
-				selection: previous.selection, shard: previous.shard, isBoundedCounter: previous.isBoundedCounter, isPagedItem: previous.isPagedItem,
+				selection: previous.selection, shard: previous.shard, isBoundedCounter: previous.isBoundedCounter,
+				isPagedItem: previous.isPagedItem && isPaged[previous.selection.Key],
 			})
 		}
 	}

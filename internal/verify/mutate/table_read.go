@@ -1,6 +1,10 @@
 package main
 
 var readMutations = []mutation{
+	newMutation("R5.pageDifferenceTail", "pages", "protocol/agent/difference.go",
+		"state.GetEntry(name) == nil && len(entries) > 0", "false"),
+	newMutation("R5.pageDifferenceEnd", "pages", "protocol/writer/snapshot.go",
+		"state.Entries[:end], true", "state.Entries[:max(end, len(state.Entries))], true"),
 	newMutation("R1.refresh", "all", "protocol/agent/read.go",
 		"r.awaitVersions(k, footprint, nil, shared)", "_ = shared"),
 	newMutation("R1.refreshAboveR", "TestRaceVersionAboveCeilingMovesNextOwnersClock", "protocol/agent/keyload.go",

@@ -138,8 +138,8 @@ func TestRoleCheckDoesNotSerializeClosures(t *testing.T) {
 	}
 }
 
-func TestReadOfLargeBusyListsTransfersThemOnce(t *testing.T) {
-	t.Parallel()
+// requireOneTransfer reads two busy lists with the selections of selectList, over a link that needs 0.5 s for each.
+func requireOneTransfer(t *testing.T, selectList func(key string) *message.KeyRead) {
 	l := newClosureLoad(t)
 	host := l.takeDistantWriter(0)
 	host.timePerEntry, host.isAnswered = 500*time.Millisecond/listMemberCount, map[uint64]bool{}
@@ -147,10 +147,54 @@ func TestReadOfLargeBusyListsTransfersThemOnce(t *testing.T) {
 		l.startBusyList(key, 20, l.timeout)
 	}
 	for range 5 {
-		read, err := writer.NewRead(len(l.agents), &writer.Session{}, selectAll("list1", "list2"), nil)
+		read, err := writer.NewRead(len(l.agents), &writer.Session{}, []*message.KeyRead{selectList("list1"), selectList("list2")}, nil)
 		require.NoError(t, err)
 		host.waitForOperation(read, l.now+time.Second)
 		require.NoError(t, read.Err)
 		require.GreaterOrEqual(t, len(read.Result.States[0].Entries), listMemberCount)
 	}
+}
+
+func TestReadOfLargeBusyListsTransfersThemOnce(t *testing.T) {
+	t.Parallel()
+	requireOneTransfer(t, func(key string) *message.KeyRead { return &message.KeyRead{Key: key} })
+}
+
+func TestReadOfLargeBusyPagesTransfersThemOnce(t *testing.T) {
+	t.Parallel()
+	requireOneTransfer(t, func(key string) *message.KeyRead {
+		return &message.KeyRead{Key: key, Selection: message.KeyRead_RANGE, Limit: listMemberCount}
+	})
+}
+
+func TestReadOfManyBusyNamesTransfersThemOnce(t *testing.T) {
+	t.Parallel()
+	requireOneTransfer(t, func(key string) *message.KeyRead {
+		selection := &message.KeyRead{Key: key, Selection: message.KeyRead_NAMES}
+		for index := range 2 * listMemberCount {
+			selection.Names = append(selection.Names, getMemberName(index))
+		}
+		return selection
+	})
+}
+
+func TestClosureOverUnwrittenPagesOfBusyListsCommits(t *testing.T) {
+	t.Parallel()
+	l := newClosureLoad(t)
+	host, deadline := l.takeDistantWriter(100*time.Millisecond), l.now+4*time.Second
+	var pages []*message.KeyRead
+	for _, key := range []string{"list1", "list2"} {
+		l.startCommit(writer.CommitRequest{Writes: []writer.Write{setField(key, "admin1"), setField(key, "admin2")}})
+		l.startBusyList(key, 500, deadline-l.now)
+		pages = append(pages, &message.KeyRead{Key: key, Selection: message.KeyRead_RANGE, Limit: 1})
+	}
+	transaction, err := writer.NewTransaction(len(l.agents), &writer.Session{}, writer.TransactionOptions{})
+	require.NoError(t, err)
+	read, err := transaction.NewRead(pages, true)
+	require.NoError(t, err)
+	host.waitForOperation(read, deadline)
+	transaction.AddWrite(putCounter("card", 1))
+	commit := transaction.NewCommit()
+	host.waitForOperation(commit, deadline)
+	require.NoError(t, commit.Err)
 }

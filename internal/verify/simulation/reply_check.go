@@ -52,11 +52,17 @@ func (o *oracle) convertReplyState(key *message.KeyRead, state *message.KeyState
 	if !state.IsDifference {
 		return received
 	}
-	complete, _ := o.replayKey(key.Key, wholeItem, key.KnownTs)
+	known, _ := o.replayKey(key.Key, wholeItem, key.KnownTs)
+	complete, _ := known.selectPart(key)
 	complete.exists, complete.version = received.exists, received.version
 	for _, entry := range state.Entries {
 		index := getNameIndex(entry.Name)
 		complete.entries[index] = received.entries[index]
+	}
+	for index, name := range entryNames {
+		if state.HasMore && name >= state.NextName {
+			complete.entries[index] = entry{}
+		}
 	}
 	return complete
 }

@@ -1,0 +1,25 @@
+package writer
+
+// prefetchMode selects what the first read after a restart fetches besides its own selections (R5).
+type prefetchMode uint8
+
+const (
+	// prefetchItems fetches the selections of the previous run, but a whole item in place of several pages.
+	prefetchItems prefetchMode = iota
+	prefetchSelections
+	prefetchNothing
+)
+
+// finishOversized ends a read that has exceeded a limit on size or memory with err. If it includes selections that the
+// run has not requested, the closure restarts instead, and prefetches less from then on.
+func (r *Read) finishOversized(err error) {
+	for _, candidate := range r.snapshot.lookups {
+		if t := r.transaction; !candidate.isRequested && !candidate.isBoundedCounter {
+			if t.prefetchMode, err = prefetchNothing, ErrRestart; candidate.isPagedItem {
+				t.prefetchMode = prefetchSelections
+				break
+			}
+		}
+	}
+	r.finishOperation(err)
+}
