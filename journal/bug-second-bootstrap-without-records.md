@@ -9,5 +9,5 @@ State: fixed.
 - **Why once.** Only one deletion succeeds. The permit is bound to its device, inode and change time, which no copy or restored file has, and to the host name and boot ID, which exclude an image of the disk.
   What remains is a rollback of that very file system, with all data directories, within one boot and 15 minutes of `init`.
 - **Rejected.** Always requiring the command was built first. It also broke `init` followed by `storage` on one machine.
-- **Cost.** A cluster whose nodes have copies of the files needs one more command, and so does one whose first node fails just after the deletion. A first bootstrap without the permit gets a history ID, and so has 16-digit terms.
+- **Cost.** A cluster whose nodes have copies of the files needs one more command, and so does one whose first node fails just after the deletion. A first bootstrap by the command gets a history ID, and so has 16-digit terms.
 - **Tests.** `TestErasedInitialNodesDoNotFormANewCluster`, `TestPermitIsValidOnceAndInNoCopy` and `TestOnlyANewClusterHasABootstrapPermit`.

@@ -76,6 +76,9 @@ type Config struct {
 	// OnDirectoryEmptied, if set, is called when the running node has claimed DataDirectory again after the loss of its
 	// contents. The caller then writes its own files there again. It must not block.
 	OnDirectoryEmptied func()
+	// CompleteRetainedCopy, if set, durably adds the caller's own files to the copy of DataDirectory that the node keeps
+	// when it learns that an operator has given up its data.
+	CompleteRetainedCopy func(directory string) error
 	// TakeRequestCount, if set, returns the number of requests that the user of the store has served on a shard
 	// since the last call. A node whose leaders get more than MinBalancedRate requests per second then moves
 	// leaders to less busy replicas, and so does a loaded node that is slower than its peers. It must not block.
@@ -123,6 +126,9 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	if c.CompleteRetainedCopy == nil {
+		c.CompleteRetainedCopy = func(string) error { return nil }
+	}
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

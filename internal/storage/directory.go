@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/url"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -37,12 +39,14 @@ type dataDirectory struct {
 	fs   vfs.FS
 	path string
 	lock io.Closer
-	// syncRecordVersion is the format version that the directory had when its sync records were last written.
-	syncRecordVersion int
+	// handle is set by pinDirectory.
+	handle *os.File
+	// hasCurrentCopy means that no incarnation has run since Node.retainDirectory.
+	hasCurrentCopy bool
 }
 
 func openDataDirectory(config *Config) (*dataDirectory, error) {
-	d := &dataDirectory{fs: config.FS, path: config.DataDirectory, syncRecordVersion: FormatVersion}
+	d := &dataDirectory{fs: config.FS, path: config.DataDirectory}
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
 		return nil, err
 	}
@@ -59,10 +63,18 @@ func openDataDirectory(config *Config) (*dataDirectory, error) {
 	} else if err == nil {
 		err = d.upgradeIdentity(config)
 	}
+	if err == nil {
+		err = d.pinDirectory()
+	}
 	if err != nil {
-		return nil, errors.Join(err, d.lock.Close())
+		return nil, errors.Join(err, d.closeDirectory())
 	}
 	return d, nil
+}
+
+func (d *dataDirectory) closeDirectory() error {
+	d.unpinDirectory()
+	return d.releaseLock()
 }
 
 func (d *dataDirectory) acquireLock() (err error) {
@@ -86,7 +98,10 @@ var errNoIdentity = errors.New("directory is not empty and is not a Jubilee data
 // restoreOwnership precedes each reopening, because the directory may have been emptied or replaced since the start.
 // It accepts files without an identity, which this process may have written since then.
 func (d *dataDirectory) restoreOwnership(config *Config) error {
-	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+	if err := d.checkMount(); err != nil {
+		return err
+	}
+	if err := cmp.Or(d.fs.MkdirAll(d.path, 0o700), d.pinDirectory()); err != nil {
 		return err
 	}
 	isInitialized, err := d.checkIdentity(config)
@@ -152,7 +167,9 @@ func (d *dataDirectory) upgradeIdentity(config *Config) error {
 	names, err := d.fs.List(d.path)
 	for version := oldestFormatVersion; version < FormatVersion; version++ {
 		if oldName := formatIdentity(version, config); err == nil && slices.Contains(names, oldName) {
-			d.syncRecordVersion = version
+			if err := d.startSyncRecordUpgrade(config, version); err != nil {
+				return err
+			}
 			err = d.fs.Rename(d.getPath(oldName), d.getPath(formatIdentity(FormatVersion, config)))
 		}
 	}
@@ -197,7 +214,7 @@ func (d *dataDirectory) listDamaged() ([]string, error) {
 // quarantineState renames the corrupt state, so that the node restarts without any.
 func (d *dataDirectory) quarantineState() error {
 	names, err := d.listDamaged()
-	if err != nil {
+	if err := cmp.Or(d.checkMount(), err); err != nil {
 		return err
 	}
 	if len(names) >= maxDamagedCount {

@@ -22,6 +22,9 @@ const (
 func (inc *incarnation) pollDirectory() error {
 	directory := inc.node.directory
 	for hasReserve := false; inc.awaitDelay(directoryPollTicks * inc.config.TickInterval); {
+		if err := directory.checkMount(); err != nil {
+			return err
+		}
 		if _, err := directory.fs.Stat(directory.getPath(formatIdentity(FormatVersion, inc.config))); err != nil {
 			return err
 		}

@@ -182,13 +182,14 @@ func (r *replica) isLogUnverified(peer *replicaPeer) bool {
 }
 
 // verifyLog deletes the replica if peer has an entry of the history, and lacks the last committed entry of this log.
-// Raft resolves every other difference between the two logs.
+// Raft resolves every other difference between the two logs. After a restart that entry is the last flushed one, which peer
+// may have truncated. It then reports the start of its log, and a match there implies one at every earlier index.
 func (r *replica) verifyLog(peer *replicaPeer, report *storagepb.StateReport) (isVerified bool) {
-	historyID, commitIndex := r.configuration.HistoryId, r.getCommitIndex()
-	switch term, err := r.log.Term(commitIndex); {
-	case err != nil || report.RequestedEntry.GetIndex() != commitIndex:
+	historyID, commitIndex, entry := r.configuration.HistoryId, r.getCommitIndex(), decodePosition(report.RequestedEntry)
+	switch term, err := r.log.Term(entry.Index); {
+	case entry.Index < commitIndex || (err != nil && entry.Index <= r.log.last.Index):
 		return false
-	case report.Last.GetTerm() > historyID && report.RequestedEntry.GetTerm() != term:
+	case report.Last.GetTerm() > historyID && commitIndex > 0 && entry.Term != term:
 		r.startDeletion()
 		return false
 	}

@@ -129,6 +129,7 @@ func (inc *incarnation) openDisk() error {
 	if err := inc.openReplicas(); err != nil {
 		return err
 	}
+	inc.markRetainedReplicas()
 	return errors.Join(inc.loadSyncRecords(), inc.loadLostMarkers())
 }
 

@@ -128,6 +128,8 @@ func (inc *incarnation) reconcileReplica(hosted *hostedShard) {
 	case r == nil && self != nil:
 		inc.startCreation(hosted)
 	case r == nil:
+	case r.requiresRetention(hosted.configuration):
+		inc.stop(errRetentionRequired)
 	case self == nil || self.JoinGeneration != r.joinGeneration || r.isAbandonedBy(hosted.configuration):
 		r.startDeletion()
 	case hosted.configuration.Generation > r.configuration.Generation:

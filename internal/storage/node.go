@@ -134,7 +134,7 @@ func Open(config Config) (*Node, error) {
 	first, err := openIncarnation(n)
 	if errors.Is(err, errIncompatible) || errors.Is(err, raftlog.ErrUnsupportedFormat) || (isCorruption(err) && !n.canRebuild()) {
 		close(n.closed)
-		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", config.DataDirectory, err), n.directory.lock.Close())
+		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", config.DataDirectory, err), n.directory.closeDirectory())
 	}
 	n.current.Store(first)
 	go n.superviseIncarnations(first, err)
@@ -170,7 +170,12 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 				delayTicks = minReopenDelayTicks
 			}
 		}
-		n.handleDiskFailure(err)
+		if errors.Is(err, errRetentionRequired) {
+			err = n.retainDirectory()
+		}
+		if err != nil {
+			n.handleDiskFailure(err)
+		}
 		select {
 		case <-n.closing:
 			return
@@ -324,7 +329,7 @@ func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		close(n.closing)
 		<-n.closed
-		n.closeErr = n.directory.releaseLock()
+		n.closeErr = n.directory.closeDirectory()
 	})
 	return n.closeErr
 }

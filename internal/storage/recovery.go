@@ -92,13 +92,14 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 			other.session.getFrame(0)
 		}
 	}
-	requestedTerm, _ := r.log.Term(request.CommitIndex) // It is 0 outside the log.
+	requestedIndex := max(request.CommitIndex, r.log.truncated.Index)
+	requestedTerm, _ := r.log.Term(requestedIndex) // It is 0 beyond the log.
 	frame := peer.session.getFrame(messageOverheadBytes)
 	frame.Reports = append(frame.Reports, &storagepb.StateReport{
 		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
 		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
 		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
-		RequestedEntry: encodePosition(position{Index: request.CommitIndex, Term: requestedTerm}),
+		RequestedEntry: encodePosition(position{Index: requestedIndex, Term: requestedTerm}),
 	})
 }
 

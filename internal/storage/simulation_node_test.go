@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing/synctest"
 	"time"
 
@@ -61,6 +62,12 @@ func (n *simulatedNode) startProcess() {
 		wrapWorker: n.delayWorker, mergesDuringRecovery: true, Loop: loop, RuntimeDirectory: "/", RuntimeFS: n.memory,
 	})
 	require.NoError(s.t, err)
+	n.startIncarnation(node)
+}
+
+func (n *simulatedNode) startIncarnation(node *Node) {
+	s := n.simulation
+	var err error
 	n.incarnation, err = openIncarnation(node)
 	require.NoError(s.t, err)
 	n.incarnation.id = s.random.Uint64() | 1
@@ -71,8 +78,21 @@ func (n *simulatedNode) startProcess() {
 	n.resumeTime, n.isTaskScheduled, n.outbox = time.Time{}, map[any]bool{}, map[NodeID][][]byte{}
 	n.isPlacementCurrent, n.logWrites = s.placement.Version == 0, newMailbox[logWrite]()
 	n.adoptApplier()
-	n.runStep(func() { n.incarnation.reconcileReplica(node.shards[0]) })
-	n.scheduleTick(s.drawDuration(simulatedTick))
+	inc := n.incarnation
+	if n.runStep(func() { inc.reconcileReplica(node.shards[0]) }); n.incarnation == inc {
+		n.scheduleTick(s.drawDuration(simulatedTick))
+	}
+}
+
+// retainDirectory replaces Node.superviseIncarnations.
+func (n *simulatedNode) retainDirectory() {
+	inc := n.incarnation
+	n.simulation.logEvent("node %d retains its directory", n.id)
+	inc.node.stopServing()
+	inc.workers.Wait()
+	inc.closeDisk()
+	require.NoError(n.simulation.t, inc.node.retainDirectory())
+	n.startIncarnation(inc.node)
 }
 
 // crashProcess drops the log writes that have not been synced.
@@ -126,6 +146,10 @@ func (n *simulatedNode) runStep(action func()) {
 		for _, p := range inc.partitions {
 			p.handleInput()
 		}
+	}
+	if errors.Is(context.Cause(inc.lifetime), errRetentionRequired) {
+		n.retainDirectory()
+		return
 	}
 	for _, s := range inc.sessions {
 		s.flushFrame()

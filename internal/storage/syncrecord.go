@@ -61,19 +61,34 @@ type syncRecordFile struct {
 	buffer       []byte
 }
 
-// loadSyncRecords verifies the disk of each replica. It runs before the Raft loop.
-func (inc *incarnation) loadSyncRecords() error {
-	config := inc.config
-	f := &syncRecordFile{config: config, records: map[uint32]syncRecord{}}
-	if inc.syncRecords = f; config.RuntimeDirectory != "" {
+func newSyncRecordFile(config *Config) *syncRecordFile {
+	f := &syncRecordFile{config: config, records: map[uint32]syncRecord{}, checksumSeed: computeChecksumSeed(config, FormatVersion)}
+	if config.RuntimeDirectory != "" {
 		f.path = config.RuntimeFS.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d-cluster-%016x", config.NodeID, xxhash.Sum64String(config.ClusterID)))
 	}
-	f.checksumSeed = computeChecksumSeed(config, inc.node.directory.syncRecordVersion)
+	return f
+}
+
+// loadSyncRecords verifies the disk of each replica. It runs before the Raft loop.
+func (inc *incarnation) loadSyncRecords() error {
+	inc.syncRecords = newSyncRecordFile(inc.config)
+	isUpgrading, err := inc.syncRecords.selectChecksumSeed(inc.node.directory)
+	if err == nil {
+		err = inc.applySyncRecords(isUpgrading)
+	}
+	if err != nil || !isUpgrading {
+		return err
+	}
+	return inc.node.directory.finishSyncRecordUpgrade()
+}
+
+func (inc *incarnation) applySyncRecords(isUpgrading bool) error {
+	config, f := inc.config, inc.syncRecords
 	if err := f.replaceFormerPath(inc.node.directory); err != nil || f.path == "" {
 		return err
 	}
 	records := f.readRecords()
-	if records == nil && inc.node.directory.syncRecordVersion == FormatVersion {
+	if records == nil && !isUpgrading {
 		// The file may belong to a running process of which this one is a duplicate. The first log write deletes it.
 		f.isModified = true
 		return nil
@@ -86,14 +101,13 @@ func (inc *incarnation) loadSyncRecords() error {
 			f.records[shard] = record
 		}
 	}
-	f.checksumSeed, f.isModified, inc.node.directory.syncRecordVersion = computeChecksumSeed(config, FormatVersion), true, FormatVersion
+	f.checksumSeed, f.isModified = computeChecksumSeed(config, FormatVersion), true
 	return f.saveRecords()
 }
 
 // computeChecksumSeed makes the records invalid for a clone on the same machine, which has another path, and for the copy
 // that reverts an upgrade, which has another formatVersion.
 func computeChecksumSeed(config *Config, formatVersion int) uint64 {
-	const firstVersionWithRecords = 4
 	dataPath, _ := filepath.Abs(config.DataDirectory)
 	return xxhash.Sum64String(dataPath) + uint64(formatVersion-firstVersionWithRecords)
 }

@@ -215,18 +215,38 @@ func TestUpgradeIgnoresSyncRecordsOfARevertedUpgrade(t *testing.T) {
 	})
 }
 
+// crashWithVersion4Records leaves two voters with the sync records of the release with format version 4.
+func (s *simulation) crashWithVersion4Records() {
+	s.demoteThirdNode()
+	files := []*syncRecordFile{s.nodes[0].incarnation.syncRecords, s.nodes[1].incarnation.syncRecords}
+	s.crashNodes(s.nodes...)
+	for _, f := range files {
+		f.checksumSeed = xxhash.Sum64String("/data")
+		require.NoError(s.t, f.writeRecords())
+		f.closeFile()
+	}
+}
+
 func TestUpgradeUsesSyncRecordsOfTheEarlierRelease(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
-		s.demoteThirdNode()
-		files := []*syncRecordFile{s.nodes[0].incarnation.syncRecords, s.nodes[1].incarnation.syncRecords}
-		s.crashNodes(s.nodes...)
-		for _, f := range files {
-			f.checksumSeed = xxhash.Sum64String("/data") // As in the release with version 4.
-			require.NoError(s.t, f.writeRecords())
-			f.closeFile()
-		}
+		s.crashWithVersion4Records()
 		s.restartWithFormatVersion(4, s.nodes[:2]...)
 		s.restartNodes(s.nodes[:2]...)
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
+func TestInterruptedUpgradeKeepsSyncRecords(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.crashWithVersion4Records()
+		for _, node := range s.nodes[:2] {
+			config := &Config{ClusterID: "simulation", NodeID: node.id, FS: node.disk.GetFS(), DataDirectory: "/data"}
+			require.NoError(s.t, config.FS.Rename("/data/"+formatIdentity(FormatVersion, config), "/data/"+formatIdentity(4, config)))
+			directory, err := openDataDirectory(config)
+			require.NoError(s.t, err)
+			require.NoError(s.t, directory.releaseLock()) // The process ends before it has opened its log.
+			node.startProcess()
+		}
 		s.waitForWrite(5 * time.Second)
 	})
 }

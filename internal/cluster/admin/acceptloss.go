@@ -54,6 +54,9 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 			case !outage.isResumable() || outage.countNamedNodes(lostNodes) < len(outage.listLostNodes()):
 				refusalErr = cmp.Or(refusalErr, fmt.Errorf("%w: shard %d waits: %s", ErrRefused, shard, outage.describeOutage()))
 			default:
+				if err := status.checkUnnamedNodes(outage, lostNodes); err != nil {
+					return err
+				}
 				if err := c.forceConfiguration(ctx, shard, outage); err != nil {
 					return err
 				}

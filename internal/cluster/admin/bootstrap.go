@@ -12,10 +12,6 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// minBootstrapUptime exceeds the time that a running node needs to replace a dead connection. An erased node
-// learns of added nodes only when they connect.
-const minBootstrapUptime = 5 * time.Second
-
 // Bootstrap starts the shards of which no replica has data as empty ones, and returns them once they
 // serve. It first waits for every node that is not marked dead, since one may know where their data is.
 func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
@@ -41,14 +37,17 @@ func (c *Client) bootstrapShards(ctx context.Context, requiresPermit bool) (shar
 		if index := slices.IndexFunc(status.Nodes, func(node NodeReport) bool { return node.Status == nil && !node.IsDead }); index >= 0 {
 			return fmt.Errorf("a node does not answer: %s", status.Nodes[index].Error)
 		}
-		if directory := c.cluster.CredentialsDirectory; !isNewCluster && (!requiresPermit || bootstrap.HasRecentPermit(directory)) {
-			isNewCluster = bootstrap.ConsumePermit(directory)
-		}
-		if requiresPermit && !isNewCluster {
-			return fmt.Errorf("%w: the bootstrap permit has been used, has expired, or cannot be deleted", ErrRefused)
-		}
-		if index := slices.IndexFunc(status.Nodes, hasJustStarted); index >= 0 && !isNewCluster {
-			return fmt.Errorf("node %d has run for less than %s", status.Nodes[index].ID, minBootstrapUptime)
+		switch directory := c.cluster.CredentialsDirectory; {
+		case !requiresPermit:
+			if err := status.checkUnknownNodes(); err != nil {
+				return err
+			}
+			// A permit proves nothing here, because a copy of the credentials may have bootstrapped the cluster. No node may use it later.
+			bootstrap.ConsumePermit(directory)
+		case !isNewCluster:
+			if isNewCluster = bootstrap.HasRecentPermit(directory) && bootstrap.ConsumePermit(directory); !isNewCluster {
+				return fmt.Errorf("%w: the bootstrap permit has been used, has expired, or cannot be deleted", ErrRefused)
+			}
 		}
 		for node, generations := range status.selectEmptyShards() {
 			// A shard that has served during this call, or has lost the configuration from it, is a later loss.
@@ -70,10 +69,6 @@ func (c *Client) bootstrapShards(ctx context.Context, requiresPermit bool) (shar
 	})
 	slices.Sort(shards)
 	return slices.Compact(shards), err
-}
-
-func hasJustStarted(node NodeReport) bool {
-	return node.Status != nil && node.Status.UptimeSeconds < minBootstrapUptime.Seconds()
 }
 
 // selectEmptyShards assigns each shard of which no node has data to one node that awaits its bootstrap. It

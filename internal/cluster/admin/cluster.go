@@ -53,6 +53,9 @@ type ClusterStatus struct {
 	// Nodes is in ascending order of ID, and Shards is indexed by shard.
 	Nodes  []NodeReport  `json:"nodes"`
 	Shards []ShardReport `json:"shards"`
+
+	// unknownNodes is set by addUnknownNodes.
+	unknownNodes []topology.NodeID
 }
 
 // UndecidedTransaction is a transaction whose outcome the agent of Shard does not know.
@@ -91,7 +94,9 @@ type ShardReport struct {
 // Error in the result. options may be nil.
 func (c *Client) GetClusterStatus(ctx context.Context, options *adminpb.StatusOptions) *ClusterStatus {
 	current, reports := c.queryNodes(ctx, options, func(*adminpb.NodeStatus) {})
-	return summarizeNodes(c.cluster.ClusterID, current, reports, options)
+	status := summarizeNodes(c.cluster.ClusterID, current, reports, options)
+	status.addUnknownNodes(c.cluster, current)
+	return status
 }
 
 // queryNodes returns the newest table that any node has, and a report for each of its nodes. It calls

@@ -159,6 +159,10 @@ func (o *ShardOutage) describeOutage() string {
 
 // writeOutages writes one line for all shards with the same outage.
 func (s *ClusterStatus) writeOutages(output io.Writer) {
+	if len(s.unknownNodes) > 0 {
+		fmt.Fprintf(output, "\nThe placement table may be outdated: %s.\n", s.describeUnknownNodes())
+		return
+	}
 	var descriptions []string
 	shards := map[string][]int{}
 	for _, shard := range s.Shards {

@@ -19,7 +19,7 @@ const (
 	permitFileName = "bootstrap-permit"
 	// bindingFileName holds the result of describePermit. The permit cannot, since a write changes that result.
 	bindingFileName = permitFileName + ".binding"
-	// PermitLifetime is the time after which only an administrator can use a permit.
+	// PermitLifetime is the time within which the first node can use a permit.
 	PermitLifetime = 15 * time.Minute
 )
 

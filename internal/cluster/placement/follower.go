@@ -44,6 +44,8 @@ type FollowerConfig struct {
 	Cluster   *topology.Config
 	Initial   *topology.Placement
 	Transport *transport.Transport
+	// CheckTable, if set, can refuse a newer table before any component receives it.
+	CheckTable func(*topology.Placement) error
 	// OnChange receives each newer table, after the Transport and before GetPlacement. Calls are sequential.
 	OnChange func(*topology.Placement)
 	// GetNeighbors returns the nodes to which a storage node announces each new version, and which it polls.
@@ -131,6 +133,11 @@ func (f *Follower) installTable(next *topology.Placement, mayBeOlder bool) error
 	current := f.GetPlacement()
 	if err := CheckCompatible(current, next); err != nil || next.GetVersion() <= current.GetVersion() && !mayBeOlder {
 		return err
+	}
+	if f.config.CheckTable != nil {
+		if err := f.config.CheckTable(next); err != nil {
+			return err
+		}
 	}
 	f.config.Transport.SetNodes(next)
 	if f.config.OnChange != nil {

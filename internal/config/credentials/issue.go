@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"jubilee.example/jubilee/internal/config/topology"
 )
@@ -41,4 +42,16 @@ func HasEmptyStorageCertificate(config *topology.Config) bool {
 		info, err := fs.Stat(directory, name)
 		return err == nil && info.Size() == 0
 	})
+}
+
+// ListStorageCertificates returns the nodes that have a certificate file in the credentials directory, in ascending order.
+func ListStorageCertificates(config *topology.Config) (nodes []topology.NodeID) {
+	names, _ := fs.Glob(os.DirFS(config.CredentialsDirectory), "storage-*"+certificateSuffix) // The pattern is valid.
+	for _, name := range names {
+		if identity, err := parseIdentityName(strings.TrimSuffix(name, certificateSuffix)); err == nil {
+			nodes = append(nodes, identity.NodeID)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }

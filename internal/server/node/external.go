@@ -114,7 +114,7 @@ func (n *Node) openExternalStore() error {
 		candidates := placement.GetReplicas(shard)
 		n.candidates = append(n.candidates, shardCandidate{shard, lease.NewCandidate(lease.Config{
 			Guard: n.guardedStore, Peers: n.leasePeers, Shard: shard, NodeID: config.NodeID, Incarnation: incarnation,
-			Rank: slices.Index(candidates[:], config.NodeID), OnDuplicate: n.handleDuplicate, Logger: config.Logger,
+			Rank: slices.Index(candidates[:], config.NodeID), OnDuplicate: n.stopWithError, Logger: config.Logger,
 			OnChange: func(holder topology.NodeID, isHolder bool) {
 				n.handleLeaderChange(shard, storage.NodeID(holder), isHolder || config.External.IgnoreLeases)
 			},

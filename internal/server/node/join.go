@@ -71,7 +71,7 @@ func fetchPlacement(config Config, nodeCredentials *credentials.Credentials, kno
 }
 
 // WaitForFatalError returns nil when ctx ends. It returns an error if the caller must close the node, because
-// another process runs under its ID. Such a node holds no lease, and no other node accepts it.
+// another process runs under its ID, or the cluster does not know it. Such a node holds no lease, and no other node accepts it.
 func (n *Node) WaitForFatalError(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
@@ -81,7 +81,19 @@ func (n *Node) WaitForFatalError(ctx context.Context) error {
 	}
 }
 
-func (n *Node) handleDuplicate(cause error) {
+// checkListed stops the node if next omits it. A table keeps even removed nodes, so next is of a history that started
+// without knowledge of this node, whose data may be intact.
+func (n *Node) checkListed(next *topology.Placement) error {
+	if topology.FindNode(next.GetTable(), n.config.NodeID) != nil {
+		return nil
+	}
+	err := fmt.Errorf("placement table version %d has no node with id %d, because `jubilee node bootstrap` or `accept-loss` ran without it; directory %s may hold the only copy of its data",
+		next.GetVersion(), n.config.NodeID, n.config.DataDirectory)
+	n.stopWithError(err)
+	return err
+}
+
+func (n *Node) stopWithError(cause error) {
 	if n.workerContext.Err() == nil {
 		n.config.Logger.Error("this node is out of service", "error", cause)
 	}

@@ -49,7 +49,7 @@ func (n *Node) initializeMembership(current *topology.Placement) {
 	m.unsaved <- current
 	m.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: n.config.Cluster, Initial: current, Transport: n.transport,
-		OnChange: n.applyPlacement, GetNeighbors: n.gossiper.GetNeighbors, Logger: n.config.Logger,
+		CheckTable: n.checkListed, OnChange: n.applyPlacement, GetNeighbors: n.gossiper.GetNeighbors, Logger: n.config.Logger,
 	})
 	m.controller = placement.NewController(placement.ControllerConfig{
 		NodeID: n.config.NodeID, Store: &n.store, Follower: m.follower, Network: n.transport, AnswerProbe: n.answerProbe, Logger: n.config.Logger,
@@ -151,6 +151,10 @@ func (m *membership) reportCacheLoss() {
 	case m.cacheLoss <- struct{}{}:
 	default:
 	}
+}
+
+func newCacheWriter(table *topology.Placement) func(directory string) error {
+	return func(directory string) error { return placement.WriteCache(directory, table) }
 }
 
 // savePlacements writes the tables apart from their installation, which a slow disk must not delay.

@@ -163,7 +163,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	n.workerContext, n.stopWorkers = context.WithCancelCause(context.Background())
 	n.transport = transport.New(transport.Config{
 		Cluster: cluster, Placement: placement, Credentials: nodeCredentials,
-		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, OnDuplicate: n.handleDuplicate, Logger: config.Logger,
+		Handler: n.handleFrames, OnNodeUnreachable: n.handleUnreachableNode, OnDuplicate: n.stopWithError, Logger: config.Logger,
 		OnNewerPlacement: func(connection *transport.Connection, version uint64) {
 			n.membership.follower.HandleAnnouncement(connection, version)
 		},
@@ -219,6 +219,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		BlockCacheBytes:       GetCacheSizes(n.config.CacheBytes).BlockBytes,
 		OnLeaderChange:        n.handleLeaderChange,
 		OnDirectoryEmptied:    n.membership.reportCacheLoss,
+		CompleteRetainedCopy:  newCacheWriter(placement), // A later table may be of the history that has abandoned the copy.
 		OnHandoverPlanned:     n.agents.ExpectHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
 		MinBalancedRate:       float64(minBalancedRatePerCore * cores.GetCount()),

@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/bootstrap"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 )
@@ -96,4 +97,31 @@ func TestAddedNodePreventsABootstrapOfItsShards(t *testing.T) {
 	}
 	require.Len(t, shards, 1)
 	require.NotContains(t, c.admin.GetPlacement().GetShards(added.ID), shards[0])
+}
+
+func TestBootstrapWaitsForEveryNodeAndStartsAHistoryDespiteAPermit(t *testing.T) {
+	c := startCluster(t, 5, "", "", "", "", "")
+	require.NoError(t, c.getNode(5).Wipe())
+	c.restartEmpty(c.StorageNodes[:4])
+	c.waitForStatus("a shard awaits a bootstrap", func(status *admin.ClusterStatus) bool { return status.Nodes[0].Status.GetBootstrapError() != "" })
+	// The permit stays unused if the first bootstrap uses a copy of the credentials.
+	require.NoError(t, bootstrap.CreatePermit(c.Config.CredentialsDirectory))
+	ctx, cancel := context.WithTimeout(c.ctx, 7*time.Second)
+	defer cancel()
+	shards, err := c.admin.Bootstrap(ctx)
+	require.Error(t, err)
+	require.Empty(t, shards, "node 5 is down")
+
+	require.NoError(t, c.getNode(5).Start())
+	shards, err = c.admin.Bootstrap(c.ctx)
+	require.NoError(t, err)
+	require.Len(t, shards, 5)
+	require.False(t, bootstrap.HasRecentPermit(c.Config.CredentialsDirectory))
+	for _, node := range c.admin.GetClusterStatus(c.ctx, nil).Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			if replica.IsServing {
+				require.Greater(t, replica.Term, uint64(time.Now().Add(-time.Hour).UnixMicro()), "the terms of a history start at its ID")
+			}
+		}
+	}
 }

@@ -1,0 +1,71 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
+)
+
+// A replica of an abandoned history may hold the only copy of acknowledged writes, and the operator may have given them up by
+// mistake. So before a later history changes such a replica, the node closes its disk, and copies the data directory.
+
+// partialCopyName holds that copy until it is durable.
+const partialCopyName = "retaining"
+
+// errRetentionRequired ends an incarnation whose disk has not failed.
+var errRetentionRequired = errors.New("a later history replaces data of this directory")
+
+// requiresRetention reports whether next starts a history that may lack entries of this log, and no retained copy has them.
+func (r *replica) requiresRetention(next *configuration) bool {
+	switch last := r.log.last; {
+	case last.Index == 0 || last == r.retainedLast:
+		return false
+	case next.HistoryId == 0:
+		return r.isAbandonedBy(next)
+	case next.HistoryId <= r.configuration.HistoryId || last.Term > next.HistoryId:
+		return false
+	default:
+		return !inheritsLog(next) || r.getLogHistoryID() != next.ParentHistoryId || comparePositions(last, decodePosition(next.Position)) > 0
+	}
+}
+
+// retainDirectory runs while the disk is closed. After an error, the next incarnation requires the copy again.
+func (n *Node) retainDirectory() error {
+	d := n.directory
+	target := &dataDirectory{fs: d.fs, path: d.getPath(partialCopyName)}
+	err := runTasks([]func() error{
+		func() error { return d.fs.RemoveAll(target.path) },
+		func() error { return d.fs.MkdirAll(target.getPath(stateName), 0o700) },
+		func() error { return d.cloneStateDirectory(target, "engine", vfs.CloneTryLink) }, // The engine modifies no file.
+		func() error { return d.cloneStateDirectory(target, "log") },
+		func() error { return dirsync.SyncDirectory(d.fs, target.getPath(stateName)) },
+		func() error { return target.createEmptyFile(formatIdentity(FormatVersion, &n.config)) },
+		func() error { return n.config.CompleteRetainedCopy(target.path) },
+		func() error { return d.renameWithNumber(partialCopyName, retainedPrefix) },
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("copy the data of an abandoned history: %w", err), d.fs.RemoveAll(target.path))
+	}
+	d.hasCurrentCopy = true
+	n.config.Logger.Warn("`jubilee node bootstrap` or `accept-loss` has given up data of this node; a copy of the data directory is retained until you delete it",
+		"directory", d.getPath(retainedPrefix+"*"))
+	return nil
+}
+
+func (d *dataDirectory) cloneStateDirectory(target *dataDirectory, name string, options ...vfs.CloneOption) error {
+	_, err := vfs.Clone(d.fs, d.fs, d.getPath(stateName, name), target.getPath(stateName, name), append(options, vfs.CloneSync)...)
+	return err
+}
+
+// markRetainedReplicas runs before the Raft loop, which makes the copy outdated.
+func (inc *incarnation) markRetainedReplicas() {
+	if d := inc.node.directory; d.hasCurrentCopy {
+		for _, r := range inc.replicas {
+			r.retainedLast = r.log.last
+		}
+		d.hasCurrentCopy = false
+	}
+}

@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+// restoreRetainedCopy acts as the operator, while the node is down.
+func (n *simulatedNode) restoreRetainedCopy() {
+	fileSystem := n.disk.GetFS()
+	require.NoError(n.simulation.t, fileSystem.RemoveAll("/data/state"))
+	require.NoError(n.simulation.t, fileSystem.Rename("/data/retained-1/state", "/data/state"))
+	n.memory = nil
+}
+
+func (n *simulatedNode) hasRetainedCopy() bool {
+	_, err := n.disk.GetFS().Stat("/data/retained-1")
+	return err == nil
+}
+
+func TestDiskFromBeforeABootstrapIsRetained(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		node := s.selectConvergedVoters(slices.Clone(s.nodes))[0]
+		require.NoError(s.t, node.applier.store.Flush())
+		s.waitForWrite(progressTimeout)
+		expected := node.getReplica().synced
+		s.crashNodes(s.nodes...)
+		hosts := map[*simulatedNode]lostHost{}
+		for _, other := range s.nodes {
+			hosts[other] = s.replaceHost(other)
+		}
+		s.bootstrapShard(node)
+		s.waitUntilConverged()
+		s.restoreHost(hosts[node])
+		s.waitUntilConverged()
+
+		s.crashNodes(node)
+		current := lostHost{node: node, image: node.disk.TakeImage()}
+		node.restoreRetainedCopy()
+		node.startProcess()
+		term, err := node.getReplica().log.Term(expected.Index)
+		require.NoError(s.t, err)
+		require.Equal(s.t, expected.Term, term)
+		require.NotZero(s.t, node.getReplica().log.applied.Index)
+		s.restoreHost(current)
+	})
+}
+
+func TestAcceptLossRetainsOnlyTheDisksWithGivenUpWrites(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		voters := s.selectConvergedVoters(slices.Clone(s.nodes))
+		s.abandonWrites(voters)
+		s.waitForWrite(progressTimeout)
+		voters[2].startProcess()
+		s.waitUntilConverged()
+		require.Equal(s.t, []bool{false, false, true}, []bool{voters[0].hasRetainedCopy(), voters[1].hasRetainedCopy(), voters[2].hasRetainedCopy()})
+	})
+}
+
+// The second voter restarts after its vote. Its last flush is before the start of the leader's log.
+func TestSurvivorIsKeptIfTheLeaderHasTruncatedItsFlushedEntry(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		voters := s.selectConvergedVoters(slices.Clone(s.nodes))
+		for _, node := range voters {
+			require.NoError(s.t, node.applier.store.Flush())
+		}
+		for range 3 {
+			s.waitForWrite(progressTimeout)
+		}
+		s.register.isClientPaused = true
+		s.runForDuration(time.Second)
+		s.crashNodes(voters[2])
+		s.forceConfiguration(voters[0], voters[1])
+		s.runUntil("a voter has an entry of the history", progressTimeout, func() bool {
+			if voters[1].getStatus().LastTerm > voters[0].getStatus().LastTerm {
+				voters[0], voters[1] = voters[1], voters[0]
+			}
+			return voters[0].getStatus().LastTerm > minForcedGenerationStep
+		})
+		require.NoError(s.t, voters[0].applier.store.Flush())
+		voters[0].runStep(func() {
+			r := voters[0].getReplica()
+			r.writeUpdate(raftlog.Update{Truncate: new(r.log.applied)})
+		})
+		s.restartNodes(voters[1])
+		second := voters[1].getReplica()
+		require.True(s.t, second.isLogUnverified(second.peers[0]))
+		require.Less(s.t, second.getCommitIndex(), voters[0].getReplica().log.truncated.Index)
+		s.register.isClientPaused = false
+		s.waitForWrite(progressTimeout)
+		require.False(s.t, second.isDeleted)
+	})
+}
