@@ -83,6 +83,8 @@ type ScanRequest struct {
 	Start, End string
 	// Limit is the largest number of entries to return. It must be positive.
 	Limit int
+	// IsRelaxed accepts a page that is as old as the result of a GetRelaxed. A store may ignore it.
+	IsRelaxed bool
 }
 
 // Entry is one key found by a scan.

@@ -90,6 +90,29 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	return s, nil
 }
 
+// Scan implements kv.Store. A linearizable Get in the same generation confirms the page. Scans run one at a time, but
+// concurrent Gets share a commit, so no scan waits while the standbys acknowledge another.
+func (s *Store) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {
+	target := s.servers[max(shard, 0)%len(s.servers)]
+	initialGeneration := target.generation.Load()
+	s.Store.Scan(shard, request, func(page kv.ScanResult, err error) {
+		if err != nil || request.IsRelaxed {
+			done(page, err)
+			return
+		}
+		s.Submit(shard, kv.Batch{Operations: []kv.Operation{{Kind: kv.Get, Key: "\x00"}}}, func(_ []kv.Result, err error) {
+			switch {
+			case err != nil:
+				done(kv.ScanResult{}, err)
+			case target.generation.Load() != initialGeneration:
+				s.Scan(shard, request, done)
+			default:
+				done(page, nil)
+			}
+		})
+	})
+}
+
 // Close fails the requests in progress and closes the connections.
 func (s *Store) Close() {
 	s.stopMonitors()

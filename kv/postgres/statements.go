@@ -211,7 +211,7 @@ func (s *server) queueReads(batch *pgx.Batch, operations []adapter.Operation, in
 // endOfKeys is above every key.
 var endOfKeys = strings.Repeat("\xff", kv.MaxKeyBytes+1)
 
-// Scan implements adapter.Server.
+// Scan implements adapter.Server for a relaxed scan. Store.Scan confirms the others.
 func (s *server) Scan(ctx context.Context, shard int, request kv.ScanRequest) (page kv.ScanResult, err error) {
 	limit, pageBytes := min(request.Limit, maxPageEntries), 0
 	batch := beginTransaction(ctx)
@@ -224,7 +224,7 @@ func (s *server) Scan(ctx context.Context, shard int, request kv.ScanRequest) (p
 		})
 		return err
 	})
-	s.queueCommit(batch, true)
+	s.queueCommit(batch, false)
 	err = s.sendBatch(ctx, batch)
 	page.HasMore = len(page.Entries) == limit || pageBytes >= maxPageBytes
 	return page, err

@@ -75,7 +75,7 @@ func TestReplacedPrimaryServesNoRead(t *testing.T) {
 				return result.Version != 0, err
 			})
 			requireCurrentResult("Scan", func() (bool, error) {
-				page, err := wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { scanner.Scan(0, kv.ScanRequest{Limit: 1}, done) })
+				page, err := executeScan(t, scanner, kv.ScanRequest{Limit: 1})
 				return len(page.Entries) == 1, err
 			})
 			requireCurrentResult("CompareAndSwap", func() (bool, error) {

@@ -166,32 +166,47 @@ func (g *GuardedStore) verifyResults(shard int, floor position, results []kv.Res
 	return g.verifyRecord(shard, floor, current)
 }
 
-// Scan implements kv.Store. A missing shard gives an empty page too. So such a page is read again
-// with no end: the next key beyond the range shows, in the same reply, that the shard is there.
+// Scan implements kv.Store. A missing shard gives an empty page too, so relaxed requests verify such a page.
+// The page of a relaxed scan is not verified: agents use those only to find garbage.
 func (g *GuardedStore) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {
 	g.store.Scan(shard, request, func(page kv.ScanResult, err error) {
-		if err != nil || len(page.Entries) > 0 {
+		if err != nil || len(page.Entries) > 0 || request.IsRelaxed {
 			done(page, err)
 			return
 		}
-		g.store.Scan(shard, kv.ScanRequest{Start: request.Start, Limit: 1}, func(next kv.ScanResult, err error) {
-			switch {
-			case err != nil || len(next.Entries) > 0 && request.End != "" && next.Entries[0].Key >= request.End:
+		g.findNextKey(shard, request.Start, func(next kv.ScanResult, err error) {
+			if err == nil && len(next.Entries) > 0 && (request.End == "" || next.Entries[0].Key < request.End) {
+				g.Scan(shard, request, done)
+			} else {
 				done(kv.ScanResult{}, err)
-			case len(next.Entries) > 0:
-				done(kv.ScanResult{Entries: next.Entries, HasMore: true}, nil)
-			case request.Start <= record.ShardKey:
-				done(kv.ScanResult{}, markUnavailable(g.handleMissingShard(shard, newMissingShardError(shard))))
-			default: // No key follows the status records.
-				check := kv.Batch{Operations: []kv.Operation{{Kind: kv.Get, Key: record.ShardKey}}}
-				g.Submit(shard, check, func(_ []kv.Result, err error) {
-					if err != nil {
-						done(kv.ScanResult{}, err)
-					} else { // The shard may have returned just before the check.
-						g.store.Scan(shard, request, done)
-					}
-				})
 			}
 		})
+	})
+}
+
+// findNextKey reads the first entry at or above start. Any entry shows, in the same reply, that the shard is there.
+func (g *GuardedStore) findNextKey(shard int, start string, done func(kv.ScanResult, error)) {
+	request := kv.ScanRequest{Start: start, Limit: 1, IsRelaxed: true}
+	reportMissingShard := func() {
+		done(kv.ScanResult{}, markUnavailable(g.handleMissingShard(shard, newMissingShardError(shard))))
+	}
+	g.store.Scan(shard, request, func(next kv.ScanResult, err error) {
+		switch {
+		case err != nil || len(next.Entries) > 0:
+			done(next, err)
+		case start <= record.ShardKey:
+			reportMissingShard()
+		default: // No key follows the status records.
+			g.Submit(shard, kv.Batch{Operations: []kv.Operation{{Kind: kv.GetRelaxed, Key: record.ShardKey}}}, func(results []kv.Result, err error) {
+				switch {
+				case err != nil:
+					done(kv.ScanResult{}, err)
+				case results[0].Version == 0:
+					reportMissingShard()
+				default: // The shard may have returned just before that read.
+					g.store.Scan(shard, request, done)
+				}
+			})
+		}
 	})
 }

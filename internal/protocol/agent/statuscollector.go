@@ -51,6 +51,7 @@ func (a *Agent) collectStatusRecords() {
 	}
 	s := a.newScan(start, end, a.visitStatusRecord, func() { a.isStatusScanRunning = false })
 	s.request.Limit, a.isStatusScanRunning = a.getSmallPageSize(), true
+	s.request.IsRelaxed = true // Every idle shard repeats this scan. A later one visits a record that it omits (G8).
 	s.finishPage = func(entries []kv.Entry) {
 		if a.statusCursor = end; s.hasMore {
 			a.statusCursor, s.pageInterval = s.request.Start, a.getStatusPause(entries)
