@@ -104,8 +104,13 @@ func (c *Call) acquireLargeShare(ctx context.Context, w *waiter, operation write
 
 func (c *Call) waitForOperation(ctx context.Context, w *waiter, operation writer.Operation) {
 	s, canceled := c.stripe, ctx.Done()
+	var parkTimeout <-chan time.Time
 	for parkedAt := time.Duration(0); ; {
 		select {
+		case <-parkTimeout:
+			if !getParkObserver(ctx).TryPark() {
+				s.cancelOperation(operation, writer.ErrTooManyParked)
+			}
 		case <-canceled:
 			canceled = nil
 			s.cancelOperation(operation, ctx.Err())
@@ -113,10 +118,11 @@ func (c *Call) waitForOperation(ctx context.Context, w *waiter, operation writer
 			switch event {
 			case eventParked:
 				parkedAt = s.GetElapsed()
-				if w.largeShare.ReduceTo(0); !tryPark(ctx) {
-					s.cancelOperation(operation, writer.ErrTooManyParked)
+				if w.largeShare.ReduceTo(0); getParkObserver(ctx) != nil {
+					parkTimeout = time.After(getParkObserver(ctx).GetParkDelay())
 				}
 			case eventResumable:
+				parkTimeout = nil
 				s.host.yieldToNewCalls(ctx, w, parkedAt, c.deadline)
 				c.readyAt = s.GetElapsed()
 				if refusal := c.acquireLargeShare(ctx, w, operation); ctx.Err() == nil {

@@ -20,8 +20,10 @@ const (
 
 // ParkObserver holds resources for a call.
 type ParkObserver interface {
-	// TryPark runs on the goroutine of the call, each time it starts to wait for a down shard or a blocked key. It releases
-	// what other calls need. If it returns false, the call ends with writer.ErrTooManyParked.
+	// GetParkDelay runs on the goroutine of the call, each time it starts to wait for a down shard or a blocked key.
+	GetParkDelay() time.Duration
+	// TryPark follows if the call still waits after that delay. It releases what other calls need.
+	// If it returns false, the call ends with writer.ErrTooManyParked.
 	TryPark() bool
 }
 
@@ -32,9 +34,9 @@ func AttachParkObserver(ctx context.Context, observer ParkObserver) context.Cont
 	return context.WithValue(ctx, parkObserverKey{}, observer)
 }
 
-func tryPark(ctx context.Context) bool {
-	observer, isSet := ctx.Value(parkObserverKey{}).(ParkObserver)
-	return !isSet || observer.TryPark()
+func getParkObserver(ctx context.Context) ParkObserver {
+	observer, _ := ctx.Value(parkObserverKey{}).(ParkObserver)
+	return observer
 }
 
 // yieldToNewCalls delays an operation that was parked at parkedAt until its nodes have spare capacity. An old one may

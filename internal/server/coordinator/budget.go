@@ -2,11 +2,17 @@ package coordinator
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 )
+
+// outageGracePeriod exceeds an election. For so long, parked calls keep their large shares, so that further large calls
+// wait for admission. Otherwise all would be admitted and parked, and those beyond half of the budget would fail.
+const outageGracePeriod = 3 * time.Second
 
 // budget is the one limit on the calls in progress. A call costs its size in bytes, but at least an
 // equal share of capacity for each of Options.MaxCalls. It is safe for concurrent use.
@@ -17,12 +23,26 @@ type budget struct {
 	parked atomic.Int64
 	// largeCalls is the half of capacity for which large calls wait. See largecalls.go.
 	largeCalls *bulk.Limiter
+
+	gracePeriod time.Duration
+	graceMutex  sync.Mutex
+	graceEnd    time.Time
 }
 
 func newBudget(maxCalls int, maxBytes int64) *budget {
 	minCost := max(maxBytes/int64(maxCalls), 1)
 	capacity := minCost * int64(maxCalls)
-	return &budget{capacity: capacity, minCost: minCost, largeCalls: bulk.NewLimiter(capacity / 2)}
+	return &budget{capacity: capacity, minCost: minCost, largeCalls: bulk.NewLimiter(capacity / 2), gracePeriod: outageGracePeriod}
+}
+
+// recordOutage returns the rest of the grace period, which it starts unless an outage is in progress or was a gracePeriod ago.
+func (b *budget) recordOutage() time.Duration {
+	b.graceMutex.Lock()
+	defer b.graceMutex.Unlock()
+	if b.parked.Load() == 0 && time.Since(b.graceEnd) > b.gracePeriod {
+		b.graceEnd = time.Now().Add(b.gracePeriod)
+	}
+	return max(time.Until(b.graceEnd), 0)
 }
 
 // isLow reports whether more than half of the budget is used, or a large call would wait.
@@ -88,6 +108,14 @@ func (r *reservation) tryReserve(byteCount int64) bool {
 	}
 	r.reservedBytes, r.cost = byteCount, cost
 	return true
+}
+
+// GetParkDelay implements writerhost.ParkObserver.
+func (r *reservation) GetParkDelay() time.Duration {
+	if delay := r.handler.budget.recordOutage(); !r.largeShare.IsEmpty() {
+		return delay
+	}
+	return 0
 }
 
 // TryPark implements writerhost.ParkObserver. Parked calls hold no large share, and at most half of the budget.

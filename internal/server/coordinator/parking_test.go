@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,5 +50,34 @@ func TestParkedCallsHoldAtMostHalfOfTheBudget(t *testing.T) {
 			}()
 		}
 		s.requireError(<-results, connect.CodeUnavailable, "no result from shard", "too many calls are already waiting")
+	})
+}
+
+func TestLargeCallsWaitThroughABriefOutage(t *testing.T) {
+	const valueBytes, maxBytes = 1 << 20, 16 << 20
+	runOnAllProtocols(t, Options{MaxBufferedBytes: maxBytes, DefaultTimeout: maxCallTimeout}, func(s *testServer) {
+		s.server.admission.budget.gracePeriod = maxCallTimeout // The outage is then brief on a host of any speed.
+		s.cluster.SetShardReachable(s.cluster.GetKeyShard("large0"), false)
+		var calls errgroup.Group
+		for range maxBytes / valueBytes {
+			calls.Go(func() error { return commitWrites(s, s.client, newPuts("large", 1, valueBytes)...) })
+		}
+		time.Sleep(2 * time.Second)
+		s.cluster.SetShardReachable(s.cluster.GetKeyShard("large0"), true)
+		require.NoError(s, calls.Wait())
+	})
+}
+
+func TestLastingOutageHasOneGracePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := newBudget(16, 16<<20)
+		require.Equal(t, outageGracePeriod, limit.recordOutage())
+		time.Sleep(outageGracePeriod)
+		require.Zero(t, limit.recordOutage())
+		limit.parked.Store(1)
+		time.Sleep(time.Minute)
+		require.Zero(t, limit.recordOutage())
+		limit.parked.Store(0)
+		require.Equal(t, outageGracePeriod, limit.recordOutage())
 	})
 }
