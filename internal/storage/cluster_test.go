@@ -20,6 +20,8 @@ import (
 const (
 	testTick        = 10 * time.Millisecond
 	electionTimeout = 10 * testTick
+	// productionDemotionTimeout has as many ticks as the default DemotionTimeout.
+	productionDemotionTimeout = 12 * electionTimeout
 	// quietPeriod is the simulated time during which a test observes that something does not happen.
 	quietPeriod = 8 * electionTimeout
 	// testTimeout bounds each wait for progress. It is reached only if the cluster is stuck.
@@ -83,8 +85,10 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *cluster {
 // newCluster returns a cluster without running nodes.
 func newCluster(t testing.TB, options clusterOptions) *cluster {
 	options.nodeCount, options.shardCount = cmp.Or(options.nodeCount, 3), cmp.Or(options.shardCount, 1)
-	if options.seed%3 != 0 { // Most runs with random faults also have demotions.
+	if options.seed%3 != 0 { // Most runs with random faults demote sooner than production.
 		options.demotionTimeout = 6 * electionTimeout
+	} else if options.seed != 0 {
+		options.demotionTimeout = productionDemotionTimeout
 	}
 	c := &cluster{t: t, options: options, replicas: make([][]NodeID, options.shardCount), machines: make(map[NodeID]*machine)}
 	c.network = &network{

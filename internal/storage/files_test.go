@@ -26,7 +26,12 @@ func listDataFiles(disk *faultfs.Disk, directoryName string) (files []faultfs.Fi
 func TestOpeningADamagedDirectoryDestroysNothing(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.KeyCacheBytes = 1 << 20 })
 	c.createKeys(0, "key", 200)
-	c.waitUntil("node 2 has flushed", func() bool { return c.getStatus(2).Shards[0].FirstIndex > 1 })
+	batchCount := 0
+	c.waitUntil("node 2 has flushed", func() bool {
+		batchCount++ // The log is truncated only while it exceeds LogRetentionBytes.
+		c.createKeys(0, fmt.Sprint("batch", batchCount, "/"), 1)
+		return c.getStatus(2).Shards[0].FirstIndex > 100
+	})
 	original := c.crashNode(2)
 	c.crashNode(1)
 	c.crashNode(3)

@@ -190,7 +190,7 @@ func TestHotShardGetsItsOwnNodeAndLeavesItOnlyIfThatIsVerySlow(t *testing.T) {
 }
 
 func TestLoadBalancingDoesNotOscillate(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(300) {
 		m := newLoadModel(seed, 3, 0.1)
 		for _, shard := range m.shards {
 			if shard.rate = 500 + 1000*m.random.Float64(); m.random.IntN(8) == 0 {

@@ -224,6 +224,7 @@ func (f *faultInjector) injectDiskFault(id NodeID) {
 		{ReadErrorProbability: 0.02},
 		{WriteErrorProbability: 0.01},
 		{SyncErrorProbability: 0.02},
+		{SyncErrorProbability: 0.02, LosesPagesOnSyncError: true},
 		{FailingOperation: 1 + f.random.IntN(300)},
 	}
 	selected := faults[f.random.IntN(len(faults))]

@@ -1,11 +1,15 @@
 package storage
 
 import (
+	"bytes"
 	"maps"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 )
 
@@ -47,7 +51,7 @@ func TestMessageFaults(t *testing.T) {
 // TestMessageFaultsWithDemotions isolates the next node as soon as the previous one reports that it votes again.
 func TestMessageFaultsWithDemotions(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithOptions(t, clusterOptions{demotionTimeout: 12 * electionTimeout})
+	c := startClusterWithOptions(t, clusterOptions{demotionTimeout: productionDemotionTimeout})
 	load := c.startWorkload()
 	c.network.setFaults(lossyMessages)
 	for _, id := range c.ids {
@@ -56,6 +60,27 @@ func TestMessageFaultsWithDemotions(t *testing.T) {
 		c.waitForMembers(others[0], others, []NodeID{id})
 		load.waitForProgress()
 		c.reconnectNode(id)
+		c.waitUntil("the node votes again", func() bool { return c.hasRecovered(id) })
+	}
+	load.finishAndCheck()
+}
+
+// The shard may stop while the second node is isolated. It must lose nothing, and resume when that node returns.
+func TestSecondIsolationBeforeAPromotionLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithOptions(t, clusterOptions{demotionTimeout: productionDemotionTimeout})
+	load := c.startWorkload()
+	c.network.setFaults(lossyMessages)
+	for index, id := range c.ids {
+		others := subtractNodes(c.ids, []NodeID{id})
+		c.isolateNode(id)
+		c.waitForMembers(others[0], others, []NodeID{id})
+		load.waitForProgress()
+		c.isolateNode(others[index%2])
+		c.reconnectNode(id)
+		time.Sleep(productionDemotionTimeout + quietPeriod)
+		c.reconnectNode(others[index%2])
+		load.waitForProgress()
 		c.waitUntil("the node votes again", func() bool { return c.hasRecovered(id) })
 	}
 	load.finishAndCheck()
@@ -172,6 +197,21 @@ func TestFailingDisk(t *testing.T) {
 			load.finishAndCheck()
 		})
 	}
+}
+
+// The nodes reopen their files while the pages of a failed sync are still readable, and then lose power.
+func TestPowerLossAfterFailedSyncsLosesNothing(t *testing.T) {
+	c := startCluster(t, 1, func(config *Config) {
+		config.LogSegmentBytes, config.LogRetentionBytes, config.KeyCacheBytes = 256<<10, 1<<20, 1<<20
+	})
+	c.setDiskFaults(faultfs.Faults{SyncErrorProbability: 1, LosesPagesOnSyncError: true}, c.ids...)
+	require.Error(t, (<-c.machines[nodeA].startOperation(kv.Operation{Kind: kv.CompareAndSwap, Key: "large", Value: bytes.Repeat([]byte("v"), 20<<10)})).err)
+	c.removeFaults()
+	c.waitUntilVoting(c.ids...)
+	c.createKeys(0, "key", 10)
+	c.crashNodes(faultfs.DropUnsynced, c.ids...)
+	c.startNodes(c.ids...)
+	c.requireKeys(0, "key", 10)
 }
 
 func TestSlowDisk(t *testing.T) {

@@ -37,6 +37,9 @@ type Faults struct {
 	// Each probability applies to every operation of its kind, which then fails with EIO.
 	// Writes include changes to directories.
 	ReadErrorProbability, WriteErrorProbability, SyncErrorProbability float64
+	// LosesPagesOnSyncError makes a failed sync mark the dirty pages of its file clean, as Linux does. They stay
+	// readable until a crash that drops unsynced data, but no later sync writes them unless they are written again.
+	LosesPagesOnSyncError bool
 	// FailingOperation, if positive, makes the operation with this ordinal, counted from SetFaults,
 	// and all later ones fail with EIO. With Crash, it simulates a crash at that operation.
 	FailingOperation int
@@ -74,7 +77,10 @@ func (d *Disk) GetFS() vfs.FS {
 	current := d.getMount()
 	return errorfs.Wrap(current, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		d.crashMutex.RLock()
-		latency, err := d.drawFault(current, operation.Kind)
+		latency, losesPages, err := d.drawFault(current, operation.Kind)
+		if losesPages {
+			current.loseDirtyPages(operation.Path)
+		}
 		d.crashMutex.RUnlock()
 		time.Sleep(latency)
 		return err
@@ -95,24 +101,24 @@ func (d *Disk) GetErrorCount() int {
 	return d.errorCount
 }
 
-func (d *Disk) drawFault(source *mount, kind errorfs.OpKind) (latency time.Duration, err error) {
+func (d *Disk) drawFault(source *mount, kind errorfs.OpKind) (latency time.Duration, losesPages bool, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if source != d.current {
-		return 0, nil
+		return 0, false, nil
 	}
 	probability := d.faults.WriteErrorProbability
 	if kind == errorfs.OpFileSync || kind == errorfs.OpFileSyncData {
-		probability, latency = d.faults.SyncErrorProbability, d.faults.SyncLatency
+		probability, latency, losesPages = d.faults.SyncErrorProbability, d.faults.SyncLatency, d.faults.LosesPagesOnSyncError
 	} else if kind.ReadOrWrite() == errorfs.OpIsRead {
 		probability = d.faults.ReadErrorProbability
 	}
 	d.operationCount++
 	if d.random.Float64() < probability || (d.faults.FailingOperation > 0 && d.operationCount >= d.faults.FailingOperation) {
 		d.errorCount++
-		return latency, syscall.EIO
+		return latency, losesPages, syscall.EIO
 	}
-	return latency, nil
+	return latency, false, nil
 }
 
 // allocateSpace returns ENOSPC if source is attached and the disk has no room for sizeBytes.
@@ -137,7 +143,7 @@ func (d *Disk) getMount() *mount {
 func (d *Disk) mountMemory(memory *vfs.MemFS) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.current = &mount{MemFS: memory, disk: d}
+	d.current = &mount{MemFS: memory, disk: d, pagesByPath: map[string]*cachedPages{}}
 }
 
 func (d *Disk) forkRandom() *rand.Rand {
@@ -161,6 +167,9 @@ func (d *Disk) Crash(mode CrashMode, disconnect func()) error {
 	percent := map[CrashMode]int{KeepUnsynced: 100, DropRandomBlocks: 50}[mode]
 	survivor, lastWrite := crashed.cloneMemory(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
 	d.mountMemory(survivor)
+	if mode == KeepUnsynced {
+		return d.getMount().inheritLostPages(crashed)
+	}
 	if mode != TearLastWrite || len(lastWrite.data) == 0 {
 		return nil
 	}

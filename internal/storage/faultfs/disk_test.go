@@ -3,6 +3,7 @@ package faultfs
 import (
 	"bytes"
 	"io"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -18,10 +19,14 @@ func createFile(t *testing.T, disk *Disk, content string) vfs.File {
 	require.NoError(t, err)
 	writeString(t, file, content)
 	require.NoError(t, file.Sync())
+	syncRoot(t, disk)
+	return file
+}
+
+func syncRoot(t *testing.T, disk *Disk) {
 	root, err := disk.GetFS().OpenDir("/")
 	require.NoError(t, err)
 	require.NoError(t, root.Sync())
-	return file
 }
 
 func writeString(t *testing.T, file vfs.File, content string) {
@@ -73,6 +78,28 @@ func TestErrors(t *testing.T) {
 	require.Equal(t, []error{nil, syscall.EIO, syscall.EIO}, getErrors(Faults{FailingOperation: 2}))
 	require.Equal(t, []error{nil, nil, nil}, getErrors(Faults{}))
 	require.Equal(t, 5, disk.GetErrorCount())
+}
+
+func TestFailedSyncLosesPagesUntilTheyAreWrittenAgain(t *testing.T) {
+	oldPage, newPage := strings.Repeat("o", pageBytes), strings.Repeat("n", pageBytes)
+	disk := NewDisk(1)
+	file := createFile(t, disk, oldPage+oldPage)
+	_, err := file.WriteAt([]byte(newPage+newPage+"end"), 0)
+	require.NoError(t, err)
+	disk.SetFaults(Faults{SyncErrorProbability: 1, LosesPagesOnSyncError: true})
+	require.ErrorIs(t, file.SyncData(), syscall.EIO)
+	disk.SetFaults(Faults{})
+	require.NoError(t, disk.GetFS().Rename("/file", "/renamed"))
+	require.NoError(t, disk.Crash(KeepUnsynced, nil))
+
+	file, err = disk.GetFS().ReuseForWrite("/renamed", "/file", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	writeString(t, file, "n")
+	require.NoError(t, file.Sync())
+	syncRoot(t, disk)
+	require.Equal(t, newPage+newPage+"end", readFile(t, disk))
+	require.NoError(t, disk.Crash(DropUnsynced, nil))
+	require.Equal(t, newPage+oldPage+"\x00\x00\x00", readFile(t, disk))
 }
 
 func TestFullDiskAllowsOnlyOverwrites(t *testing.T) {

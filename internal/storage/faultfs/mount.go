@@ -15,10 +15,11 @@ type mount struct {
 	*vfs.MemFS
 	disk *Disk
 
-	// mutex guards lastWrite. It also excludes CrashClone from the methods of MemFS that acquire its
-	// clone lock recursively and would deadlock with it: Lock and Link.
-	mutex     sync.Mutex
-	lastWrite write
+	// mutex guards lastWrite and pagesByPath. It also excludes CrashClone from the methods of MemFS that
+	// acquire its clone lock recursively and would deadlock with it: Lock and Link.
+	mutex       sync.Mutex
+	lastWrite   write
+	pagesByPath map[string]*cachedPages
 }
 
 type write struct {
@@ -61,7 +62,7 @@ func (m *mount) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	if err != nil {
 		return nil, err
 	}
-	return &writableFile{File: file, mount: m, path: name}, nil
+	return m.wrapFile(file, name, true), nil
 }
 
 func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
@@ -72,13 +73,14 @@ func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, optio
 	if err != nil {
 		return nil, err
 	}
-	return &writableFile{File: file, mount: m, path: name}, nil
+	return m.wrapFile(file, name, false), nil
 }
 
 type writableFile struct {
 	vfs.File
 	mount *mount
 	path  string
+	pages *cachedPages
 	// offset is where the next sequential write starts.
 	offset int64
 	// appendOffset is the position of File, which only extendFile moves.
@@ -109,6 +111,9 @@ func (f *writableFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.mount.mutex.Lock()
 	defer f.mount.mutex.Unlock()
 	f.mount.lastWrite = write{path: f.path, offset: offset, data: bytes.Clone(data)}
+	if err := f.markDirty(offset, offset+int64(len(data)), info.Size()); err != nil {
+		return 0, err
+	}
 	if err := f.extendFile(info.Size(), offset+int64(len(data))); err != nil {
 		return 0, err
 	}
