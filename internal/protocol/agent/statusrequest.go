@@ -200,8 +200,11 @@ func (r *commitRequest) writeDecision(status *statusState) {
 	case a.waitForCeiling(&r.task, commitTs): // The next owner issues only higher commit timestamps.
 		a.countPath(pathCommit)
 		next := status.copyRecord(record.Status_COMMITTED)
-		next.CommitTs = commitTs
-		a.writeStatus(&r.task, status, next)
+		if next.CommitTs = commitTs; len(r.body.AnnouncementShards) > 0 {
+			r.announceCommit(status, next)
+		} else {
+			a.writeStatus(&r.task, status, next)
+		}
 	}
 }
 
@@ -235,6 +238,9 @@ func (r *statusRequest) makeProgress() {
 		if outcome.GetState() == message.Outcome_UNDECIDED {
 			guaranteedTs = r.body.ReadTs
 		}
+	}
+	if len(r.outcomes) == 0 { // C12: later owners start above the announced timestamp.
+		guaranteedTs = r.body.GetReadTs()
 	}
 	if !isComplete {
 		return
