@@ -53,14 +53,16 @@ func (n *simulatedNode) startProcess() {
 	}
 	loop := eventloop.New(tuning.Values{})
 	loop.Close() // Its tasks never run.
-	node, err := newNode(Config{
+	config := Config{
 		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{{1, 2, 3}}, Network: n,
 		IsPlacementCurrent: func(int) bool { return n.isPlacementCurrent }, MayStartEmpty: func() bool { return s.register.observedCount == 0 && s.history.latest.HistoryId == 0 },
 		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
 		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.
 		KeyCacheBytes: 16 << 20, PurgeInterval: 1e6 * time.Hour,
 		wrapWorker: n.delayWorker, mergesDuringRecovery: true, Loop: loop, RuntimeDirectory: "/", RuntimeFS: n.memory,
-	})
+	}
+	s.adjustConfig(&config)
+	node, err := newNode(config)
 	require.NoError(s.t, err)
 	n.startIncarnation(node)
 }

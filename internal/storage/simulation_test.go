@@ -40,6 +40,18 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// TestSimulationWithFullTables adds what TestSimulation omits for exact replay: tables that fill, merges that wait for
+// the recovery as in production, and purges of table files. The seed does not determine the times of flushes and merges.
+func TestSimulationWithFullTables(t *testing.T) {
+	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/2; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runSimulationWithConfig(t, seed, func(config *Config) {
+				config.KeyCacheBytes, config.PurgeInterval, config.mergesDuringRecovery = []int64{1, 128, 256}[seed%3], time.Minute, false
+			}, (*simulation).injectRandomFaults)
+		})
+	}
+}
+
 func TestSimulationReplaysASeed(t *testing.T) {
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/4; seed++ {
 		expected := runSimulation(t, seed, (*simulation).injectRandomFaults)
@@ -60,6 +72,7 @@ type simulation struct {
 	events            []simulationEvent
 	nodes             []*simulatedNode
 	logRetentionBytes int64
+	adjustConfig      func(*Config)
 	placement         Placement
 	network           simulatedNetwork
 	// frameDigest covers every frame, with its send time.
@@ -78,10 +91,15 @@ type simulatedNetwork struct {
 
 // runSimulation starts a shard, runs scenario, and checks that the shard recovers. It returns a hash of all frames.
 func runSimulation(t *testing.T, seed uint64, scenario func(*simulation)) (frameHash uint64) {
+	return runSimulationWithConfig(t, seed, func(*Config) {}, scenario)
+}
+
+// runSimulationWithConfig is runSimulation with adjustConfig applied to the Config of each process.
+func runSimulationWithConfig(t *testing.T, seed uint64, adjustConfig func(*Config), scenario func(*simulation)) (frameHash uint64) {
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand.
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{
-			t: t, random: rand.New(rand.NewPCG(seed, 0)), frameDigest: xxhash.New(), history: newReplicaHistory(),
+			t: t, random: rand.New(rand.NewPCG(seed, 0)), frameDigest: xxhash.New(), history: newReplicaHistory(), adjustConfig: adjustConfig,
 			logRetentionBytes: []int64{8 << 10, 1 << 20}[seed/4%2], placement: Placement{Shards: []Assignment{{Replicas: []NodeID{1, 2, 3}}}},
 		}
 		for index := range []uint64{3, 3, 4, 5}[seed%4] {
