@@ -150,7 +150,7 @@ func (c *cluster) sendRequest(ctx context.Context, operations ...*etcdserverpb.R
 	defer cancel()
 	defer context.AfterFunc(c.term.Load().ctx, cancel)()
 	client, err := c.selectClient()
-	if err = cmp.Or(err, c.verifySpace(operations...)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	knownRevision := c.revision.Load()

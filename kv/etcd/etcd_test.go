@@ -149,7 +149,7 @@ func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
 		return err
 	}
 	versions := map[string]kv.Version{}
-	for _, key := range []string{"lease", "garbage"} {
+	for _, key := range []string{"lease", "garbage", "s"} {
 		versions[key] = executeOperation(t, c, kv.Operation{Kind: kv.CompareAndSwap, Key: key}).Version
 	}
 	_, err = c.writeFragments(ctx, c.keys.getHeadKey(0, "orphan"), 1, []byte("x"))
@@ -177,6 +177,8 @@ func TestStoreStopsBeforeTheQuotaAndResumesAfterCompaction(t *testing.T) {
 	require.ErrorContains(t, refusal, "--auto-compaction-retention")
 	require.NotErrorIs(t, refusal, kv.ErrMisconfigured, "an agent must start in this state")
 	require.NotZero(t, executeOperation(t, c, kv.Operation{Kind: kv.CompareAndSwap, Key: "lease", ExpectedVersion: versions["lease"]}).Version)
+	shardWrite := kv.Operation{Kind: kv.CompareAndSwap, Key: "s", ExpectedVersion: versions["s"], Value: make([]byte, 2*maxUpdateBytes)}
+	require.NotZero(t, executeOperation(t, c, shardWrite).Version)
 	require.Zero(t, executeOperation(t, c, kv.Operation{Kind: kv.CompareAndDelete, Key: "garbage", ExpectedVersion: versions["garbage"]}))
 	require.NoError(t, c.collectFragments(ctx, c.keys.getFragmentPrefix(), true))
 	require.Zero(t, countFragments(t, c))

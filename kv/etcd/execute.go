@@ -43,6 +43,9 @@ func (c *cluster) Execute(ctx context.Context, operations, finalGets []adapter.O
 	e := execution{cluster: c, operations: slices.Concat(operations, finalGets)}
 	e.results, e.needsSlowPath = make([]kv.Result, len(e.operations)), make([]bool, len(e.operations))
 	for index, operation := range operations {
+		if err := c.verifySpace(operation.Operation); err != nil {
+			return nil, err
+		}
 		e.needsSlowPath[index] = operation.Kind == kv.CompareAndSwap && len(operation.Value) > maxInlineBytes
 	}
 	requests := e.splitOperations(0, len(e.operations))

@@ -4,15 +4,15 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"jubilee.example/jubilee/kv"
 )
 
 const (
 	// maxQuotaPercent leaves space for other applications: at its quota, etcd refuses all writes until an operator disarms the alarm.
 	// The quota applies to the size of the file, whose free pages can add a quarter to the size in use.
 	maxQuotaPercent = 70
-	// maxUpdateQuotaPercent applies to the replacement of a value by one of at most maxUpdateBytes.
-	// Agents need that to keep their leases, and so to delete their garbage.
+	// maxUpdateQuotaPercent applies to the replacement of a value by one of at most maxUpdateBytes, and of the lease and
+	// the shard record, whose keys have one byte. Agents need that to delete their garbage.
 	maxUpdateQuotaPercent = 75
 	maxUpdateBytes        = 4 << 10
 )
@@ -32,22 +32,27 @@ func (c *cluster) verifyUsage(maxPercent int64) error {
 }
 
 // verifySpace refuses no read and no deletion.
-func (c *cluster) verifySpace(operations ...*etcdserverpb.RequestOp) error {
-	for _, operation := range operations {
-		put, maxPercent := operation.GetRequestPut(), int64(maxQuotaPercent)
-		if conditional := operation.GetRequestTxn(); conditional != nil {
-			if put = conditional.Success[0].GetRequestPut(); conditional.Compare[0].GetModRevision() != 0 && len(put.GetValue()) <= maxUpdateBytes {
-				maxPercent = maxUpdateQuotaPercent
+func (c *cluster) verifySpace(operation kv.Operation) error {
+	switch {
+	case operation.Kind != kv.CompareAndSwap:
+		return nil
+	case operation.ExpectedVersion != 0 && (len(operation.Value) <= maxUpdateBytes || len(operation.Key) == 1):
+		return c.verifyUsage(maxUpdateQuotaPercent)
+	}
+	return c.verifyUsage(maxQuotaPercent)
+}
+
+// Submit implements kv.Store. It refuses a batch before that shares a call with others, which would fail with it.
+func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	if c := s.clusters[max(shard, 0)%len(s.clusters)]; c.verifyUsage(maxQuotaPercent) != nil {
+		for _, operation := range batch.Operations {
+			if err := c.verifySpace(operation); err != nil {
+				done(nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, err))
+				return
 			}
 		}
-		if put == nil {
-			continue
-		}
-		if err := c.verifyUsage(maxPercent); err != nil {
-			return err
-		}
 	}
-	return nil
+	s.Store.Submit(shard, batch, done)
 }
 
 // GetWriteRefusal implements kv.SpaceReporter.

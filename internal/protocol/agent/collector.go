@@ -46,6 +46,7 @@ func (a *Agent) collectGarbage() {
 	}
 	a.proposeHorizon()
 	a.expirePins()
+	a.reclaimSpace()
 	a.unlistDeletedKeys()
 	for k := range a.activeKeys.iterateValues() {
 		if k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {

@@ -242,6 +242,7 @@ func (a *Agent) writeShard() {
 	a.isShardDirty, a.writingShard = false, shard
 	a.writeOwnRecord(record.ShardKey, a.shardVersion, shard, func(version kv.Version) {
 		a.shardWriteDurations = [2]time.Duration{a.now - startedAt, a.shardWriteDurations[0]}
+		a.shardStoredAt = a.now
 		previousPins := a.storedShard.SnapshotPins
 		a.storedShard, a.shardVersion, a.writingShard = shard, version, nil
 		a.collectReleasedPins(previousPins)

@@ -22,7 +22,11 @@ type preImageWrite struct {
 }
 
 // preImageCollector keeps at most one scan of the pre-images in progress.
-type preImageCollector struct{ isCollectingPreImages, isPreImageScanDue bool }
+type preImageCollector struct {
+	preImageScan *scan
+	// hasSkippedPreImage makes reclaimSpace repeat the scan.
+	isPreImageScanDue, hasSkippedPreImage bool
+}
 
 // waitForPreImage implements S2. It reports whether k must not fold yet, and if so marks k as
 // changed when it may. Committed versions are readable unfolded, so no request waits for this.
@@ -102,15 +106,17 @@ func (w *preImageWrite) makeProgress() {
 
 // collectPreImages deletes the pre-images of released snapshots (S6).
 func (a *Agent) collectPreImages() {
-	if a.isPreImageScanDue = a.isCollectingPreImages; a.isPreImageScanDue {
+	if a.isPreImageScanDue = a.preImageScan != nil; a.isPreImageScanDue {
 		return
 	}
-	a.isCollectingPreImages = true
-	a.startScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, preImagePageIntervals*a.config.ScanPageInterval, a.visitPreImage, func() {
-		if a.isCollectingPreImages = false; a.isPreImageScanDue {
+	a.hasSkippedPreImage = false
+	a.preImageScan = a.newScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, a.visitPreImage, func() {
+		if a.preImageScan = nil; a.isPreImageScanDue {
 			a.collectPreImages()
 		}
 	})
+	a.preImageScan.pageInterval = preImagePageIntervals * a.config.ScanPageInterval
+	a.preImageScan.readPage()
 }
 
 func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
@@ -120,11 +126,14 @@ func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
 		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
 	case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || snapshotTs > a.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
 		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
-	case !s.waitUntilListed(key): // Its tombstone may have left the cache (S4).
-		return false
-	default:
+	// The key's tombstone may have left the cache (S4). A store that is low on space refuses the intent record that would list it.
+	case s.waitUntilListed(key) || a.isLowOnSpace && s.pins[key].isLoaded && !s.pins[key].hasTombstone():
 		a.countPath(pathPreImageDeleted)
 		s.deleteEntry(entry, nil)
+	case a.isLowOnSpace && s.pins[key].isLoaded && s == a.preImageScan:
+		a.hasSkippedPreImage = true
+	default:
+		return false
 	}
 	return true
 }

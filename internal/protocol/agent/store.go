@@ -28,6 +28,8 @@ type completion struct {
 	key       *keyState
 	// isRepeated reports that an earlier copy of the operation has no result, and may still apply.
 	isRepeated bool
+	// failureCount belongs to retryWrite.
+	failureCount uint32
 }
 
 // operationList holds operations that are repeated unchanged until the store gives a result.
@@ -46,8 +48,7 @@ func (l *operationList) addOperation(operation kv.Operation, done completion) {
 type storeQueue struct {
 	queuedReads, queuedWrites operationList
 	queuedChecks              []*task
-	// retriedDeletions are kept from other writes, which a store that is low on space refuses.
-	retriedDeletions operationList
+	lowSpaceState
 	// queuedLargeWrites are submitted one batch at a time, so a small write finds at most one ahead of it in the shard's log.
 	queuedLargeWrites operationList
 	hasLargeBatch     bool
@@ -115,6 +116,7 @@ func (a *Agent) submitBatches() {
 	a.submitOperations(&a.queuedReads, false)
 	a.submitOperations(&a.queuedWrites, true)
 	a.submitOperations(&a.retriedDeletions, true)
+	a.submitOperations(&a.retriedShardWrite, true)
 	if large := &a.queuedLargeWrites; len(large.operations) > 0 && !a.hasLargeBatch {
 		a.hasLargeBatch = true
 		end := a.submitNextBatch(large, 0, true)
@@ -157,9 +159,9 @@ func (a *Agent) submitQueuedBatch(queue *operationList, operations []kv.Operatio
 		for index, operation := range operations {
 			operation.Headroom = nil // The store may still be using it.
 			completions[index].isRepeated = true
-			if operation.Kind == kv.CompareAndDelete {
-				a.retriedDeletions.addOperation(operation, completions[index])
-			} else if operation.Kind != kv.GetRelaxed || !a.abandonLoad(completions[index].key) {
+			if operation.Kind != kv.GetRelaxed {
+				a.retryWrite(queue, operation, completions[index])
+			} else if !a.abandonLoad(completions[index].key) {
 				queue.addOperation(operation, completions[index])
 			}
 		}

@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// fillStore pins a snapshot, stores keyCount pre-images of deleted keys, and then refuses writes as a full etcd does.
+// A refused write shares the batch of the next shard record.
+func (h *harness) fillStore(keyCount int) (snapshotTs hlc.Timestamp) {
+	snapshotTs = h.agent.clock.Read() + hlc.ConvertDuration(time.Second)
+	h.sendPinAction(message.SnapshotRequest_PIN, snapshotTs)
+	h.advanceTime(3 * time.Second)
+	for index := range keyCount {
+		key := fmt.Sprint("key", index)
+		h.agent.encodeAndWriteRecord(record.GetPreImageKey(snapshotTs, key), 0, &record.Item{Key: key}, func(kv.Result) {})
+		h.agent.encodeAndWriteRecord(record.GetDataKey(key), 0, &record.Data{Epoch: 1, BaseTs: snapshotTs + hlc.ConvertDuration(time.Minute)}, func(kv.Result) {})
+	}
+	h.runUntilIdle()
+	h.failBatches(func(write kv.Operation) bool { return write.Kind == kv.CompareAndSwap && write.Key != record.ShardKey })
+	h.agent.writeRecord("new", 0, []byte("value"), func(kv.Result) {})
+	h.agent.isShardDirty = true
+	return snapshotTs
+}
+
+func (h *harness) sendPinAction(action message.SnapshotRequest_Action, snapshotTs hlc.Timestamp) {
+	request := &message.SnapshotRequest{Action: action, SnapshotTs: snapshotTs, LeaseMs: 3_600_000}
+	t1.sendMessage(&message.Message{Body: &message.Message_Snapshot{Snapshot: request}}).run(h)
+}
+
+func (h *harness) countRecords(prefix string) (recordCount int) {
+	h.store.Scan(0, kv.ScanRequest{Start: prefix, Limit: 1000}, func(page kv.ScanResult, _ error) {
+		for _, entry := range page.Entries {
+			if strings.HasPrefix(entry.Key, prefix) {
+				recordCount++
+			}
+		}
+	})
+	return recordCount
+}
+
+func TestFullStoreReleasesAPinAndDeletesItsPreImages(t *testing.T) {
+	h := newHarness(func(config *Config) { config.ScanPageSize, config.HistoryRetention = 2, 30*time.Second })
+	h.agent.encodeAndWriteRecord(record.GetDataKey("key5"), 0, &record.Data{Epoch: 1, BaseTs: 1, Exists: true}, func(kv.Result) {})
+	h.sendPinAction(message.SnapshotRequest_RELEASE, h.fillStore(6))
+	h.advanceTime(15 * time.Second)
+	require.Equal(t, 5, h.countRecords(record.PreImageKeyPrefix), "only a tombstone that no intent record lists needs its pre-image")
+	h.advanceTime(2 * time.Minute)
+	require.Zero(t, h.countRecords(record.PreImageKeyPrefix))
+	require.Equal(t, 1, h.countRecords(record.DataKeyPrefix))
+}
+
+func TestPinYieldsToAFullStoreOnlyIfItHasPreImages(t *testing.T) {
+	for keyCount := range 2 {
+		h := newHarness(nil)
+		snapshotTs := h.fillStore(keyCount)
+		h.advanceTime(25 * time.Second)
+		require.True(t, hasPin(h.agent.storedShard, snapshotTs))
+		h.advanceTime(15 * time.Second)
+		require.Equal(t, keyCount == 0, hasPin(h.agent.storedShard, snapshotTs))
+	}
+}
+
+func TestPinOutlastsAnOutageOfTheStore(t *testing.T) {
+	h := newHarness(nil)
+	snapshotTs := h.fillStore(1)
+	h.failBatches(func(kv.Operation) bool { return true })
+	h.advanceTime(2 * time.Minute)
+	h.agent.environment = h
+	h.advanceTime(10 * time.Second)
+	require.True(t, hasPin(h.agent.storedShard, snapshotTs))
+}
