@@ -94,7 +94,7 @@ func (c *upCommand) checkFlags() error {
 	if c.DataDir == "" {
 		return errors.New("--data-dir is empty")
 	}
-	config, err := topology.Load(filepath.Join(c.DataDir, topology.FileName))
+	config, err := localcluster.LoadConfig(c.DataDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(
 			checkFlagMinimum("storage-nodes", c.StorageNodes, topology.ReplicaCount),

@@ -82,7 +82,7 @@ func newCluster() *topology.Config {
 func runWithNodes(t *testing.T, test func(t *testing.T, nodes []*testNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		store, cluster := memory.NewStore(1), newCluster()
-		require.NoError(t, initializeStore(t.Context(), store, cluster))
+		require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
 		nodes := make([]*testNode, 3)
 		for rank := range nodes {
 			nodes[rank] = &testNode{cluster: cluster}
@@ -188,11 +188,10 @@ func TestWrongStoreIsRefused(t *testing.T) {
 	require.ErrorIs(t, VerifyStore(t.Context(), store, cluster), ErrWrongStore)
 	require.ErrorIs(t, readShard(), kv.ErrUnavailable)
 
-	require.NoError(t, initializeStore(t.Context(), store, cluster))
+	require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
 	require.NoError(t, VerifyStore(t.Context(), store, cluster))
 	require.NoError(t, readShard())
-	require.ErrorContains(t, initializeStore(t.Context(), store, cluster), "already initialized")
-	require.ErrorContains(t, initializeStore(t.Context(), store, newCluster()), "belongs to cluster "+cluster.ClusterID)
+	require.ErrorContains(t, initializeStore(t.Context(), store, t.TempDir(), newCluster()), "belongs to cluster "+cluster.ClusterID)
 	cluster.ShardCount = 2
 	_, _, err := readRecord(t.Context(), store, cluster, 0)
 	require.ErrorContains(t, err, "shard 0 of 2 was initialized as shard 0 of 1")

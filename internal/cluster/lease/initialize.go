@@ -4,65 +4,97 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/google/uuid"
 
+	"jubilee.example/jubilee/internal/base/atomicfile"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
 
-// CreateCluster writes the files of a new cluster to directory, and assigns the shards of an empty
-// store to it. secrets are further files of the credentials directory. After a failure, no file remains.
+// PendingIDFileName holds the cluster ID from before CreateCluster writes to the store until the cluster's files are complete.
+const PendingIDFileName = "pending-cluster-id"
+
+// CreateCluster assigns the shards of an empty store to a new cluster, and then writes its files to directory. secrets are further
+// files of the credentials directory. After a failure or a crash, a call with the same directory continues with the same cluster.ClusterID.
 func CreateCluster(ctx context.Context, store kv.Store, directory string, cluster *topology.Config, secrets map[string][]byte) error {
-	return writeClusterFiles(directory, cluster, secrets, func() error { return initializeStore(ctx, store, cluster) })
+	for _, name := range []string{topology.FileName, cluster.CredentialsDirectory} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return fmt.Errorf("create %s: %w", filepath.Join(directory, name), fs.ErrExist)
+		}
+	}
+	if err := initializeStore(ctx, store, directory, cluster); err != nil {
+		return fmt.Errorf("initialize the store: %w", err)
+	}
+	if err := writeClusterFiles(directory, cluster, secrets); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(filepath.Join(directory, PendingIDFileName)), atomicfile.SyncDirectory(directory))
 }
 
 // RecreateFiles is CreateCluster for a store whose shards all belong to cluster already. It writes nothing to the store.
 func RecreateFiles(ctx context.Context, store kv.Store, directory string, cluster *topology.Config, secrets map[string][]byte) error {
-	return writeClusterFiles(directory, cluster, secrets, func() error {
-		return visitShards(cluster.ShardCount, func(shard int) error {
-			_, _, err := readRecord(ctx, store, cluster, shard)
-			return err
-		})
-	})
+	if err := visitShards(cluster.ShardCount, func(shard int) error {
+		_, _, err := readRecord(ctx, store, cluster, shard)
+		return err
+	}); err != nil {
+		return fmt.Errorf("verify the store: %w", err)
+	}
+	return writeClusterFiles(directory, cluster, secrets)
 }
 
-func writeClusterFiles(directory string, cluster *topology.Config, secrets map[string][]byte, prepareStore func() error) error {
+func writeClusterFiles(directory string, cluster *topology.Config, secrets map[string][]byte) error {
 	configPath, err := credentials.InitializeCluster(directory, cluster)
 	if err != nil {
 		return err
 	}
 	credentialsDirectory := filepath.Join(directory, cluster.CredentialsDirectory)
-	if err = credentials.AddFiles(credentialsDirectory, secrets); err == nil {
-		err = prepareStore()
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("initialize the store: %w", err), os.Remove(configPath), os.RemoveAll(credentialsDirectory))
+	if err := credentials.AddFiles(credentialsDirectory, secrets); err != nil {
+		return errors.Join(err, os.Remove(configPath), os.RemoveAll(credentialsDirectory))
 	}
 	return nil
 }
 
-// initializeStore assigns the shards of an empty store to a new cluster. It overwrites nothing, and
-// writes nothing unless every shard is reachable and empty.
-func initializeStore(ctx context.Context, store kv.Store, cluster *topology.Config) error {
+// initializeStore assigns the shards of an empty store to a new cluster. It writes nothing unless every shard is
+// reachable, and is empty or has a lease record of the pending ID in directory that no agent has ever acquired.
+func initializeStore(ctx context.Context, store kv.Store, directory string, cluster *topology.Config) error {
+	idPath := filepath.Join(directory, PendingIDFileName)
+	if pendingID, err := os.ReadFile(idPath); err == nil {
+		cluster.ClusterID = string(pendingID)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	clusterID, err := uuid.Parse(cluster.ClusterID)
+	if err != nil {
+		return fmt.Errorf("%s: %w", idPath, err)
+	}
+	versions := make([]kv.Version, cluster.ShardCount)
 	if err := visitShards(cluster.ShardCount, func(shard int) error {
-		result, err := executeOperation(ctx, store, shard, kv.Operation{Kind: kv.Get, Key: storeKey})
-		if err == nil && result.Version != 0 {
-			if _, err = decodeRecord(cluster, shard, result); err == nil {
-				err = fmt.Errorf("%w: shard %d is already initialized", ErrWrongStore, shard)
-			}
+		current, version, err := readRecord(ctx, store, cluster, shard)
+		switch versions[shard] = version; {
+		case current.ClusterID == clusterID && current.Term == 0, version == 0 && errors.Is(err, ErrWrongStore):
+			return nil
+		case err == nil:
+			return fmt.Errorf("%w: shard %d is already initialized", ErrWrongStore, shard)
 		}
 		return err
 	}); err != nil {
 		return err
 	}
+	if err := atomicfile.CreateDirectory(directory); err != nil {
+		return err
+	}
+	if err := atomicfile.Write(idPath, []byte(cluster.ClusterID)); err != nil {
+		return err
+	}
 	return visitShards(cluster.ShardCount, func(shard int) error {
-		initial := leaseRecord{FormatVersion: formatVersion, ClusterID: uuid.MustParse(cluster.ClusterID), Shard: uint32(shard), ShardCount: uint32(cluster.ShardCount)}
-		for _, creation := range []kv.Operation{{Kind: kv.CompareAndSwap, Key: record.ShardKey, Value: record.Encode(&record.Shard{})}, initial.newSwap(0)} {
+		initial := leaseRecord{FormatVersion: formatVersion, ClusterID: clusterID, Shard: uint32(shard), ShardCount: uint32(cluster.ShardCount)}
+		for _, creation := range []kv.Operation{{Kind: kv.CompareAndSwap, Key: record.ShardKey, Value: record.Encode(&record.Shard{})}, initial.newSwap(versions[shard])} {
 			if _, err := executeOperation(ctx, store, shard, creation); err != nil {
 				return err
 			}

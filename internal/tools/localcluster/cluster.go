@@ -26,6 +26,7 @@ import (
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/bootstrap"
+	"jubilee.example/jubilee/internal/cluster/lease"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
@@ -161,7 +162,7 @@ func (c *Cluster) lockDirectory(ctx context.Context) (err error) {
 // that a failed start can be repeated with other ports.
 func (c *Cluster) loadConfig(ctx context.Context) error {
 	c.ConfigPath = filepath.Join(c.Directory, topology.FileName)
-	config, err := topology.Load(c.ConfigPath)
+	config, err := LoadConfig(c.Directory)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
 		config, err = c.newConfig()
@@ -177,16 +178,16 @@ func (c *Cluster) loadConfig(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := errors.Join(os.RemoveAll(filepath.Join(c.Directory, creationMarkerName)), atomicfile.SyncDirectory(c.Directory)); err != nil {
-		return err
-	}
 	if c.Config, err = topology.Load(c.ConfigPath); err != nil {
 		return err
 	}
-	if isNew && c.Config.Store == nil {
+	if hasFile(c.Directory, creationMarkerName) && c.Config.Store == nil {
 		if err := bootstrap.CreatePermit(c.Config.CredentialsDirectory); err != nil {
 			return err
 		}
+	}
+	if err := errors.Join(os.RemoveAll(filepath.Join(c.Directory, creationMarkerName)), atomicfile.SyncDirectory(c.Directory)); err != nil {
+		return err
 	}
 	c.APIToken, err = credentials.LoadAPIToken(c.Config)
 	return err
@@ -195,11 +196,25 @@ func (c *Cluster) loadConfig(ctx context.Context) error {
 // creationMarkerName exists from before the credentials are created until before the first node starts.
 const creationMarkerName = "creating"
 
-// createFiles writes the credentials and cluster.yaml. It replaces the credentials of an interrupted creation.
+func hasFile(directory, name string) bool {
+	_, err := os.Lstat(filepath.Join(directory, name))
+	return err == nil
+}
+
+// LoadConfig reads the cluster.yaml in directory. The error matches fs.ErrNotExist also after an interrupted creation.
+func LoadConfig(directory string) (*topology.Config, error) {
+	path := filepath.Join(directory, topology.FileName)
+	if info, err := os.Stat(path); err == nil && hasFile(directory, creationMarkerName) && (info.Size() == 0 || hasFile(directory, lease.PendingIDFileName)) {
+		return nil, fs.ErrNotExist
+	}
+	return topology.Load(path)
+}
+
+// createFiles writes the credentials and cluster.yaml. It replaces those of an interrupted creation.
 func (c *Cluster) createFiles(ctx context.Context, config *topology.Config) (err error) {
 	markerPath, credentialsPath := filepath.Join(c.Directory, creationMarkerName), filepath.Join(c.Directory, config.CredentialsDirectory)
 	if _, err = os.Lstat(markerPath); err == nil {
-		err = os.RemoveAll(credentialsPath)
+		err = errors.Join(os.RemoveAll(c.ConfigPath), os.RemoveAll(credentialsPath))
 	} else if _, err = os.Lstat(credentialsPath); errors.Is(err, fs.ErrNotExist) {
 		err = atomicfile.Write(markerPath, nil)
 	}

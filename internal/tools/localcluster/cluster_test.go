@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/cluster/lease"
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -25,5 +27,25 @@ func TestOnlyAnInterruptedCreationIsReplaced(t *testing.T) {
 	require.NoError(t, os.Remove(c.ConfigPath))
 	for range 2 {
 		require.ErrorIs(t, c.loadConfig(t.Context()), os.ErrExist, "the credentials of a cluster that has run must remain")
+	}
+}
+
+func TestCreationIsRepeatedUntilItsFilesAreComplete(t *testing.T) {
+	for _, emptyFileName := range []string{topology.FileName, lease.PendingIDFileName} {
+		c, callCount := &Cluster{Directory: t.TempDir()}, 0
+		c.options.Initialize = func(_ context.Context, directory string, config *topology.Config) error {
+			_, err := credentials.InitializeCluster(directory, config)
+			if callCount++; callCount == 1 {
+				require.NoError(t, os.WriteFile(filepath.Join(directory, emptyFileName), nil, 0o600))
+				return context.Canceled
+			}
+			return err
+		}
+		require.ErrorIs(t, c.loadConfig(t.Context()), context.Canceled)
+		for range 2 {
+			require.NoError(t, c.loadConfig(t.Context()))
+			require.Equal(t, 2, callCount)
+		}
+		require.NoError(t, c.Close())
 	}
 }

@@ -1,0 +1,58 @@
+package lease
+
+import (
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/memory"
+)
+
+// interruptedStore applies remainingCount more batches. The last of them loses its reply.
+type interruptedStore struct {
+	kv.Store
+	remainingCount atomic.Int64
+}
+
+func (s *interruptedStore) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	switch remainingCount := s.remainingCount.Add(-1); {
+	case remainingCount > 0:
+		s.Store.Submit(shard, batch, done)
+	case remainingCount == 0:
+		s.Store.Submit(shard, batch, func([]kv.Result, error) { done(nil, kv.ErrUnavailable) })
+	default:
+		done(nil, kv.ErrUnavailable)
+	}
+}
+
+func TestCreationIsRepeatableAfterAnInterruptionAtEachRequest(t *testing.T) {
+	for requestCount := 1; ; requestCount++ {
+		store, directory := &interruptedStore{Store: memory.NewStore(3)}, t.TempDir()
+		createCluster := func(store kv.Store, directory string, shardCount int) error {
+			cluster := newCluster()
+			cluster.ShardCount = shardCount
+			return CreateCluster(t.Context(), store, directory, cluster, nil)
+		}
+		store.remainingCount.Store(int64(requestCount))
+		if createCluster(store, directory, 2) == nil {
+			return
+		}
+		require.NoError(t, createCluster(store.Store, directory, 1+requestCount%3), "request %d", requestCount)
+		cluster, err := topology.Load(filepath.Join(directory, topology.FileName))
+		require.NoError(t, err)
+		require.NoError(t, VerifyStore(t.Context(), store.Store, cluster))
+		require.ErrorIs(t, createCluster(store.Store, t.TempDir(), 2), ErrWrongStore)
+		require.ErrorIs(t, createCluster(store, directory, 2), fs.ErrExist)
+	}
+}
+
+func TestAcquiredLeaseIsNeverInitializedAgain(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		require.ErrorContains(t, initializeStore(t.Context(), nodes[0], t.TempDir(), nodes[0].cluster), "already initialized")
+	})
+}
