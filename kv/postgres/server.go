@@ -27,8 +27,8 @@ const (
 )
 
 // sessionSQL fixes the isolation level, and plans each statement once, as index lookups, although
-// the table may be empty at that time.
-const sessionSQL = `SET default_transaction_isolation = 'read committed'; SET plan_cache_mode = force_generic_plan;
+// the table may be empty at that time. handleNotice needs warnings.
+const sessionSQL = `SET client_min_messages = warning; SET default_transaction_isolation = 'read committed'; SET plan_cache_mode = force_generic_plan;
 	SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off`
 
 // timeoutSQL makes the server end the work of an agent that has paused or vanished in the middle of a batch.

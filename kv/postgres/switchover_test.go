@@ -108,6 +108,7 @@ func TestFailoverThatLosesOneWriteIsDetected(t *testing.T) {
 func TestCanceledWaitForTheStandbyIsNoAcknowledgment(t *testing.T) {
 	t.Parallel()
 	primary, standby, config := startSynchronousPair(t)
+	changeSetting(t, primary, "client_min_messages", "error")
 	store, completion := openStore(t, config), make(chan error, 1)
 	require.NoError(t, executeOperation(store, kv.Get))
 	standby.Crash()
