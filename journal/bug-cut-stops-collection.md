@@ -29,6 +29,7 @@ key with a version of an attempt that another key keeps listed. The marks are sa
    duplicate, with a higher prepareTs. So the version is not covered, and the CAS of G6 finds the record changed.
 
 The cost is one more write per marked version, and a new field in the data record. Earlier releases would ignore it, and refuse the data directory and the lease record.
+An agent of theirs that is still running needs neither to take a shard back, so a shard record that lists marked versions also has format version 2.
 resolvedTs still stops if more than 16,384 attempts on one shard wait for cut-off shards.
 
 ## Test

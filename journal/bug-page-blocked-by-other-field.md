@@ -1,13 +1,15 @@
 # One blocked field makes every page of its item unreadable
 
-State: open after an attempt.
+State: impossible.
 
 Found by a model testing cut-off shards. While one member's write had an unreachable status shard, a page of other members failed. So did a read with `RequireKeyExists` on the list.
 
-**Cause.** Both selections return the item's version, which depends on the outcome of every write.
+**Cause.** Both selections returned the item's version, which is its largest commitTs, and so refreshed every write.
 
-**Attempt.** A read now evaluates conditions on existence without the version, so those are served. The simulation's oracle checks them as it does the existence in a read of named fields.
+**Fixed parts.** A read evaluates conditions on existence without the version. A page or the metadata is served once any write of the item has committed above the blocked version's maxCommitTs,
+as the next write does (C2): the version is then the same for both outcomes. The page must not reach the blocked name, even if every undecided deletion commits.
 
-**Still open.** A page returns an exact version, which callers can compare between pages. It could be served only with a version that may be outdated, so it still fails, naming the shard. A read of named fields works.
+**Impossible part.** Let the blocked write W be the item's last. In one execution its status shard commits W and acknowledges it with version V, and is cut off, as is the writer, before any Resolve arrives. In another,
+both are cut off before the commit. The reachable nodes have received the same messages. The page must have version V in the first (P1), and the earlier version in the second (P2). So it fails, naming the shard. A read of named fields works.
 
-**Tests.** `TestExistenceIsReadableBesideBlockedField`, and `TestPageIsReadableBesideBlockedField`, which is expected to fail.
+**Tests.** `TestExistenceIsReadableBesideBlockedField`, `TestPageIsReadableBesideBlockedFieldAfterLaterWrite`, and `TestPageIsReadableBesideBlockedField`, which is expected to fail.

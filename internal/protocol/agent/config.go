@@ -2,6 +2,8 @@ package agent
 
 import "time"
 
+const maxIDFutureTolerance = 10 * time.Minute
+
 // Config holds the parameters of an Agent. Safety depends on none of the durations and limits.
 type Config struct {
 	Shard, ShardCount int
@@ -20,6 +22,8 @@ type Config struct {
 	IDRetention time.Duration
 	// IDFutureTolerance is how far the time in an ID may exceed the ID time.
 	IDFutureTolerance time.Duration
+	// ImportGracePeriod is how long after its time importHorizon may wait for the commits of older IDs (S10).
+	ImportGracePeriod time.Duration
 	// CeilingLookahead is how far ceilingTs is raised above the clock (O2). It must exceed GuardWindow.
 	CeilingLookahead time.Duration
 	// GuardWindow is the lifetime of the guard of a first attempt (C3). Later attempts get more.
@@ -95,7 +99,8 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		GetOwnEstimateMs:         func() int64 { return 0 },
 		RaiseMinIDTimeMs:         func(timeMs int64) int64 { return timeMs },
 		IDRetention:              idRetention,
-		IDFutureTolerance:        min(max(idRetention, time.Minute), 10*time.Minute),
+		IDFutureTolerance:        min(max(idRetention, time.Minute), maxIDFutureTolerance),
+		ImportGracePeriod:        10 * time.Second,
 		CeilingLookahead:         time.Second,
 		GuardWindow:              400 * time.Millisecond,
 		CommitWindow:             1500 * time.Millisecond,

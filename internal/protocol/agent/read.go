@@ -233,10 +233,11 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 			footprint = &whole
 		}
 		var shared **refresh
-		if footprint.IsWhole() && !isReadAt {
+		isSkipped := r.selectIrrelevantVersions(k, r.body.Keys[index])
+		if footprint.IsWhole() && !isReadAt && isSkipped == nil {
 			shared = &k.readRefresh
 		}
-		r.awaitVersions(k, footprint, nil, shared)
+		r.awaitVersions(k, footprint, isSkipped, shared)
 	}
 }
 

@@ -125,7 +125,7 @@ func (r *idRestore) storeRecord(decided *record.DecidedId) bool {
 	return false
 }
 
-// idExpiry raises importHorizon (S10). It waits for that time, so that the IDs of other clients remain valid.
+// idExpiry raises importHorizon (S10). It waits until that expires no commit in progress.
 type idExpiry struct {
 	request
 	horizonMs int64
@@ -135,7 +135,7 @@ func (r *idExpiry) releaseResources() {}
 
 func (r *idExpiry) makeProgress() {
 	switch a := r.agent; {
-	case a.environment.GetClusterTimeMs() < max(r.horizonMs, 1):
+	case r.mayExpireLiveCommit():
 		r.hasWaited = true
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval)
 	case a.storedShard.ImportHorizonMs < r.horizonMs:
@@ -146,10 +146,31 @@ func (r *idExpiry) makeProgress() {
 	}
 }
 
+// mayExpireLiveCommit reports whether a client may be committing an ID below horizonMs. The first part of ImportGracePeriod
+// covers the IDs that are in transit, and the rest those with a recently used status record.
+func (r *idExpiry) mayExpireLiveCommit() bool {
+	const transitDivisor = 10
+	a := r.agent
+	ageMs, graceMs := a.environment.GetClusterTimeMs()-max(r.horizonMs, 1), a.config.ImportGracePeriod.Milliseconds()
+	if ageMs < graceMs/transitDivisor || ageMs >= graceMs {
+		return ageMs < graceMs
+	}
+	for status := range a.statuses.iterateValues() {
+		if status.isUndecidedBelow(r.horizonMs) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayBeImported reports whether the ID of a loaded status is undecided here, and an import may have brought its writes (S10).
 func (a *Agent) mayBeImported(status *statusState) bool {
-	isDecided := status.record.GetState() == record.Status_COMMITTED || status.record.GetAttemptNumber() == record.FinalAttemptNumber
-	return status.id.GetTimeMs() < a.storedShard.ImportHorizonMs && !isDecided
+	return status.isUndecidedBelow(a.storedShard.ImportHorizonMs)
+}
+
+func (s *statusState) isUndecidedBelow(horizonMs int64) bool {
+	isDecided := s.record.GetState() == record.Status_COMMITTED || s.record.GetAttemptNumber() == record.FinalAttemptNumber
+	return s.id.GetTimeMs() < horizonMs && !isDecided
 }
 
 // isSettleRequest reports whether m aborts a whole ID, which an incomplete restore may still have to store as committed.

@@ -60,10 +60,17 @@ func (a *Agent) getExpiryTimeMs() int64 {
 	if clusterTimeMs == 0 {
 		return 0
 	}
-	if horizonMs := a.proposedShard.IdHorizonMs; horizonMs > clusterTimeMs+2*a.config.IDFutureTolerance.Milliseconds() {
+	if horizonMs := a.proposedShard.IdHorizonMs; horizonMs > clusterTimeMs+2*a.config.IDFutureTolerance.Milliseconds() && !a.hasRestoreHorizon(clusterTimeMs) {
 		minTimeMs = horizonMs + a.config.IDRetention.Milliseconds()
 	}
 	return max(clusterTimeMs, a.config.RaiseMinIDTimeMs(minTimeMs))
+}
+
+// hasRestoreHorizon reports whether a restore has set idHorizon, no further ahead than it can with correct clocks (S7).
+// That restore has told the operator from which time IDs are valid.
+func (a *Agent) hasRestoreHorizon(clusterTimeMs int64) bool {
+	horizonMs := a.proposedShard.IdHorizonMs
+	return horizonMs <= a.proposedShard.RestoreTimeMs && horizonMs <= clusterTimeMs+2*maxIDFutureTolerance.Milliseconds()
 }
 
 // estimateIDTimeMs replaces getIDTimeMs while there is no cluster time. Either estimate alone can be far behind.

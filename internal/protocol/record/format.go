@@ -6,8 +6,11 @@ import (
 	"fmt"
 )
 
-// FormatVersion is the first byte of every stored value.
-const FormatVersion = 1
+// The first byte of every stored value is its format version. FormatVersion is the highest.
+const (
+	baseFormatVersion = 1
+	FormatVersion     = 2
+)
 
 // Store keys begin with one byte that gives the type of the record. The keys of a type are in the
 // range [prefix, end). Package placement uses the key "m", and package lease the key "l".
@@ -38,11 +41,23 @@ func Encode(r Record) []byte {
 func EncodeWithHeadroom(r Record, headroomBytes int) (headroom, value []byte) {
 	buffer := make([]byte, headroomBytes+1+r.SizeVT())
 	headroom, value = buffer[:headroomBytes], buffer[headroomBytes:]
-	value[0] = FormatVersion
+	value[0] = selectFormatVersion(r)
 	if _, err := r.MarshalToSizedBufferVT(value[1:]); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", r, err))
 	}
 	return headroom, value
+}
+
+// selectFormatVersion returns the lowest version whose readers understand r. Those of version 1 would
+// remove the marked versions that a shard record lists (G6, G11).
+func selectFormatVersion(r Record) byte {
+	shard, _ := r.(*Shard)
+	for _, entry := range shard.GetResolvedState().GetUnresolvedVersions() {
+		if entry.Key == "" {
+			return FormatVersion
+		}
+	}
+	return baseFormatVersion
 }
 
 // Decode parses a stored value into r, which keeps no reference to value.
@@ -57,8 +72,8 @@ func decodeValue(value []byte, r Record, unmarshal func([]byte) error) error {
 	if len(value) == 0 {
 		return fmt.Errorf("decode %T: value is empty", r)
 	}
-	if value[0] != FormatVersion {
-		return fmt.Errorf("decode %T: format version %d is not the supported version %d", r, value[0], FormatVersion)
+	if value[0] < baseFormatVersion || value[0] > FormatVersion {
+		return fmt.Errorf("decode %T: format version %d is outside the supported versions %d to %d", r, value[0], baseFormatVersion, FormatVersion)
 	}
 	if err := unmarshal(value[1:]); err != nil {
 		return fmt.Errorf("decode %T: %w", r, err)

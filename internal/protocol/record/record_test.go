@@ -25,7 +25,7 @@ func TestMoveToShardKeepsTimeAndValidity(t *testing.T) {
 func TestDecodeNamesBothFormatVersions(t *testing.T) {
 	value := Encode(&Status{State: Status_COMMITTED})
 	value[0] = 9
-	require.ErrorContains(t, Decode(value, &Status{}), "format version 9 is not the supported version 1")
+	require.ErrorContains(t, Decode(value, &Status{}), "format version 9 is outside the supported versions 1 to 2")
 }
 
 func FuzzDecode(f *testing.F) {

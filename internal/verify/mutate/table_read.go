@@ -1,12 +1,16 @@
 package main
 
 var readMutations = []mutation{
+	newMutation("R1.pageVersion", "TestPageIsReadableBesideBlockedField", "protocol/agent/blockedpage.go",
+		"v.commitsBelow(state.Version) && ", ""),
+	newMutation("R1.pageNames", "TestPageIsReadableBesideBlockedFieldAfterLaterWrite", "protocol/agent/blockedpage.go",
+		"!v.Footprint.Overlaps(&selected)", "!selected.IsWhole()"),
 	newMutation("R5.pageDifferenceTail", "pages", "protocol/agent/difference.go",
 		"state.GetEntry(name) == nil && len(entries) > 0", "false"),
 	newMutation("R5.pageDifferenceEnd", "pages", "protocol/writer/snapshot.go",
 		"state.Entries[:end], true", "state.Entries[:max(end, len(state.Entries))], true"),
 	newMutation("R1.refresh", "all", "protocol/agent/read.go",
-		"r.awaitVersions(k, footprint, nil, shared)", "_ = shared"),
+		"r.awaitVersions(k, footprint, isSkipped, shared)", "_ = shared"),
 	newMutation("R1.refreshAboveR", "TestRaceVersionAboveCeilingMovesNextOwnersClock", "protocol/agent/keyload.go",
 		"a.clock.Observe(max(stored.PrepareTs, stored.CommitTs))", "a.clock.Observe(stored.CommitTs)"),
 	newMutation("R1.afterArrival", "all", "protocol/agent/agent.go",
@@ -16,7 +20,7 @@ var readMutations = []mutation{
 	newMutation("R1.sharedRefresh", "all", "protocol/agent/refresh.go",
 		" && (*shared).timestamp == r.refreshTs", ""),
 	newMutation("R1.sharedWholeOnly", "all", "protocol/agent/read.go",
-		"if footprint.IsWhole() && !isReadAt {", "if !isReadAt {"),
+		"if footprint.IsWhole() && !isReadAt && isSkipped == nil {", "if !isReadAt && isSkipped == nil {"),
 	newMutation("R1.masks", "all", "protocol/agent/version.go",
 		"slices.Delete(k.undecidedMasks, index, index+1)", "k.undecidedMasks[:len(k.undecidedMasks)-1]"),
 	newMutation("R1.wholeUndecided", "TestRaceUndecidedDeletionMakesExistenceDependOnOtherFields", "protocol/agent/read.go",

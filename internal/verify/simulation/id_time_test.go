@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"
@@ -39,6 +40,16 @@ func TestCollectionResumesAfterClocksThatWereAheadAreCorrected(t *testing.T) {
 		s.requireCounters(2, 2)
 		s.runFor(2 * clockError)
 		s.NoError(s.startCommit(s.addClient(), s.newIncrement())().Err, "an ID with the wall time")
+	}, shortenFutureTolerance)
+}
+
+func TestIDHorizonOfRestoreWaitsForTheClusterTime(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		horizonMs := s.getWallTimeMs() + 5000
+		s.sendRestoreRequest(message.SnapshotRequest_BEGIN_RESTORE, 0, horizonMs)
+		s.sendRestoreRequest(message.SnapshotRequest_END_RESTORE, 0, horizonMs)
+		s.runFor(5 * time.Second)
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 1))
 	}, shortenFutureTolerance)
 }
 

@@ -153,6 +153,23 @@ func TestExistenceIsReadableBesideBlockedField(t *testing.T) {
 	})
 }
 
+func TestPageIsReadableBesideBlockedFieldAfterLaterWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		key := s.keys[0]
+		readSelection := func(selection *message.KeyRead) error {
+			c := s.addClient()
+			return startCall(s, c, func(done func(*writer.Read)) { c.readKeys([]*message.KeyRead{selection}, nil, done) })().Err
+		}
+		s.NoError(s.readBesideBlockedField(selectAll(s.keys[1])))
+		s.requireCommit(s.addClient(), setField(key, "d"))
+		s.NoError(readSelection(&message.KeyRead{Key: key, Selection: message.KeyRead_RANGE, Limit: 1}))
+		s.NoError(readSelection(&message.KeyRead{Key: key, Selection: message.KeyRead_RANGE, StartAfter: "c", Limit: 5}))
+		s.NoError(readSelection(&message.KeyRead{Key: key, Selection: message.KeyRead_METADATA}))
+		s.Error(readSelection(&message.KeyRead{Key: key, Selection: message.KeyRead_RANGE, Limit: 2}), "the blocked field may be the next name")
+	}, shortenCommitWindow)
+}
+
+// Without a later write, the version in the page depends on the outcome.
 func TestPageIsReadableBesideBlockedField(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		err := s.readBesideBlockedField([]*message.KeyRead{{Key: s.keys[0], Selection: message.KeyRead_RANGE, Limit: 1}})
