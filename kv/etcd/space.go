@@ -11,10 +11,12 @@ const (
 	// maxQuotaPercent leaves space for other applications: at its quota, etcd refuses all writes until an operator disarms the alarm.
 	// The quota applies to the size of the file, whose free pages can add a quarter to the size in use.
 	maxQuotaPercent = 70
-	// maxUpdateQuotaPercent applies to the replacement of a value by one of at most maxUpdateBytes, and of the lease and
-	// the shard record, whose keys have one byte. Agents need that to delete their garbage.
+	// maxUpdateQuotaPercent applies to the replacement of a value by one of at most maxUpdateBytes, which can resolve its versions.
 	maxUpdateQuotaPercent = 75
 	maxUpdateBytes        = 4 << 10
+	// maxControlQuotaPercent applies to the lease and the shard record, whose keys have one byte. Agents need both to delete
+	// their garbage, also after a burst of writes has exceeded the other limits between two probes.
+	maxControlQuotaPercent = 90
 )
 
 // errLowSpace does not match kv.ErrMisconfigured, because the next compaction can end it.
@@ -36,7 +38,9 @@ func (c *cluster) verifySpace(operation kv.Operation) error {
 	switch {
 	case operation.Kind != kv.CompareAndSwap:
 		return nil
-	case operation.ExpectedVersion != 0 && (len(operation.Value) <= maxUpdateBytes || len(operation.Key) == 1):
+	case operation.ExpectedVersion != 0 && len(operation.Key) == 1:
+		return c.verifyUsage(maxControlQuotaPercent)
+	case operation.ExpectedVersion != 0 && len(operation.Value) <= maxUpdateBytes:
 		return c.verifyUsage(maxUpdateQuotaPercent)
 	}
 	return c.verifyUsage(maxQuotaPercent)

@@ -1,0 +1,24 @@
+package etcd
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"jubilee.example/jubilee/kv"
+)
+
+func TestOnlyLeasesAndShardRecordsAreWrittenAfterABurst(t *testing.T) {
+	c := &cluster{members: []*member{{config: clientv3.Config{Endpoints: []string{"member"}}}}}
+	c.members[0].state.Store(&memberState{usedBytes: 80, quotaBytes: 100})
+	for _, key := range []string{"l", "s"} {
+		require.NoError(t, c.verifySpace(kv.Operation{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: 1}))
+	}
+	// The store has no queues, so the batch must be refused before it can share a call.
+	store, update := &Store{clusters: []*cluster{c}}, kv.Operation{Kind: kv.CompareAndSwap, Key: "data", ExpectedVersion: 1}
+	var refusal error
+	store.Submit(0, kv.Batch{Operations: []kv.Operation{update}}, func(_ []kv.Result, err error) { refusal = err })
+	require.ErrorIs(t, refusal, errLowSpace)
+	require.ErrorIs(t, refusal, kv.ErrUnavailable)
+}
