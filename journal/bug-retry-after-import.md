@@ -10,9 +10,8 @@ State: fixed.
   Safety needs nothing else: refusing a Begin or aborting an attempt is always safe, and agents still learn the true outcome of each attempt.
 - **Rejected.**
   - Raising idHorizon, as a restore does, would delete the outcomes of the target's own transactions.
-  - Expiring IDs at every import would fail the clients with slow clocks, also for files that no cluster wrote.
   - Copying the status records would report a transaction as committed although the import skipped or never reached its items.
   - A separate header line would break every program that expects one item per line.
 - **Cost.** Two exports of the same items differ in that member. An ID of the target's own clients that is older than the export, and still undecided at the import, expires.
-  If the source had IDs from a fast clock, the import waits until their time, at most 11 minutes. A file without the member cannot be told from a dump of another store, and expires nothing.
-- **Tests.** `TestRetryAfterImportDoesNotApplyAgain`, `TestImportWaitsForIDsAheadOfClusterTime`, `TestImportOfOtherFileExpiresNoID`, `TestRaceImportHorizonAbortsPreparedTransaction`.
+  If the source had IDs from a fast clock, the import waits until their time, at most 11 minutes. A file without the member is [another case](bug-retry-after-import-without-horizon.md).
+- **Tests.** `TestRetryAfterImportDoesNotApplyAgain`, `TestImportWaitsForIDsAheadOfClusterTime`, `TestImportOfOtherFileExpiresNoLaterID`, `TestRaceImportHorizonAbortsPreparedTransaction`.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -51,15 +52,13 @@ func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
 	return time.UnixMilli(slices.Max(timesMs) + 1).UTC(), err
 }
 
-// expireIDs raises the importHorizon of every shard to idHorizonMs, unless that is 0. The shards wait until that time (S10).
+// expireIDs raises the importHorizon of every shard to idHorizonMs, or to the present if that is 0. The shards wait until that time (S10).
 func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, options Options) error {
-	if idHorizonMs == 0 {
-		return nil
-	}
 	highest, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_IDS})
 	if err != nil {
 		return err
 	}
+	idHorizonMs = cmp.Or(idHorizonMs, highest.ClusterTimeMs+1) // The file may be an export of an earlier release, or lack its first line.
 	delay := max(time.UnixMilli(idHorizonMs).Sub(time.UnixMilli(highest.ClusterTimeMs)), 0)
 	if delay > unlistedIDLookahead {
 		return fmt.Errorf("%w: id_horizon is %s ahead of the cluster time, limit %s; correct the clocks, or delete that member if no commit will be retried", ErrInvalidInput, delay, unlistedIDLookahead)

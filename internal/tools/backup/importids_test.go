@@ -48,11 +48,11 @@ func TestRetryAfterImportDoesNotApplyAgain(t *testing.T) {
 	require.NoError(t, target.commitRequest(newIncrement(time.Now(), 3)))
 }
 
-func TestImportOfOtherFileExpiresNoID(t *testing.T) {
+func TestImportOfOtherFileExpiresNoLaterID(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
 	c.importLines(generateLines(1))
-	require.NoError(t, c.commitRequest(newIncrement(time.Now().Add(-time.Minute), 0)))
+	require.NoError(t, c.commitRequest(newIncrement(time.Now(), 0)))
 }
 
 func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
@@ -79,13 +79,24 @@ func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
 	require.ErrorContains(t, err, "ahead of the cluster time")
 }
 
-func TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
-	t.Parallel()
-	source, target, increment := startCluster(t, 1), startCluster(t, 1), newIncrement(time.Now(), 0)
+// retryAfterImportWithoutIDHorizon returns the exported lines, and those after the retry of an ID of idTime.
+func retryAfterImportWithoutIDHorizon(t *testing.T, idTime time.Time) (expected, actual string) {
+	source, target, increment := startCluster(t, 1), startCluster(t, 1), newIncrement(idTime, 0)
 	require.NoError(t, source.commitRequest(increment))
-	expected := source.exportLines()
+	expected = source.exportLines()
 	target.importLines(expected)
 	_ = target.commitRequest(increment) // A refusal is right too.
-	actual := target.exportLines()
+	return expected, target.exportLines()
+}
+
+func TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
+	t.Parallel()
+	expected, actual := retryAfterImportWithoutIDHorizon(t, time.Now())
+	require.Equal(t, expected, actual)
+}
+
+func TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
+	t.Parallel()
+	expected, actual := retryAfterImportWithoutIDHorizon(t, time.Now().Add(5*time.Minute))
 	knownbug.ExpectFailure(t, "retry-after-import-without-horizon", func(t require.TestingT) { require.Equal(t, expected, actual) })
 }
