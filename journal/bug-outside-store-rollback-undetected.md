@@ -20,20 +20,27 @@ The lease record, now of format 2, counts its writes. In one history its term an
   would expire there.
 - A loss can be shorter than one renewal. `kv.LossDetector` lets an adapter report it. On PostgreSQL each write increments a row that each new
   connection checks, etcd's revision must not decrease, and the bundled store's history ID must not change.
+- A node saves its highest values in a local file once a second and at its shutdown, and starts from them. Any earlier content is a valid lower bound, so
+  a stale or lost file raises no false alarm. A node that has reported a loss saves no values, so that the next restart of all agents accepts it.
 - A node that knows of a loss stops all its shards, since transactions span them, and keeps marking its leases. Every process that sees a
   new mark stops too. So service resumes only after all agents were stopped together, which also clears their gossip.
 
 Restarting only the shard's agent was rejected: it would serve the older state as current.
 
-**Cost:** one more small read in each ownership check, one more row in each PostgreSQL write, and a restart of all agents after `accept-loss`.
+**Cost:** one more small read in each ownership check, one more row in each PostgreSQL write, one synced file per node and second, and a restart of all agents after `accept-loss` or a restore of the store.
 
 ## What cannot be detected
 
-- A store that went back while no agent ran. The agents hold no data, so that equals an execution in which they had stopped at the earlier time.
+Another model checked the three cases first listed here. One was wrong: a store that went back while no agent ran is now detected through the local file. These remain:
+
+- A loss that no running agent and no file knows of: the last second before all agents were killed, or any loss if their files are gone too. That equals an execution
+  in which they had stopped earlier. A sync of the file before each reply would close that second, but cost every commit a second durable write, and not survive the host.
 - Two primaries whose agents cannot reach each other. Each side equals an execution in which the other has crashed, where it must serve. Both stop when the partition ends.
-- A loss shorter than one renewal, if the only agent whose writes it includes has ended too. The others see an execution in which those writes were never sent.
+  This rests on the promise that one agent suffices. Requiring a majority of the candidates would stop the smaller side, but also the survivor of two crashes on a correct store.
+- A loss shorter than one renewal, if the only agent whose writes it includes has ended too. The others see an execution in which those writes were never sent,
+  and must take over. No file on the lost host can tell them.
 
 ## Tests
 
-`guard_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
+`guard_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
 `TestOnlyOneOfTwoPrimariesServesDuringAPartition` is expected to fail.

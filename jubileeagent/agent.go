@@ -66,6 +66,9 @@ type Options struct {
 	// ConfigPath and NodeID are required.
 	ConfigPath string
 	NodeID     uint32
+	// StateDirectory holds the file with which the node detects, after a restart, that the store has gone back.
+	// It defaults to the directory of ConfigPath.
+	StateDirectory string
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
 	Listener net.Listener
 	// Logger defaults to discarding all records.
@@ -90,7 +93,8 @@ func Start(store kv.Store, options Options) (*Node, error) {
 		return nil, err
 	}
 	started, err := node.Start(node.Config{
-		Cluster: cluster, NodeID: options.NodeID, External: node.ExternalConfig{Store: store}, Listener: options.Listener, Logger: options.Logger,
+		Cluster: cluster, NodeID: options.NodeID, Listener: options.Listener, Logger: options.Logger,
+		External: node.ExternalConfig{Store: store, StateDirectory: cmp.Or(options.StateDirectory, filepath.Dir(options.ConfigPath))},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start agent node %d: %w", options.NodeID, err)

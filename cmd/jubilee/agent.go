@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"path/filepath"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -16,6 +18,7 @@ func init() {
 type agentCommand struct {
 	serverFlags
 	NodeID       topology.NodeID `name:"node-id" required:"" placeholder:"ID" help:"ID of this node in storage_nodes."`
+	StateDir     string          `placeholder:"DIR" help:"Directory of the file with which this node detects, after a restart, that the store has gone back (default: that of cluster.yaml)."`
 	IgnoreLeases bool            `help:"Compete with the other nodes for every shard. For tests only."`
 }
 
@@ -25,7 +28,7 @@ func (c *agentCommand) Run(ctx context.Context, env *environment) error {
 		if err != nil {
 			return nil, err
 		}
-		config.External = node.ExternalConfig{Store: store, IgnoreLeases: c.IgnoreLeases}
+		config.External = node.ExternalConfig{Store: store, IgnoreLeases: c.IgnoreLeases, StateDirectory: cmp.Or(c.StateDir, filepath.Dir(c.Config))}
 		config.CacheBytes = min(memlimit.GetBudgetBytes(), node.MaxDefaultCacheBytes)
 		return store.Close, nil
 	})

@@ -19,11 +19,12 @@ import (
 
 // testNode is a candidate with its own connection to the store. The tests run in simulated time.
 type testNode struct {
-	store     atomic.Pointer[memory.Store]
-	cluster   *topology.Config
-	peers     atomic.Pointer[Peers]
-	candidate *Candidate
-	stop      context.CancelFunc
+	stateDirectory string
+	store          atomic.Pointer[memory.Store]
+	cluster        *topology.Config
+	peers          atomic.Pointer[Peers]
+	candidate      *Candidate
+	stop           context.CancelFunc
 	// isCutOff separates the node from the store, and isPartitioned from the other nodes.
 	isCutOff, isPartitioned, hasLoss atomic.Bool
 	writeDelay                       atomic.Int64
@@ -70,6 +71,9 @@ func (n *testNode) startProcess(nodes []*testNode, rank int) {
 	})
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
+	if n.stateDirectory != "" {
+		go LoadStateFile(guard, n.stateDirectory, self).Run(ctx)
+	}
 	go n.candidate.Run(ctx)
 	go peers.Run(ctx)
 }

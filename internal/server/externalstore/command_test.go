@@ -111,6 +111,28 @@ func TestEmptiedStoreIsNotReadAsAbsent(t *testing.T) {
 	require.Equal(t, "0", server.ExecuteSQL("SELECT count(*) FROM jubilee WHERE shard >= 0 AND key IN ('l', 's')"))
 }
 
+func TestStartReportsARestoreOfTheStore(t *testing.T) {
+	t.Parallel()
+	server, options := storeserver.StartPostgres(t), localcluster.Options{Directory: t.TempDir(), KillWithParent: true}
+	cluster := startCluster(t, options, server.URL+"&password="+server.Password)
+	server.ExecuteSQL("CREATE TABLE older AS SELECT * FROM jubilee")
+	for _, statement := range []string{"SELECT 1", "UPDATE jubilee SET value = older.value FROM older WHERE (jubilee.shard, jubilee.key) = (older.shard, older.key)"} {
+		require.NoError(t, cluster.WaitUntilReady(t.Context()))
+		for _, node := range cluster.StorageNodes {
+			require.NoError(t, node.Stop())
+		}
+		server.ExecuteSQL(statement)
+		for _, node := range cluster.StorageNodes {
+			require.NoError(t, node.Start())
+		}
+	}
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		return strings.Contains(fmt.Sprint(cluster.WaitUntilReady(ctx)), "the store has lost acknowledged writes")
+	}, waitTimeout, time.Millisecond)
+}
+
 func TestBundledStoreConformanceThroughTheNetwork(t *testing.T) {
 	t.Parallel()
 	storageCluster := startCluster(t, localcluster.Options{StorageArguments: []string{"--external-agents"}})

@@ -26,6 +26,8 @@ type ExternalConfig struct {
 	// Store makes the node an agent node in front of this store. It is required if and only if the
 	// cluster has a topology.Store.
 	Store kv.Store
+	// StateDirectory, if set, holds the lease.StateFile of an agent node.
+	StateDirectory string
 	// IgnoreLeases is a fault hook: the agent node runs an agent for every shard of which it is a candidate.
 	IgnoreLeases bool
 	// ServesRawStore makes a storage node run no agents, and serve Get, CAS and Scan to agent nodes.
@@ -59,12 +61,16 @@ func (n *Node) getAgentStore() kv.Store {
 type leaseState struct {
 	guardedStore *lease.GuardedStore
 	leasePeers   *lease.Peers
+	stateFile    *lease.StateFile
 	candidates   []shardCandidate
 }
 
 func (n *Node) initializeLeases() {
 	if config := &n.config; config.External.Store != nil {
 		n.guardedStore = lease.NewGuardedStore(config.External.Store, config.Cluster, config.Logger)
+		if directory := config.External.StateDirectory; directory != "" {
+			n.stateFile = lease.LoadStateFile(n.guardedStore, directory, config.NodeID)
+		}
 		n.leasePeers = lease.NewPeers(n.guardedStore, config.NodeID, func(to topology.NodeID, report []byte) {
 			n.transport.Send(to, transport.ChannelLease, transport.Bytes(report), 0)
 		})
@@ -72,6 +78,9 @@ func (n *Node) initializeLeases() {
 }
 
 func (n *Node) startLeases(ctx context.Context) {
+	if n.stateFile != nil {
+		n.workers.Go(func() { n.stateFile.Run(ctx) })
+	}
 	if n.leasePeers != nil {
 		n.workers.Go(func() { n.leasePeers.Run(ctx) })
 	}

@@ -77,8 +77,14 @@ func (c *Cluster) checkStorageNodes(ctx context.Context) error {
 		}
 	}
 	if status.ServingShardCount < c.Config.ShardCount {
-		return fmt.Errorf("%d of %d shards serve, and %d of %d storage nodes answer",
+		err := fmt.Errorf("%d of %d shards serve, and %d of %d storage nodes answer",
 			status.ServingShardCount, c.Config.ShardCount, status.ReachableNodeCount, len(c.StorageNodes))
+		for _, node := range status.Nodes {
+			if reason := node.Status.GetStoreError(); reason != "" {
+				return fmt.Errorf("%w; node %d: %s", err, node.ID, reason)
+			}
+		}
+		return err
 	}
 	for _, node := range status.Nodes {
 		if node.Status != nil && node.Status.GetClusterTimeMs() == 0 {
