@@ -55,6 +55,20 @@ func TestIDsAheadOfClusterTimeKeepTheirOutcomeThroughRestores(t *testing.T) {
 	c.requireCounter(commitCount + 1)
 }
 
+func TestResumedRestoreOfAnEarlierReleaseExpiresTheIDsOfItsBackup(t *testing.T) {
+	t.Parallel()
+	source, target := startClusterWithClock(t, 1, func() int64 { return time.Now().Add(9 * time.Minute).UnixMilli() }), startCluster(t, 2)
+	increment := newIncrement(time.Now().Add(8*time.Minute), 0)
+	require.NoError(t, source.commitRequest(increment))
+	directory, err := OpenDirectory(source.writeBackup())
+	require.NoError(t, err)
+	digest := directory.getFirstChecksum(0)
+	target.commitWrites(newStartedWrite(formatProgressKey("restore", digest[:])))
+	require.NoError(t, target.restoreBackup(t.Context(), directory.path, newResumeOptions()))
+	require.ErrorIs(t, target.commitRequest(increment), jubilee.ErrIDOutOfRange)
+	target.requireCounter(1)
+}
+
 func TestIDCommittedAfterSnapshotCanCommitAfterRestore(t *testing.T) {
 	t.Parallel()
 	source, target, path := startCluster(t, 2), startCluster(t, 1), t.TempDir()

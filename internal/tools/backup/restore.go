@@ -38,8 +38,8 @@ func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *D
 	digest := source.getFirstChecksum(0)
 	l := newLoader(client, "restore", digest[:], ConflictFail, options)
 	l.lockKey = restoreLockKey
-	lock := &restoreLock{cluster: c, loader: l, source: source.Snapshot, restoreTimeMs: highest.RestoreTimeMs}
-	return l.runLoad(ctx, verification, func() error { return lock.prepareLock(ctx, idHorizonMs) }, func() error {
+	lock := &restoreLock{cluster: c, loader: l, source: source.Snapshot, restoreTimeMs: highest.RestoreTimeMs, idHorizonMs: idHorizonMs}
+	return l.runLoad(ctx, verification, func() error { return lock.prepareLock(ctx) }, func() error {
 		if err := lock.closeEmptyCluster(ctx); err != nil {
 			return err
 		}

@@ -32,14 +32,16 @@ type restoreLock struct {
 	cluster       *Cluster
 	source        Snapshot
 	restoreTimeMs int64
+	// idHorizonMs is the bound of the backup (S9).
+	idHorizonMs int64
 }
 
 // prepareLock sets the fields of the new progress item. Its check keeps a mistaken command from closing a cluster in use.
-func (r *restoreLock) prepareLock(ctx context.Context, idHorizonMs int64) (err error) {
+func (r *restoreLock) prepareLock(ctx context.Context) (err error) {
 	if err := r.cluster.checkEmpty(ctx, r.options); err != nil {
 		return err
 	}
-	if r.restoreTimeMs, err = r.cluster.chooseRestoreTime(ctx, idHorizonMs, r.options); err != nil {
+	if r.restoreTimeMs, err = r.cluster.chooseRestoreTime(ctx, r.idHorizonMs, r.options); err != nil {
 		return err
 	}
 	if r.source.estimateClock(r.restoreTimeMs) > hlc.MaxValid-hlc.ConvertDuration(maxBackupAge) {
@@ -63,6 +65,8 @@ func (r *restoreLock) closeEmptyCluster(ctx context.Context) error {
 		restoreTime, phase := items[0].Fields[restoreTimeField], items[0].Fields[phaseField]
 		if restoreTime != nil { // Releases with backup format 2 stored neither field, and closed the shards first.
 			r.restoreTimeMs = parsePosition(restoreTime)
+		} else if err := r.expireBackupIDs(ctx); err != nil {
+			return err
 		}
 		unchanged := []jubilee.Condition{jubilee.RequireFieldEquals(r.progressKey, restoreTimeField, restoreTime), jubilee.RequireFieldEquals(r.progressKey, phaseField, phase)}
 		switch string(phase) {
@@ -84,6 +88,12 @@ func (r *restoreLock) closeEmptyCluster(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// expireBackupIDs completes S7 for a restore that a release with backup format 1 began. That expired only the IDs before its start.
+func (r *restoreLock) expireBackupIDs(ctx context.Context) error {
+	_, err := r.cluster.callAllShards(ctx, r.options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE, IdHorizonMs: r.idHorizonMs})
+	return err
 }
 
 func (r *restoreLock) releaseCluster(ctx context.Context, conditions []jubilee.Condition, refusal error) error {
