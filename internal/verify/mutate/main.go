@@ -109,7 +109,7 @@ func checkMutation(ctx context.Context, m mutation, original, directory string) 
 	if *detectorFlag != "" {
 		detector = *detectorFlag
 	}
-	arguments := []string{"-test.run", "^" + detector + "$", "-test.timeout", "20s"}
+	arguments := []string{"-test.run", "^" + detector + "$", "-test.timeout", "5m"}
 	if !strings.HasPrefix(detector, "Test") {
 		arguments = getSearchArguments(detector, strconv.FormatUint(*firstSeed, 10), *seedCount)
 	}
