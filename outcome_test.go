@@ -85,3 +85,29 @@ func TestClosureReadsTheCommitsOfItsSession(t *testing.T) {
 	require.Equal(t, "new", string(card.Value))
 	require.Equal(t, 2, runCount)
 }
+
+func TestClosureFollowsOnlyTheCallsOfItsSessionThatPrecedeItsRead(t *testing.T) {
+	t.Parallel()
+	client := startCluster(t).Client
+	for _, isNested := range []bool{false, true} {
+		session, runCount, expectedRunCount := client.NewSession(), 0, 1
+		_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+			if _, err := snapshot.GetItem(ctx, "list"); err != nil {
+				return err
+			}
+			if runCount++; runCount == 1 {
+				commitWrites(t, client.NewSession(), jubilee.AddCounter("list", "count", 1))
+				commitWrites(t, session, jubilee.AddCounter("unrelated", "count", 1))
+			}
+			if isNested {
+				expectedRunCount = 2
+				_, err := session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys("list")})
+				require.NoError(t, err)
+			}
+			_, err := snapshot.GetItem(ctx, "list")
+			return err
+		})
+		require.NoError(t, err)
+		require.Equal(t, expectedRunCount, runCount)
+	}
+}

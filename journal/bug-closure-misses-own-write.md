@@ -19,8 +19,7 @@ the run. The check can only raise the snapshot, so it adds no new way to return 
 
 Raising the snapshot at every later read was rejected: in a busy shared session, each closure would restart whenever any key that it had read was written.
 
-The cost is one round for such a read, only if the session has made other calls during the run. A slow closure that reads a key again, while that key changes
-in every run and other calls of its session see that, restarts until its deadline. A session of its own avoids that.
+The cost is one round for such a read. [A later fix](bug-shared-session-starves-read-only.md) restricts the check to the session's commits of that key, and to closures with nested calls.
 
 ## Test
 

@@ -56,6 +56,9 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 		h.inFlightCount.Add(-1)
 		return Call{}, fmt.Errorf("%w: the client has MaxInFlight %d calls in progress", writer.ErrOverloaded, h.options.MaxInFlight)
 	}
+	if enclosing, isNested := ctx.Value(transactionKey{}).(*writer.Transaction); isNested {
+		enclosing.RecordNestedCall()
+	}
 	call, now := Call{stripe: h.chooseStripe()}, h.getElapsed()
 	call.readyAt = now
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -64,6 +67,13 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 		call.deadline = now + min(h.options.DefaultTimeout, writer.Never-now)
 	}
 	return call, nil
+}
+
+type transactionKey struct{}
+
+// AttachTransaction returns the context for the closure of transaction, by which BeginCall recognizes nested calls.
+func AttachTransaction(ctx context.Context, transaction *writer.Transaction) context.Context {
+	return context.WithValue(ctx, transactionKey{}, transaction)
 }
 
 // End releases the call's share of MaxInFlight.

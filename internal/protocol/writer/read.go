@@ -120,6 +120,9 @@ func (r *Read) startOperation() {
 		r.finishOperation(err)
 		return
 	}
+	if r.transaction != nil && !r.transaction.hasRead {
+		r.transaction.sessionWrites = writtenKeySet{position: r.session.commits.getEnd()}
+	}
 	if r.transaction == nil || !r.transaction.hasRead {
 		r.snapshot.timestamp = r.session.GetToken()
 	} else if r.sendTokenCheck() {
@@ -134,12 +137,12 @@ func (r *Read) startOperation() {
 	r.startRound()
 }
 
-// sendTokenCheck reads, at the session's token, the requested selections whose known state ends below it, and reports
-// whether there is one. If one has changed, the snapshot rises to the token (R5).
+// sendTokenCheck reads, at the session's token, the requested selections that must follow it and whose known state ends below it,
+// and reports whether there is one. If one has changed, the snapshot rises to the token (R5).
 func (r *Read) sendTokenCheck() bool {
 	token, outdated := r.session.GetToken(), map[*lookup]bool{}
 	for _, index := range r.keyLookups {
-		if requested := &r.snapshot.lookups[index]; requested.state != nil && requested.validUntilTs < token {
+		if requested := &r.snapshot.lookups[index]; requested.state != nil && requested.validUntilTs < token && r.transaction.mustFollowToken(requested.selection.Key) {
 			outdated[requested] = true
 		}
 	}

@@ -20,6 +20,7 @@ type Session struct {
 	// lastAbortedIDs are the latest unknown commits that a call has reported as aborted, or nil. A commit
 	// fails if the pointer changes between the start of its call and its first attempt.
 	lastAbortedIDs atomic.Pointer[[]record.ID]
+	commits        commitLog
 }
 
 // GetToken returns the session token.

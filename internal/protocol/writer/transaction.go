@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -31,6 +32,10 @@ type Transaction struct {
 	isReadOnly bool
 	// knownAbortedIDs is the session's lastAbortedIDs at the start of the call.
 	knownAbortedIDs *[]record.ID
+
+	// sessionWrites has the keys that the session has written since the first read of this run.
+	sessionWrites writtenKeySet
+	hasNestedCall atomic.Bool
 
 	snapshot   snapshot
 	hasRead    bool
@@ -88,6 +93,15 @@ func (t *Transaction) NewSettlement() *Commit {
 	return c
 }
 
+// RecordNestedCall reports that the closure makes a call of its own, whose result precedes its later reads. Any goroutine may call it.
+func (t *Transaction) RecordNestedCall() { t.hasNestedCall.Store(true) }
+
+// mustFollowToken reports whether a later read of key must include the session's token (R5).
+// The session's other calls are concurrent with the run, which would never end if it followed them all.
+func (t *Transaction) mustFollowToken(key string) bool {
+	return t.hasNestedCall.Load() || t.sessionWrites.containsKey(key)
+}
+
 // Err returns the first error of a read or write in this run, which may be ErrRestart.
 func (t *Transaction) Err() error { return t.err }
 
@@ -141,7 +155,7 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 			byteCount += getSelectionBytes(s.selection)
 		}
 	}
-	if t.err = checkRequestLimits(keyCount, byteCount); t.err != nil {
+	if t.err = cmp.Or(checkLimit("count of different reads", keyCount, record.MaxRequestKeys), checkRequestLimits(0, byteCount)); t.err != nil {
 		return nil, t.err
 	}
 	return r, nil
