@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 // Purger is a Node with the bundled store.
@@ -18,12 +20,33 @@ type Purger interface {
 // Purge returns once the data that was deleted or overwritten before the call is in no file of any storage
 // node. It waits for nodes that are down, because their disks hold such data. purgeRecords must remove that data from the current records.
 func (c *Client) Purge(ctx context.Context, purgeRecords func() error) (nodeCount int, err error) {
-	if c.cluster.Store != nil {
-		return 0, fmt.Errorf("%w: only the outside store can purge its files", ErrRefused)
+	storageClient := c
+	if store := c.cluster.Store; store != nil {
+		if storageClient, err = openStorageCluster(store); err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+		defer storageClient.Close()
+	} else if slices.ContainsFunc(c.GetClusterStatus(ctx, nil).Nodes, func(node NodeReport) bool { return node.Status.GetHasExternalAgents() }) {
+		return 0, fmt.Errorf("%w: the nodes have --external-agents, whose records can hold deleted data: use the cluster.yaml of the agents", ErrRefused)
 	}
 	if err := purgeRecords(); err != nil {
 		return 0, err
 	}
+	return storageClient.purgeFiles(ctx)
+}
+
+func openStorageCluster(store *topology.Store) (*Client, error) {
+	if store.Kind != topology.StoreBundled {
+		return nil, errors.New("only the outside store can purge its files")
+	}
+	cluster, err := topology.Load(store.Servers[0])
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(cluster)
+}
+
+func (c *Client) purgeFiles(ctx context.Context) (nodeCount int, err error) {
 	var rewritten *ClusterStatus
 	if err := repeatUntilSuccess(ctx, func() error {
 		status := c.GetClusterStatus(ctx, nil)

@@ -40,6 +40,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		ResidentBytes:          getResidentBytes(),
 		ClusterTimeMs:          n.clusterTime.GetClusterTimeMs(),
 		HasFaultHooks:          n.config.EnableFaultHooks,
+		HasExternalAgents:      n.config.External.ServesRawStore,
 		DiskError:              storeStatus.DiskError,
 		BootstrapError:         describeBootstrapWait(storeStatus.Shards),
 		HasUnverifiedFiles:     storeStatus.HasUnverifiedFiles,

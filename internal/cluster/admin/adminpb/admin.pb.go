@@ -722,6 +722,7 @@ type NodeStatus struct {
 	// The node's system clock minus the cluster time.
 	ClockOffsetSeconds float64 `protobuf:"fixed64,6,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
 	HasFaultHooks      bool    `protobuf:"varint,7,opt,name=has_fault_hooks,json=hasFaultHooks,proto3" json:"has_fault_hooks,omitempty"`
+	HasExternalAgents  bool    `protobuf:"varint,80,opt,name=has_external_agents,json=hasExternalAgents,proto3" json:"has_external_agents,omitempty"`
 	// The disk failure that keeps a storage node out of service, if any.
 	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Why the outside store of an agent node does not serve one of its shards, if it does not.
@@ -854,6 +855,13 @@ func (x *NodeStatus) GetClockOffsetSeconds() float64 {
 func (x *NodeStatus) GetHasFaultHooks() bool {
 	if x != nil {
 		return x.HasFaultHooks
+	}
+	return false
+}
+
+func (x *NodeStatus) GetHasExternalAgents() bool {
+	if x != nil {
+		return x.HasExternalAgents
 	}
 	return false
 }
@@ -1743,7 +1751,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xfb\t\n" +
+	"durationMs\"\xab\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1759,7 +1768,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x12disk_written_bytes\x18= \x01(\x04R\x10diskWrittenBytes\x12&\n" +
 	"\x0fcluster_time_ms\x18\x05 \x01(\x03R\rclusterTimeMs\x120\n" +
 	"\x14clock_offset_seconds\x18\x06 \x01(\x01R\x12clockOffsetSeconds\x12&\n" +
-	"\x0fhas_fault_hooks\x18\a \x01(\bR\rhasFaultHooks\x12\x1d\n" +
+	"\x0fhas_fault_hooks\x18\a \x01(\bR\rhasFaultHooks\x12.\n" +
+	"\x13has_external_agents\x18P \x01(\bR\x11hasExternalAgents\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\b \x01(\tR\tdiskError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
