@@ -137,7 +137,7 @@ func (o *ShardOutage) isResumable() bool { return o.hasData && len(o.survivors) 
 // describeOutage states the cause and the remedies.
 func (o *ShardOutage) describeOutage() string {
 	if len(o.connectedNodes) > 0 {
-		return fmt.Sprintf("nodes %v do not answer at their addresses, but nodes %v are running. If they have moved, run `jubilee node set-address` for each", o.DownNodes, o.connectedNodes)
+		return o.describeMovedNodes()
 	}
 	var causes []string
 	if len(o.DownNodes) > 0 {
@@ -153,8 +153,25 @@ func (o *ShardOutage) describeOutage() string {
 	if !o.isResumable() {
 		precondition = "start one with an empty data directory and "
 	}
-	return fmt.Sprintf("%s. Start them with their data. If that is impossible, %srun `jubilee node accept-loss %s`, which gives up the writes that only they held",
-		strings.Join(causes, ", and "), precondition, strings.Trim(fmt.Sprint(o.listLostNodes()), "[]"))
+	return fmt.Sprintf("%s. Start them with their data. If that is impossible, %s%s", strings.Join(causes, ", and "), precondition, o.describeLossCommand())
+}
+
+// describeMovedNodes cannot know whether connectedNodes have their data. It names accept-loss only if another node is down.
+func (o *ShardOutage) describeMovedNodes() string {
+	remedy := `follow "A lost majority" in docs/runbook.md`
+	if o.hasData && len(o.connectedNodes) < len(o.listLostNodes()) {
+		remedy = "and the others cannot start with theirs, " + o.describeLossCommand()
+	}
+	return fmt.Sprintf("nodes %v do not answer at their addresses, but nodes %v are running. If they have moved with their data, run `jubilee node set-address` for each. If they have lost it, %s",
+		o.DownNodes, o.connectedNodes, remedy)
+}
+
+func (o *ShardOutage) describeLossCommand() string {
+	arguments := []string{strings.Trim(fmt.Sprint(o.listLostNodes()), "[]")}
+	for _, node := range o.connectedNodes {
+		arguments = append(arguments, fmt.Sprintf("--new-address %d=HOST:PORT", node))
+	}
+	return fmt.Sprintf("run `jubilee node accept-loss %s`, which gives up the writes that only they held", strings.Join(arguments, " "))
 }
 
 // writeOutages writes one line for all shards with the same outage.
