@@ -27,7 +27,7 @@ var (
 	ErrConditionFailed = writer.ErrConditionFailed
 	// ErrAborted means that the ID was permanently aborted, by Settle or by a failed condition.
 	ErrAborted = writer.ErrAborted
-	// ErrIDReused means that the ID was committed with different conditions or writes.
+	// ErrIDReused means that the ID was committed with different conditions, writes or after IDs.
 	ErrIDReused = writer.ErrIDReused
 	// ErrIDOutOfRange means that the ID has expired or is from the future; see [IDRangeError]. An
 	// earlier call with it may have committed, so the outcome of a commit is unknown.

@@ -59,7 +59,7 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	result := map[string]string{"config": configPath, "cluster_id": config.ClusterID, "credentials_directory": credentialsDirectory}
 
 	var text strings.Builder
-	fmt.Fprintf(&text, "Wrote %s and %s. Copy cluster.yaml and the listed credentials to each host, and run:\n", configPath, credentialsDirectory)
+	fmt.Fprintf(&text, "Wrote %s and %s. Copy cluster.yaml to each host, and the listed files into credentials/ beside it. Then run:\n", configPath, credentialsDirectory)
 	for _, node := range config.StorageNodes {
 		if config.Store != nil {
 			fmt.Fprintf(&text, "\n%s: ca.crt storage-%[2]d.crt storage-%[2]d.key store-*.password\n  jubilee agent --config cluster.yaml --node-id %[2]d", node.Address, node.ID)

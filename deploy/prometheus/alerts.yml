@@ -29,7 +29,7 @@ groups:
           runbook: docs/runbook.md#a-lost-majority
       - alert: JubileeShardsDegraded
         expr: sum by (cluster_id) (jubilee_storage_degraded_shards) > 0
-        for: 5m
+        for: 3m # Below the time after which a dead node's replicas are moved.
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} shards have a replica that is unreachable or far behind."

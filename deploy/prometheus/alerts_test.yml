@@ -59,3 +59,9 @@ tests:
       - {expr: &lost_clusters 'count by (cluster_id) (ALERTS{alertname="JubileeAllNodesDown", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{cluster_id="a"}', value: 1}]}
       - {expr: *lost_clusters, eval_time: 3h, exp_samples: [{labels: '{cluster_id="a"}', value: 1}]}
       - {expr: *lost_clusters, eval_time: 4h, exp_samples: []}
+  - name: a lost node raises an alert before its replicas have moved
+    interval: 1m
+    input_series:
+      - {series: jubilee_storage_degraded_shards, values: 0 5x4 0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="JubileeShardsDegraded", alertstate="firing"})', eval_time: 5m, exp_samples: [{value: 1}]}

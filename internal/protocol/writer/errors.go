@@ -19,7 +19,7 @@ var (
 
 	ErrConditionFailed  = errors.New("condition failed")
 	ErrAborted          = errors.New("transaction ID is permanently aborted")
-	ErrIDReused         = errors.New("transaction ID was committed with different conditions or writes")
+	ErrIDReused         = errors.New("transaction ID was committed with different conditions or writes, or other after IDs")
 	ErrIDOutOfRange     = errors.New("transaction ID is out of range")
 	ErrInvalidArgument  = errors.New("invalid argument")
 	ErrOverloaded       = errors.New("overloaded")
