@@ -1,6 +1,8 @@
 # Two voters with old disks and old sync records serve old data
 
-State: open after an attempt.
+State: impossible.
+
+That state applies only to the case at the end. The others are fixed.
 
 A model found it among the manual's limits. Two voters restart without their demoted replica if their [sync records](storage-lost-replicas.md) prove their disks current.
 Records in a runtime directory that a node had stopped using still proved a copy of the disk from that time.
@@ -9,7 +11,9 @@ The data directory now names the file of its records in `sync-record-path`. A st
 its checksum is that of this data directory. Deleting a record only removes a proof, so it cannot be unsafe.
 `TestFormerRuntimeDirectoriesDoNotProveOldDisksCurrent` returned the old value before. **Cost:** one synced file at the first start with each runtime directory.
 
-The case remains if the node cannot reach its former records: they are on another machine, belong to another user, or return with a snapshot of memory.
+A record also proves nothing for a disk that has an entry of a later term, which it can have received only on another machine (`TestDiskWithAnEarlierTermOrGenerationIsNotCurrent`).
+
+The case remains for copies from the instant at which the nodes left records that they cannot reach: they are on another machine, belong to another user, or return with a snapshot of memory.
 
 1. C is down and demoted. A and B stop, and later restart. They must serve.
 2. As 1, but meanwhile copies of their disks run on other machines, acknowledge a write, and stop. A and B must not serve.

@@ -10,8 +10,8 @@ import (
 // operator ends that, and the wait for a node that never returns, by forcing a configuration (history.go).
 // journal/storage-lost-replicas.md has the argument.
 
-// isIncomplete reports whether the replica knows that its log may lack entries that it has acknowledged.
-// An old copy of a disk usually does not know.
+// isIncomplete reports whether the replica knows that its log may lack entries that it has acknowledged, other than
+// by a sync record.
 func (r *replica) isIncomplete() bool {
 	c, last := r.configuration, r.log.last
 	switch {
@@ -26,26 +26,94 @@ func (r *replica) isIncomplete() bool {
 	}
 }
 
-// mustRebuildBeforeVoting exempts one of two voters, because only a leader can rebuild it, and none is elected without its
-// vote. That leader commits and answers nothing until the rebuild is complete.
-func (r *replica) mustRebuildBeforeVoting() bool {
-	return r.isIncomplete() && !slices.ContainsFunc([][]NodeID{r.configuration.Voters, r.configuration.OutgoingVoters}, func(voters []NodeID) bool {
-		return len(voters) == 2 && slices.Contains(voters, r.incarnation.config.NodeID)
+// getRollbackFloor returns recovery.rollbackFloor while the log ends before it, and otherwise zero. A later history voids it.
+func (r *replica) getRollbackFloor() position {
+	floor := r.recovery.rollbackFloor
+	if r.recovery.isCaughtUp || floor.Term < r.configuration.HistoryId || comparePositions(r.log.last, floor) >= 0 {
+		return position{}
+	}
+	return floor
+}
+
+func (r *replica) isRolledBack() bool { return r.getRollbackFloor() != position{} }
+
+func (r *replica) hasLostData() bool { return r.isIncomplete() || r.isRolledBack() }
+
+// countLostVoters returns how many of voters are known to have lost entries that may be beyond coveredLast.
+func (r *replica) countLostVoters(voters []NodeID, coveredLast position) (lostCount int) {
+	for _, id := range voters {
+		isIncomplete, floor := r.isIncomplete(), r.getRollbackFloor()
+		if peer := r.findPeer(id); peer != nil {
+			isIncomplete, floor = peer.report.GetIsIncomplete(), decodePosition(peer.report.GetRollbackFloor())
+		}
+		if isIncomplete || comparePositions(floor, coveredLast) > 0 {
+			lostCount++
+		}
+	}
+	return lostCount
+}
+
+// mustWithholdVote reports whether the replica must be rebuilt before it votes for candidate. Only a leader rebuilds it, so it
+// votes for one that has begun to, and for any candidate if the intact voters are no quorum. That leader commits and
+// answers nothing until a quorum has its log.
+func (r *replica) mustWithholdVote(candidate *replicaPeer) bool {
+	return r.hasLostData() && !candidate.hasLed && !slices.ContainsFunc(listVoterSets(r.configuration), func(voters []NodeID) bool {
+		return slices.Contains(voters, r.incarnation.config.NodeID) && len(voters)-r.countLostVoters(voters, position{}) <= len(voters)/2
 	})
+}
+
+func listVoterSets(c *configuration) [][]NodeID { return [][]NodeID{c.Voters, c.OutgoingVoters} }
+
+// getLatestVoterLog returns the end of the most recent log among the voters. It requires their reports.
+func (r *replica) getLatestVoterLog() (latest position) {
+	if r.isVoter {
+		latest = r.log.last
+	}
+	for _, peer := range r.peers {
+		if last := decodePosition(peer.report.GetLast()); peer.isVoter && comparePositions(last, latest) > 0 {
+			latest = last
+		}
+	}
+	return latest
 }
 
 // hasIncompleteQuorum requires the reports of all voters. In a joint configuration either side counts, since
 // it commits alone in the previous or the next generation.
 func (r *replica) hasIncompleteQuorum() bool {
-	return slices.ContainsFunc([][]NodeID{r.configuration.Voters, r.configuration.OutgoingVoters}, func(voters []NodeID) bool {
-		incompleteCount := 0
-		for _, id := range voters {
-			if peer := r.findPeer(id); (peer == nil && r.isIncomplete()) || (peer != nil && peer.report.GetIsIncomplete()) {
-				incompleteCount++
-			}
-		}
-		return incompleteCount > len(voters)/2
+	return slices.ContainsFunc(listVoterSets(r.configuration), func(voters []NodeID) bool {
+		return r.countLostVoters(voters, r.getLatestVoterLog()) > len(voters)/2
 	})
+}
+
+// mayHoldLastCopy reports whether state that the node has quarantined may have writes that the other voters lack. It requires their reports.
+func (r *replica) mayHoldLastCopy() bool {
+	hasCurrentVoter := false
+	for _, peer := range r.peers {
+		if report := peer.report; peer.isVoter {
+			if report.GetIsDamaged() || report.GetIsIncomplete() || report.GetLast().GetIndex() == 0 || report.GetRollbackFloor().GetTerm() > 0 {
+				return true
+			}
+			hasCurrentVoter = hasCurrentVoter || report.GetIsCaughtUp() || report.GetIsDiskCurrent()
+		}
+	}
+	return hasTwoVoters(r.configuration) && !hasCurrentVoter
+}
+
+// detectAnnouncedLoss reports whether a lagging peer has heard of a commit beyond the logs of all voters. This voter then records
+// that it is incomplete. Every quorum includes it or that peer, so the commit is not merely later than the third report.
+func (r *replica) detectAnnouncedLoss() bool {
+	c := r.configuration
+	if !r.isVoter || isJoint(c) || r.raft != nil {
+		return false
+	}
+	for _, peer := range r.peers {
+		announced := decodePosition(r.getReport(peer).GetAnnouncedCommit())
+		if (peer.isVoter || hasTwoVoters(c)) && announced.Term >= c.HistoryId && announced.Index > r.getLatestVoterLog().Index {
+			r.setRebuildFloor(announced)
+			return true
+		}
+	}
+	return false
 }
 
 // detectLostCommit reports whether a learner has applied an entry beyond floor and beyond this voter's log. All
@@ -74,6 +142,14 @@ func (r *replica) detectLostCommit(floor position) bool {
 func (r *replica) setRebuildFloor(floor position) {
 	if floor != r.recovery.rebuildFloor {
 		r.recovery.rebuildFloor = floor
+		r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
+	}
+}
+
+// limitRollbackFloor drops the entries that the reports have shown to be uncommitted, which no leader may ever send.
+func (r *replica) limitRollbackFloor(floor position) {
+	if comparePositions(floor, r.recovery.rollbackFloor) < 0 {
+		r.recovery.rollbackFloor = floor
 		r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
 	}
 }

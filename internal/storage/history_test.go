@@ -87,7 +87,13 @@ func (s *simulation) returnDiskAfterBootstrap(nodes []*simulatedNode) {
 // bootstrapShard acts as the operator after the loss of all disks.
 func (s *simulation) bootstrapShard(node *simulatedNode) {
 	s.removeFaults()
-	s.runUntil("the shard awaits a bootstrap", progressTimeout, func() bool { return node.getStatus().IsAwaitingBootstrap })
+	s.runUntil("the shard awaits a bootstrap", progressTimeout, func() bool {
+		index := slices.IndexFunc(s.nodes, func(other *simulatedNode) bool { return other.getStatus().IsAwaitingBootstrap })
+		if index >= 0 && node.getReplica() == nil {
+			node = s.nodes[index] // The tombstone of a former replica has supplied a configuration without node.
+		}
+		return node.getStatus().IsAwaitingBootstrap
+	})
 	s.forgetWrites()
 	s.register.observedCount = 0
 	node.runStep(func() {

@@ -36,12 +36,12 @@ func (inc *incarnation) reserveInbox(sizeBytes int64) bool {
 // control task. It is safe for concurrent use.
 func (inc *incarnation) enqueueFrame(from NodeID, decoded *storagepb.Frame, encodedBytes int) {
 	frame := &receivedFrame{Frame: decoded, from: from, sizeBytes: int64(encodedBytes + frameOverheadBytes)}
-	if !inc.reserveInbox(frame.sizeBytes) {
+	counter := inc.findCounter(frame)
+	if (counter != nil && !inc.verifyNumbers(counter, frame)) || !inc.reserveInbox(frame.sizeBytes) {
 		return
 	}
 	var messages []*storagepb.RaftMessage
-	accepted, _ := inc.establishedPeers.Load(from)
-	if accepted == frame.Sender.Incarnation && frame.Recipient.GetIncarnation() == inc.id && !frame.Recipient.IsSuperseded {
+	if counter != nil && counter.isEstablished.Load() {
 		messages, frame.RaftMessages = frame.RaftMessages, nil
 		messages = slices.DeleteFunc(messages, func(message *storagepb.RaftMessage) bool {
 			isRare := inc.findPartition(message) == nil

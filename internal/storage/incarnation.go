@@ -40,8 +40,8 @@ type incarnation struct {
 	diskReads  readQueues
 	inboxBytes atomic.Int64
 	partitions []*partition
-	// establishedPeers maps a NodeID to the peerIncarnation of its session, once that is established.
-	establishedPeers sync.Map
+	// frameCounters maps a NodeID to the counter of its session.
+	frameCounters sync.Map
 	// controlFrameCount is the number of frames in events.
 	controlFrameCount atomic.Int64
 	unsyncedBytes     atomic.Int64
@@ -100,7 +100,8 @@ type logReadError struct{ error }
 
 func openIncarnation(node *Node) (*incarnation, error) {
 	inc := &incarnation{
-		node: node, config: &node.config, id: rand.Uint64() | 1,
+		// A snapshot of memory includes the state of the random generator.
+		node: node, config: &node.config, id: (rand.Uint64() + uint64(time.Now().UnixNano())) | 1,
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events: newMailbox[func()](), logWrites: newMailbox[logWrite](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
@@ -140,6 +141,9 @@ func (inc *incarnation) closeDisk() {
 	}
 	if inc.log != nil {
 		_ = inc.log.Close()
+	}
+	if errors.Is(context.Cause(inc.lifetime), errMemoryRollback) {
+		inc.recordMemoryRollback()
 	}
 	if inc.syncRecords != nil {
 		inc.syncRecords.closeFile()

@@ -64,6 +64,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 		return nil, nil, err
 	}
 	r.configuration, r.proposed, r.recovery.rebuildFloor = metadata.Committed, metadata.Proposed, decodePosition(metadata.RebuildFloor)
+	r.recovery.rollbackFloor = decodePosition(metadata.RollbackFloor)
 	latest = selectLatest(known, selectLatest(metadata.Committed, state.Configuration))
 	initial := newInitialConfiguration(inc.config.Replicas[r.shard])
 	switch {

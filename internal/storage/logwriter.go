@@ -75,9 +75,6 @@ func (r *replica) writeUpdate(update raftlog.Update) {
 	inc := r.incarnation
 	update.Group = uint64(r.shard)
 	r.recordProposedConfiguration(&update)
-	if update.Metadata == nil && r.raft == nil && r.recovery.rebuildFloor != (position{}) {
-		update.Metadata = r.encodeMetadata() // The floor may be from a sync record, which this write deletes.
-	}
 	r.log.applyUpdate(&update)
 	write := unsyncedWrite{firstIndex: math.MaxUint64, last: r.log.last, sizeBytes: getEntriesBytes(update.Entries), startTick: inc.tickCount}
 	if len(update.Entries) > 0 {

@@ -107,7 +107,10 @@ func (r *replica) recordProposedConfiguration(update *raftlog.Update) {
 }
 
 func (r *replica) encodeMetadata() []byte {
-	return encodeMessage(&storagepb.ReplicaMetadata{Committed: r.configuration, Proposed: r.proposed, RebuildFloor: encodePosition(r.recovery.rebuildFloor)})
+	return encodeMessage(&storagepb.ReplicaMetadata{
+		Committed: r.configuration, Proposed: r.proposed,
+		RebuildFloor: encodePosition(r.recovery.rebuildFloor), RollbackFloor: encodePosition(r.recovery.rollbackFloor),
+	})
 }
 
 // adoptProposedConfiguration switches to a configuration that Raft has handed out as committed. It returns false if

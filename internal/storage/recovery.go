@@ -41,14 +41,16 @@ type recovery struct {
 	isAwaitingBootstrap bool
 	// isQuorumIncomplete means that the latest reports show data, but that a majority of the voters has lost its own.
 	isQuorumIncomplete bool
-	// rebuildFloor is the floor of a replica that had lost its data. It is stored, unlike all other fields.
+	// rebuildFloor is the floor of a replica that had lost its data. Only it and rollbackFloor are stored.
 	rebuildFloor position
+	// rollbackFloor is set if a sync record has proved the disk old. No committed entry that the replica has acknowledged is beyond it.
+	rollbackFloor position
 	// consultedNodes lists the non-members that have reported to know no later configuration.
 	consultedNodes []NodeID
 }
 
-func (r *replica) canVoteFor(candidateLast position) bool {
-	return r.recovery.isCaughtUp || (!r.mustRebuildBeforeVoting() && comparePositions(candidateLast, r.recovery.floor) >= 0)
+func (r *replica) canVoteFor(candidate *replicaPeer, candidateLast position) bool {
+	return r.recovery.isCaughtUp || (!r.mustWithholdVote(candidate) && comparePositions(candidateLast, r.recovery.floor) >= 0)
 }
 
 func (r *replica) canCampaign() bool {
@@ -100,6 +102,7 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
 		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
 		RequestedEntry: encodePosition(position{Index: requestedIndex, Term: requestedTerm}),
+		RollbackFloor:  encodePosition(r.getRollbackFloor()), AnnouncedCommit: encodePosition(r.announcedCommit),
 	})
 }
 
@@ -216,7 +219,7 @@ func (r *replica) evaluateReports() {
 		return
 	}
 	term, floor := max(r.log.term, r.configuration.HistoryId), decodePosition(r.configuration.Position)
-	isAnyDamaged, hasIncompletePeer := r.isDamaged(), false
+	isAnyDamaged := r.isDamaged()
 	for _, peer := range r.peers {
 		// A learner's log sets no floor: no commit rests on it alone, and it cannot campaign to pass it on.
 		if term = max(term, peer.report.GetTerm()); !peer.isVoter {
@@ -227,13 +230,12 @@ func (r *replica) evaluateReports() {
 			floor = last
 		}
 		isAnyDamaged = isAnyDamaged || peer.report.GetIsDamaged()
-		hasIncompletePeer = hasIncompletePeer || peer.report.GetIsDamaged() || last.Index == 0
 	}
-	if hasIncompletePeer || hasTwoVoters(r.configuration) {
+	if r.mayHoldLastCopy() {
 		r.incarnation.shouldRetainDamagedState = true
 	}
 	hasData := floor.Index > 0 || r.log.last.Index > 0
-	if r.detectLostCommit(floor) || (hasData && r.hasIncompleteQuorum()) {
+	if r.detectLostCommit(floor) || r.detectAnnouncedLoss() || (hasData && r.hasIncompleteQuorum()) {
 		// A replica that has joined keeps its floor. It requests no further reports, so its result would go stale.
 		r.recovery.isQuorumIncomplete = r.raft == nil
 		r.recovery.isAwaitingBootstrap = r.raft == nil && !isAnyDamaged && r.areAllLogsEmpty() && !r.mayHaveMovedAway()
@@ -259,6 +261,7 @@ func (r *replica) evaluateReports() {
 	if r.isIncomplete() {
 		r.setRebuildFloor(floor)
 	}
+	r.limitRollbackFloor(floor)
 	r.recovery.floor = floor
 	if r.raft == nil {
 		state := &raftpb.HardState{Term: &term}

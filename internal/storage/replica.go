@@ -75,6 +75,8 @@ type replica struct {
 	// leader and commitIndex are copies of the state of Raft.
 	leader      NodeID
 	commitIndex uint64
+	// announcedCommit is storagepb.StateReport.AnnouncedCommit.
+	announcedCommit position
 	// appendTick is the tick at which an append last arrived.
 	appendTick uint64
 	// isLagging means that an append since the last tick has shown the replica far behind its leader.
@@ -104,6 +106,8 @@ type replicaPeer struct {
 	verifiedHistoryID uint64
 	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
 	isLost bool
+	// hasLed means that its current incarnation has sent an append or a heartbeat.
+	hasLed bool
 	// receiveTick is the tick of its last Raft message, or zero.
 	receiveTick uint64
 	// indirectReceiveTick is the tick at which a follower last reported a message from it.
@@ -201,6 +205,9 @@ func (r *replica) handleTick() {
 		if isHeartbeatTick {
 			r.sendDeferred(peer, &peer.deferredHeartbeatResponse)
 		}
+		if r.incarnation.tickCount%maxFrameIntervalTicks == 0 {
+			peer.session.getFrame(0)
+		}
 		if (isHeartbeatTick && peer.isLost) || r.isLogUnverified(peer) {
 			r.requestReport(peer.session)
 		}
@@ -233,14 +240,17 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		r.reportLiveCandidate(peer)
-		if !r.canVoteFor(position{Index: encoded.Index, Term: encoded.LogTerm}) {
+		if !r.canVoteFor(peer, position{Index: encoded.Index, Term: encoded.LogTerm}) {
 			return
 		}
 	case raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 		if !r.canCampaign() {
 			return
 		}
+	case raftpb.MsgHeartbeat:
+		peer.hasLed = true
 	case raftpb.MsgApp:
+		peer.hasLed, r.announcedCommit = true, position{Term: encoded.Term, Index: encoded.Commit}
 		r.isLagging = r.isLagging || encoded.Commit > r.log.last.Index+maxSuccessorLag
 		if r.appendTick = inc.tickCount; inc.isLogBacklogFull() {
 			return
@@ -357,7 +367,7 @@ func (r *replica) publishStatus() {
 	status := ShardStatus{
 		Shard: int(r.shard), Role: r.getRole(), Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
 		CommitIndex: r.getCommitIndex(), AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
-		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.isIncomplete(),
+		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.hasLostData(),
 	}
 	if r.leadership != nil {
 		status.Progress, status.IsQuorumStalled = r.leadership.progress, r.leadership.quorumMonitor.isStalled

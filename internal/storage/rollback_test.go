@@ -63,9 +63,9 @@ func TestOldCopyDoesNotVoteBeforeItHasCaughtUp(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t)
 		c.loseLeaderBeforeCatchUp(c.copyDisk(nodeB))
-		values := c.listServedValues()
-		require.NotContains(t, values, "old")
-		knownbug.ExpectFailure(t, "replica-votes-before-catch-up", func(t require.TestingT) { require.Empty(t, values) })
+		require.Empty(t, c.listServedValues())
+		c.startNodes(nodeA)
+		c.requireValue("new", c.ids...)
 	})
 }
 
@@ -76,6 +76,9 @@ func startClusterWithOldValue(t *testing.T, adjustments ...func(*Config)) *clust
 	advanceClock(t, quietPeriod)
 	return c
 }
+
+// disableSyncRecords makes each start equal to one after a reboot, or on another machine.
+func disableSyncRecords(config *Config) { config.RuntimeDirectory = "" }
 
 func enableDemotion(config *Config) { config.DemotionTimeout = 6 * electionTimeout }
 
@@ -105,11 +108,23 @@ func TestOldDiskAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
 		c := startClusterWithOldValue(t)
 		c.rollBackNodeB()
 		c.startNode(nodeA, newDisk())
+		require.Empty(t, c.listServedValues())
+		c.forceConfiguration(nodeC, nodeB)
+		c.requireValue("old", c.ids...)
+	})
+}
+
+func TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, disableSyncRecords)
+		c.rollBackNodeB()
+		c.startNode(nodeA, newDisk())
 		c.expectStaleValue("old-disk-and-second-loss")
 	})
 }
 
 // A test cannot copy a process, so it gives node B the Raft state that its memory had at the time of the copy.
+// Node C has been cut off since then.
 func TestNodeFromAMemorySnapshotDoesNotLoseAWrite(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t)
@@ -177,7 +192,7 @@ func TestFormerRuntimeDirectoriesDoNotProveOldDisksCurrent(t *testing.T) {
 
 func TestCopyOfAllDisksDoesNotServeAfterTheOriginalHasContinued(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startClusterWithOldValue(t)
+		c := startClusterWithOldValue(t, disableSyncRecords)
 		copies := []*faultfs.Disk{c.copyDisk(nodeA), c.copyDisk(nodeB), c.copyDisk(nodeC)}
 		c.writeValue("new", nodeA)
 		c.crashNodes(faultfs.DropUnsynced, c.ids...)

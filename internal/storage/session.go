@@ -29,6 +29,8 @@ type peerSession struct {
 	epoch       uint64
 	// peerIncarnation is the accepted incarnation, or zero.
 	peerIncarnation uint64
+	// counter belongs to peerIncarnation. It is nil if that is zero.
+	counter *frameCounter
 	// isEstablished is storagepb.Endpoint.IsEstablished.
 	isEstablished bool
 	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
@@ -92,6 +94,9 @@ func (s *peerSession) growFrame(payloadBytes int, isUrgent bool) *storagepb.Fram
 
 func (s *peerSession) flushFrame() {
 	if s.frame != nil {
+		if s.counter != nil {
+			s.counter.numberFrame(s.frame)
+		}
 		s.sendFrame(s.frame, &storagepb.Endpoint{Incarnation: s.peerIncarnation, Epoch: s.peerEpoch})
 		s.frame, s.frameBytes, s.isFrameUrgent, s.delayedSince = nil, 0, false, time.Time{}
 	}
@@ -116,6 +121,9 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 	case isForThisIncarnation && frame.Recipient.IsSuperseded:
 		inc.stop(fmt.Errorf("node %d has accepted another process as this node, which may be running twice", s.peer))
 		return false
+	case isForThisIncarnation && frame.Recipient.Epoch > s.epoch:
+		inc.stop(fmt.Errorf("%w: it has accepted a later incarnation of node %d", errMemoryRollback, s.peer))
+		return false
 	case isForThisIncarnation && frame.Sender.Incarnation == s.peerIncarnation:
 		s.peerEpoch = max(s.peerEpoch, frame.Sender.Epoch)
 	case isForThisIncarnation && frame.Recipient.Epoch == s.epoch:
@@ -131,16 +139,21 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		s.resetFragments()
 		s.epoch++
 		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
+		s.counter = &frameCounter{peerIncarnation: s.peerIncarnation}
+		inc.frameCounters.Store(s.peer, s.counter)
 		s.getFrame(0) // Lets the peer accept this incarnation.
 		for _, r := range inc.replicas {
 			r.handlePeerRestart(s.peer)
 		}
+	case frame.Sender.Incarnation == s.peerIncarnation && frame.Sender.Epoch < s.peerEpoch:
+		s.getFrame(0) // Its later epoch stops a sender that has resumed from a snapshot.
+		return false
 	default:
 		s.sendFrame(&storagepb.Frame{}, frame.Sender)
 		return false
 	}
 	if s.isEstablished = s.isEstablished || len(frame.Reports)+len(frame.RaftMessages) > 0; s.isEstablished {
-		inc.establishedPeers.Store(s.peer, s.peerIncarnation)
+		s.counter.isEstablished.Store(true)
 	}
 	return true
 }

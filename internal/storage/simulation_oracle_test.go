@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -95,6 +96,8 @@ type replicaHistory struct {
 	syncedPositions map[NodeID]position
 	// minTerms holds, for each process, the highest term that had a leader when it started.
 	minTerms map[*incarnation]uint64
+	// resumedProcess is the only one that may detect a rollback of its memory.
+	resumedProcess *incarnation
 }
 
 func newReplicaHistory() replicaHistory {
@@ -115,7 +118,12 @@ func loadOrStore[V any](observed map[uint64]V, key uint64, actual V) V {
 // checkInvariants runs after each step of node.
 func (s *simulation) checkInvariants(node *simulatedNode) {
 	h, r := &s.history, node.getReplica()
-	if err := context.Cause(node.incarnation.lifetime); err != nil {
+	if err := context.Cause(node.incarnation.lifetime); errors.Is(err, errMemoryRollback) && node.incarnation == h.resumedProcess {
+		s.logEvent("node %d reopens its disk: %v", node.id, err)
+		node.crashProcess()
+		node.startProcess()
+		return
+	} else if err != nil {
 		s.failRun("node %d stopped: %v", node.id, err)
 	}
 	if *isSimulationTraced && h.descriptions[node.id] != node.describeStatus() {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,44 +9,64 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
-// Two voters that restart without their third replica cannot tell from their disks whether those are old copies. So each
-// also records what it has synced in Config.RuntimeDirectory, which no copy of a disk includes, before it acknowledges
-// that. A missing record proves nothing. journal/storage-lost-replicas.md has the argument.
+// A replica cannot tell from its disk whether that is an old copy. So it also records what it has synced in
+// Config.RuntimeDirectory, which no copy of a disk includes, before it acknowledges that. A missing record proves nothing.
+// docs/recovery.md and journal/storage-lost-replicas.md have the argument.
 
 // syncRecord is the state of a replica's log after a sync. The zero value means that there is no record.
 type syncRecord struct {
 	generation, term uint64
 	last             position
+	// isDetectionOnly means that the record can prove a disk old, but never current.
+	isDetectionOnly bool
 }
 
 // The file has a checksum and the number of records, and then the shard and the fields of each record, all as uint64.
 const (
 	syncHeaderBytes = 2 * 8
 	syncRecordBytes = 5 * 8
+	// detectionOnlyFlag is a bit of the field that holds the shard.
+	detectionOnlyFlag = 1 << 32
 )
 
-// newSyncRecord describes the log with all updates so far, if that has everything that the replica has ever acknowledged.
+// newSyncRecord describes the log with all updates so far. Only one of two voters needs a proof that its disk is current, and
+// has one if its log has everything that it has ever acknowledged.
 func (r *replica) newSyncRecord() syncRecord {
-	if !r.isVoter || r.isDeleted || !hasTwoVoters(r.configuration) {
+	if r.isDeleted || len(r.peers) == 0 {
 		return syncRecord{}
 	}
+	record := syncRecord{generation: r.configuration.Generation, term: r.log.term, last: cmp.Or(r.getRollbackFloor(), r.log.last)}
 	hasReachedFloor := r.recovery.isCaughtUp || (r.raft != nil && comparePositions(r.log.last, r.recovery.floor) >= 0)
-	if !hasReachedFloor && !r.recovery.isDiskCurrent {
-		return syncRecord{}
-	}
-	return syncRecord{generation: r.configuration.Generation, term: r.log.term, last: r.log.last}
+	record.isDetectionOnly = !r.isVoter || !hasTwoVoters(r.configuration) || (!hasReachedFloor && !r.recovery.isDiskCurrent)
+	return record
 }
 
 // verifyDisk compares a replica that has just been read from the disk with the record of the previous incarnation.
 func (r *replica) verifyDisk(record syncRecord) {
-	switch generation := r.configuration.Generation; {
+	switch c := r.configuration; {
 	case record == syncRecord{}:
 	case comparePositions(r.log.last, record.last) >= 0:
-		r.recovery.isDiskCurrent = generation >= record.generation && record.generation >= r.configuration.HistoryId && r.log.term >= record.term
-	case generation <= record.generation && comparePositions(r.recovery.rebuildFloor, record.last) < 0:
-		r.recovery.rebuildFloor = record.last
+		// One of two voters records its vote before any entry of that term. So a later entry was written on another machine.
+		isRecordCurrent := !record.isDetectionOnly && record.generation >= c.HistoryId && r.log.last.Term <= record.term
+		r.recovery.isDiskCurrent = isRecordCurrent && c.Generation >= record.generation && r.log.term >= record.term
+	case comparePositions(r.recovery.rollbackFloor, record.last) < 0:
+		r.recovery.rollbackFloor = record.last
+	}
+}
+
+// recordMemoryRollback makes the next incarnation treat each log as an old copy, with no useful bound of its acknowledgments.
+// It runs after the log writer has ended. The recorded term is below that of any later history.
+func (inc *incarnation) recordMemoryRollback() {
+	for shard, r := range inc.replicas {
+		last := position{Term: max(r.log.term, r.configuration.HistoryId) + minForcedGenerationStep/2}
+		inc.syncRecords.setRecord(shard, syncRecord{last: last, isDetectionOnly: true})
+	}
+	if err := inc.syncRecords.saveRecords(); err != nil {
+		inc.config.Logger.Warn("cannot record that the disk is an old copy", "error", err)
 	}
 }
 
@@ -95,8 +116,13 @@ func (inc *incarnation) applySyncRecords(isUpgrading bool) error {
 	}
 	for shard, record := range records {
 		if r := inc.replicas[shard]; r != nil {
-			// The record of an old disk stays until the replica's first write, so that another restart detects it too.
-			r.verifyDisk(record)
+			if r.verifyDisk(record); r.isRolledBack() {
+				config.Logger.Warn("the disk lacks entries that this node has synced", "shard_id", shard, "last_index", r.log.last.Index, "synced_index", record.last.Index)
+				// A reboot deletes the record.
+				if err := inc.log.Write([]raftlog.Update{{Group: uint64(shard), Metadata: r.encodeMetadata()}}, true); err != nil {
+					return err
+				}
+			}
 			r.publishStatus()
 			f.records[shard] = record
 		}
@@ -127,6 +153,7 @@ func (f *syncRecordFile) readRecords() map[uint32]syncRecord {
 	for offset := syncHeaderBytes; offset < sizeBytes; offset += syncRecordBytes {
 		records[uint32(getField(offset, 0))] = syncRecord{
 			generation: getField(offset, 1), term: getField(offset, 2), last: position{Term: getField(offset, 3), Index: getField(offset, 4)},
+			isDetectionOnly: getField(offset, 0)&detectionOnlyFlag != 0,
 		}
 	}
 	return records
@@ -160,7 +187,7 @@ func (f *syncRecordFile) saveRecords() error {
 		return fmt.Errorf("delete the outdated sync records: %w", errors.Join(err, removeErr))
 	}
 	if err != nil {
-		f.config.Logger.Warn("cannot write to the runtime directory; a restart of two replicas will wait for the third", "path", f.path, "error", err)
+		f.config.Logger.Warn("cannot write to the runtime directory; an old copy of the disk will not be detected, and a restart of two replicas will wait for the third", "path", f.path, "error", err)
 		f.path = ""
 	}
 	return nil
@@ -169,7 +196,11 @@ func (f *syncRecordFile) saveRecords() error {
 func (f *syncRecordFile) writeRecords() (err error) {
 	data := binary.LittleEndian.AppendUint64(append(f.buffer[:0], make([]byte, 8)...), uint64(len(f.records)))
 	for shard, record := range f.records {
-		for _, field := range [...]uint64{uint64(shard), record.generation, record.term, record.last.Term, record.last.Index} {
+		shardField := uint64(shard)
+		if record.isDetectionOnly {
+			shardField |= detectionOnlyFlag
+		}
+		for _, field := range [...]uint64{shardField, record.generation, record.term, record.last.Term, record.last.Index} {
 			data = binary.LittleEndian.AppendUint64(data, field)
 		}
 	}

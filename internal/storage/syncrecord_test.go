@@ -18,14 +18,19 @@ func (n *simulatedNode) listRuntimeFiles() []string {
 	return names
 }
 
-func TestSyncRecordsExistOnlyDuringADemotion(t *testing.T) {
+func TestSyncRecordsProveADiskCurrentOnlyDuringADemotion(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
+		requireRecord := func(isDetectionOnly bool) {
+			records := s.nodes[0].incarnation.syncRecords.readRecords()
+			require.Len(s.t, records, 1)
+			require.Equal(s.t, isDetectionOnly, records[0].isDetectionOnly)
+		}
 		s.waitUntilConverged()
-		require.Empty(s.t, s.nodes[0].listRuntimeFiles())
+		requireRecord(true)
 		s.demoteThirdNode()
-		require.Len(s.t, s.nodes[0].listRuntimeFiles(), 1)
+		requireRecord(false)
 		s.waitUntilConverged()
-		require.Empty(s.t, s.nodes[0].listRuntimeFiles())
+		requireRecord(true)
 	})
 }
 
@@ -123,7 +128,10 @@ func TestRollbackOfBothVotersDuringADemotionIsReported(t *testing.T) {
 // The copies lack only a term, whose first entry the third replica may hold.
 func TestDiskWithAnEarlierTermOrGenerationIsNotCurrent(t *testing.T) {
 	last := position{Term: 3, Index: 10}
-	for record, expected := range map[syncRecord]bool{{2, 3, last}: true, {2, 4, last}: false, {3, 3, last}: false, {}: false} {
+	for record, expected := range map[syncRecord]bool{
+		{2, 3, last, false}: true, {2, 4, last, false}: false, {3, 3, last, false}: false, {}: false,
+		{2, 3, last, true}: false, {2, 2, position{Term: 2, Index: 9}, false}: false,
+	} {
 		r := &replica{configuration: &configuration{Generation: 2}, log: &replicaLog{term: 3, last: last}}
 		r.verifyDisk(record)
 		require.Equal(t, expected, r.recovery.isDiskCurrent, "record %+v", record)
@@ -136,9 +144,11 @@ func TestVoterThatIsCatchingUpDoesNotTakeItsFloorFromAnOldCopy(t *testing.T) {
 		s.demoteThirdNode()
 		s.copyDisks()
 		s.waitForWrite(progressTimeout)
+		s.nodes[1].memory = nil
 		s.replaceDisk(s.nodes[1], 0)
 		s.rebootNodes(s.nodes[1])
 		s.runUntil("node 2 joins", progressTimeout, func() bool { return s.nodes[1].getReplica().raft != nil })
+		s.nodes[0].memory = nil
 		s.replaceDisk(s.nodes[0], 0)
 		s.rebootNodes(s.nodes[0])
 		s.runForDuration(5 * time.Second)

@@ -11,7 +11,7 @@ import (
 func prepareRuntimeDirectory(config Config) string {
 	path := cmp.Or(config.RuntimeDirectory, fmt.Sprintf("/dev/shm/jubilee-%d", os.Getuid()))
 	if err := createPrivateDirectory(path); err != nil {
-		config.Logger.Warn("the runtime directory is not usable; a restart of two replicas will wait for the third", "path", path, "error", err)
+		config.Logger.Warn("the runtime directory is not usable; an old copy of the disk will not be detected, and a restart of two replicas will wait for the third", "path", path, "error", err)
 		return ""
 	}
 	return path

@@ -319,7 +319,9 @@ type ReplicaMetadata struct {
 	// The node has no replica. Keys that remain in the engine are deleted at the next start.
 	IsDeleted bool `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// The replica has lost its data, and is incomplete while its log ends before this position.
-	RebuildFloor  *LogPosition `protobuf:"bytes,4,opt,name=rebuild_floor,json=rebuildFloor,proto3" json:"rebuild_floor,omitempty"`
+	RebuildFloor *LogPosition `protobuf:"bytes,4,opt,name=rebuild_floor,json=rebuildFloor,proto3" json:"rebuild_floor,omitempty"`
+	// The disk is an old copy. The committed entries that the replica has acknowledged end at or before this position.
+	RollbackFloor *LogPosition `protobuf:"bytes,5,opt,name=rollback_floor,json=rollbackFloor,proto3" json:"rollback_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *ReplicaMetadata) GetRebuildFloor() *LogPosition {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetRollbackFloor() *LogPosition {
+	if x != nil {
+		return x.RollbackFloor
+	}
+	return nil
+}
+
 // Frame is one message between nodes, after one format version byte and a CRC-32C.
 type Frame struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -406,6 +415,11 @@ type Frame struct {
 	IsEligible      bool   `protobuf:"varint,17,opt,name=is_eligible,json=isEligible,proto3" json:"is_eligible,omitempty"`
 	SlowRequestRate uint32 `protobuf:"varint,18,opt,name=slow_request_rate,json=slowRequestRate,proto3" json:"slow_request_rate,omitempty"`
 	SlowDelayUs     uint32 `protobuf:"varint,19,opt,name=slow_delay_us,json=slowDelayUs,proto3" json:"slow_delay_us,omitempty"`
+	// Counts the sender's frames to this incarnation of the recipient. See framecounter.go.
+	Number uint64 `protobuf:"varint,20,opt,name=number,proto3" json:"number,omitempty"`
+	// The highest `number` and the highest `received_number` among the recipient's frames that the sender has received.
+	ReceivedNumber  uint64 `protobuf:"varint,21,opt,name=received_number,json=receivedNumber,proto3" json:"received_number,omitempty"`
+	ConfirmedNumber uint64 `protobuf:"varint,22,opt,name=confirmed_number,json=confirmedNumber,proto3" json:"confirmed_number,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -555,6 +569,27 @@ func (x *Frame) GetSlowRequestRate() uint32 {
 func (x *Frame) GetSlowDelayUs() uint32 {
 	if x != nil {
 		return x.SlowDelayUs
+	}
+	return 0
+}
+
+func (x *Frame) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Frame) GetReceivedNumber() uint64 {
+	if x != nil {
+		return x.ReceivedNumber
+	}
+	return 0
+}
+
+func (x *Frame) GetConfirmedNumber() uint64 {
+	if x != nil {
+		return x.ConfirmedNumber
 	}
 	return 0
 }
@@ -1075,8 +1110,12 @@ type StateReport struct {
 	IsDiskCurrent bool `protobuf:"varint,11,opt,name=is_disk_current,json=isDiskCurrent,proto3" json:"is_disk_current,omitempty"`
 	// The commit_index of the request, and the term of the sender's entry there, or 0 if its log has none.
 	RequestedEntry *LogPosition `protobuf:"bytes,12,opt,name=requested_entry,json=requestedEntry,proto3" json:"requested_entry,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// ReplicaMetadata.rollback_floor, while the sender's log ends before it.
+	RollbackFloor *LogPosition `protobuf:"bytes,13,opt,name=rollback_floor,json=rollbackFloor,proto3" json:"rollback_floor,omitempty"`
+	// The commit index in the last append that the sender has received, and the term of that append.
+	AnnouncedCommit *LogPosition `protobuf:"bytes,14,opt,name=announced_commit,json=announcedCommit,proto3" json:"announced_commit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
@@ -1189,6 +1228,20 @@ func (x *StateReport) GetIsDiskCurrent() bool {
 func (x *StateReport) GetRequestedEntry() *LogPosition {
 	if x != nil {
 		return x.RequestedEntry
+	}
+	return nil
+}
+
+func (x *StateReport) GetRollbackFloor() *LogPosition {
+	if x != nil {
+		return x.RollbackFloor
+	}
+	return nil
+}
+
+func (x *StateReport) GetAnnouncedCommit() *LogPosition {
+	if x != nil {
+		return x.AnnouncedCommit
 	}
 	return nil
 }
@@ -1484,13 +1537,14 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x16bootstrap_incarnations\x18\t \x03(\x06R\x15bootstrapIncarnations\"E\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
-	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xf6\x01\n" +
+	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xbe\x02\n" +
 	"\x0fReplicaMetadata\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12D\n" +
-	"\rrebuild_floor\x18\x04 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\frebuildFloor\"\xed\x06\n" +
+	"\rrebuild_floor\x18\x04 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\frebuildFloor\x12F\n" +
+	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\"\xd9\a\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1512,7 +1566,10 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\vis_eligible\x18\x11 \x01(\bR\n" +
 	"isEligible\x12*\n" +
 	"\x11slow_request_rate\x18\x12 \x01(\rR\x0fslowRequestRate\x12\"\n" +
-	"\rslow_delay_us\x18\x13 \x01(\rR\vslowDelayUs\"x\n" +
+	"\rslow_delay_us\x18\x13 \x01(\rR\vslowDelayUs\x12\x16\n" +
+	"\x06number\x18\x14 \x01(\x04R\x06number\x12'\n" +
+	"\x0freceived_number\x18\x15 \x01(\x04R\x0ereceivedNumber\x12)\n" +
+	"\x10confirmed_number\x18\x16 \x01(\x04R\x0fconfirmedNumber\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -1556,7 +1613,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
 	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\x12!\n" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12!\n" +
-	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\"\xec\x03\n" +
+	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\"\x80\x05\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1574,7 +1631,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\aapplied\x18\n" +
 	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12&\n" +
 	"\x0fis_disk_current\x18\v \x01(\bR\risDiskCurrent\x12H\n" +
-	"\x0frequested_entry\x18\f \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0erequestedEntry\"\xdf\x02\n" +
+	"\x0frequested_entry\x18\f \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0erequestedEntry\x12F\n" +
+	"\x0erollback_floor\x18\r \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12J\n" +
+	"\x10announced_commit\x18\x0e \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0fannouncedCommit\"\xdf\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1640,27 +1699,30 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	2,  // 4: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
 	2,  // 5: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
 	0,  // 6: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
-	8,  // 7: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	8,  // 8: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	9,  // 9: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	11, // 10: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	12, // 11: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	13, // 12: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	15, // 13: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	6,  // 14: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
-	7,  // 15: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
-	10, // 16: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	2,  // 17: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	0,  // 18: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 19: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 20: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 21: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	14, // 22: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	0,  // 7: jubilee.storage.v1.ReplicaMetadata.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	8,  // 8: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	8,  // 9: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	9,  // 10: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	11, // 11: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	12, // 12: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	13, // 13: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	15, // 14: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	6,  // 15: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
+	7,  // 16: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
+	10, // 17: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	2,  // 18: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	0,  // 19: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 20: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 21: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 22: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 23: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 24: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	14, // 25: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }

@@ -102,7 +102,15 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	"cut-off-shard": func(i *injector, nodes []*node) {
 		i.holdMessageFaults(nodes, &adminpb.Faults{CutOffShards: []uint32{i.random.Uint32N(uint32(i.cluster.shardCount))}})
 	},
-	untoleratedFault: (*injector).restoreOldCopies,
+	untoleratedFault: func(i *injector, nodes []*node) {
+		i.restoreOldCopies(nodes)
+		time.Sleep(longOutageTime) // The nodes start, and report the loss.
+		arguments := []string{"node", "accept-loss"}
+		for _, n := range nodes {
+			arguments = append(arguments, fmt.Sprint(n.ID))
+		}
+		i.runCommand(arguments...)
+	},
 }
 
 const (
