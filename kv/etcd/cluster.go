@@ -27,6 +27,9 @@ const defaultPort = "2379"
 
 // cluster is the adapter.Server of one etcd cluster.
 type cluster struct {
+	// writtenBytes is the total size of the values of all writes.
+	writtenBytes atomic.Int64
+
 	name    string
 	keys    keySpace
 	members []*member

@@ -42,12 +42,15 @@ type execution struct {
 func (c *cluster) Execute(ctx context.Context, operations, finalGets []adapter.Operation) ([]kv.Result, error) {
 	e := execution{cluster: c, operations: slices.Concat(operations, finalGets)}
 	e.results, e.needsSlowPath = make([]kv.Result, len(e.operations)), make([]bool, len(e.operations))
+	valueBytes := 0
 	for index, operation := range operations {
 		if err := c.verifySpace(operation.Operation); err != nil {
 			return nil, err
 		}
 		e.needsSlowPath[index] = operation.Kind == kv.CompareAndSwap && len(operation.Value) > maxInlineBytes
+		valueBytes += len(operation.Value)
 	}
+	c.writtenBytes.Add(int64(valueBytes))
 	requests := e.splitOperations(0, len(e.operations))
 	hasFinalResults := len(requests) == 1
 	if !hasFinalResults {

@@ -33,7 +33,7 @@ func (c *cluster) swapInSteps(ctx context.Context, operation adapter.Operation) 
 	head := c.keys.getHeadKey(operation.Shard, operation.Key)
 	isLarge := operation.Kind == kv.CompareAndSwap && len(operation.Value) > maxInlineBytes
 	for {
-		if err := c.verifyUsage(maxQuotaPercent); isLarge && err != nil {
+		if err := c.verifyUsage(maxQuotaPercent, 0); isLarge && err != nil {
 			return kv.Result{}, err
 		}
 		response, _, err := c.readRange(ctx, &etcdserverpb.RangeRequest{Key: head})
@@ -86,6 +86,9 @@ func (c *cluster) writeFragments(ctx context.Context, head []byte, replacedRevis
 	writes.SetLimit(maxConcurrentRequests)
 	for index, fragment := range slices.Collect(slices.Chunk(value, maxInlineBytes)) {
 		writes.Go(func() error {
+			if err := c.verifyUsage(maxQuotaPercent, 0); err != nil {
+				return err
+			}
 			_, err := c.sendRequest(ctx, newPut(c.keys.getFragmentKey(head, group, index), fragment))
 			return err
 		})
@@ -170,7 +173,7 @@ func (c *cluster) runSweeper(ctx context.Context) {
 	var err error
 	for sweptAt := time.Now(); wait.ForDuration(ctx, urgentSweepInterval) == nil; {
 		isDue := time.Since(sweptAt) >= sweepInterval
-		if !isDue && err == nil && c.verifyUsage(maxQuotaPercent) == nil {
+		if !isDue && err == nil && c.verifyUsage(maxQuotaPercent, 0) == nil {
 			continue
 		}
 		sweepContext, cancel := context.WithTimeout(ctx, 10*sweepInterval)

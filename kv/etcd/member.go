@@ -61,6 +61,8 @@ type memberState struct {
 	term, clusterID                 uint64
 	usedBytes, quotaBytes           int64
 	isLeader, isRefused, lacksLease bool
+	// writtenBytes is that of the cluster before the probe.
+	writtenBytes int64
 }
 
 // getPreference ranks a verified member that missed a probe last but one, since overload can cause that.
@@ -117,6 +119,7 @@ func (m *member) runMonitor(ctx context.Context) {
 func (m *member) probeMember(ctx context.Context) error {
 	previous := m.state.Load()
 	state := memberState{client: previous.client, lacksLease: previous.lacksLease}
+	state.writtenBytes = m.cluster.writtenBytes.Load()
 	if state.err = m.checkHealth(ctx, &state); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
 		if state.err = m.verifyMember(ctx); state.err == nil {
 			state.client, m.verifiedAt = etcdserverpb.NewKVClient(m.client.ActiveConnection()), time.Now()

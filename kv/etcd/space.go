@@ -17,17 +17,21 @@ const (
 	// maxControlQuotaPercent applies to the lease and the shard record, whose keys have one byte. Agents need both to delete
 	// their garbage, also after a burst of writes has exceeded the other limits between two probes.
 	maxControlQuotaPercent = 90
+	// writerCount is the number of agent nodes that are assumed to write as much as this one between two probes.
+	writerCount = 3
 )
 
 // errLowSpace does not match kv.ErrMisconfigured, because the next compaction can end it.
 var errLowSpace = errors.New("low on space")
 
-// verifyUsage returns errLowSpace if a member uses more than maxPercent of its quota.
-func (c *cluster) verifyUsage(maxPercent int64) error {
+// verifyUsage returns errLowSpace if a member uses more than maxPercent of its quota. The bytes that
+// this node has written since the member's last probe count writeWeight times.
+func (c *cluster) verifyUsage(maxPercent, writeWeight int64) error {
 	for _, m := range c.members {
-		if state := m.getState(); state.quotaBytes > 0 && state.usedBytes > state.quotaBytes/100*maxPercent {
-			return fmt.Errorf("%s, member %s: %w: %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention=10s) or raise --quota-backend-bytes",
-				c.name, m.config.Endpoints[0], errLowSpace, state.usedBytes, maxPercent, state.quotaBytes)
+		state := m.getState()
+		if usedBytes := state.usedBytes + writeWeight*(c.writtenBytes.Load()-state.writtenBytes); state.quotaBytes > 0 && usedBytes > state.quotaBytes/100*maxPercent {
+			return fmt.Errorf("%s, member %s: %w: about %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention=10s) or raise --quota-backend-bytes",
+				c.name, m.config.Endpoints[0], errLowSpace, usedBytes, maxPercent, state.quotaBytes)
 		}
 	}
 	return nil
@@ -39,16 +43,16 @@ func (c *cluster) verifySpace(operation kv.Operation) error {
 	case operation.Kind != kv.CompareAndSwap:
 		return nil
 	case operation.ExpectedVersion != 0 && len(operation.Key) == 1:
-		return c.verifyUsage(maxControlQuotaPercent)
+		return c.verifyUsage(maxControlQuotaPercent, 0)
 	case operation.ExpectedVersion != 0 && len(operation.Value) <= maxUpdateBytes:
-		return c.verifyUsage(maxUpdateQuotaPercent)
+		return c.verifyUsage(maxUpdateQuotaPercent, 0)
 	}
-	return c.verifyUsage(maxQuotaPercent)
+	return c.verifyUsage(maxQuotaPercent, writerCount)
 }
 
 // Submit implements kv.Store. It refuses a batch before that shares a call with others, which would fail with it.
 func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	if c := s.clusters[max(shard, 0)%len(s.clusters)]; c.verifyUsage(maxQuotaPercent) != nil {
+	if c := s.clusters[max(shard, 0)%len(s.clusters)]; c.verifyUsage(maxQuotaPercent, writerCount) != nil {
 		for _, operation := range batch.Operations {
 			if err := c.verifySpace(operation); err != nil {
 				done(nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, err))
@@ -61,5 +65,5 @@ func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error))
 
 // GetWriteRefusal implements kv.SpaceReporter.
 func (s *Store) GetWriteRefusal(shard int) error {
-	return s.clusters[shard%len(s.clusters)].verifyUsage(maxQuotaPercent)
+	return s.clusters[shard%len(s.clusters)].verifyUsage(maxQuotaPercent, 0)
 }

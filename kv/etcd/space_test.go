@@ -22,3 +22,13 @@ func TestOnlyLeasesAndShardRecordsAreWrittenAfterABurst(t *testing.T) {
 	require.ErrorIs(t, refusal, errLowSpace)
 	require.ErrorIs(t, refusal, kv.ErrUnavailable)
 }
+
+func TestWritesSinceTheLastProbeCountAsUsed(t *testing.T) {
+	c, creation := &cluster{members: []*member{{config: clientv3.Config{Endpoints: []string{"member"}}}}}, kv.Operation{Kind: kv.CompareAndSwap, Key: "data"}
+	c.writtenBytes.Store(20)
+	c.members[0].state.Store(&memberState{usedBytes: 60, quotaBytes: 100})
+	require.ErrorIs(t, c.verifySpace(creation), errLowSpace)
+	require.NoError(t, c.verifySpace(kv.Operation{Kind: kv.CompareAndSwap, Key: "l", ExpectedVersion: 1}))
+	c.members[0].state.Store(&memberState{usedBytes: 60, quotaBytes: 100, writtenBytes: 20})
+	require.NoError(t, c.verifySpace(creation))
+}
