@@ -45,6 +45,8 @@ type Config struct {
 	MinBlockerTimeout time.Duration
 	// MaxHoldTime bounds the lease that a reserver may request (Q4).
 	MaxHoldTime time.Duration
+	// MaxGrantRepetitions bounds the further copies of a reply that grants a lock (Q9).
+	MaxGrantRepetitions int
 	// QueueSampleInterval is the period in which the growth of a lock queue is measured. OverloadedLockWait is
 	// the longest expected wait that an overloaded key admits (Q6).
 	QueueSampleInterval, OverloadedLockWait time.Duration
@@ -111,6 +113,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		SlowQueryRoundTrip:       20 * time.Millisecond,
 		MinBlockerTimeout:        10 * time.Millisecond,
 		MaxHoldTime:              5 * time.Second,
+		MaxGrantRepetitions:      3,
 		QueueSampleInterval:      25 * time.Millisecond,
 		OverloadedLockWait:       25 * time.Millisecond,
 		OrphanTimeout:            time.Second,

@@ -23,8 +23,7 @@ type ballot struct {
 // because its writer could then not tell that the attempt had failed.
 func (a *Agent) shouldSuggestDelegation(granted *reservation) bool {
 	ageMs := a.getIDTimeMs() - granted.id.GetTimeMs()
-	return max(ageMs, -ageMs) < min(a.config.IDRetention, a.config.IDFutureTolerance).Milliseconds()/2 &&
-		slices.ContainsFunc(granted.locks, func(l *readLock) bool { return len(l.successors) > 0 })
+	return max(ageMs, -ageMs) < min(a.config.IDRetention, a.config.IDFutureTolerance).Milliseconds()/2 && granted.hasWaiters()
 }
 
 // sendVote passes reply to the status agent, if the attempt is delegated and reply cannot cause a validation (V4).

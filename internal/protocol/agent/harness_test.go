@@ -45,6 +45,7 @@ type harness struct {
 func newHarness(adjustConfig func(*Config)) *harness {
 	h := &harness{store: memory.NewStore(1)}
 	config := NewConfig(0, testShardCount, 1, time.Hour)
+	config.MaxGrantRepetitions = 0 // Scripts expect each reply once.
 	if adjustConfig != nil {
 		adjustConfig(&config)
 	}

@@ -105,6 +105,7 @@ func (r *readRequest) makeProgress() {
 	isCovered := r.agent.waitForCeiling(&r.task, r.refreshTs)
 	if r.waitForConcurrentCheck() && isCovered {
 		r.extendValidity()
+		r.repeatGrant()
 		r.finishWithReply(r.reply)
 	}
 }

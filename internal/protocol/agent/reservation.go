@@ -29,6 +29,8 @@ type reservation struct {
 	fullKey *keyState
 	// isInterrupted reports that the reservation ended by its lease, or by a failed read of its transaction.
 	isInterrupted bool
+	// hasPrepare reports that a Prepare of the transaction has arrived since the read.
+	hasPrepare bool
 }
 
 // readLock is the lock of one selection.
@@ -38,6 +40,10 @@ type readLock struct {
 	footprint item.Footprint
 	// rangeEnd is the end of footprint, for a RANGE selection.
 	rangeEnd string
+}
+
+func (r *reservation) hasWaiters() bool {
+	return slices.ContainsFunc(r.locks, func(l *readLock) bool { return len(l.successors) > 0 })
 }
 
 func (a *Agent) addReservation(r *readRequest) *reservation {

@@ -66,6 +66,7 @@ func (c *Commit) startAttempt() {
 		c.probeBlockedKey()
 		return
 	}
+	c.hasLocks = c.transaction.hasReservations()
 	c.inheritedStartTimeUs, c.delegation, c.hasConflict = 0, c.newDelegation(), false
 	c.announcementShards = nil
 	c.requests = slices.Grow(c.requests, len(c.plan.parts)+1)

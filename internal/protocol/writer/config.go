@@ -40,6 +40,8 @@ type Config struct {
 	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
 	// traffic of each Peer. MinTimeout also bounds the backoff between attempts.
 	MinTimeout, MaxTimeout time.Duration
+	// MaxEarlyCopies bounds the copies of a request that precede its timeout, while other transactions wait for its commit (Q9).
+	MaxEarlyCopies int
 	// DownTimeout is the least time that a probe stays unanswered before its shard counts as down.
 	DownTimeout time.Duration
 	// MaxParkedRequests bounds the requests that wait for down shards or blocked keys. At the bound, a further
@@ -62,6 +64,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,
+		MaxEarlyCopies:    3,
 		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,
 		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},

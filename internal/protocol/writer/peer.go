@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -48,10 +49,16 @@ func (d *atomicDuration) setValue(value time.Duration) { d.nanoseconds.Store(int
 
 // latencyEstimator keeps exponentially weighted averages of the time from the first copy of a
 // request to its result, as in RFC 6298. Counting from the first copy errs toward longer timeouts.
-type latencyEstimator struct{ mean, deviation atomicDuration }
+type latencyEstimator struct {
+	mean, deviation atomicDuration
+	// median moves by a fixed ratio toward each sample, so lost and late messages have little effect on it.
+	median atomicDuration
+}
 
 func (e *latencyEstimator) addSample(sample time.Duration) {
 	mean, deviation := e.mean.getValue(), e.deviation.getValue()
+	median := cmp.Or(e.median.getValue(), sample)
+	e.median.setValue(min(max(sample, median-median/16), median+median/16+1))
 	e.mean.setValue(mean + (sample-mean)/8)
 	e.deviation.setValue(deviation + ((sample-mean).Abs()-deviation)/4)
 }

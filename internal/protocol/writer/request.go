@@ -33,7 +33,10 @@ type request struct {
 
 	firstSentAt, lastSentAt, retransmitAt time.Duration
 	timeoutCount, failureCount            int
-	isLive, isParked, wasParked           bool
+	// earlyCopyAt is the time of the next copy of Q9, or Never.
+	earlyCopyAt                 time.Duration
+	earlyCopyCount              int
+	isLive, isParked, wasParked bool
 	// isPostponed means that the timeout of the latest copy was extended, because its timer ran late.
 	isPostponed bool
 	// hasFailed means that the latest copy was answered, by a failure.
@@ -56,11 +59,13 @@ func (t *task) sendRequest(r *request, shard int) {
 		r.message.TimeoutMs = uint32(max(timeoutMs, 1))
 	}
 	r.task, r.isLive, r.firstSentAt, r.isWrite = t, true, w.now, t.isCommit()
+	r.earlyCopyAt = Never
 	w.requests.addRequest(r)
 	t.requests = append(t.requests, r)
 	t.liveCount++
 	if !w.shards[shard].isDown || r.isProbe() {
 		r.sendCopy(false)
+		r.scheduleEarlyCopy()
 		return
 	}
 	if !w.hasParkingRoom(w.shards[shard].parkedCount) {

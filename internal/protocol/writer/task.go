@@ -46,6 +46,8 @@ type task struct {
 	isBlocked         bool
 	isOverParkedLimit bool
 	isDone            bool
+	// hasLocks means that this is the commit of a closure with a reservation (Q9).
+	hasLocks bool
 }
 
 func (t *task) getTask() *task      { return t }
@@ -90,7 +92,10 @@ func (t *task) runTimers() {
 		default:
 			r.handleTimeout()
 		}
-		timerAt = min(timerAt, r.retransmitAt)
+		if r.earlyCopyAt <= w.now {
+			r.sendEarlyCopy()
+		}
+		timerAt = min(timerAt, r.retransmitAt, r.earlyCopyAt)
 	}
 	t.timerAt = timerAt
 	heap.Fix(&w.tasks, t.heapIndex)

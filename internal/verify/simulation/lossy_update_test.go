@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func TestUpdatesOfOneKeyContinueWhileMessagesAreLost(t *testing.T) {
@@ -15,7 +13,5 @@ func TestUpdatesOfOneKeyContinueWhileMessagesAreLost(t *testing.T) {
 	load.offerClosures(80, 20*time.Second, func() modelClosure { return newUpdate("key") })
 	load.waitForClosures()
 	require.NotEmpty(t, load.commitLatencies)
-	knownbug.ExpectFailure(t, "hot-update-under-faults", func(t require.TestingT) {
-		require.Less(t, len(load.refusalLatencies)+len(load.otherErrors), len(load.commitLatencies)/9, "a tenth of the calls")
-	})
+	require.Less(t, len(load.refusalLatencies)+len(load.otherErrors), len(load.commitLatencies)/9, "a tenth of the calls")
 }

@@ -1,0 +1,28 @@
+package writer
+
+// This file holds the early retransmissions of a commit for whose locks other transactions probably wait (Q9). They are no
+// timeouts: they start no probe, and change neither the route nor the window.
+
+const (
+	// earlyCopyDivisor is the ratio of MinTimeout to the least delay of an early copy.
+	earlyCopyDivisor  = 16
+	maxEarlyCopyBytes = 16 << 10
+)
+
+func (r *request) scheduleEarlyCopy() {
+	w := r.task.writer
+	if r.earlyCopyAt = Never; r.task.hasLocks && r.earlyCopyCount < w.config.MaxEarlyCopies && r.byteCount <= maxEarlyCopyBytes {
+		r.earlyCopyAt = w.now + max(w.config.MinTimeout/earlyCopyDivisor, 2*r.peer.latency.median.getValue())<<r.earlyCopyCount
+		r.task.scheduleTimer(r.earlyCopyAt)
+	}
+}
+
+// sendEarlyCopy sends nothing once the agent has reported that it has the request.
+func (r *request) sendEarlyCopy() {
+	if r.earlyCopyAt = Never; r.isLive && !r.isParked && !r.hasFailed && !r.hasWaited && r.timeoutCount == 0 {
+		r.task.writer.countPath("Q9 early copy sent")
+		r.task.sendMessage(&r.message, false)
+		r.earlyCopyCount++
+		r.scheduleEarlyCopy()
+	}
+}
