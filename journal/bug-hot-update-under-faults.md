@@ -4,10 +4,12 @@ State: open after an attempt.
 
 Found by a model testing under stress. With injected drops and delays, up to half of 80 read-modify-writes per second of one key were refused. No answer was wrong.
 
-One transaction holds the key at a time, so each lost message delays all others, and the key's capacity falls below the load.
+**Cause.** One transaction holds the key at a time, so each lost message delays all others, and the key's capacity falls below the load.
 
-The suggested remedy was to retransmit sooner. In the latency model with 10% of the messages lost, 1,218 of about 1,670 calls failed. With a least timeout of 3 ms instead of 50 for
-every request, 1,061 of about 1,570 did, so it was not kept. With 5% lost, fewer than a tenth failed either way. A lost grant is probably what costs most: its waiter has backed off in the queue,
-and only the end of the lease frees the key. An agent that repeats a grant has not been tried.
+**Attempts.** In the latency model with 10% of the messages lost, 1,218 of about 1,670 calls failed. A least timeout of 3 ms instead of 50 left 1,061, and was not kept.
+The agent now repeats a grant, and the holder sends early copies of its commit's requests (Q9). No call fails in that model. The cost is up to three small copies of each such message.
 
-Test: `TestUpdatesOfOneKeyContinueWhileMessagesAreLost` in `internal/verify/simulation`, as an expected failure.
+**Still open.** On real processes on a busy host, with a drop probability of 0.05 at every node, 754 of 1,199 calls fail, against 952 without Q9.
+The faults also hit Raft: an uncontended put then has a mean latency of 0.46 s (0.66 s in release 1217076), and the load needs 12.5 ms. So the store's recovery from lost messages is probably the next limit.
+
+**Test.** `TestUpdatesOfOneKeyContinueWhileMessagesAreLost` in `internal/verify/simulation`, whose second half also delays the store, and is expected to fail.

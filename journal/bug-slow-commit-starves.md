@@ -1,14 +1,14 @@
-# Younger closures abort every attempt of a slow writer
+# Younger closures aborted every attempt of a slow writer
 
-State: open after an attempt.
+State: fixed.
 
 Found by a model testing slow links. A client uploaded 3 MB at 10 Mbit/s and added to a counter, which 10 closures per second rewrote. About 25 attempts were aborted in 70 s.
 
-**Cause.** A waiter aborts a holder at a fixed time after the agent's reply (Q7), although its writer is still sending another Prepare. That time stopped doubling at the fifth attempt, with 0.64 s on a fast shard.
+**Cause.** A waiter aborted a holder at a fixed time after the agent's reply (Q7), although its writer was still sending another Prepare. The writer also retracted its own attempts, because the upload kept a shard silent.
 
-**Attempt.** The time now doubles up to 5 s. The cost is that a writer that crashes in its eighth or a later attempt blocks others until that time or its orphan timeout.
+**Fix.** That time doubles up to 5 s, which alone left 15 to 20 s for this call. After two slow rounds, the writer now declares a hold time, and renews it while it works on the attempt (Q10). The call takes 7.5 to 10 s.
+Safety depends on none of these durations.
 
-**Still open.** The first attempts are wasted, so such a call needs several times its transfer time. A first round above 5 s never commits on a contended key.
-A full fix must let a live writer extend its guards and its commit window, or send the contended keys last.
+**Cost.** The first two attempts are still wasted. Others wait for a slow attempt, and up to 5 s after its writer has crashed. A guard is not renewed, so it lasts at most 11.4 s, against 6.4 s before.
 
-**Test.** `TestSlowWriterCommitsAmongYoungerClosures`, whose second half is expected to fail.
+**Tests.** `TestSlowWriterCommitsAmongYoungerClosures`, `TestHoldTimeOfAttemptIsBounded` and `TestStalledAttemptsDeclareHoldTimeOnlyIfLarge`.

@@ -34,6 +34,8 @@ type attemptState struct {
 	isEnded      bool
 	// timeoutExtension is that of the agent when the attempt arrived.
 	timeoutExtension time.Duration
+	// holdTime is the least time for which the attempt is not aborted after a reply or a Renewal (Q10).
+	holdTime time.Duration
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
 	repliedAt  time.Duration
@@ -156,7 +158,7 @@ func (a *Agent) reviewAttempts() time.Duration {
 		if !attempt.hasReplied {
 			return
 		}
-		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
+		if a.now-attempt.repliedAt >= max(a.getOrphanTimeout(attempt), attempt.holdTime) {
 			a.countPath(pathOrphanAborted)
 			a.requestAbort(attempt)
 		}

@@ -120,7 +120,7 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 		return
 	}
 	queryAt := blocker.repliedAt + a.getBlockerTimeout()
-	abortAt := blocker.repliedAt + a.getAbortTimeout(blocker)
+	abortAt := blocker.repliedAt + max(a.getAbortTimeout(blocker), blocker.holdTime)
 	switch {
 	case a.isStatusUnreachable(blocker):
 		a.countPath(pathStatusUnreachable)

@@ -62,6 +62,7 @@ type prepareKey struct {
 func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
 	r.handler = r
+	a.setHoldTime(r.attempt, body.HoldMs)
 	return &r.request
 }
 
@@ -205,7 +206,8 @@ func (r *prepareRequest) executeKeys() {
 	}
 	r.phase, r.unverifiedStatusCount = prepareWriting, a.unverifiedStatusCount
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
-	guardEndTs := a.getGuardEndTs(r.attempt.Number) // C4: the reply has one bound for all guards, and addVersion moves the clock.
+	// C4: the reply has one bound for all guards, and addVersion moves the clock.
+	guardEndTs := a.getGuardEndTs(r.attempt.Number) + hlc.ConvertDuration(r.attempt.holdTime)
 	for index := range r.keys {
 		key := &r.keys[index]
 		if !key.conditionFootprint.IsEmpty() {

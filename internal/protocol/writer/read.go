@@ -129,7 +129,12 @@ func (r *Read) startOperation() {
 		return
 	}
 	if r.transaction != nil {
-		if backoff := r.transaction.startRead(r.writer); backoff > 0 {
+		isFirstRead := !r.transaction.hasRead
+		backoff := r.transaction.startRead(r.writer)
+		if isFirstRead && !r.waitForWatermarks() {
+			return
+		}
+		if backoff > 0 {
 			r.sleepUntil(r.writer.now + backoff)
 			return
 		}

@@ -26,6 +26,9 @@ func isValidReply(request, reply *message.Message) bool {
 	case *message.Message_Commit:
 		return isValidOutcome(reply.GetOutcome(), true)
 	case *message.Message_Status:
+		if len(body.Status.Queries) == 0 {
+			return reply.GetStatusReply() != nil
+		}
 		query, outcomes := body.Status.Queries[0], reply.GetStatusReply().GetOutcomes()
 		if len(outcomes) != 1 || !isValidOutcome(outcomes[0], query.ShouldAbort) {
 			return false
@@ -96,8 +99,8 @@ func isValidOutcome(outcome *message.Outcome, mustBeDecided bool) bool {
 // getOutcome returns the outcome in the valid reply to a Begin, a Commit or a status query, and
 // nil for other replies.
 func getOutcome(reply *message.Message) *message.Outcome {
-	if statusReply := reply.GetStatusReply(); statusReply != nil {
-		return statusReply.Outcomes[0]
+	if outcomes := reply.GetStatusReply().GetOutcomes(); len(outcomes) > 0 {
+		return outcomes[0]
 	}
 	return reply.GetOutcome()
 }

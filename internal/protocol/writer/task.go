@@ -37,6 +37,8 @@ type task struct {
 	requests  []*request
 	liveCount int
 	wakeAt    time.Duration
+	// renewalAt is when a Commit next calls sendRenewals, or Never.
+	renewalAt time.Duration
 	// timerAt is at or before the deadline, wakeAt and every retransmission.
 	timerAt   time.Duration
 	heapIndex int
@@ -83,7 +85,10 @@ func (t *task) runTimers() {
 		t.operation.wakeUp()
 		return
 	}
-	timerAt := min(t.call.Deadline, t.wakeAt)
+	if t.renewalAt <= w.now {
+		t.operation.(*Commit).sendRenewals()
+	}
+	timerAt := min(t.call.Deadline, t.wakeAt, t.renewalAt)
 	for _, r := range t.requests {
 		switch {
 		case r.retransmitAt > w.now:

@@ -46,7 +46,10 @@ type Writer struct {
 	hotKeys                   hotKeyCache
 	// clockSamples is the last result of sampleAllClocks.
 	clockSamples []clockSample
-	pathCounts   map[string]uint64
+	// watermarkRefresh is the one in progress, or nil. The next sends nothing before nextRefreshAt.
+	watermarkRefresh *watermarkRefresh
+	nextRefreshAt    time.Duration
+	pathCounts       map[string]uint64
 }
 
 // New returns an idle Writer.
@@ -77,7 +80,7 @@ func (w *Writer) Start(operation Operation, call Call) {
 func (w *Writer) startTask(operation Operation, call Call) {
 	t := operation.getTask()
 	t.writer, t.operation, t.call = w, operation, call
-	t.wakeAt, t.timerAt = Never, call.Deadline
+	t.wakeAt, t.renewalAt, t.timerAt = Never, Never, call.Deadline
 	t.longestWait = cmp.Or(t.longestWait, &t.ownLongestWait)
 	heap.Push(&w.tasks, t)
 	if t.session != nil {

@@ -1,7 +1,7 @@
 package main
 
 var readMutations = []mutation{
-	newMutation("R1.pageVersion", "TestPageIsReadableBesideBlockedField", "protocol/agent/blockedpage.go",
+	newMutation("R1.pageVersion", "TestPageIsReadableBesideBlockedFieldAfterLaterWrite", "protocol/agent/blockedpage.go",
 		"v.commitsBelow(state.Version) && ", ""),
 	newMutation("R1.pageNames", "TestPageIsReadableBesideBlockedFieldAfterLaterWrite", "protocol/agent/blockedpage.go",
 		"!v.Footprint.Overlaps(&selected)", "!selected.IsWhole()"),

@@ -5,13 +5,26 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
-func TestUpdatesOfOneKeyContinueWhileMessagesAreLost(t *testing.T) {
+// countLossyUpdates offers 80 updates of one key per second, while a tenth of the messages are lost.
+func countLossyUpdates(t *testing.T, storeRetryDelay time.Duration) (failureCount, commitCount int) {
 	load := newClosureLoad(t)
-	load.dropProbability = 0.1
+	load.dropProbability, load.storeRetryDelay = 0.1, storeRetryDelay
 	load.offerClosures(80, 20*time.Second, func() modelClosure { return newUpdate("key") })
 	load.waitForClosures()
 	require.NotEmpty(t, load.commitLatencies)
-	require.Less(t, len(load.refusalLatencies)+len(load.otherErrors), len(load.commitLatencies)/9, "a tenth of the calls")
+	return len(load.refusalLatencies) + len(load.otherErrors), len(load.commitLatencies)
+}
+
+func TestUpdatesOfOneKeyContinueWhileMessagesAreLost(t *testing.T) {
+	t.Parallel()
+	failureCount, commitCount := countLossyUpdates(t, 0)
+	require.Less(t, failureCount, commitCount/9, "a tenth of the calls")
+	failureCount, commitCount = countLossyUpdates(t, 100*time.Millisecond)
+	knownbug.ExpectFailure(t, "hot-update-under-faults", func(t require.TestingT) {
+		require.Less(t, failureCount, commitCount/9, "a tenth of the calls")
+	})
 }

@@ -30,6 +30,8 @@ type latencyModel struct {
 	speedup time.Duration
 	// dropProbability applies to each message.
 	dropProbability float64
+	// storeRetryDelay is added to a store batch with dropProbability, for a lost message between its replicas.
+	storeRetryDelay time.Duration
 	// countRequest sees every request that is sent.
 	countRequest func(sender *modelProcess, request *message.Message)
 }
@@ -163,7 +165,10 @@ func (p *modelProcess) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 	} else if batch.HasFinalGet {
 		latency = modelCheckLatency
 	}
-	p.scheduleStep(p.drawModelLatency(latency), func() {
+	if latency = p.drawModelLatency(latency); p.storeRetryDelay > 0 && p.random.Float64() < p.dropProbability {
+		latency += p.storeRetryDelay
+	}
+	p.scheduleStep(latency, func() {
 		results := make([]kv.Result, len(batch.Operations))
 		for index, operation := range batch.Operations {
 			results[index] = p.executeOperation(operation)

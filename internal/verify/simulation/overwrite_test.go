@@ -161,6 +161,7 @@ func TestPageIsReadableBesideBlockedFieldAfterLaterWrite(t *testing.T) {
 			return startCall(s, c, func(done func(*writer.Read)) { c.readKeys([]*message.KeyRead{selection}, nil, done) })().Err
 		}
 		s.NoError(s.readBesideBlockedField(selectAll(s.keys[1])))
+		s.Error(readSelection(&message.KeyRead{Key: key, Selection: message.KeyRead_METADATA}), "the version depends on the outcome")
 		s.requireCommit(s.addClient(), setField(key, "d"))
 		s.NoError(readSelection(&message.KeyRead{Key: key, Selection: message.KeyRead_RANGE, Limit: 1}))
 		s.NoError(readSelection(&message.KeyRead{Key: key, Selection: message.KeyRead_RANGE, StartAfter: "c", Limit: 5}))

@@ -1,0 +1,77 @@
+package writer
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	// minRefreshValidationCount is the number of restarts by validations from which a closure refreshes the watermarks. After one, the prefetch of R5 usually suffices.
+	minRefreshValidationCount = 2
+	// refreshIntervalPerShard, times the shard count, is the least time between two refreshes of a Writer.
+	refreshIntervalPerShard = 100 * time.Microsecond
+)
+
+// watermarkRefresh asks every shard that is not suspected for its watermark (V3). A closure that reads a new key in each run
+// otherwise meets an old watermark each time, and fails the validation of its earlier keys.
+type watermarkRefresh struct {
+	task
+	waiters []*Read
+	isSent  bool
+}
+
+// waitForWatermarks must be called before the first read of a run. It reports whether that can start. If not, wakeUp follows a refresh.
+func (r *Read) waitForWatermarks() bool {
+	w := r.writer
+	if r.transaction.failedValidationCount < minRefreshValidationCount {
+		return true
+	}
+	if w.watermarkRefresh == nil {
+		w.watermarkRefresh = &watermarkRefresh{}
+		w.startTask(w.watermarkRefresh, Call{Deadline: Never})
+	}
+	w.watermarkRefresh.waiters = append(w.watermarkRefresh.waiters, r)
+	return false
+}
+
+func (f *watermarkRefresh) startOperation() { f.sleepUntil(max(f.writer.now, f.writer.nextRefreshAt)) }
+
+// wakeUp sends the requests, or ends the refresh at their timeout.
+func (f *watermarkRefresh) wakeUp() {
+	w := f.writer
+	if f.isSent {
+		f.cancelOperation(nil)
+		return
+	}
+	w.countPath("V3 watermarks refreshed")
+	f.isSent, w.nextRefreshAt = true, w.now+time.Duration(w.config.ShardCount)*refreshIntervalPerShard
+	f.sleepUntil(w.now + max(w.config.MinTimeout, min(w.latency.getTimeout(), w.config.MaxTimeout)))
+	body := &message.Message_Status{Status: &message.StatusRequest{}}
+	for shard := range w.shards {
+		if !w.shards[shard].isDown && !w.config.SuspectedShards[shard].Load() {
+			r := &request{}
+			r.message.Body, r.hasWaited = body, true // The reply needs no store request, so its latency is no sample.
+			f.sendRequest(r, shard)
+		}
+	}
+}
+
+func (f *watermarkRefresh) handleReply(*request, *message.Message) {
+	if f.liveCount == 0 {
+		f.cancelOperation(nil)
+	}
+}
+
+func (f *watermarkRefresh) handleFailure(*request, *message.Failure) {}
+
+func (f *watermarkRefresh) cancelOperation(error) {
+	w := f.writer
+	w.watermarkRefresh, w.clockSamples = nil, nil
+	f.finishTask()
+	for _, r := range f.waiters {
+		if !r.isDone {
+			r.sleepUntil(w.now)
+		}
+	}
+}
