@@ -1,8 +1,8 @@
 # Clocks that were ahead stopped the collection of status records
 
-State: open after an attempt.
+State: fixed.
 
-A model found three faults among the manual's limits, and showed them in the simulation. Two are fixed.
+A model found three faults among the manual's limits, and showed them in the simulation.
 
 **Collection stopped.** A majority that starts with clocks ahead moves idHorizon there. After their correction new IDs were issued just above idHorizon, which stood still until real time reached it.
 
@@ -20,5 +20,8 @@ monotonic time, and idHorizon trails it. idHorizon still never decreases, so no 
 **An agent without a cluster time accepted any future ID.** It now bounds IDs by the later of its node's own estimate and the time that its idHorizon implies.
 `TestAgentWithoutClusterTimeRefusesAFutureID` failed before. The simulation no longer skips ahead to such IDs before it checks collection.
 
-**Open: such a start expires IDs that are in use.** No node can tell it from a restart after a long outage. Their outcome is then unknown, never wrong.
-Left to try: advance idHorizon only by monotonic time for one retention period after a node's start. `TestStartWithClocksAheadExpiresNoRecentID` is expected to fail.
+**Such a start expired the IDs that were in use.** No node can tell it from a restart after a long outage, so both now get the same treatment. After a jump of more than 30 s, idHorizon advances by
+elapsed time for one retention period, and only then follows. The shard record holds the end of that period, so takeovers do not restart it. Clocks that are corrected by then leave idHorizon unaffected.
+Meanwhile replies correct the writers whose IDs the jump would expire. `TestStartWithClocksAheadExpiresNoRecentID` failed before.
+
+**Cost:** after an outage of more than 30 s, old IDs and their status records stay for up to one more retention period. A smaller jump still shortens the retention by its size.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -102,7 +103,7 @@ func copyShard(shard *record.Shard) *record.Shard {
 	return &record.Shard{
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
-		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan,
+		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan, HorizonJumpMs: shard.HorizonJumpMs,
 	}
 }
 
@@ -198,10 +199,25 @@ func (a *Agent) getCeilingExtension() time.Duration {
 
 // proposeHorizon moves the proposed idHorizon up to the start of the retention period.
 func (a *Agent) proposeHorizon() {
-	if horizonMs := a.getRetentionStartMs(); horizonMs > a.proposedShard.IdHorizonMs {
-		a.proposedShard.IdHorizonMs, a.isShardDirty = horizonMs, true
+	if horizonMs, jumpMs := a.computeHorizon(); horizonMs > a.proposedShard.IdHorizonMs {
+		a.proposedShard.IdHorizonMs, a.proposedShard.HorizonJumpMs, a.isShardDirty = horizonMs, jumpMs, true
 		a.horizonAdvancedAt = a.now
 	}
+}
+
+// maxHorizonStep is the largest jump of the cluster time that idHorizon follows at once.
+const maxHorizonStep = 30 * time.Second
+
+// computeHorizon returns the present values of IdHorizonMs and HorizonJumpMs. A larger jump is either an outage or a wrong
+// clock. So idHorizon first advances by elapsed time for one retention period, in which the IDs in use keep their outcomes.
+func (a *Agent) computeHorizon() (horizonMs, jumpMs int64) {
+	shard, startMs := a.proposedShard, a.getRetentionStartMs()
+	horizonMs = shard.IdHorizonMs + (a.now - a.horizonAdvancedAt).Milliseconds()
+	jumpMs = cmp.Or(shard.HorizonJumpMs, horizonMs+a.config.IDRetention.Milliseconds())
+	if shard.IdHorizonMs == 0 || startMs <= horizonMs+maxHorizonStep.Milliseconds() || horizonMs >= jumpMs {
+		return startMs, 0
+	}
+	return horizonMs, jumpMs
 }
 
 // getRetentionStartMs is negative while there is no cluster time.
@@ -212,7 +228,7 @@ func (a *Agent) getRetentionStartMs() int64 {
 // waitForIDHorizon reports whether the stored idHorizon is current for id, so that an ID expires at the
 // end of its retention period and not at the next collection. If not, t is woken when it may be.
 func (a *Agent) waitForIDHorizon(t *task, id record.ID) bool {
-	if id.GetTimeMs() < a.storedShard.IdHorizonMs || id.GetTimeMs() >= a.getRetentionStartMs() {
+	if horizonMs, _ := a.computeHorizon(); id.GetTimeMs() < a.storedShard.IdHorizonMs || id.GetTimeMs() >= horizonMs {
 		return true
 	}
 	if !a.mayHaveExpired(id) {

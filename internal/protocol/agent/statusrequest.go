@@ -37,7 +37,8 @@ func (a *Agent) applyHorizon(id record.ID, outcome *message.Outcome) {
 		outcome.State, outcome.RecordAttemptNumber, outcome.IsSuperseded = message.Outcome_EXPIRED, 0, false
 	}
 	outcome.MayBeRecreated = outcome.State == message.Outcome_UNDECIDED && a.mayHaveExpired(id) // O6
-	if outcome.State == message.Outcome_EXPIRED {
+	// A writer must stop generating IDs that the jump of idHorizon will expire.
+	if outcome.State == message.Outcome_EXPIRED || (a.proposedShard.HorizonJumpMs != 0 && id.GetTimeMs() < a.getRetentionStartMs()) {
 		outcome.ClusterTimeMs = a.getIDTimeMs()
 	}
 }

@@ -1038,6 +1038,8 @@ type Shard struct {
 	IsRestoring   bool  `protobuf:"varint,12,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	// IDs whose time is below this may have committed in a cluster whose export was imported (S10).
 	ImportHorizonMs int64 `protobuf:"varint,13,opt,name=import_horizon_ms,json=importHorizonMs,proto3" json:"import_horizon_ms,omitempty"`
+	// If not 0, the cluster time has jumped forward, and id_horizon_ms follows that jump once it has reached this value (G7).
+	HorizonJumpMs int64 `protobuf:"varint,14,opt,name=horizon_jump_ms,json=horizonJumpMs,proto3" json:"horizon_jump_ms,omitempty"`
 	// Intent records list every key with an acknowledged, unresolved version (G10). It is false in a shard of a
 	// release without them, until data_scan has ended.
 	HasIntents    bool          `protobuf:"varint,20,opt,name=has_intents,json=hasIntents,proto3" json:"has_intents,omitempty"`
@@ -1137,6 +1139,13 @@ func (x *Shard) GetIsRestoring() bool {
 func (x *Shard) GetImportHorizonMs() int64 {
 	if x != nil {
 		return x.ImportHorizonMs
+	}
+	return 0
+}
+
+func (x *Shard) GetHorizonJumpMs() int64 {
+	if x != nil {
+		return x.HorizonJumpMs
 	}
 	return 0
 }
@@ -1631,7 +1640,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rResolvedState\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
 	"resolvedTs\x12U\n" +
-	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersions\"\xdc\x04\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersions\"\x84\x05\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -1643,7 +1652,8 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	" \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\fsnapshotPins\x12&\n" +
 	"\x0frestore_time_ms\x18\v \x01(\x03R\rrestoreTimeMs\x12!\n" +
 	"\fis_restoring\x18\f \x01(\bR\visRestoring\x12*\n" +
-	"\x11import_horizon_ms\x18\r \x01(\x03R\x0fimportHorizonMs\x12\x1f\n" +
+	"\x11import_horizon_ms\x18\r \x01(\x03R\x0fimportHorizonMs\x12&\n" +
+	"\x0fhorizon_jump_ms\x18\x0e \x01(\x03R\rhorizonJumpMs\x12\x1f\n" +
 	"\vhas_intents\x18\x14 \x01(\bR\n" +
 	"hasIntents\x12<\n" +
 	"\tdata_scan\x18\x15 \x01(\v2\x1f.jubilee.record.v1.ScanProgressR\bdataScan\x12>\n" +

@@ -825,6 +825,11 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.HorizonJumpMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonJumpMs))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ImportHorizonMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportHorizonMs))
 		i--
@@ -1540,6 +1545,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.ImportHorizonMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportHorizonMs))
+	}
+	if m.HorizonJumpMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonJumpMs))
 	}
 	if m.HasIntents {
 		n += 3
@@ -3613,6 +3621,25 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportHorizonMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonJumpMs", wireType)
+			}
+			m.HorizonJumpMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonJumpMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6398,6 +6425,25 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportHorizonMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonJumpMs", wireType)
+			}
+			m.HorizonJumpMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonJumpMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

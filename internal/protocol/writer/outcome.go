@@ -58,6 +58,7 @@ func (q *OutcomeQuery) cancelOperation(cause error) {
 // it in the session (T2). The token rises before the ID leaves the unknown commits. An aborted ID stays
 // there until a result reports the abort.
 func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResult {
+	t.writer.observeClusterTime(outcome.ClusterTimeMs)
 	switch {
 	case outcome.CommitTs != 0:
 		t.raiseToken(outcome.CommitTs)
@@ -71,7 +72,6 @@ func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResul
 	case isAbortFinal(outcome):
 		return OutcomeResult{State: message.Outcome_ABORTED}
 	case outcome.State == message.Outcome_EXPIRED:
-		t.writer.observeClusterTime(outcome.ClusterTimeMs)
 		return OutcomeResult{State: message.Outcome_EXPIRED}
 	}
 	return OutcomeResult{State: message.Outcome_UNDECIDED}

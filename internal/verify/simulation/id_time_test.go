@@ -4,13 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func shortenFutureTolerance(config *agent.Config) { config.IDFutureTolerance = time.Second }
@@ -28,6 +25,7 @@ func TestCollectionResumesAfterClocksThatWereAheadAreCorrected(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		const clockError = time.Minute
 		s.runWithWallTimeOffset(clockError)
+		s.runFor(scenarioRetention)
 		s.runWithWallTimeOffset(0)
 		request := s.newIncrement()
 		request.ID = record.NewID(s.loadShardRecord(2).IdHorizonMs+scenarioRetention.Milliseconds(), 1, 1).MoveToShard(2, s.shardCount)
@@ -78,9 +76,28 @@ func TestAgentWithoutClusterTimeRefusesAFutureID(t *testing.T) {
 }
 
 func TestStartWithClocksAheadExpiresNoRecentID(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		request := s.newIncrement()
+		s.NoError(s.startCommit(s.addClient(), request)().Err)
+		s.runFor(2 * s.agentConfig.CollectInterval)
+		s.runWithWallTimeOffset(time.Hour)
+		s.NoError(s.startCommit(s.addClient(), request)().Err)
+		s.runWithWallTimeOffset(0)
+		s.LessOrEqual(s.loadShardRecord(2).IdHorizonMs, s.getWallTimeMs()-scenarioRetention.Milliseconds())
+		s.requireCounters(1, 1)
+	})
+}
+
+func TestHorizonFollowsAJumpAfterOneRetentionPeriodDespiteTakeovers(t *testing.T) {
 	s := newScenario(t, 0, nil)
-	request := s.newIncrement()
-	s.NoError(s.startCommit(s.addClient(), request)().Err)
+	s.runFor(time.Second)
+	client := s.addClient()
 	s.runWithWallTimeOffset(time.Hour)
-	knownbug.ExpectFailure(t, "clock-ahead-stops-collection", func(t require.TestingT) { require.False(t, s.isExpired(request.ID)) })
+	s.NoError(s.startCommit(client, writer.CommitRequest{Writes: s.newIncrement().Writes})().Err)
+	s.InDelta(s.getWallTimeMs(), client.host.writer.NewID().GetTimeMs(), 1000)
+	for range 2 {
+		s.runWithWallTimeOffset(time.Hour)
+	}
+	s.InDelta(s.getWallTimeMs()-scenarioRetention.Milliseconds(), s.loadShardRecord(2).IdHorizonMs, 1000)
+	s.requireNoViolation()
 }
