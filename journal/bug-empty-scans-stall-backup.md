@@ -9,4 +9,4 @@ State: fixed.
   server that confirms a page is the one that read it. Relaxed requests verify an empty page; they cannot precede its confirmation. The collector of status records
   uses a relaxed scan with neither step: it deletes by CAS, and a later scan finds what it omits.
 - **Cost.** One more round trip for each other scan. The two backups take 3.7 s and 20 s. Release 1217076, which confirms no read, takes 2.5 s for the second.
-- **Test.** `TestEmptyScanTakesOneCommitAndDelaysNoOtherScan` in `kv/postgres`.
+- **Test.** `TestEmptyScanTakesOneCommitUnlessItIsRelaxed` in `kv/postgres`.

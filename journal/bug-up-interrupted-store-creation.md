@@ -6,6 +6,6 @@ State: fixed.
 - **Symptom.** After SIGINT or SIGKILL in the first 0.7 s, 7 of 30 repetitions failed with "wrong store". Now none does.
 - **Cause.** `cluster.yaml` was written before the store's shards. A kill left it with shards missing. An error deleted it, and with it the ID that some shards had.
 - **Fix.** The order is now: the file `pending-cluster-id`, the shards, the cluster's files, the removal of the first file. A repetition reuses that ID, and replaces only
-  lease records that have it and were never acquired. `init` and `jubileeagent.CreateCluster` share this. `up` also replaces files that a kill left incomplete.
-- **Cost.** None. After a kill while it writes the cluster's files, `init` names the file that must be deleted, since it overwrites none.
-- **Tests.** `TestCreationIsRepeatableAfterAnInterruptionAtEachRequest`, `TestAcquiredLeaseIsNeverInitializedAgain`, `TestCreationIsRepeatedUntilItsFilesAreComplete`.
+  lease records that have it and were never acquired. `init` and `jubileeagent.CreateCluster` share this. The repetition also replaces that ID's incomplete files; a second review found that only `up` did.
+- **Cost.** None.
+- **Tests.** `TestOnlyTheFilesOfThePendingIDAreReplaced`, `TestCreationIsRepeatableAfterAnInterruptionAtEachRequest`, `TestAcquiredLeaseIsNeverInitializedAgain`, `TestCreationIsRepeatedUntilItsFilesAreComplete`.

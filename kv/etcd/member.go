@@ -136,6 +136,9 @@ func (m *member) probeMember(ctx context.Context) error {
 		state.err = fmt.Errorf("%s, member %s: %w", m.cluster.name, m.config.Endpoints[0], state.err)
 	}
 	m.state.Store(&state)
+	if !state.lacksLease && state.clusterID != 0 { // Only now: with homeID set, getState would exclude the previous state.
+		m.cluster.homeID.Store(state.clusterID)
+	}
 	m.cluster.updateTerm()
 	return state.err
 }
@@ -162,7 +165,6 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	}
 	switch state.lacksLease = len(response.Kvs) == 0; {
 	case !state.lacksLease:
-		m.cluster.homeID.Store(response.Header.ClusterId)
 	case homeID == response.Header.ClusterId && knownRevision > 0 && response.Header.Revision >= knownRevision:
 		m.cluster.loss.CompareAndSwap(nil, new(fmt.Errorf("keys under %q were deleted from %s", m.cluster.keys, m.cluster.name)))
 	case homeID != 0:

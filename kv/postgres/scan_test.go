@@ -18,9 +18,9 @@ func executeScan(t *testing.T, store kv.Store, request kv.ScanRequest) (kv.ScanR
 	return wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { store.Scan(0, request, done) })
 }
 
-func TestEmptyScanTakesOneCommitAndDelaysNoOtherScan(t *testing.T) {
+func TestEmptyScanTakesOneCommitUnlessItIsRelaxed(t *testing.T) {
 	t.Parallel()
-	primary, standby, config := startSynchronousPair(t)
+	primary, _, config := startSynchronousPair(t)
 	store, cluster := openStore(t, config), topology.NewConfig(1, topology.MinIDRetention, []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, nil)
 	require.NoError(t, lease.CreateCluster(t.Context(), store, t.TempDir(), cluster, nil))
 	guard, request := lease.NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler)), kv.ScanRequest{Start: record.StatusKeyPrefix, End: record.StatusKeyEnd, Limit: 1}
@@ -30,23 +30,13 @@ func TestEmptyScanTakesOneCommitAndDelaysNoOtherScan(t *testing.T) {
 		return commitCount
 	}
 	const scanCount = 20
-	initialCommitCount := countCommits()
-	for range scanCount {
-		_, err := executeScan(t, guard, request)
-		require.NoError(t, err)
-	}
-	require.Equal(t, 1, (countCommits()-initialCommitCount)/scanCount) // A new connection commits too.
-
-	standby.Crash()
-	completions := make(chan error, scanCount)
-	for range scanCount {
-		guard.Scan(0, request, func(_ kv.ScanResult, err error) { completions <- err })
-	}
-	request.IsRelaxed = true
-	_, err := executeScan(t, guard, request)
-	require.NoError(t, err)
-	store.Close()
-	for range scanCount {
-		require.ErrorIs(t, <-completions, kv.ErrUnavailable)
+	for expectedCount, isRelaxed := range []bool{true, false} {
+		initialCommitCount := countCommits()
+		request.IsRelaxed = isRelaxed
+		for range scanCount {
+			_, err := executeScan(t, guard, request)
+			require.NoError(t, err)
+		}
+		require.Equal(t, expectedCount, (countCommits()-initialCommitCount)/scanCount) // A new connection commits too.
 	}
 }

@@ -74,6 +74,8 @@ type Candidate struct {
 	renewedAt         time.Time
 	// writePolls is the next leaseRecord.WritePolls.
 	writePolls uint8
+	// markOffset is the distance to the other shard whose lease was last marked as halted.
+	markOffset int
 }
 
 // NewCandidate returns a Candidate that does nothing until Run.
@@ -114,7 +116,12 @@ func (c *Candidate) isHolder() bool {
 func (c *Candidate) runPoll(ctx context.Context) error {
 	if err := c.config.Guard.getHaltCause(); err != nil {
 		c.handleFailure(err)
-		c.markHalt(ctx)
+		c.markHalt(ctx, c.config.Shard)
+		// Transactions also span the shards of nodes that share none with this one.
+		shardCount := c.config.Guard.cluster.ShardCount
+		if c.markOffset = (c.markOffset + 1) % shardCount; c.markOffset > 0 {
+			c.markHalt(ctx, (c.config.Shard+c.markOffset)%shardCount)
+		}
 		return err
 	}
 	if c.version == 0 || !c.isHolder() {
@@ -139,15 +146,15 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 }
 
 // markHalt stops the processes that do not know of the divergence, or that start while this one runs. After an error, the next poll repeats it.
-func (c *Candidate) markHalt(ctx context.Context) {
+func (c *Candidate) markHalt(ctx context.Context, shard int) {
 	for guard := c.config.Guard; ; {
-		current, version, err := readRecord(ctx, guard.store, guard.cluster, c.config.Shard)
+		current, version, err := readRecord(ctx, guard.store, guard.cluster, shard)
 		if err != nil {
 			return
 		}
 		wasHalted := current.IsHalted
 		current.Holder, current.IsHalted, current.WriteCount = 0, true, current.WriteCount+1
-		if result, _ := executeOperation(ctx, guard.store, c.config.Shard, current.newSwap(version)); !result.Mismatch || wasHalted {
+		if result, _ := executeOperation(ctx, guard.store, shard, current.newSwap(version)); !result.Mismatch || wasHalted {
 			return
 		}
 	}
@@ -210,7 +217,10 @@ func (c *Candidate) readLease(ctx context.Context) error {
 func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgent bool) error {
 	guard, startTime := c.config.Guard, time.Now()
 	_, floor := guard.getPositions(c.config.Shard)
-	next.leaseExtension = leaseExtension{WriteCount: next.WriteCount + 1, WritePolls: c.writePolls}
+	if next.IsHalted {
+		next.HistoryID = max(next.HistoryID+1, uint64(startTime.UnixMilli()))
+	}
+	next.leaseExtension = leaseExtension{WriteCount: next.WriteCount + 1, WritePolls: c.writePolls, HistoryID: next.HistoryID}
 	if !c.isHolder() { // The store is as slow for the successor.
 		next.WritePolls = c.record.WritePolls
 	}

@@ -17,7 +17,7 @@ import (
 var errDiverged = errors.New("the store has lost acknowledged writes, or the agents use different copies of it")
 
 // position is a point in the history of one lease. In one history, Term and WriteCount never decrease, and a Term has one Incarnation.
-type position struct{ Term, Incarnation, WriteCount uint64 }
+type position struct{ Term, Incarnation, WriteCount, HistoryID uint64 }
 
 // shardHistory is what this process knows of one lease.
 type shardHistory struct {
@@ -25,6 +25,8 @@ type shardHistory struct {
 	// observed is from this process's own results, if isObserved is set. floor includes those of other agent nodes.
 	observed, floor position
 	isObserved      bool
+	// saved is the floor of an earlier process. It does not apply to a later HistoryID.
+	saved position
 }
 
 // GuardedStore is the store of an agent node's agents. An agent reads the shard record before it serves and
@@ -81,7 +83,7 @@ func (g *GuardedStore) mergePosition(shard int, known *position, other position)
 	} else if other.Term == known.Term && other.Incarnation != known.Incarnation {
 		g.haltService(fmt.Errorf("two processes have acquired term %d of the lease of shard %d", other.Term, shard))
 	}
-	known.WriteCount = max(known.WriteCount, other.WriteCount)
+	known.WriteCount, known.HistoryID = max(known.WriteCount, other.WriteCount), max(known.HistoryID, other.HistoryID)
 }
 
 // raiseFloor records what another agent node has observed.
@@ -97,12 +99,16 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
+	reached := position{current.Term, current.Incarnation, current.WriteCount, current.HistoryID}
+	if saved := history.saved; current.HistoryID <= saved.HistoryID {
+		g.mergePosition(shard, &floor, saved)
+		g.mergePosition(shard, &saved, reached) // Compares the incarnations.
+	}
 	if current.Term < floor.Term || current.WriteCount < floor.WriteCount {
 		g.haltService(fmt.Errorf("the lease of shard %d has term %d and write count %d, but had %d and %d", shard, current.Term, current.WriteCount, floor.Term, floor.WriteCount))
 	} else if current.IsHalted && history.isObserved && current.WriteCount > history.observed.WriteCount {
 		g.haltService(fmt.Errorf("another running agent node has marked the lease of shard %d", shard))
 	}
-	reached := position{current.Term, current.Incarnation, current.WriteCount}
 	g.mergePosition(shard, &history.floor, reached)
 	if err := g.getHaltCause(); err != nil {
 		return err

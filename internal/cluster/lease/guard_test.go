@@ -2,6 +2,7 @@ package lease
 
 import (
 	"encoding/hex"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -120,6 +121,23 @@ func TestLossThatOneAdapterDetectsStopsAllAgents(t *testing.T) {
 	})
 }
 
+func TestHaltedAgentMarksTheLeasesOfOtherCandidates(t *testing.T) {
+	store, cluster := memory.NewStore(4), newCluster()
+	cluster.ShardCount = 4
+	require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
+	logger := slog.New(slog.DiscardHandler)
+	candidate := NewCandidate(Config{Guard: NewGuardedStore(store, cluster, logger), Shard: 1, Logger: logger})
+	candidate.config.Guard.haltService(ErrWrongStore)
+	for range cluster.ShardCount {
+		require.ErrorIs(t, candidate.runPoll(t.Context()), errDiverged)
+	}
+	for shard := range cluster.ShardCount {
+		current, _, err := readRecord(t.Context(), store, cluster, shard)
+		require.NoError(t, err)
+		require.True(t, current.IsHalted, "shard %d", shard)
+	}
+}
+
 func TestAgentThatStartsOnAnotherCopyNeverServes(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		nodes[1].stop()
@@ -197,7 +215,7 @@ func TestRecordsOfEveryFormatAreRead(t *testing.T) {
 	cluster := newCluster()
 	cluster.ClusterID = "01234567-89ab-4def-8123-456789abcdef"
 	const common = "0123456789ab4def8123456789abcdef 00000000 00000001 00000002 0000000000000007 0000000000000005"
-	for encoded, expected := range map[string]leaseExtension{"01" + common: {}, "02" + common + "0000000000000009 03 01": {9, 3, true}} {
+	for encoded, expected := range map[string]leaseExtension{"01" + common: {}, "02" + common + "0000000000000009 03 01 0000000000000004": {9, 3, true, 4}} {
 		value, err := hex.DecodeString(strings.ReplaceAll(encoded, " ", ""))
 		require.NoError(t, err)
 		decoded, err := decodeRecord(cluster, 0, kv.Result{Version: 1, Value: value})

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,18 +24,32 @@ const PendingIDFileName = "pending-cluster-id"
 // CreateCluster assigns the shards of an empty store to a new cluster, and then writes its files to directory. secrets are further
 // files of the credentials directory. After a failure or a crash, a call with the same directory continues with the same cluster.ClusterID.
 func CreateCluster(ctx context.Context, store kv.Store, directory string, cluster *topology.Config, secrets map[string][]byte) error {
-	for _, name := range []string{topology.FileName, cluster.CredentialsDirectory} {
-		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
-			return fmt.Errorf("create %s: %w", filepath.Join(directory, name), fs.ErrExist)
+	configPath, credentialsPath := filepath.Join(directory, topology.FileName), filepath.Join(directory, cluster.CredentialsDirectory)
+	for _, path := range []string{configPath, credentialsPath} {
+		if _, err := os.Lstat(path); err == nil && !isCreationPending(directory) {
+			return fmt.Errorf("create %s: %w", path, fs.ErrExist)
 		}
 	}
 	if err := initializeStore(ctx, store, directory, cluster); err != nil {
 		return fmt.Errorf("initialize the store: %w", err)
 	}
+	if err := errors.Join(os.RemoveAll(configPath), os.RemoveAll(credentialsPath)); err != nil {
+		return err
+	}
 	if err := writeClusterFiles(directory, cluster, secrets); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(filepath.Join(directory, PendingIDFileName)), atomicfile.SyncDirectory(directory))
+}
+
+// isCreationPending reports whether directory has a pending ID, and no cluster.yaml of another cluster.
+func isCreationPending(directory string) bool {
+	pendingID, err := os.ReadFile(filepath.Join(directory, PendingIDFileName))
+	if err != nil {
+		return false
+	}
+	content, err := os.ReadFile(filepath.Join(directory, topology.FileName))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && (len(content) == 0 || bytes.Contains(content, pendingID))
 }
 
 // RecreateFiles is CreateCluster for a store whose shards all belong to cluster already. It writes nothing to the store.

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -55,4 +56,17 @@ func TestAcquiredLeaseIsNeverInitializedAgain(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		require.ErrorContains(t, initializeStore(t.Context(), nodes[0], t.TempDir(), nodes[0].cluster), "already initialized")
 	})
+}
+
+func TestOnlyTheFilesOfThePendingIDAreReplaced(t *testing.T) {
+	store, directory, cluster := memory.NewStore(1), t.TempDir(), newCluster()
+	repeatCreation := func(pendingID string) error {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, PendingIDFileName), []byte(pendingID), 0o600))
+		return CreateCluster(t.Context(), store, directory, newCluster(), nil)
+	}
+	require.NoError(t, CreateCluster(t.Context(), store, directory, cluster, nil))
+	require.NoError(t, repeatCreation(cluster.ClusterID))
+	require.NoError(t, os.Remove(filepath.Join(directory, topology.FileName)))
+	require.NoError(t, repeatCreation(cluster.ClusterID))
+	require.ErrorIs(t, repeatCreation(newCluster().ClusterID), fs.ErrExist)
 }

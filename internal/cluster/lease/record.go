@@ -52,6 +52,8 @@ type leaseExtension struct {
 	WritePolls uint8
 	// IsHalted is set, in every poll, by each process that knows of errDiverged.
 	IsHalted bool
+	// HistoryID increases, to the time in Unix milliseconds, when a halted lease is acquired. That accepts a loss.
+	HistoryID uint64
 }
 
 func (r leaseRecord) newSwap(expected kv.Version) kv.Operation {

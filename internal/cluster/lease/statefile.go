@@ -30,7 +30,7 @@ type StateFile struct {
 	path  string
 }
 
-// LoadStateFile raises the floors of guard to those that the node self has saved in directory.
+// LoadStateFile gives guard, which must not be in use yet, the floors that the node self has saved in directory.
 func LoadStateFile(guard *GuardedStore, directory string, self topology.NodeID) *StateFile {
 	f := &StateFile{guard: guard, path: filepath.Join(directory, fmt.Sprintf("agent-%d.leases", self))}
 	var saved savedState
@@ -40,7 +40,7 @@ func LoadStateFile(guard *GuardedStore, directory string, self topology.NodeID) 
 	}
 	if err == nil && saved.ClusterID == guard.cluster.ClusterID {
 		for shard := range guard.histories {
-			guard.raiseFloor(shard, saved.Positions[shard])
+			guard.histories[shard].saved = saved.Positions[shard]
 		}
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		guard.logger.Warn("ignoring the saved lease positions", "path", f.path, "error", err)
@@ -64,7 +64,11 @@ func (f *StateFile) Run(ctx context.Context) {
 func (f *StateFile) savePositions() error {
 	saved := savedState{ClusterID: f.guard.cluster.ClusterID, Positions: map[int]position{}}
 	for shard := range f.guard.histories {
-		if _, floor := f.guard.getPositions(shard); floor.Term > 0 && f.guard.getHaltCause() == nil {
+		_, floor := f.guard.getPositions(shard)
+		if previous := f.guard.histories[shard].saved; floor.HistoryID <= previous.HistoryID && floor.WriteCount < previous.WriteCount {
+			floor = previous
+		}
+		if floor.Term > 0 && f.guard.getHaltCause() == nil {
 			saved.Positions[shard] = floor
 		}
 	}

@@ -42,3 +42,20 @@ func TestRollbackWhileNoAgentRunsIsReportedOnce(t *testing.T) {
 		requireHolders(t, nodes, 12*time.Second, 1)
 	})
 }
+
+func TestAgentThatMissedAnAcceptedLossRaisesNoAlarm(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		older, stateDirectory := copyStore(t, nodes[0]), t.TempDir()
+		restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+		requireHolders(t, nodes, 30*time.Second, 1)
+		nodes[2].isCutOff.Store(true)
+		nodes[2].isPartitioned.Store(true)
+		for range 2 {
+			restartNodes(nodes, older, stateDirectory)
+			time.Sleep(3 * time.Second)
+		}
+		nodes[2].isCutOff.Store(false)
+		nodes[2].isPartitioned.Store(false)
+		requireHolders(t, nodes, 15*time.Second, 1)
+	})
+}

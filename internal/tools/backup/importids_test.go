@@ -55,6 +55,16 @@ func TestImportOfOtherFileExpiresNoLaterID(t *testing.T) {
 	require.NoError(t, c.commitRequest(newIncrement(time.Now(), 0)))
 }
 
+func TestImportOfOtherFileExpiresNoID(t *testing.T) {
+	t.Parallel()
+	c, idTime := startCluster(t, 1), time.Now().Add(-time.Minute)
+	c.importLines(`{"key":"a","value":"","id_horizon":"2000-01-01T00:00:00Z"}`)
+	require.NoError(t, c.commitRequest(newIncrement(idTime, 0)))
+	c.importLines(generateLines(1))
+	err := c.commitRequest(newIncrement(idTime, 1))
+	knownbug.ExpectFailure(t, "any-import-expires-undecided-ids", func(t require.TestingT) { require.NoError(t, err) })
+}
+
 func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
 	t.Parallel()
 	var offsetMs atomic.Int64
