@@ -21,4 +21,11 @@ Two other tests each failed once, and the product was wrong in both:
 - `TestClientsFollowTheReplacementOfEveryNode` had a call refused as overloaded. It was not reproduced. By the code, 224 ms of queueing started the shedding, although the calls had 30 s. That threshold now follows a
   long timeout, up to 1 s (`TestCallWithALongTimeoutStartsSheddingOnlyAtALongerQueue`).
 
+Two more failed at a load average of 250, and the tests were wrong:
+
+- `TestCrashesDuringRebuild` waited for a move after the last had ended. A role that misses the moves now gets another rebuild, so each role still crashes during one.
+  `TestMoveToATargetThatNeverReturnsIsUndone` had the same race.
+- `TestCutShardScenarioSeparatesAffectedTransactions` has a timeout of 1 s, which a starved host exceeds with no fault. Beside 50 busy loops on two cores, it failed 13 of 18 runs.
+  The phases without the fault are now a control: if calls fail there, the same transactions run on a time scale of 4, then 16. The assertions are unchanged, and do not decide that.
+
 The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.

@@ -142,11 +142,14 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	}
 	h.latest = selectLatest(h.latest, r.configuration)
 	// The survivors of a forced configuration may reuse the indexes of the disks that it gave up.
-	if r.configuration.Generation+minForcedGenerationStep/2 < h.latest.Generation || slices.ContainsFunc(r.peers, r.isLogUnverified) {
+	if r.configuration.Generation+minForcedGenerationStep/2 < h.latest.Generation {
 		return
 	}
 	if expected := loadOrStore(h.configurations, r.configuration.Generation, r.configuration); !proto.Equal(expected, r.configuration) {
 		s.failRun("node %d has configuration %v, expected %v", node.id, r.configuration, expected)
+	}
+	if r.leadership == nil && slices.ContainsFunc(r.peers, r.isLogUnverified) {
+		return // A given-up disk may have adopted the configuration.
 	}
 	if applied := r.log.applied; loadOrStore(h.appliedTerms, applied.Index, applied.Term) != applied.Term {
 		s.failRun("node %d applied entry %+v, expected term %d", node.id, applied, h.appliedTerms[applied.Index])

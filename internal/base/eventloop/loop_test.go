@@ -129,22 +129,25 @@ func TestCyclesOverlapOnlyWithSpareCores(t *testing.T) {
 }
 
 func TestIntervalFollowsUtilization(t *testing.T) {
-	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
-		cycleCost := loop.tuning.MaxCycleInterval * 2 / 15
-		task := loop.NewTask(Execute, func() { time.Sleep(cycleCost) })
-		measureUtilization := func(gap time.Duration) float64 {
-			busyTime := loop.GetStatistics().BusyTime
-			for range time.Second / gap {
-				task.Schedule()
-				time.Sleep(gap)
+	for _, spareCoreCount := range []int{0, 8} {
+		runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+			loop.spareCoreCount = spareCoreCount
+			const cycleCost = 100 * time.Microsecond
+			task := loop.NewTask(Execute, func() { time.Sleep(cycleCost) })
+			measureUtilization := func(gap time.Duration) float64 {
+				busyTime := loop.GetStatistics().BusyTime
+				for range time.Second / gap {
+					task.Schedule()
+					time.Sleep(gap)
+				}
+				return (loop.GetStatistics().BusyTime - busyTime).Seconds()
 			}
-			return (loop.GetStatistics().BusyTime - busyTime).Seconds()
-		}
-		require.Less(t, measureUtilization(cycleCost/4), 0.7)
-		require.Positive(t, loop.GetInterval())
-		require.InDelta(t, 0.1, measureUtilization(10*cycleCost), 0.01)
-		require.Zero(t, loop.GetInterval())
-	})
+			require.Less(t, measureUtilization(cycleCost/4), 0.7)
+			require.Positive(t, loop.GetInterval())
+			require.InDelta(t, 0.1, measureUtilization(10*cycleCost), 0.01)
+			require.Zero(t, loop.GetInterval())
+		})
+	}
 }
 
 func TestCloseWaitsForTheRunAndPreventsTheNext(t *testing.T) {

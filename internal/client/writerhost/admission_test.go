@@ -107,7 +107,7 @@ func TestSustainedOverloadIsRefusedAtOnceAndKeepsTheClusterBusy(t *testing.T) {
 		c.offerLoad(4000, 10*time.Second)
 		assert.Greater(t, c.completedCount.Load(), int64(19_000))
 		assert.Greater(t, c.refusedCount.Load(), int64(15_000))
-		assert.Less(t, c.getQueueDelay(), 220*time.Millisecond)
+		assert.Less(t, c.getQueueDelay(), 125*time.Millisecond)
 
 		c.offerLoad(1000, 100*time.Millisecond)
 		refusedCount := c.refusedCount.Load()
@@ -126,7 +126,7 @@ func TestBurstWaitsInTheClientAndIsNotRefused(t *testing.T) {
 			c.startCall()
 		}
 		time.Sleep(3 * time.Second)
-		assert.Less(t, c.getQueueDelay(), 300*time.Millisecond)
+		assert.Less(t, c.getQueueDelay(), 200*time.Millisecond)
 		require.NoError(t, c.group.Wait())
 		assert.Zero(t, c.refusedCount.Load())
 	})

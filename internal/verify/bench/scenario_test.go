@@ -22,9 +22,26 @@ func runScenario(t *testing.T, name string, configure func(*bench.Options)) *ben
 	return result.Scenario
 }
 
+// runCutShardScenario uses the phases without the fault as a control. If calls that the fault cannot affect fail
+// there, the host is too slow for the timeout, and the same transactions run again on a larger time scale.
+func runCutShardScenario(t *testing.T) (result *bench.ScenarioResult) {
+	for _, timeout := range []time.Duration{time.Second, 4 * time.Second, 16 * time.Second} {
+		result = runScenario(t, bench.ScenarioCutShard, func(options *bench.Options) {
+			options.Timeout, options.Duration, options.Rate = timeout, 6*timeout, options.Rate/timeout.Seconds()
+		})
+		before, after := result.Phases[0], result.Phases[2]
+		failedCount := before.Affected.FailedCount + before.Unaffected.FailedCount + after.Unaffected.FailedCount
+		if failedCount == 0 {
+			break
+		}
+		t.Logf("%d calls of the control phases failed with timeout %v", failedCount, timeout)
+	}
+	return result
+}
+
 func TestCutShardScenarioSeparatesAffectedTransactions(t *testing.T) {
 	t.Parallel()
-	result := runScenario(t, bench.ScenarioCutShard, func(options *bench.Options) { options.Timeout = time.Second })
+	result := runCutShardScenario(t)
 	during := result.Phases[1]
 	assert.Equal(t, []int{1}, result.AffectedShards)
 	assert.Positive(t, during.Affected.FailedCount)

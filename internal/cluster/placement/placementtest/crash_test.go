@@ -52,14 +52,18 @@ func selectNode(status *admin.ClusterStatus, move admin.Move, nodeRole role) top
 	}[nodeRole]
 }
 
-// findNodeInMove waits for a move, and returns the node with the given role in it.
+func hasFinishedMoves(status *admin.ClusterStatus) bool {
+	return status.Membership.Controller != 0 && status.Membership.PendingWork == "" && len(status.Membership.Moves) == 0
+}
+
+// findNodeInMove returns the node with the given role in a move, or 0 once the controller has no work left.
 func (c *testCluster) findNodeInMove(victimRole role) (victim topology.NodeID) {
-	c.waitForStatus("a move is in progress", func(status *admin.ClusterStatus) bool {
+	c.waitForStatus("a move is in progress or all have ended", func(status *admin.ClusterStatus) bool {
 		for _, move := range status.Membership.Moves {
 			victim = selectNode(status, move, victimRole)
 			c.t.Logf("the %s of move %+v is node %d", victimRole, move, victim)
 		}
-		return victim != 0
+		return victim != 0 || hasFinishedMoves(status)
 	})
 	return victim
 }
@@ -155,21 +159,35 @@ func TestCrashesDuringRebuild(t *testing.T) {
 	c.runUnderLoad(crashTransactionTimeout, func() {
 		c.runNodeCommand("configure", "--dead-node-timeout=5s")
 		c.waitUntilFinal()
-		require.NoError(t, c.getNode(1).Wipe())
-		c.waitForStatus("every replica of the dead node is being copied or has moved", func(status *admin.ClusterStatus) bool {
-			return status.Nodes[0].IsDead && !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool { return slices.Contains(shard.Replicas[:], 1) }) &&
-				slices.ContainsFunc(status.Membership.Moves, func(move admin.Move) bool { return move.SnapshotBytes > 0 })
-		})
-		for _, victimRole := range []role{roleTarget, roleLeader, roleController} {
-			require.NoError(t, c.getNode(c.findNodeInMove(victimRole)).Restart())
-		}
-		require.Equal(t, map[topology.NodeID]int{2: 16, 3: 16, 4: 16}, c.waitUntilFinal())
+		// On a slow host the moves can end before the last crash. The remaining roles then get another rebuild.
+		for roles := []role{roleTarget, roleLeader, roleController}; len(roles) > 0; {
+			roles = c.crashDuringRebuild(roles)
+			require.Equal(t, map[topology.NodeID]int{2: 16, 3: 16, 4: 16}, c.waitUntilFinal())
 
-		// The node returns with an empty disk and the initial table.
-		require.NoError(t, c.getNode(1).Start())
-		c.waitForStatus("the node is alive", func(status *admin.ClusterStatus) bool { return !status.Nodes[0].IsDead })
-		require.Equal(t, []int{12, 12, 12, 12}, slices.Collect(maps.Values(c.waitUntilFinal())))
+			// The node returns with an empty disk and the initial table.
+			require.NoError(t, c.getNode(1).Start())
+			c.waitForStatus("the node is alive", func(status *admin.ClusterStatus) bool { return !status.Nodes[0].IsDead })
+			require.Equal(t, []int{12, 12, 12, 12}, slices.Collect(maps.Values(c.waitUntilFinal())))
+		}
 	})
+}
+
+// crashDuringRebuild wipes node 1, and restarts the node of each role while replicas move. It returns the roles for which no move was left.
+func (c *testCluster) crashDuringRebuild(roles []role) []role {
+	require.NoError(c.t, c.getNode(1).Wipe())
+	c.waitForStatus("every replica of the dead node is being copied or has moved", func(status *admin.ClusterStatus) bool {
+		return status.Nodes[0].IsDead && !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool { return slices.Contains(shard.Replicas[:], 1) }) &&
+			(hasFinishedMoves(status) || slices.ContainsFunc(status.Membership.Moves, func(move admin.Move) bool { return move.SnapshotBytes > 0 }))
+	})
+	for ; len(roles) > 0; roles = roles[1:] {
+		victim := c.findNodeInMove(roles[0])
+		if victim == 0 {
+			c.t.Logf("the rebuild has ended before the crashes of roles %v", roles)
+			break
+		}
+		require.NoError(c.t, c.getNode(victim).Restart())
+	}
+	return roles
 }
 
 func TestMoveToATargetThatNeverReturnsIsUndone(t *testing.T) {
@@ -177,7 +195,13 @@ func TestMoveToATargetThatNeverReturnsIsUndone(t *testing.T) {
 	c.runUnderLoad(crashTransactionTimeout, func() {
 		c.runNodeCommand("configure", "--dead-node-timeout=5s", "--max-moves=1")
 		c.addNode("", 0)
-		require.NoError(t, c.getNode(c.findNodeInMove(roleTarget)).Kill())
+		target := c.findNodeInMove(roleTarget)
+		for ; target == 0; target = c.findNodeInMove(roleTarget) { // A slow test process has missed every move.
+			c.runNodeCommand("drain", 4)
+			c.waitUntilFinal()
+			c.runNodeCommand("activate", 4)
+		}
+		require.NoError(t, c.getNode(target).Kill())
 		require.Equal(t, map[topology.NodeID]int{1: 4, 2: 4, 3: 4}, c.waitUntilFinal())
 	})
 }

@@ -49,6 +49,7 @@ func TestHTTP1RequestBoundaries(t *testing.T) {
 		echo + "Transfer-Encoding: chunked\r\n\r\nx\r\n" + last:                     {"400"},
 		"GET /echo HTTP/1.0\r\n\r\n" + last:                                         {"200"},
 		"GET /echo HTTP/1.0\r\nConnection: keep-alive\r\n\r\n" + last:               {"200", "200"},
+		"GET /trailer HTTP/1.0\r\nConnection: keep-alive\r\n\r\n" + last:            {"200"},
 		echo + "Content-Length : 1\r\n\r\n" + last:                                  {"400 400 Bad"},
 		echo + "Content-Length: 1\r\nContent-Length: 2\r\n\r\n" + last:              {"400 400 Bad"},
 		echo + "Transfer-Encoding: gzip\r\n\r\n" + last:                             {"501 Unsuppo"},
@@ -62,4 +63,22 @@ func TestHTTP1RequestBoundaries(t *testing.T) {
 func TestHTTP1IdleTimeoutClosesTheConnection(t *testing.T) {
 	s := startServer(t, func(s *Server) { s.IdleTimeout = time.Millisecond })
 	require.Equal(t, []string{"200"}, s.exchangeText("GET /echo HTTP/1.1\r\nHost: a\r\n\r\n"))
+}
+
+func TestHTTP1ConnectionContinuesAfterABlockedRequest(t *testing.T) {
+	s := startServer(t)
+	socket := s.dialServer()
+	reader := bufio.NewReader(socket)
+	for index := range 2 {
+		_, err := io.WriteString(socket, "GET /wait HTTP/1.1\r\nHost: a\r\n\r\n")
+		require.NoError(t, err)
+		started := <-s.started
+		time.Sleep(100 * time.Millisecond) // The server reads from the socket meanwhile, to detect a disconnect.
+		require.NoError(t, started.Err(), "request %d", index)
+		s.released <- struct{}{}
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
 }
