@@ -1,22 +1,17 @@
-# One slow status shard delayed every write of a hot list
+# One slow status shard delays every write of a hot list
 
-State: fixed.
+State: open after an attempt.
 
 Found by a model testing recent fixes. A list took 1,000 field writes per second under IDs of all shards, and the messages of another node were delayed by up to 40 ms.
-The writes with healthy status shards had a median of 100 ms, against 7 ms in release 1217076.
+The writes with healthy status shards had a median of 100 ms, against 7 ms in release 1217076. None failed.
 
-**Cause.** Since [a field write must change the item's version](bug-version-not-advanced.md), each Prepare waited for the status of every undecided version of its key (C2). One was always on the slow shard.
+**Cause.** Since [a field write must change the item's version](bug-version-not-advanced.md), each Prepare waits for the status of every undecided version of its key (C2). One is always on the slow shard.
+The lock queue has no part in it. IDs on the list's own shard need no such wait. Undoing that fix would bring back a wrong answer.
 
-**Fix.** The slow commit waits instead (C12). An agent whose queries to a shard are slow requires that shard to announce its commitTs before the commit point, and does not wait for such versions. The median is now 3 ms.
-Moving the clock to each version's maxCommitTs would need no message, but would expire the guards and commit windows of all shards continuously.
+**Attempt.** In d8985d6, an agent whose queries to a shard were slow required that shard to announce each commitTs to it before the commit point, and did not wait for those versions.
+The median fell to 3 ms, and 8,000 simulated seeds had no violation. But it [stalled reads of healthy shards](bug-announcement-stalls-healthy-reads.md), and was reverted.
 
-**Safety.** C2 needs a clock at or above the commitTs of each version that was committed when a Prepare arrived.
+**Not tried.** Announcing only transactions that write one shard would spare other readers, but not help those that write several. A reader's query could cancel an announcement, at the cost of an attempt.
+Moving the clock to each version's maxCommitTs needs no message, but would expire the guards and commit windows of all shards continuously.
 
-1. The requirement is set when the version is created, and every reply for it carries it. A version that is loaded again loses it, and is refreshed. A delegated attempt never has it.
-2. So the Commit names the shard, unless it used the reply of a later owner. This agent then fails the ownership check of any Prepare that arrives afterwards.
-3. Before the commit CAS, an agent of the shard has stored a ceiling at or above commitTs, and moved its clock there. Later owners start above that ceiling.
-4. To the other rules, the wait is a slow commit CAS. Its timeout aborts an attempt for which this agent has sent no such CAS.
-
-**Cost.** Those commits take one more round trip: 211 ms instead of 192. Writes still wait until the first slow query has been answered. If announcements are lost, up to three attempts are aborted after 1 s each.
-
-**Tests.** `announcement_test.go`, the simulation's profile `announcements`, and the mutations of C12.
+**Test.** `TestSlowStatusShardDoesNotDelayOtherWritesOfList`, as an expected failure.

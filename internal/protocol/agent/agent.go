@@ -58,7 +58,6 @@ func New(config Config, environment Environment) *Agent {
 		queryTable:   queryTable{queries: map[uint64]*query{}, queryQueues: map[int]*queryQueue{}, lastQueryID: config.Owner},
 		reservations: map[record.ID][]*reservation{},
 	}
-	a.announcements, a.slowShardDeadlines = map[uint64]*announcement{}, map[int]time.Duration{}
 	a.horizonAdvancedAt = now
 	a.scheduleAfter(0, a.readShardForTakeover)
 	return a
@@ -87,10 +86,8 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 	case *message.Message_Vote:
 		a.handleVote(body.Vote)
 	case *message.Message_StatusReply:
-		a.handleAnnouncementReply(m.RequestId)
 		a.handleStatusReply(m.RequestId, body.StatusReply)
 	case *message.Message_Failure:
-		a.handleAnnouncementFailure(m.RequestId, body.Failure)
 		a.handleQueryFailure(m.RequestId, body.Failure)
 	}
 }

@@ -39,8 +39,6 @@ type Config struct {
 	RequestTimeout time.Duration
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
 	RetryInterval time.Duration
-	// SlowQueryRoundTrip is the least duration of a status query that makes the agent require announcements from its shard (C12).
-	SlowQueryRoundTrip time.Duration
 	// MinBlockerTimeout is the least time that a waiter gives a blocker before it asks for its outcome (Q7).
 	MinBlockerTimeout time.Duration
 	// MaxHoldTime bounds the lease that a reserver may request (Q4).
@@ -110,7 +108,6 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		MaxValidityLookahead:     25 * time.Millisecond,
 		RequestTimeout:           2 * time.Second,
 		RetryInterval:            100 * time.Millisecond,
-		SlowQueryRoundTrip:       20 * time.Millisecond,
 		MinBlockerTimeout:        10 * time.Millisecond,
 		MaxHoldTime:              5 * time.Second,
 		MaxGrantRepetitions:      3,

@@ -30,7 +30,6 @@ const (
 	pathCommitRewrotePending
 	pathCommitExpired
 	pathVersionAborted
-	pathCommitAnnounced
 	pathQuerySent
 	pathQueryQueued
 	pathQueryRetransmitted
@@ -122,7 +121,6 @@ var pathNames = [pathCount]string{
 	pathCommitRewrotePending:      "C6 PENDING rewritten before commit",
 	pathCommitExpired:             "C6 refused below idHorizon",
 	pathVersionAborted:            "C7 aborted version removed",
-	pathCommitAnnounced:           "C12 commit announced",
 	pathQuerySent:                 "R1 status query sent",
 	pathQueryQueued:               "R1 status query waited for one in flight",
 	pathQueryRetransmitted:        "R1 status query retransmitted",

@@ -153,10 +153,7 @@ func (r *prepareRequest) startRefresh() {
 		if write.Footprint.IsWhole() && r.keys[index].canShareRefresh() {
 			shared = &k.writeRefresh
 		}
-		r.awaitVersions(k, &write.Footprint, func(v *version) bool {
-			// A write that overlaps a version of an unreachable shard must fail, or such writes would fill the key.
-			return r.needsNoRefresh(v) || v.isOverwrittenBy(write, r.refreshTs) || !r.agent.isStatusUnreachable(v.attempt) && r.skipAnnouncedVersion(v)
-		}, shared)
+		r.awaitVersions(k, &write.Footprint, func(v *version) bool { return r.needsNoRefresh(v) || v.isOverwrittenBy(write, r.refreshTs) }, shared)
 	}
 	if slices.ContainsFunc(r.refreshes, func(f *refresh) bool { return len(f.awaited) > 0 }) {
 		r.agent.countPath(pathPrepareRefresh)
@@ -176,9 +173,7 @@ func (r *prepareRequest) startOrderingRefresh() {
 		if key.canShareRefresh() {
 			shared = &key.key.orderingRefresh
 		}
-		r.awaitVersions(key.key, &wholeFootprint, func(v *version) bool {
-			return r.needsNoRefresh(v) || v.commitsBelow(r.refreshTs) || r.skipAnnouncedVersion(v)
-		}, shared)
+		r.awaitVersions(key.key, &wholeFootprint, func(v *version) bool { return r.needsNoRefresh(v) || v.commitsBelow(r.refreshTs) }, shared)
 	}
 	for _, f := range r.refreshes[overlappingCount:] {
 		f.isForOrdering = true
@@ -222,7 +217,6 @@ func (r *prepareRequest) executeKeys() {
 		if key.version == nil {
 			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
 			key.key.writeRate.countEvent(a.now)
-			key.version.needsAnnouncement = key.shouldRequireAnnouncement()
 			r.delayEndsAt = max(r.delayEndsAt, key.key.writeDelayEndsAt)
 		} else {
 			a.countPath(pathPrepareRepeated)
@@ -312,7 +306,6 @@ func (r *prepareRequest) confirmReply() {
 		if key.version != nil {
 			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
 			reply.MaxCommitTs = hlc.MinBound(reply.MaxCommitTs, key.version.stored.MaxCommitTs)
-			reply.NeedsAnnouncement = reply.NeedsAnnouncement || key.version.needsAnnouncement
 		}
 		if a.hasHighFieldWriteRate(key.key, r.body.Keys[index].Operations) {
 			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))

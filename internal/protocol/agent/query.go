@@ -49,12 +49,6 @@ type queryTable struct {
 	// sendableQueues may have attempts, and room for a query.
 	sendableQueues []*queryQueue
 	lastQueryID    uint64
-	// announcements has each unanswered request of C12 by its ID, which lastQueryID counts too.
-	announcements map[uint64]*announcement
-	// announcementRoundTrip is a moving average.
-	announcementRoundTrip time.Duration
-	// slowShardDeadlines has the time until which a status shard counts as slow (C12).
-	slowShardDeadlines map[int]time.Duration
 	// lateQueryCount counts the queries that have been retransmitted.
 	lateQueryCount int
 	// queryRoundTrip is a moving average over all status shards.
@@ -217,7 +211,6 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 		return
 	}
 	q.queue.lastRoundTrip = a.now - q.sentAt
-	a.observeQueryRoundTrip(q.queue.shard, q.queue.lastRoundTrip)
 	addLatencySample(&a.queryRoundTrip, q.queue.lastRoundTrip, a.config.RetryInterval/4)
 	a.endQuery(q)
 	for index, attempt := range q.attempts {

@@ -208,11 +208,8 @@ func (r *commitRequest) writeDecision(status *statusState) {
 	case a.waitForCeiling(&r.task, commitTs): // The next owner issues only higher commit timestamps.
 		a.countPath(pathCommit)
 		next := status.copyRecord(record.Status_COMMITTED)
-		if next.CommitTs = commitTs; len(r.body.AnnouncementShards) > 0 {
-			r.announceCommit(status, next)
-		} else {
-			a.writeStatus(&r.task, status, next)
-		}
+		next.CommitTs = commitTs
+		a.writeStatus(&r.task, status, next)
 	}
 }
 
@@ -246,9 +243,6 @@ func (r *statusRequest) makeProgress() {
 		if outcome.GetState() == message.Outcome_UNDECIDED {
 			guaranteedTs = r.body.ReadTs
 		}
-	}
-	if len(r.outcomes) == 0 { // C12: later owners start above the announced timestamp.
-		guaranteedTs = r.body.GetReadTs()
 	}
 	if !isComplete {
 		return

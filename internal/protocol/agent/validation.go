@@ -21,8 +21,7 @@ func (a *Agent) validateRequest(m *message.Message) error {
 	case *message.Message_Snapshot:
 		return errors.Join(validateSnapshot(body.Snapshot), a.validateSnapshotIDs(body.Snapshot))
 	case *message.Message_Commit:
-		return errors.Join(a.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()),
-			a.validateShards(body.Commit.GetAnnouncementShards()))
+		return errors.Join(a.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
 	default:
 		for _, query := range m.GetStatus().GetQueries() {
 			if err := a.validateStatusKey(query.GetAttempt()); err != nil {
@@ -96,25 +95,18 @@ func (a *Agent) validateBegin(begin *message.BeginRequest) error {
 	if len(begin.GetDigest()) > record.MaxDigestBytes {
 		return fmt.Errorf("digest size %d bytes exceeds MaxDigestBytes %d", len(begin.Digest), record.MaxDigestBytes)
 	}
-	if err := a.validateShards(begin.GetWrittenShards()); err != nil {
-		return err
+	if len(begin.GetWrittenShards()) > record.MaxRequestKeys {
+		return fmt.Errorf("written shard count %d exceeds MaxRequestKeys %d", len(begin.WrittenShards), record.MaxRequestKeys)
+	}
+	for _, shard := range begin.GetWrittenShards() {
+		if int(shard) >= a.config.ShardCount {
+			return fmt.Errorf("written shard %d is not below the shard count %d", shard, a.config.ShardCount)
+		}
 	}
 	if begin.GetAttempt().GetNumber() == record.FinalAttemptNumber {
 		return errors.New("the final attempt cannot begin")
 	}
 	return a.validateStatusKey(begin.GetAttempt())
-}
-
-func (a *Agent) validateShards(writtenShards []uint32) error {
-	if len(writtenShards) > record.MaxRequestKeys {
-		return fmt.Errorf("written shard count %d exceeds MaxRequestKeys %d", len(writtenShards), record.MaxRequestKeys)
-	}
-	for _, shard := range writtenShards {
-		if int(shard) >= a.config.ShardCount {
-			return fmt.Errorf("written shard %d is not below the shard count %d", shard, a.config.ShardCount)
-		}
-	}
-	return nil
 }
 
 func (a *Agent) validateKey(key string) error {

@@ -46,8 +46,6 @@ type version struct {
 	isResolvedByWrite bool
 	// isMarkedByWrite reports that the latest CAS has the mark of G11, and isMarkStored that the store has it.
 	isMarkedByWrite, isMarkStored bool
-	// needsAnnouncement reports that the clock reaches the commit timestamp before the commit point (C12).
-	needsAnnouncement bool
 }
 
 // addedVersion allocates a version with its stored form.

@@ -1680,11 +1680,9 @@ type PrepareReply struct {
 	// Indexes of the keys that are written so often that status keys should be on other shards (T3).
 	BusyKeyIndexes []uint32 `protobuf:"varint,5,rep,packed,name=busy_key_indexes,json=busyKeyIndexes,proto3" json:"busy_key_indexes,omitempty"`
 	// At least every originTs above known_ts of the writes that the conditions saw (V4).
-	OriginTs uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
-	// The CommitRequest must have this shard in announcement_shards (C12).
-	NeedsAnnouncement bool `protobuf:"varint,8,opt,name=needs_announcement,json=needsAnnouncement,proto3" json:"needs_announcement,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	OriginTs      uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareReply) Reset() {
@@ -1759,13 +1757,6 @@ func (x *PrepareReply) GetOriginTs() uint64 {
 	return 0
 }
 
-func (x *PrepareReply) GetNeedsAnnouncement() bool {
-	if x != nil {
-		return x.NeedsAnnouncement
-	}
-	return false
-}
-
 // BeginRequest implements C1. The reply UNDECIDED means that the record is PENDING(attempt).
 type BeginRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1834,11 +1825,9 @@ type CommitRequest struct {
 	Attempt     *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	MinCommitTs uint64                 `protobuf:"fixed64,2,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
 	// 0 means no bound.
-	MaxCommitTs uint64 `protobuf:"fixed64,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
-	// The clocks of these shards must reach the commit timestamp before the commit point (C12).
-	AnnouncementShards []uint32 `protobuf:"varint,4,rep,packed,name=announcement_shards,json=announcementShards,proto3" json:"announcement_shards,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	MaxCommitTs   uint64 `protobuf:"fixed64,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1890,13 +1879,6 @@ func (x *CommitRequest) GetMaxCommitTs() uint64 {
 		return x.MaxCommitTs
 	}
 	return 0
-}
-
-func (x *CommitRequest) GetAnnouncementShards() []uint32 {
-	if x != nil {
-		return x.AnnouncementShards
-	}
-	return nil
 }
 
 // StatusQuery is Status (R2), or Abort (G1) if should_abort is set. A query for the final attempt
@@ -1954,11 +1936,10 @@ func (x *StatusQuery) GetShouldAbort() bool {
 }
 
 type StatusRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Queries []*StatusQuery         `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
-	// Each attempt reported as UNDECIDED will commit above read_ts, if at all. Without queries, the
-	// request is an announcement: the reply follows once the clock and the stored ceiling have reached read_ts (C12).
-	// Without read_ts too, it asks only for the watermark (V3).
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A request with none asks only for the watermark (V3).
+	Queries []*StatusQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	// Each attempt reported as UNDECIDED will commit above read_ts, if at all.
 	ReadTs        uint64 `protobuf:"fixed64,2,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2794,24 +2775,22 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
-	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xc4\x02\n" +
+	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\x95\x02\n" +
 	"\fPrepareReply\x12N\n" +
 	"\x10failed_condition\x18\x01 \x01(\v2#.jubilee.message.v1.FailedConditionR\x0ffailedCondition\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
 	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\x12&\n" +
 	"\x0fhot_key_indexes\x18\x04 \x03(\rR\rhotKeyIndexes\x12(\n" +
 	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12\x1b\n" +
-	"\torigin_ts\x18\a \x01(\x06R\boriginTs\x12-\n" +
-	"\x12needs_announcement\x18\b \x01(\bR\x11needsAnnouncement\"\x86\x01\n" +
+	"\torigin_ts\x18\a \x01(\x06R\boriginTs\"\x86\x01\n" +
 	"\fBeginRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12%\n" +
 	"\x0ewritten_shards\x18\x02 \x03(\rR\rwrittenShards\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xc1\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x90\x01\n" +
 	"\rCommitRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
-	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\x12/\n" +
-	"\x13announcement_shards\x18\x04 \x03(\rR\x12announcementShards\"i\n" +
+	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\"i\n" +
 	"\vStatusQuery\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12!\n" +
 	"\fshould_abort\x18\x02 \x01(\bR\vshouldAbort\"c\n" +

@@ -69,7 +69,6 @@ func (c *Commit) startAttempt() {
 	}
 	c.hasLocks = c.transaction.hasReservations()
 	c.inheritedStartTimeUs, c.delegation, c.hasConflict = 0, c.newDelegation(), false
-	c.announcementShards = nil
 	c.updateHoldTime()
 	c.requests = slices.Grow(c.requests, len(c.plan.parts)+1)
 
@@ -146,9 +145,6 @@ func (c *Commit) handlePrepareReply(partIndex int, m *message.Message) {
 	if c.views != nil {
 		w.recordOrigin(&c.views[partIndex], reply.OriginTs, m)
 	}
-	if shard := uint32(c.plan.shards[partIndex]); reply.NeedsAnnouncement && !slices.Contains(c.announcementShards, shard) {
-		c.announcementShards = append(c.announcementShards, shard)
-	}
 	c.minCommitTs, c.maxCommitTs = max(c.minCommitTs, reply.MinCommitTs), hlc.MinBound(c.maxCommitTs, reply.MaxCommitTs)
 	c.continueFirstRound()
 }
@@ -217,7 +213,7 @@ func (c *Commit) sendCommit() {
 		c.enterPhase(phaseCommitting)
 		r := &request{index: statusIndex}
 		r.message.Body = &message.Message_Commit{Commit: &message.CommitRequest{
-			Attempt: c.attempt, MinCommitTs: minCommitTs, MaxCommitTs: c.maxCommitTs, AnnouncementShards: c.announcementShards,
+			Attempt: c.attempt, MinCommitTs: minCommitTs, MaxCommitTs: c.maxCommitTs,
 		}}
 		c.sendRequest(r, c.getStatusShard())
 	}

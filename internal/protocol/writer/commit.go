@@ -95,7 +95,6 @@ type Commit struct {
 	minCommitTs, maxCommitTs uint64
 	durations                attemptDurations
 	holdTime                 time.Duration // Q10
-	announcementShards       []uint32      // C12
 	// views has one element per part of the plan, or none if the attempt cannot need a validation (V4).
 	views shardViews
 	// isPrepared means that attempt may have versions or guards, and no Resolve was sent for it.

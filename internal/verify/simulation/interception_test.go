@@ -176,4 +176,4 @@ func (s *scenario) routeNextRequest(host *agentHost, matches func(envelope) bool
 }
 
 func isRead(e envelope) bool   { return e.message.GetRead() != nil }
-func isStatus(e envelope) bool { return len(e.message.GetStatus().GetQueries()) > 0 }
+func isStatus(e envelope) bool { return e.message.GetStatus() != nil }

@@ -121,7 +121,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.MaxHoldTime = 4 * config.MinBlockerTimeout
 	config.OrphanTimeout = chooseMilliseconds(s, 12, 60)
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
-	config.FirstDelayingValidation, config.SlowQueryRoundTrip = 3, never
+	config.FirstDelayingValidation = 3
 	config.MaxGrantRepetitions = 0 // The network duplicates messages anyway.
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)
 	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)

@@ -35,13 +35,10 @@ var profiles = []profile{
 	{"delegation", favorDelegation},
 }
 
-// namedProfiles adds those that AllProfiles omits, so that its seeds keep their profiles.
-var namedProfiles = slices.Concat(profiles, []profile{{"announcements", favorAnnouncements}})
-
 // GetProfileNames returns the valid values of Options.Profile.
 func GetProfileNames() []string {
 	names := []string{AllProfiles}
-	for _, p := range namedProfiles {
+	for _, p := range profiles {
 		names = append(names, p.name)
 	}
 	return names
@@ -51,11 +48,11 @@ func selectProfiles(name string) ([]profile, error) {
 	if name == AllProfiles {
 		return profiles, nil
 	}
-	index := slices.IndexFunc(namedProfiles, func(p profile) bool { return p.name == name })
+	index := slices.IndexFunc(profiles, func(p profile) bool { return p.name == name })
 	if index < 0 {
 		return nil, fmt.Errorf("simulate: profile %q is not one of %v", name, GetProfileNames())
 	}
-	return namedProfiles[index : index+1], nil
+	return profiles[index : index+1], nil
 }
 
 // collectQuickly makes records disappear within the lifetime of a delayed message.
@@ -214,12 +211,4 @@ func favorPartition(s *scheduler, p *parameters) {
 	p.shardCount, p.keyCount, p.sessionCount = choose(s, 3, 4), 6, 4
 	p.hasLastingPartition, p.faultDuration = true, 90*time.Millisecond
 	p.agentConfig.MaxUnresolvedVersions = choose(s, 1, unlimited, unlimited, unlimited)
-}
-
-// favorAnnouncements writes fields while clocks diverge, Resolves are lost and status queries are slow.
-func favorAnnouncements(s *scheduler, p *parameters) {
-	choose(s, favorSessions, favorSessions, favorDeposedAgents, favorTakeovers, favorDelegation, favorPartition, favorSnapshots)(s, p)
-	p.keyCount, p.nameCount, p.entryRate, p.deleteRate, p.readRate = choose(s, 2, 3), choose(s, 1, 6), 0.95, 0.02, choose(s, 0, 0.2)
-	p.resolveDropRate, p.delayRate, p.takeoverInterval = choose(s, 0.5, 1), choose(s, 0.05, 0.15), chooseMilliseconds(s, 20, 1000)
-	p.agentConfig.SlowQueryRoundTrip, p.agentConfig.RequestTimeout = 0, 100*time.Millisecond
 }

@@ -40,7 +40,7 @@ func TestQuickSeeds(t *testing.T) {
 	const unreachablePath = "agent: L2 chunk missing at load"
 	require.Contains(t, report.PathCounts, "agent: G2 late duplicate dropped")
 	for name, count := range report.PathCounts {
-		assert.True(t, count > 0 || name == unreachablePath || name == announcementPath, "the path %q never ran", name)
+		assert.True(t, count > 0 || name == unreachablePath, "the path %q never ran", name)
 	}
 	for _, name := range expectedPaths {
 		assert.Positive(t, report.PathCounts[name], "the path %q never ran", name)
