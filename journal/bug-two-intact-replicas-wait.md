@@ -1,15 +1,18 @@
 # A shard can need an operator although two replicas are intact
 
-State: not reached.
+State: impossible.
 
 A model found it among the manual's limits. No write is lost and no answer is wrong: the shard waits for its third node or for `accept-loss`.
+In each case the two running nodes observe the same in a second execution, in which serving would lose a write that is kept today.
 
-- **A second node restarts before the first is demoted.** A runs, B restarts, and C is silent. Either C is dead and B's disk is current, or B and C have acknowledged writes without A,
-  and B's disk is a copy from before that. A and B observe the same, and may serve only in the first execution.
-- **Both voters of a demotion restart, and one machine reboots.** Without its sync record, that disk could be a copy from before an `accept-loss` that removed the other voter.
-- **A voter fails before the demoted replica is promoted.** The remaining voter has every commit, but cannot change the configuration alone.
+| Case | Second execution |
+|---|---|
+| A is dead, and B restarts before the demotion. C runs. | C was cut off, A and B have acknowledged writes, and B is a copy from before that. |
+| Both voters of a demotion restart, and B's machine reboots. | B's disk is a copy from before an `accept-loss` that removed the other voter. |
+| Voter A is dead, and voter B reaches the demoted C. | B was cut off, so A and C have resumed in the same way, and acknowledged writes. C is a copy from before that. |
 
-Left to try: [sync records with three voters](bug-old-disk-and-second-loss.md) would prove B's disk current in the first case, unless its machine has rebooted. In the third, the voter and the learner
-could force a configuration by themselves, which needs an argument that the other voter cannot do the same with an old copy of the learner.
+**Attempt.** I let a [sync record](bug-old-disk-and-second-loss.md) replace the third voter's report in the first case. It served the old value in `TestSyncRecordDoesNotReplaceTheReportOfAThirdVoter`:
+a node that returns to its former machine, or to a snapshot of it, has a record that matches its old disk. One rollback would then lose writes, so I did not keep it.
+The third case could trust only a C that has never restarted. A snapshot of its memory defeats that too; I did not build it.
 
 `TestVoterAndDemotedReplicaResumeWithoutAnOperator` is expected to fail.

@@ -214,3 +214,24 @@ func TestVoterAndDemotedReplicaResumeWithoutAnOperator(t *testing.T) {
 		knownbug.ExpectFailure(t, "two-intact-replicas-wait", func(t require.TestingT) { require.Equal(t, []string{"new"}, values) })
 	})
 }
+
+// Node B has stopped before its machine is copied. If its sync record could replace the report of A, it would serve with C.
+func TestSyncRecordDoesNotReplaceTheReportOfAThirdVoter(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		c.crashNode(nodeB)
+		oldDisk, oldMemory := c.copyDisk(nodeB), c.machines[nodeB].memory
+		c.machines[nodeB].detachMemory()
+		c.startNodes(nodeB)
+		advanceClock(t, 5*electionTimeout)
+		c.isolateNode(nodeC)
+		c.writeValue("new", nodeA, nodeB)
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		c.machines[nodeB].memory = oldMemory
+		c.startNode(nodeB, oldDisk)
+		c.reconnectNode(nodeC)
+		require.Empty(t, c.listServedValues())
+		c.startNodes(nodeA)
+		c.requireValue("new", c.ids...)
+	})
+}

@@ -122,9 +122,9 @@ func loadTLSConfig(parameters url.Values) (*tls.Config, error) {
 	return transport.TLSInfo{TrustedCAFile: takeParameter("ca_file"), CertFile: takeParameter("cert_file"), KeyFile: takeParameter("key_file")}.ClientConfig()
 }
 
-// selectClient returns the client of the leader, which saves a follower's forwarding, or else of
+// selectMember returns the state of the leader, which saves a follower's forwarding, or else of
 // another member that answers. One unsafe member makes the cluster unsafe, since it counts toward a quorum.
-func (c *cluster) selectClient() (etcdserverpb.KVClient, error) {
+func (c *cluster) selectMember() (*memberState, error) {
 	selected, term := c.members[0].getState(), c.term.Load().number
 	var clusterID uint64
 	for _, m := range c.members {
@@ -142,7 +142,7 @@ func (c *cluster) selectClient() (etcdserverpb.KVClient, error) {
 	if selected.client == nil {
 		return nil, selected.err
 	}
-	return selected.client, nil
+	return selected, nil
 }
 
 var receiveLimit = grpc.MaxCallRecvMsgSize(math.MaxInt32)
@@ -152,12 +152,16 @@ func (c *cluster) sendRequest(ctx context.Context, operations ...*etcdserverpb.R
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.term.Load().ctx, cancel)()
-	client, err := c.selectClient()
+	selected, err := c.selectMember()
 	if err != nil {
 		return nil, err
 	}
+	request := &etcdserverpb.TxnRequest{Success: operations}
+	if selected.requiresLoggedReads() {
+		request.Failure = []*etcdserverpb.RequestOp{newDelete(c.keys.getProbeKey(), nil)} // It never executes.
+	}
 	knownRevision := c.revision.Load()
-	response, err := client.Txn(clientv3.WithRequireLeader(ctx), &etcdserverpb.TxnRequest{Success: operations}, receiveLimit)
+	response, err := selected.client.Txn(clientv3.WithRequireLeader(ctx), request, receiveLimit)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.name, err)
 	}

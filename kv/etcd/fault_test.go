@@ -103,9 +103,9 @@ func TestDeadMemberIsLeftAfterTheTermHasRestarted(t *testing.T) {
 	c.members = []*member{dead, live}
 	c.term.Store(newRaftTerm(100))
 	require.Eventually(t, func() bool { return live.probeMember(t.Context()) == nil }, time.Minute, probeInterval/10)
-	selected, err := c.selectClient()
+	selected, err := c.selectMember()
 	require.NoError(t, err)
-	require.Same(t, live.state.Load().client, selected)
+	require.Same(t, live.state.Load().client, selected.client)
 }
 
 // gatedWriter discards its input once isOpen returns false.

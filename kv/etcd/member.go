@@ -61,6 +61,8 @@ type memberState struct {
 	term, clusterID                 uint64
 	usedBytes, quotaBytes           int64
 	isLeader, isRefused, lacksLease bool
+	// quorumSeenAt is the time of the probe if that excluded hasOneOtherVoter, and otherwise zero.
+	quorumSeenAt time.Time
 	// writtenBytes is that of the cluster before the probe.
 	writtenBytes int64
 }
@@ -76,6 +78,20 @@ func (s *memberState) getPreference(term uint64) int {
 		return 2
 	}
 	return 3
+}
+
+// requiresLoggedReads reports whether the member may be, or soon become, a leader that has removed itself from a cluster of
+// two. That confirms reads without the other member, but accepts no log entry.
+func (s *memberState) requiresLoggedReads() bool { return time.Since(s.quorumSeenAt) > 2*probeInterval }
+
+func hasOneOtherVoter(list *etcdserverpb.MemberListResponse) bool {
+	voterCount := 0
+	for _, listed := range list.Members {
+		if !listed.IsLearner && listed.ID != list.Header.MemberId {
+			voterCount++
+		}
+	}
+	return voterCount == 1
 }
 
 // member monitors one endpoint. Except for state, only the monitor uses its fields.
@@ -169,6 +185,10 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 		m.cluster.loss.CompareAndSwap(nil, new(fmt.Errorf("keys under %q were deleted from %s", m.cluster.keys, m.cluster.name)))
 	case homeID != 0:
 		m.foreignWarning.Do(func() { m.cluster.logger.Warn("etcd member is of another cluster", "error", m.foreignState.err) })
+	}
+	listTime := time.Now()
+	if list, err := etcdserverpb.NewClusterClient(connection).MemberList(ctx, &etcdserverpb.MemberListRequest{}); err == nil && !hasOneOtherVoter(list) {
+		state.quorumSeenAt = listTime
 	}
 	// A user without the root role may get no status. Requests then go to any member.
 	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
