@@ -111,3 +111,29 @@ func TestClosureFollowsOnlyTheCallsOfItsSessionThatPrecedeItsRead(t *testing.T) 
 		require.Equal(t, expectedRunCount, runCount)
 	}
 }
+
+func TestClosureRereadsKeyThatItsSessionHasSeenChange(t *testing.T) {
+	t.Parallel()
+	client := startCluster(t).Client
+	for _, mergesToken := range []bool{false, true} {
+		session, other, runCount := client.NewSession(), client.NewSession(), 0
+		_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+			if _, err := snapshot.GetItem(ctx, "list"); err != nil {
+				return err
+			}
+			if runCount++; runCount == 1 {
+				commitWrites(t, other, jubilee.AddCounter("list", "count", 1))
+			}
+			if mergesToken {
+				require.NoError(t, session.MergeToken(other.GetToken()))
+			} else {
+				_, err := session.Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys("list")})
+				require.NoError(t, err)
+			}
+			_, err := snapshot.GetItem(ctx, "list")
+			return err
+		})
+		require.NoError(t, err)
+		require.Equal(t, 2, runCount, "mergesToken %t", mergesToken)
+	}
+}

@@ -31,7 +31,7 @@ func (s *Session) MergeToken(token Token) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	s.state.RaiseToken(timestamp)
+	s.state.MergeToken(timestamp)
 	return nil
 }
 

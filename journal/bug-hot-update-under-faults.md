@@ -10,6 +10,7 @@ Found by a model testing under stress. With injected drops and delays, up to hal
 The agent now repeats a grant, and the holder sends early copies of its commit's requests (Q9). No call fails in that model. The cost is up to three small copies of each such message.
 
 **Still open.** On real processes on a busy host, with a drop probability of 0.05 at every node, 754 of 1,199 calls fail, against 952 without Q9.
-The faults also hit Raft: an uncontended put then has a mean latency of 0.46 s (0.66 s in release 1217076), and the load needs 12.5 ms. So the store's recovery from lost messages is probably the next limit.
+The faults also hit Raft: an uncontended put then has a mean latency of 0.46 s (0.66 s in release 1217076), and the load needs 12.5 ms.
+On etcd, which the faults do not hit, 498 calls fail, against 848 in that release. The cause of those is not known.
 
 **Test.** `TestUpdatesOfOneKeyContinueWhileMessagesAreLost` in `internal/verify/simulation`, whose second half also delays the store, and is expected to fail.

@@ -8,7 +8,7 @@ Found by a model testing the fix of [wide reads](bug-wide-read-exceeds-memory-li
 **Cause.** A request kept the charges of its loaded keys while it waited for the others. A prepared attempt did the same while it waited for other shards. Only timeouts ended that.
 
 **Fix.** The budget has a reserve of the same size, which one request of the process uses at a time, oldest first. Only a request whose own keys exceed the budget is refused,
-and at once. One that has waited 1 s for the reserve is repeated by its writer.
+and at once. One that has waited 1 s for the reserve is repeated by its writer. All calls of the original case succeed.
 
 **Cost.** Keys that are being loaded can take a third of the memory instead of a sixth. Undecided attempts that fill the reserve too still delay other loads, by up to 2 s.
 

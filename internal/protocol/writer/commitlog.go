@@ -2,7 +2,7 @@ package writer
 
 import "sync/atomic"
 
-// commitLog tells the running closures of a session which keys it has written since their first read (R5).
+// commitLog tells the running closures of a session which keys it has written, or read outside closures, since their first read (R5).
 // The session refers only to the end of the list, so an entry is collected with the last run that precedes it.
 type commitLog struct {
 	// end is nil until the session's first closure.
@@ -14,9 +14,11 @@ type commitLogPosition struct {
 }
 
 type commitLogEntry struct {
-	// keys is nil if the written keys are unknown.
+	// keys is nil if the keys are unknown.
 	keys []string
-	next commitLogPosition
+	// isRead means that the session has not written keys, but may have seen them change.
+	isRead bool
+	next   commitLogPosition
 }
 
 func (l *commitLog) getEnd() *commitLogPosition {
@@ -26,13 +28,26 @@ func (l *commitLog) getEnd() *commitLogPosition {
 	return l.end.Load()
 }
 
-// appendCommit must follow the rise of the token. Concurrent calls can leave end at an earlier position, which only causes redundant checks.
-func (l *commitLog) appendCommit(keys []string) {
+func (l *commitLog) appendCommit(keys []string) { l.appendEntry(keys, false) }
+
+func (l *commitLog) appendRead(lookups []lookup) {
+	if l.end.Load() == nil {
+		return
+	}
+	keys := make([]string, len(lookups))
+	for index := range lookups {
+		keys[index] = lookups[index].selection.Key
+	}
+	l.appendEntry(keys, true)
+}
+
+// appendEntry must follow the rise of the token. Concurrent calls can leave end at an earlier position, which only causes redundant checks.
+func (l *commitLog) appendEntry(keys []string, isRead bool) {
 	position := l.end.Load()
 	if position == nil {
 		return
 	}
-	entry := &commitLogEntry{keys: keys}
+	entry := &commitLogEntry{keys: keys, isRead: isRead}
 	for !position.entry.CompareAndSwap(nil, entry) {
 		position = &position.entry.Load().next
 	}
@@ -41,20 +56,28 @@ func (l *commitLog) appendCommit(keys []string) {
 
 // writtenKeySet accumulates the entries of a commitLog from position on.
 type writtenKeySet struct {
-	position   *commitLogPosition
-	isWritten  map[string]bool
-	hasAllKeys bool
+	position *commitLogPosition
+	isLogged map[loggedKey]bool
 }
 
-func (s *writtenKeySet) containsKey(key string) bool {
+// loggedKey has an empty key for an entry whose keys are unknown.
+type loggedKey struct {
+	key    string
+	isRead bool
+}
+
+// containsKey reports whether an entry with that value of isRead covers key.
+func (s *writtenKeySet) containsKey(key string, isRead bool) bool {
 	for entry := s.position.entry.Load(); entry != nil; entry = s.position.entry.Load() {
-		if s.isWritten == nil {
-			s.isWritten = map[string]bool{}
+		if s.isLogged == nil {
+			s.isLogged = map[loggedKey]bool{}
 		}
-		for _, written := range entry.keys {
-			s.isWritten[written] = true
+		for _, logged := range entry.keys {
+			s.isLogged[loggedKey{logged, entry.isRead}] = true
 		}
-		s.position, s.hasAllKeys = &entry.next, s.hasAllKeys || entry.keys == nil
+		if s.position = &entry.next; entry.keys == nil {
+			s.isLogged[loggedKey{isRead: entry.isRead}] = true
+		}
 	}
-	return s.hasAllKeys || s.isWritten[key]
+	return s.isLogged[loggedKey{isRead: isRead}] || s.isLogged[loggedKey{key, isRead}]
 }

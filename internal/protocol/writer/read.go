@@ -147,7 +147,7 @@ func (r *Read) startOperation() {
 func (r *Read) sendTokenCheck() bool {
 	token, outdated := r.session.GetToken(), map[*lookup]bool{}
 	for _, index := range r.keyLookups {
-		if requested := &r.snapshot.lookups[index]; requested.state != nil && requested.validUntilTs < token && r.transaction.mustFollowToken(requested.selection.Key) {
+		if requested := &r.snapshot.lookups[index]; requested.state != nil && requested.validUntilTs < token && r.transaction.mustFollowToken(requested) {
 			outdated[requested] = true
 		}
 	}
@@ -338,6 +338,9 @@ func (r *Read) collectResult() error {
 	s := r.snapshot
 	r.Result.SnapshotTs = s.timestamp
 	r.raiseToken(s.timestamp)
+	if r.transaction == nil {
+		r.session.commits.appendRead(s.lookups)
+	}
 	for index := range r.conditions {
 		condition, state := &r.conditions[index], s.lookups[r.conditionLookups[index]].state
 		var encoded record.Condition

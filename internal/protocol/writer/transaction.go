@@ -96,10 +96,11 @@ func (t *Transaction) NewSettlement() *Commit {
 // RecordNestedCall reports that the closure makes a call of its own, whose result precedes its later reads. Any goroutine may call it.
 func (t *Transaction) RecordNestedCall() { t.hasNestedCall.Store(true) }
 
-// mustFollowToken reports whether a later read of key must include the session's token (R5).
+// mustFollowToken reports whether a later read of requested must include the session's token (R5).
 // The session's other calls are concurrent with the run, which would never end if it followed them all.
-func (t *Transaction) mustFollowToken(key string) bool {
-	return t.hasNestedCall.Load() || t.sessionWrites.containsKey(key)
+func (t *Transaction) mustFollowToken(requested *lookup) bool {
+	key := requested.selection.Key
+	return t.hasNestedCall.Load() || t.sessionWrites.containsKey(key, false) || requested.isExposed && t.sessionWrites.containsKey(key, true)
 }
 
 // Err returns the first error of a read or write in this run, which may be ErrRestart.
