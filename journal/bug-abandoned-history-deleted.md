@@ -9,5 +9,5 @@ State: fixed.
 - **Rejected.** Renaming `state` would also discard the node's current replicas of other shards. An exit would leave them with two copies until an operator acts.
 - **Cost.** One reopening, and the space of the old data until the operator deletes it. `node purge` does not cover it.
 - **Limits.** The copy has the placement table with which the process started. After a restart between the receipt of the new table and the copy, delete the copy's `placement` before using it.
-  A disk that is also corrupt is quarantined before its history is known, and is deleted like any other after the rebuild.
-- **Tests.** `TestDiskFromBeforeABootstrapIsRetained`, `TestAcceptLossRetainsOnlyTheDisksWithGivenUpWrites`.
+  A disk that is also corrupt is retained if the history is later than that table's, so a restart during its rebuild lets it be deleted.
+- **Tests.** `TestDiskFromBeforeABootstrapIsRetained`, `TestAcceptLossRetainsOnlyTheDisksWithGivenUpWrites`, `TestCorruptDiskOfAnAbandonedHistoryIsRetained`.

@@ -1,9 +1,10 @@
 # Three former replicas serve stale data
 
-State: not reached.
+State: open after an attempt.
 
 - **Found** by a model reading the limits in the manual. A shard moves from A, B and C to other nodes. C was dead meanwhile, A and B return to copies from before the move, and the three reach no one else.
 - **Cause.** Their disks and messages equal those after a power failure before the move, when they must resume.
 - **Narrowed.** Nodes now state their table version when they connect, so one connection to any current node ends the stale group at once.
-- **Not tried.** A record of each replica's generation in the runtime directory would expose the copies unless both machines have rebooted. A client could refuse a node that its own table does not list for the shard.
+- **Fixed part.** A client [refuses a configuration older than one in its replies or its table](bug-cluster-copy-accepted.md). `TestClientRefusesAnOlderStateOfAShard` and `TestClientRefusesAConfigurationOlderThanItsTable` check that.
+- **What remains.** A new client that reaches only these nodes. After a reboot of A and B, the two runs above cannot be told apart. Without one, a record of each deleted replica in the runtime directory could expose the copies; that is not built.
 - **Test.** `TestStaleGroupWithoutATombstoneDoesNotServe` is expected to fail.

@@ -74,6 +74,7 @@ func runTasks(tasks []func() error) error {
 func (r *replica) dispatchEntries(message *raftpb.Message) {
 	a, entries := r.applier, message.Entries
 	r.dispatchedIndex = entries[len(entries)-1].GetIndex()
+	r.publishServedPosition(entries)
 	proposals := r.listProposals(entries)
 	isApplierIdle := r.queuedApplyCount == 0 && r.queuedChunkBytes == 0 && a.incoming.writer == nil
 	isSmall := len(entries) <= maxInlineEntries && getEntriesBytes(entries) <= maxInlineBytes

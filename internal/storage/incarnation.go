@@ -224,9 +224,10 @@ func (inc *incarnation) releaseDamagedState() {
 		return
 	}
 	inc.hasDamagedState = false
-	shouldRetain := inc.shouldRetainDamagedState
+	shouldRetain := inc.shouldRetainDamagedState ||
+		slices.ContainsFunc(replicas, func(r *replica) bool { return r.configuration.HistoryId > r.hosted.damagedHistoryID })
 	if shouldRetain {
-		inc.config.Logger.Warn("rebuilt while another replica had also lost data; the corrupt state is retained", "directory", inc.node.directory.getPath(retainedPrefix+"*"))
+		inc.config.Logger.Warn("rebuilt while another replica had also lost data, or from a later history; the corrupt state is retained", "directory", inc.node.directory.getPath(retainedPrefix+"*"))
 	}
 	inc.startWorker(func() error { return inc.node.directory.releaseDamaged(shouldRetain) })
 }

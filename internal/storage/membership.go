@@ -140,6 +140,7 @@ func (r *replica) switchConfiguration(next *configuration) {
 		r.reconfigureRaft(previous, next)
 	}
 	r.setConfiguration(next)
+	r.publishServedPosition(nil)
 	r.recovery.isQuorumIncomplete, r.recovery.isAwaitingBootstrap = false, false
 	r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
 	if r.leadership != nil {

@@ -72,6 +72,10 @@ type hostedShard struct {
 	// configuration is the latest committed one that the node knows. It belongs to the Raft loop.
 	configuration *configuration
 
+	servedPosition servedPositionCell
+	// damagedHistoryID is a lower bound of the history of the replica that was last quarantined.
+	damagedHistoryID uint64
+
 	statusMutex sync.Mutex
 	// status has no Role unless the node hosts the shard.
 	status ShardStatus
@@ -107,6 +111,9 @@ func newNode(config Config) (*Node, error) {
 	if config.Placement != nil {
 		if err := n.SetPlacement(*config.Placement); err != nil {
 			return nil, fmt.Errorf("open storage node: %w", err)
+		}
+		for shard, committed := range n.placement.Load().configurations {
+			n.shards[shard].damagedHistoryID = committed.GetHistoryId()
 		}
 	}
 	directory, err := openDataDirectory(&n.config)
@@ -192,6 +199,7 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 // and corrupt files are only renamed.
 func (n *Node) handleDiskFailure(err error) {
 	if isCorruption(err) && n.canRebuild() {
+		n.recordDamagedHistories()
 		err = errors.Join(err, n.directory.quarantineState())
 	}
 	n.diskError.Store(&err)

@@ -69,3 +69,10 @@ func (inc *incarnation) markRetainedReplicas() {
 		d.hasCurrentCopy = false
 	}
 }
+
+// recordDamagedHistories precedes a quarantine, whose state is retained if a later history replaces it.
+func (n *Node) recordDamagedHistories() {
+	for _, hosted := range n.shards {
+		hosted.damagedHistoryID = max(hosted.damagedHistoryID, hosted.getStatus().Configuration.HistoryID)
+	}
+}

@@ -96,3 +96,22 @@ func TestSurvivorIsKeptIfTheLeaderHasTruncatedItsFlushedEntry(t *testing.T) {
 		require.False(s.t, second.isDeleted)
 	})
 }
+
+func TestCorruptDiskOfAnAbandonedHistoryIsRetained(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.createKeys(0, "key", 5)
+		disk := corruptFileHeaders(t, c.crashNode(nodeC), "log", "segment")
+		c.forceConfiguration(nodeA, nodeB)
+		c.startNode(nodeC, newDisk())
+		c.waitUntil("node C votes in the new history", func() bool {
+			configuration := c.machines[nodeC].getShardStatus(0).Configuration
+			return configuration.HistoryID > 0 && configuration.IsStable
+		})
+		c.requireEqualReplicas()
+		c.crashNode(nodeC)
+		c.machines[nodeC].isCorruptionExpected.Store(true)
+		c.startNode(nodeC, disk)
+		c.waitUntil("the corrupt state is retained", func() bool { return len(listDirectories(t, disk, retainedPrefix)) == 1 })
+	})
+}

@@ -28,6 +28,7 @@ type Client struct {
 	follower  *placement.Follower
 	receiver  Receiver
 	guards    guardTable
+	positions *positionTable
 	tuning    *tuning.Values
 }
 
@@ -50,7 +51,7 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{receiver: receiver, tuning: cluster.Tuning.FillDefaults()}
+	client := &Client{receiver: receiver, positions: newPositionTable(cluster.ShardCount, logger), tuning: cluster.Tuning.FillDefaults()}
 	initial := topology.NewPlacement(cluster)
 	client.transport = transport.New(transport.Config{
 		Cluster:           cluster,
@@ -104,7 +105,7 @@ func (c *Client) Close() error {
 // GetConnectionError returns the reason why each unreachable replica of shard is unreachable, or
 // nil. It explains a timeout, for example by a refused certificate.
 func (c *Client) GetConnectionError(shard int) error {
-	failures := []error{c.follower.GetError()}
+	failures := []error{c.follower.GetError(), c.positions.getError(shard)}
 	for _, node := range c.table.GetPlacement().GetHolders(shard) {
 		if err := c.transport.GetFailure(node); err != nil {
 			failures = append(failures, fmt.Errorf("storage node %d: %w", node, err))
@@ -115,6 +116,9 @@ func (c *Client) GetConnectionError(shard int) error {
 
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	DecodeFrames(connection, frames, func(replies []*message.Message) {
+		if replies = slices.DeleteFunc(replies, c.positions.refusesReply); len(replies) == 0 {
+			return
+		}
 		c.table.Observe(connection.GetPeer().NodeID, replies)
 		if slices.ContainsFunc(replies, c.namesUnknownOwner) {
 			c.follower.RequestRefresh()
@@ -123,6 +127,9 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 	})
 	var relayed []*message.Message
 	c.relays.ReceiveReplies(connection, frames, func(from topology.NodeID, reply *message.Message) {
+		if c.positions.refusesReply(reply) {
+			return
+		}
 		relayed = append(slices.Grow(relayed, len(frames)-len(relayed)), reply)
 		c.table.Observe(from, relayed[len(relayed)-1:])
 		if reply.GetFailure().GetReason() == message.Failure_NOT_OWNER {
@@ -147,6 +154,7 @@ func (c *Client) namesUnknownOwner(reply *message.Message) bool {
 
 func (c *Client) handlePlacementChange(next *topology.Placement) {
 	c.relays.SetPlacement(next)
+	c.positions.setPlacement(next)
 	if shards := c.table.SetPlacement(next); len(shards) > 0 {
 		c.receiver.HandleConnectionLoss(shards)
 	}

@@ -449,6 +449,13 @@ type Message struct {
 	ClientCount uint32 `protobuf:"varint,60,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	// In a Read and its reply: how much longer the caller waits, at most. 0 means no limit.
 	TimeoutMs uint32 `protobuf:"varint,61,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// In an agent's reply from the bundled store: its storage.ServedPosition. The offsets are from history_id.
+	HistoryId        uint64 `protobuf:"fixed64,70,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	GenerationOffset uint64 `protobuf:"varint,71,opt,name=generation_offset,json=generationOffset,proto3" json:"generation_offset,omitempty"`
+	TermOffset       uint64 `protobuf:"varint,72,opt,name=term_offset,json=termOffset,proto3" json:"term_offset,omitempty"`
+	LeaderId         uint32 `protobuf:"fixed32,73,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	TermStartIndex   uint64 `protobuf:"varint,74,opt,name=term_start_index,json=termStartIndex,proto3" json:"term_start_index,omitempty"`
+	CommitIndex      uint64 `protobuf:"varint,75,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -575,6 +582,48 @@ func (x *Message) GetClientCount() uint32 {
 func (x *Message) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Message) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Message) GetGenerationOffset() uint64 {
+	if x != nil {
+		return x.GenerationOffset
+	}
+	return 0
+}
+
+func (x *Message) GetTermOffset() uint64 {
+	if x != nil {
+		return x.TermOffset
+	}
+	return 0
+}
+
+func (x *Message) GetLeaderId() uint32 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *Message) GetTermStartIndex() uint64 {
+	if x != nil {
+		return x.TermStartIndex
+	}
+	return 0
+}
+
+func (x *Message) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
 	}
 	return 0
 }
@@ -2646,8 +2695,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xf0\n" +
-	"\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xc7\f\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2663,7 +2711,15 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"queueingMs\x12!\n" +
 	"\fclient_count\x18< \x01(\rR\vclientCount\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18= \x01(\rR\ttimeoutMs\x125\n" +
+	"timeout_ms\x18= \x01(\rR\ttimeoutMs\x12\x1d\n" +
+	"\n" +
+	"history_id\x18F \x01(\x06R\thistoryId\x12+\n" +
+	"\x11generation_offset\x18G \x01(\x04R\x10generationOffset\x12\x1f\n" +
+	"\vterm_offset\x18H \x01(\x04R\n" +
+	"termOffset\x12\x1b\n" +
+	"\tleader_id\x18I \x01(\aR\bleaderId\x12(\n" +
+	"\x10term_start_index\x18J \x01(\x04R\x0etermStartIndex\x12!\n" +
+	"\fcommit_index\x18K \x01(\x04R\vcommitIndex\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +

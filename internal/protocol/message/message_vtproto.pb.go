@@ -60,6 +60,50 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.TermStartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermStartIndex))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.LeaderId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.LeaderId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xcd
+	}
+	if m.TermOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.GenerationOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -2419,6 +2463,24 @@ func (m *Message) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
+	if m.GenerationOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GenerationOffset))
+	}
+	if m.TermOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermOffset))
+	}
+	if m.LeaderId != 0 {
+		n += 6
+	}
+	if m.TermStartIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermStartIndex))
+	}
+	if m.CommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4239,6 +4301,102 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationOffset", wireType)
+			}
+			m.GenerationOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermOffset", wireType)
+			}
+			m.TermOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderId", wireType)
+			}
+			m.LeaderId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermStartIndex", wireType)
+			}
+			m.TermStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

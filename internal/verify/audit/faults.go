@@ -264,7 +264,13 @@ func (i *injector) restoreOldCopies(nodes []*node) {
 	i.restartNodes(syscall.SIGKILL, nodes, saveCopy)
 	i.waitForRecovery()
 	time.Sleep(i.maxStepTime)
+	i.load.pauseMutex.Lock()
+	defer i.load.pauseMutex.Unlock()
 	i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
+	// Clients that have used the current disks would refuse the copies.
+	i.restartNodes(syscall.SIGKILL, i.cluster.coordinators, nil)
+	i.load.closeEndpoints()
+	i.err = errors.Join(i.err, i.load.openEndpoints(i.cluster))
 }
 
 func saveCopy(n *node) error { return faults.SaveDiskCopy(n.DataDirectory) }

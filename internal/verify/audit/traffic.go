@@ -72,21 +72,29 @@ func newTraffic(ctx context.Context, cluster *cluster, flags options) (*traffic,
 	t := &traffic{seed: flags.Seed, bulkPercent: flags.BulkPercent, history: &history{lacksFinalReads: true}, setFamilies: newSetFamilies()}
 	t.transport = &http.Transport{MaxIdleConnsPerHost: 256, DialTLSContext: cluster.dialCoordinator}
 	t.sharedSession.Store(&session{})
-	for _, url := range cluster.coordinatorURLs {
-		library, err := jubilee.Open(cluster.configPath, jubilee.Options{})
-		if err != nil {
-			t.closeEndpoints()
-			return nil, err
-		}
-		t.libraries = append(t.libraries, libraryEndpoint{library})
-		t.endpoints = append(t.endpoints, libraryEndpoint{library},
-			&httpEndpoint{client: &http.Client{Transport: t.transport}, url: url, cluster: cluster})
+	if err := t.openEndpoints(cluster); err != nil {
+		return nil, err
 	}
 	if err := waitUntil(ctx, t.newClient(-1).createAccounts); err != nil {
 		t.closeEndpoints()
 		return nil, err
 	}
 	return t, nil
+}
+
+func (t *traffic) openEndpoints(cluster *cluster) error {
+	t.libraries, t.endpoints = nil, nil
+	for _, url := range cluster.coordinatorURLs {
+		library, err := jubilee.Open(cluster.configPath, jubilee.Options{})
+		if err != nil {
+			t.closeEndpoints()
+			return err
+		}
+		t.libraries = append(t.libraries, libraryEndpoint{library})
+		t.endpoints = append(t.endpoints, libraryEndpoint{library},
+			&httpEndpoint{client: &http.Client{Transport: t.transport}, url: url, cluster: cluster})
+	}
+	return nil
 }
 
 // dialCoordinator trusts the current ca.crt, which a rotation replaces.

@@ -333,6 +333,51 @@ func (x *Shard) GetConfiguration() []byte {
 	return nil
 }
 
+// ConfigurationHeader is the part of Shard.configuration, after its first byte, that clients decode.
+type ConfigurationHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigurationHeader) Reset() {
+	*x = ConfigurationHeader{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigurationHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigurationHeader) ProtoMessage() {}
+
+func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
+func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ConfigurationHeader) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Move is the replacement of one replica.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +395,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +407,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +420,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetSource() uint32 {
@@ -418,7 +463,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +475,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +488,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Settings) GetDeadNodeTimeoutMs() uint64 {
@@ -483,7 +528,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +540,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +553,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Message) GetVersion() uint64 {
@@ -577,7 +622,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +634,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +647,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetIsHealthy() bool {
@@ -649,7 +694,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +706,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +719,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetBody() isChange_Body {
@@ -760,7 +805,7 @@ type Change_AddNode struct {
 
 func (x *Change_AddNode) Reset() {
 	*x = Change_AddNode{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +817,7 @@ func (x *Change_AddNode) String() string {
 func (*Change_AddNode) ProtoMessage() {}
 
 func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +830,7 @@ func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_AddNode.ProtoReflect.Descriptor instead.
 func (*Change_AddNode) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 0}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Change_AddNode) GetNode() *Node {
@@ -813,7 +858,7 @@ type Change_SetState struct {
 
 func (x *Change_SetState) Reset() {
 	*x = Change_SetState{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +870,7 @@ func (x *Change_SetState) String() string {
 func (*Change_SetState) ProtoMessage() {}
 
 func (x *Change_SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +883,7 @@ func (x *Change_SetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetState.ProtoReflect.Descriptor instead.
 func (*Change_SetState) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 1}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Change_SetState) GetId() uint32 {
@@ -866,7 +911,7 @@ type Change_SetAddress struct {
 
 func (x *Change_SetAddress) Reset() {
 	*x = Change_SetAddress{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +923,7 @@ func (x *Change_SetAddress) String() string {
 func (*Change_SetAddress) ProtoMessage() {}
 
 func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +936,7 @@ func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetAddress.ProtoReflect.Descriptor instead.
 func (*Change_SetAddress) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 2}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 2}
 }
 
 func (x *Change_SetAddress) GetId() uint32 {
@@ -925,7 +970,7 @@ type Change_SetSettings struct {
 
 func (x *Change_SetSettings) Reset() {
 	*x = Change_SetSettings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +982,7 @@ func (x *Change_SetSettings) String() string {
 func (*Change_SetSettings) ProtoMessage() {}
 
 func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +995,7 @@ func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetSettings.ProtoReflect.Descriptor instead.
 func (*Change_SetSettings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7, 3}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 3}
 }
 
 func (x *Change_SetSettings) GetDeadNodeTimeoutMs() uint64 {
@@ -997,7 +1042,11 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12-\n" +
 	"\x04move\x18\x02 \x01(\v2\x19.jubilee.topology.v1.MoveR\x04move\x12)\n" +
 	"\x10initial_replicas\x18\x03 \x03(\rR\x0finitialReplicas\x12$\n" +
-	"\rconfiguration\x18\x04 \x01(\fR\rconfiguration\"}\n" +
+	"\rconfiguration\x18\x04 \x01(\fR\rconfiguration\"5\n" +
+	"\x13ConfigurationHeader\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"}\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12+\n" +
@@ -1069,40 +1118,41 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
-	(Node_State)(0),            // 0: jubilee.topology.v1.Node.State
-	(*Table)(nil),              // 1: jubilee.topology.v1.Table
-	(*Node)(nil),               // 2: jubilee.topology.v1.Node
-	(*Shard)(nil),              // 3: jubilee.topology.v1.Shard
-	(*Move)(nil),               // 4: jubilee.topology.v1.Move
-	(*Settings)(nil),           // 5: jubilee.topology.v1.Settings
-	(*Message)(nil),            // 6: jubilee.topology.v1.Message
-	(*Report)(nil),             // 7: jubilee.topology.v1.Report
-	(*Change)(nil),             // 8: jubilee.topology.v1.Change
-	nil,                        // 9: jubilee.topology.v1.Message.OutageDurationsMsEntry
-	nil,                        // 10: jubilee.topology.v1.Report.ConvergedShardsEntry
-	nil,                        // 11: jubilee.topology.v1.Report.NewHistoriesEntry
-	(*Change_AddNode)(nil),     // 12: jubilee.topology.v1.Change.AddNode
-	(*Change_SetState)(nil),    // 13: jubilee.topology.v1.Change.SetState
-	(*Change_SetAddress)(nil),  // 14: jubilee.topology.v1.Change.SetAddress
-	(*Change_SetSettings)(nil), // 15: jubilee.topology.v1.Change.SetSettings
+	(Node_State)(0),             // 0: jubilee.topology.v1.Node.State
+	(*Table)(nil),               // 1: jubilee.topology.v1.Table
+	(*Node)(nil),                // 2: jubilee.topology.v1.Node
+	(*Shard)(nil),               // 3: jubilee.topology.v1.Shard
+	(*ConfigurationHeader)(nil), // 4: jubilee.topology.v1.ConfigurationHeader
+	(*Move)(nil),                // 5: jubilee.topology.v1.Move
+	(*Settings)(nil),            // 6: jubilee.topology.v1.Settings
+	(*Message)(nil),             // 7: jubilee.topology.v1.Message
+	(*Report)(nil),              // 8: jubilee.topology.v1.Report
+	(*Change)(nil),              // 9: jubilee.topology.v1.Change
+	nil,                         // 10: jubilee.topology.v1.Message.OutageDurationsMsEntry
+	nil,                         // 11: jubilee.topology.v1.Report.ConvergedShardsEntry
+	nil,                         // 12: jubilee.topology.v1.Report.NewHistoriesEntry
+	(*Change_AddNode)(nil),      // 13: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),     // 14: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),   // 15: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil),  // 16: jubilee.topology.v1.Change.SetSettings
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	2,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
 	3,  // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
-	5,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
+	6,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
 	0,  // 3: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
-	4,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
-	7,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
-	9,  // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
-	14, // 7: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	10, // 8: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	11, // 9: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
-	12, // 10: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	13, // 11: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	14, // 12: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	15, // 13: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	5,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
+	8,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
+	10, // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
+	15, // 7: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	11, // 8: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	12, // 9: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
+	13, // 10: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	14, // 11: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	15, // 12: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	16, // 13: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
 	2,  // 14: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
 	0,  // 15: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
 	16, // [16:16] is the sub-list for method output_type
@@ -1117,20 +1167,20 @@ func file_jubilee_topology_v1_topology_proto_init() {
 	if File_jubilee_topology_v1_topology_proto != nil {
 		return
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[7].OneofWrappers = []any{
+	file_jubilee_topology_v1_topology_proto_msgTypes[8].OneofWrappers = []any{
 		(*Change_AddNode_)(nil),
 		(*Change_SetState_)(nil),
 		(*Change_SetAddress_)(nil),
 		(*Change_SetSettings_)(nil),
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[14].OneofWrappers = []any{}
+	file_jubilee_topology_v1_topology_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

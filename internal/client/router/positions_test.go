@@ -1,0 +1,63 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+func newPositionReply(historyID, generation, term uint64, leaderID uint32, startIndex uint64) *message.Message {
+	return &message.Message{
+		HistoryId: historyID, GenerationOffset: generation, TermOffset: term, LeaderId: leaderID, TermStartIndex: startIndex, CommitIndex: startIndex + 10,
+	}
+}
+
+func TestClientRefusesAnOlderStateOfAShard(t *testing.T) {
+	const historyID = 1 << 30
+	for name, test := range map[string]struct {
+		reply                 *message.Message
+		isRefused, isRollback bool
+	}{
+		"next leader":                 {newPositionReply(historyID, 5, 4, 2, 101), false, false},
+		"reordered reply":             {newPositionReply(historyID, 4, 3, 1, 90), false, false},
+		"accepted loss":               {newPositionReply(2*historyID, 0, 1, 2, 1), false, false},
+		"previous leader":             {newPositionReply(historyID, 5, 2, 2, 50), true, false},
+		"given-up nodes":              {newPositionReply(0, 9, 9, 2, 900), true, false},
+		"former replicas":             {newPositionReply(historyID, 4, 9, 2, 900), true, false},
+		"copy in the same term":       {newPositionReply(historyID, 5, 3, 2, 90), true, true},
+		"copy without the last entry": {newPositionReply(historyID, 5, 4, 2, 100), true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := newPositionTable(2, nil)
+			require.False(t, table.refusesReply(newPositionReply(historyID, 5, 3, 1, 90)))
+			require.Equal(t, test.isRefused, table.refusesReply(test.reply))
+			require.Equal(t, test.isRefused, table.getError(0) != nil)
+			otherShard := &message.Message{Shard: 1, TermOffset: 1, TermStartIndex: 1, CommitIndex: 1}
+			require.Equal(t, test.isRollback, table.refusesReply(otherShard))
+			require.Equal(t, test.isRollback, table.getError(1) != nil)
+			if test.isRefused {
+				require.Equal(t, test.isRollback, table.refusesReply(newPositionReply(historyID, 9, 20, 3, 2000)))
+			}
+			require.False(t, table.refusesReply(newPositionReply(3*historyID, 0, 1, 4, 1)) || table.refusesReply(otherShard))
+		})
+	}
+}
+
+func TestClientRefusesAConfigurationOlderThanItsTable(t *testing.T) {
+	cluster := &topology.Config{ShardCount: 1, StorageNodes: []topology.Node{{ID: 1, Address: "a:1"}, {ID: 2, Address: "b:1"}, {ID: 3, Address: "c:1"}}}
+	next := proto.CloneOf(topology.NewPlacement(cluster).GetTable())
+	encoded, err := (&topologypb.ConfigurationHeader{Generation: 5}).MarshalVT()
+	require.NoError(t, err)
+	next.Shards[0].Configuration = append([]byte{0xC0}, encoded...)
+	placement, err := topology.NewPlacementFromTable(next)
+	require.NoError(t, err)
+	table := newPositionTable(1, nil)
+	table.setPlacement(placement)
+	require.True(t, table.refusesReply(newPositionReply(0, 4, 9, 1, 900)))
+	require.False(t, table.refusesReply(newPositionReply(0, 5, 3, 2, 90)))
+}
