@@ -12,16 +12,16 @@ import (
 // abandonedCommitCount makes the given-up logs longer than those that the traffic writes until their disks return.
 const abandonedCommitCount = 1000
 
-// returnGivenUpDisks accepts the loss of two disks, and later starts their nodes with them. The clients pause while
-// writes reach only those disks, so that the loss includes none of theirs.
-func (i *injector) returnGivenUpDisks(nodes []*node) {
+// returnGivenUpNodes accepts the loss of two disks, and later starts their nodes with them. The clients pause while
+// writes reach only those disks, so that the loss includes none of theirs. suspend and resume apply to one of the nodes.
+func (i *injector) returnGivenUpNodes(nodes []*node, suspend, resume func(*node) error) {
 	restarted, absent, survivor := nodes[0:1], nodes[1:2], nodes[2:3]
 	i.load.pauseMutex.Lock()
 	i.err = errors.Join(i.err, i.cluster.waitForCollection(i.faultContext, false))
 	i.runCommand("node", "wait-stoppable", fmt.Sprint(absent[0].ID))
 	i.stopNodes(syscall.SIGTERM, survivor)
 	i.commitAbandonedWrites()
-	i.stopNodes(syscall.SIGKILL, absent)
+	i.applyToNodes(absent, suspend)
 	signal := selectElement(i.random, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}) // The latter flushes the writes.
 	i.restartNodes(signal, restarted, func(n *node) error { return errors.Join(saveCopy(n), n.Wipe()) })
 	if i.startNodes(survivor); i.err == nil {
@@ -29,7 +29,7 @@ func (i *injector) returnGivenUpDisks(nodes []*node) {
 	}
 	i.load.pauseMutex.Unlock()
 
-	i.startNodes(absent)
+	i.applyToNodes(absent, resume)
 	i.runCommand("node", "wait-stoppable", fmt.Sprint(restarted[0].ID))
 	i.restartNodes(syscall.SIGKILL, restarted, restoreCopy)
 	i.waitForRecovery()

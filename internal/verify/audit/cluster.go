@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/externalstore"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 )
@@ -52,6 +54,7 @@ type clusterStatus struct {
 type shardStatus struct {
 	IsServing          bool `json:"is_serving"`
 	VotingReplicaCount int  `json:"voting_replica_count"`
+	Leader             uint32
 }
 
 func startCluster(ctx context.Context, flags options, directory string) (*cluster, error) {
@@ -90,6 +93,14 @@ func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, 
 		return nil, fmt.Errorf("jubilee %v: %w: %s", arguments, err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return output, nil
+}
+
+func (c *cluster) newAdminClient() (*admin.Client, error) {
+	config, err := topology.Load(c.configPath)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(config)
 }
 
 // getExitCode returns 0 if err is not from a command that has exited.
@@ -142,14 +153,17 @@ func (c *cluster) waitForRecovery(ctx context.Context) error {
 			return fmt.Errorf("a node exited by itself; see %s", n.LogPath)
 		}
 	}
-	expected := slices.Repeat([]shardStatus{{IsServing: true, VotingReplicaCount: 3}}, c.shardCount)
-	return c.waitForStatus(ctx, "--no-status-records", func(status clusterStatus) bool { return slices.Equal(status.Shards, expected) })
+	return c.waitForEveryShard(ctx, func(shard shardStatus) bool { return shard.IsServing && shard.VotingReplicaCount == 3 })
 }
 
 // waitForService waits until every shard serves, with any number of replicas.
 func (c *cluster) waitForService(ctx context.Context) error {
+	return c.waitForEveryShard(ctx, func(shard shardStatus) bool { return shard.IsServing })
+}
+
+func (c *cluster) waitForEveryShard(ctx context.Context, isExpected func(shardStatus) bool) error {
 	return c.waitForStatus(ctx, "--no-status-records", func(status clusterStatus) bool {
-		return len(status.Shards) == c.shardCount && !slices.ContainsFunc(status.Shards, func(shard shardStatus) bool { return !shard.IsServing })
+		return len(status.Shards) == c.shardCount && !slices.ContainsFunc(status.Shards, func(shard shardStatus) bool { return !isExpected(shard) })
 	})
 }
 

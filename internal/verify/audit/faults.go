@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/verify/faults"
@@ -58,7 +57,10 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 		i.startNodes(nodes[2:3])
 		i.unmountDisks(nodes[:2])
 	},
-	"given-up-disks": (*injector).returnGivenUpDisks,
+	"given-up-disks": func(i *injector, nodes []*node) { i.returnGivenUpNodes(nodes, (*node).Kill, (*node).Start) },
+	// One of the given-up nodes returns with its process, which may still be a leader.
+	"given-up-host":  func(i *injector, nodes []*node) { i.returnGivenUpNodes(nodes, (*node).Pause, (*node).Resume) },
+	"health-reports": (*injector).checkHealthReports,
 	"old-copy":       func(i *injector, nodes []*node) { i.restoreOldCopies(nodes[:1]) },
 	"old-majority": func(i *injector, nodes []*node) {
 		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
@@ -323,11 +325,10 @@ func (i *injector) holdMessageFaults(nodes []*node, messageFaults *adminpb.Fault
 
 // runWithMessageFaults sets and removes faults through one client, which still knows a node that is removed in between.
 func (i *injector) runWithMessageFaults(nodes []*node, messageFaults *adminpb.Faults, run func()) {
-	config, err := topology.Load(i.cluster.configPath)
-	if i.err = errors.Join(i.err, err); i.err != nil {
+	if i.err != nil {
 		return
 	}
-	client, err := admin.NewClient(config)
+	client, err := i.cluster.newAdminClient()
 	if i.err = err; err != nil {
 		return
 	}

@@ -160,6 +160,8 @@ func convertCondition(c condition) jubilee.Condition {
 	switch {
 	case c.FieldEquals != nil:
 		return jubilee.RequireFieldEquals(c.Key, c.FieldEquals.Field, c.FieldEquals.Value)
+	case c.FieldExists != nil && !c.FieldExists.Exists:
+		return jubilee.RequireFieldAbsent(c.Key, c.FieldExists.Field)
 	case c.FieldExists != nil:
 		return jubilee.RequireFieldExists(c.Key, c.FieldExists.Field)
 	}

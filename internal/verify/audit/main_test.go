@@ -26,6 +26,10 @@ func TestAuditPassesWhenGivenUpDisksReturn(t *testing.T) {
 	require.Empty(t, runShortAudit(t, "given-up-disks"))
 }
 
+func TestAuditPassesWhenAGivenUpHostReturns(t *testing.T) {
+	require.Empty(t, runShortAudit(t, "given-up-host"))
+}
+
 func TestAuditFailsWhenEveryDiskIsAnOldCopy(t *testing.T) {
 	kinds := convertSlice(runShortAudit(t, untoleratedFault), func(v violation) string { return v.Kind })
 	require.Contains(t, kinds, "stale-read")

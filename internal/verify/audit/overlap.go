@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,8 +25,6 @@ import (
 const (
 	// deadNodeTimeout is short enough that some faults cause a rebuild.
 	deadNodeTimeout = 3 * time.Second
-	// demotionTimeout is the shortest outage that may cost a replica its vote.
-	demotionTimeout = 6 * time.Second
 	// minMemberCount leaves three active nodes after one is drained and one is dead.
 	minMemberCount = 5
 	maxMemberCount = 9
@@ -67,8 +64,6 @@ var nodeFaults = []nodeFault{
 type round struct {
 	parent *injector
 	steps  errgroup.Group
-	// mayHaveDemotion is set if a node fault has lasted for demotionTimeout.
-	mayHaveDemotion atomic.Bool
 }
 
 func (r *round) startStep(name string, run func(*injector)) {
@@ -113,9 +108,14 @@ func (i *injector) runRound() {
 	isPermanentFailure := diskFault == "permanent-failure"
 	r := &round{parent: i}
 	var deadNode *node
+	var failureTime time.Time
+	intervals := make([]faultInterval, len(nodes)) // Each step writes only its own element.
 	if isPermanentFailure {
 		deadNode = diskTarget
-		r.startStep(fmt.Sprint("permanent-failure of ", diskTarget.ID), func(i *injector) { i.stopNodes(syscall.SIGKILL, nodes[:1]) })
+		r.startStep(fmt.Sprint("permanent-failure of ", diskTarget.ID), func(i *injector) {
+			i.stopNodes(syscall.SIGKILL, nodes[:1])
+			failureTime = time.Now()
+		})
 	} else if diskFault != "" {
 		if diskFault == "wipe" {
 			i.err = faults.DeleteDiskCopy(diskTarget.DataDirectory)
@@ -130,9 +130,8 @@ func (i *injector) runRound() {
 		}
 		r.startStep(fmt.Sprint(fault.name, " of ", target[0].ID), func(i *injector) {
 			startTime := time.Now()
-			if fault.applyToNode(i, target); time.Since(startTime) >= demotionTimeout {
-				r.mayHaveDemotion.Store(true)
-			}
+			fault.applyToNode(i, target)
+			intervals[index] = faultInterval{nodeID: target[0].ID, startTime: startTime, endTime: time.Now()}
 		})
 	}
 	r.startStep("retired nodes", (*injector).restartRetiredNodes)
@@ -142,9 +141,8 @@ func (i *injector) runRound() {
 
 	endTime := time.Now()
 	i.cluster.retireNodes(deadNode, removedNode)
-	if deadNode != nil && r.mayHaveDemotion.Load() {
-		// The dead node may be one of two voters, which needs this command by docs/guarantees.md. No write may be lost.
-		i.runCommand("node", "accept-loss", fmt.Sprint(deadNode.ID))
+	if deadNode != nil {
+		i.acceptDocumentedLoss(deadNode.ID, listDemotableNodes(intervals, failureTime))
 	}
 	i.runCommand("node", "wait-balanced", "--timeout=20s")
 	i.waitForRecovery()

@@ -65,10 +65,12 @@ func (r *auditRun) checkCoverage() error {
 func (r *auditRun) runTraffic(ctx context.Context) error {
 	trafficContext, cancel := context.WithTimeout(ctx, r.flags.Duration)
 	defer cancel()
+	// The clients outlast the last fault, which may pause them for all of --duration.
+	clientContext, stopClients := context.WithCancel(ctx)
 	cluster := r.injector.cluster
 	var workers sync.WaitGroup
 	for index := range r.flags.Clients {
-		workers.Go(func() { r.load.runClient(trafficContext, index) })
+		workers.Go(func() { r.load.runClient(clientContext, index) })
 	}
 	if r.flags.Snapshots {
 		workers.Go(func() { r.runSnapshots(ctx, trafficContext) })
@@ -92,11 +94,12 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 		faultErr = r.injector.injectFaults(ctx, trafficContext, r.faultNames)
 	}
 	cancel()
+	stopClients()
 	workers.Wait()
 	return errors.Join(faultErr, rotationErr)
 }
 
-// runIdleTrials runs them after restarts of one and of all nodes, if the audit has started the cluster.
+// runIdleTrials runs them, and the skew trials, after restarts of one and of all nodes, if the audit has started the cluster.
 func (r *auditRun) runIdleTrials(ctx context.Context) error {
 	idleClient := r.load.newClient(r.flags.Clients)
 	runTrials := func() (err error) {
@@ -108,8 +111,8 @@ func (r *auditRun) runIdleTrials(ctx context.Context) error {
 	if r.flags.Config != "" {
 		return runTrials()
 	}
-	for _, name := range append(slices.Repeat([]string{"kill"}, int(r.flags.Duration/idleRoundPeriod)), "kill-all") {
-		if err := errors.Join(r.injector.runWhileTerminated(runTrials), r.injector.runFault(ctx, name), runTrials()); err != nil {
+	for index, name := range append(slices.Repeat([]string{"kill"}, int(r.flags.Duration/idleRoundPeriod)), "kill-all") {
+		if err := errors.Join(r.injector.runSkewRound(ctx, index), r.injector.runWhileTerminated(runTrials), r.injector.runFault(ctx, name), runTrials()); err != nil {
 			return err
 		}
 	}

@@ -42,6 +42,8 @@ type traffic struct {
 	sharedCommit atomic.Pointer[submission]
 	setFamilies  []*setFamily
 	boardGuests  [boardCount]atomic.Int32
+	// skewKeys has the sets of the skew trials as its keys.
+	skewKeys sync.Map
 	// pauseMutex is held shared during each step of a client.
 	pauseMutex sync.RWMutex
 }
@@ -291,6 +293,9 @@ func (t *traffic) readFinalState(ctx context.Context) error {
 		for generation := range family.getGeneration() + 1 {
 			sendUntilAnswered(methodRead, request{Keys: selectSets(family.getKeys(generation), nil)})
 		}
+	}
+	for key := range t.skewKeys.Range {
+		sendUntilAnswered(methodRead, request{Keys: []keySelector{{Key: fmt.Sprint(key)}}})
 	}
 	if err := group.Wait(); err != nil {
 		return err
