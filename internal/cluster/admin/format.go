@@ -110,6 +110,9 @@ func describeState(status *adminpb.NodeStatus) string {
 	if status.DiskError != "" {
 		return "disk error: " + status.DiskError
 	}
+	if status.RecurringDiskError != "" {
+		return "recurring disk error: " + status.RecurringDiskError
+	}
 	if status.StoreError != "" {
 		return "store error: " + status.StoreError
 	}

@@ -217,6 +217,9 @@ func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []t
 		connectedNodes[report.ID] = report.Status.GetConnectedNodes()
 		for _, replica := range report.Status.GetReplicas() {
 			if shardReplicas := replicas[int(replica.Shard)]; shardReplicas != nil {
+				if report.Status.RecurringDiskError != "" && !slices.Contains(nodes, report.ID) {
+					return fmt.Errorf("the disk of node %d fails repeatedly: %s", report.ID, report.Status.RecurringDiskError)
+				}
 				if report.Status.HasUnverifiedFiles && !slices.Contains(nodes, report.ID) {
 					unverifiedErr = fmt.Errorf("node %d has not verified its table files since its start", report.ID)
 				}

@@ -181,6 +181,20 @@ func (c *Controller) sendProbes(active *monitor) {
 		} else {
 			c.config.Network.Send(node, transport.ChannelPlacement, probe, 0)
 		}
+		if active.isSuspected(node) {
+			c.relayProbe(node, probe)
+		}
+	}
+}
+
+// relayProbe sends probe through the other replicas of TableShard, so that one cut link takes no node out of service.
+func (c *Controller) relayProbe(node topology.NodeID, probe *topologypb.Message) {
+	relayed := proto.CloneOf(probe)
+	relayed.RelayTo = node
+	for _, relay := range c.config.Follower.GetPlacement().GetHolders(TableShard) {
+		if relay != node && relay != c.config.NodeID && node != c.config.NodeID {
+			c.config.Network.Send(relay, transport.ChannelPlacement, relayed, 0)
+		}
 	}
 }
 

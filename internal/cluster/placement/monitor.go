@@ -111,6 +111,14 @@ func (m *monitor) updateOutages() {
 	m.outageDurationsMs = durationsMs
 }
 
+// isSuspected reports whether node has left a probe of an earlier tick unanswered, or is dead and so gets no second probe in time.
+func (m *monitor) isSuspected(node topology.NodeID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	unansweredSince := m.records[node].unansweredSince
+	return unansweredSince != 0 && unansweredSince < m.now || topology.FindNode(m.placement.GetTable(), node).IsDead
+}
+
 // newProbe returns the message for the nodes that advanceClock has returned.
 func (m *monitor) newProbe() *topologypb.Message {
 	m.mutex.Lock()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -217,10 +218,16 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 	case received == nil || n.store.Load() == nil:
 	case received.FallbackAddress != nil:
 		n.transport.SetFallbackAddress(received.FallbackAddress.Id, received.FallbackAddress.Address)
+	case received.RelayTo != 0:
+		destination := received.RelayTo
+		received.RelayTo, received.RelayedFrom = 0, peer
+		n.transport.Send(destination, transport.ChannelPlacement, received, 0)
 	case received.RequestsReport:
-		connection.Send(transport.ChannelPlacement, n.answerProbe(received), 0)
+		report := n.answerProbe(received)
+		report.RelayTo = received.RelayedFrom
+		connection.Send(transport.ChannelPlacement, report, 0)
 	case received.Report != nil:
-		m.controller.HandleReport(peer, received)
+		m.controller.HandleReport(cmp.Or(received.RelayedFrom, peer), received)
 	case !m.isCurrent.Load() && received.Version != 0 && received.Version <= n.GetPlacement().GetVersion():
 		n.recordComparison(peer)
 	}

@@ -38,7 +38,7 @@ func (m *monitoredNode) CheckReadiness() []monitoring.Check {
 		return []monitoring.Check{{Name: "store", IsOK: isReachable || len(status.Shards) == 0}}
 	}
 	isRecovering := slices.ContainsFunc(status.Shards, func(shard storage.ShardStatus) bool { return shard.Role == storage.RoleRecovering })
-	return []monitoring.Check{{Name: "disk", IsOK: status.DiskError == ""}, {Name: "recovery", IsOK: !isRecovering}}
+	return []monitoring.Check{{Name: "disk", IsOK: status.DiskError == "" && status.RecurringDiskError == ""}, {Name: "recovery", IsOK: !isRecovering}}
 }
 
 // Describe implements prometheus.Collector. The set of metrics depends on the kind of node.
@@ -90,7 +90,7 @@ func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *adminpb.Node
 	sink.emitMetric("transport_received_frames_total", "Received frames.", float64(status.ReceivedFrameCount))
 	sink.emitMetric("transport_dropped_frames_total", "Frames dropped because their peer was unreachable or its queue full.", float64(status.DroppedFrameCount))
 	sink.emitMetric("transport_writes_total", "Batches of frames written.", float64(status.WriteCount))
-	sink.emitMetric("storage_failed", "1 while the disk, or a shard of the outside store, fails.", monitoring.ConvertBool(status.DiskError != ""))
+	sink.emitMetric("storage_failed", "1 while the disk, or a shard of the outside store, fails.", monitoring.ConvertBool(status.DiskError != "" || status.RecurringDiskError != ""))
 	if config.External.Store != nil {
 		return
 	}

@@ -41,6 +41,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		ClusterTimeMs:          n.clusterTime.GetClusterTimeMs(),
 		HasFaultHooks:          n.config.EnableFaultHooks,
 		HasExternalAgents:      n.config.External.ServesRawStore,
+		RecurringDiskError:     storeStatus.RecurringDiskError,
 		DiskError:              storeStatus.DiskError,
 		BootstrapError:         describeBootstrapWait(storeStatus.Shards),
 		HasUnverifiedFiles:     storeStatus.HasUnverifiedFiles,

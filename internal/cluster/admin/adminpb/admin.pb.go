@@ -725,6 +725,8 @@ type NodeStatus struct {
 	HasExternalAgents  bool    `protobuf:"varint,80,opt,name=has_external_agents,json=hasExternalAgents,proto3" json:"has_external_agents,omitempty"`
 	// The disk failure that keeps a storage node out of service, if any.
 	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// Set from a repeated failure until the disk has worked for long enough.
+	RecurringDiskError string `protobuf:"bytes,81,opt,name=recurring_disk_error,json=recurringDiskError,proto3" json:"recurring_disk_error,omitempty"`
 	// Why the outside store of an agent node does not serve one of its shards, if it does not.
 	StoreError string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// Why a shard of which no replica has data does not start, if there is one.
@@ -869,6 +871,13 @@ func (x *NodeStatus) GetHasExternalAgents() bool {
 func (x *NodeStatus) GetDiskError() string {
 	if x != nil {
 		return x.DiskError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRecurringDiskError() string {
+	if x != nil {
+		return x.RecurringDiskError
 	}
 	return ""
 }
@@ -1751,7 +1760,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xab\n" +
+	"durationMs\"\xdd\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
@@ -1771,7 +1780,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fhas_fault_hooks\x18\a \x01(\bR\rhasFaultHooks\x12.\n" +
 	"\x13has_external_agents\x18P \x01(\bR\x11hasExternalAgents\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\b \x01(\tR\tdiskError\x12\x1f\n" +
+	"disk_error\x18\b \x01(\tR\tdiskError\x120\n" +
+	"\x14recurring_disk_error\x18Q \x01(\tR\x12recurringDiskError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
 	"storeError\x12'\n" +
 	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12'\n" +

@@ -522,8 +522,11 @@ type Message struct {
 	OutageDurationsMs map[uint32]uint64 `protobuf:"bytes,6,rep,name=outage_durations_ms,json=outageDurationsMs,proto3" json:"outage_durations_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An operator's change that the sender could not store. The receiver dials that address while the node does not answer at its own.
 	FallbackAddress *Change_SetAddress `protobuf:"bytes,7,opt,name=fallback_address,json=fallbackAddress,proto3" json:"fallback_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The receiver only forwards the probe or report to this node, with the sender as relayed_from.
+	RelayTo       uint32 `protobuf:"varint,20,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	RelayedFrom   uint32 `protobuf:"varint,21,opt,name=relayed_from,json=relayedFrom,proto3" json:"relayed_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -603,6 +606,20 @@ func (x *Message) GetFallbackAddress() *Change_SetAddress {
 		return x.FallbackAddress
 	}
 	return nil
+}
+
+func (x *Message) GetRelayTo() uint32 {
+	if x != nil {
+		return x.RelayTo
+	}
+	return 0
+}
+
+func (x *Message) GetRelayedFrom() uint32 {
+	if x != nil {
+		return x.RelayedFrom
+	}
+	return 0
 }
 
 // Report is the state of a storage node, for the controller.
@@ -1054,7 +1071,7 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"X\n" +
 	"\bSettings\x12/\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
-	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xbc\x03\n" +
+	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xfa\x03\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
@@ -1062,7 +1079,9 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x0frequests_report\x18\x04 \x01(\bR\x0erequestsReport\x123\n" +
 	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\x12c\n" +
 	"\x13outage_durations_ms\x18\x06 \x03(\v23.jubilee.topology.v1.Message.OutageDurationsMsEntryR\x11outageDurationsMs\x12Q\n" +
-	"\x10fallback_address\x18\a \x01(\v2&.jubilee.topology.v1.Change.SetAddressR\x0ffallbackAddress\x1aD\n" +
+	"\x10fallback_address\x18\a \x01(\v2&.jubilee.topology.v1.Change.SetAddressR\x0ffallbackAddress\x12\x19\n" +
+	"\brelay_to\x18\x14 \x01(\rR\arelayTo\x12!\n" +
+	"\frelayed_from\x18\x15 \x01(\rR\vrelayedFrom\x1aD\n" +
 	"\x16OutageDurationsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x03\n" +

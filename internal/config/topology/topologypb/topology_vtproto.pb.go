@@ -454,6 +454,20 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayedFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.RelayTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayTo))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FallbackAddress != nil {
 		size, err := m.FallbackAddress.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1134,6 +1148,12 @@ func (m *Message) SizeVT() (n int) {
 	if m.FallbackAddress != nil {
 		l = m.FallbackAddress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RelayTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayTo))
+	}
+	if m.RelayedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayedFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2665,6 +2685,44 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
+			}
+			m.RelayTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayTo |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedFrom", wireType)
+			}
+			m.RelayedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedFrom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
