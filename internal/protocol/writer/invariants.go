@@ -1,6 +1,9 @@
 package writer
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // assertInvariants panics if the state between two calls of the Writer is inconsistent.
 func (w *Writer) assertInvariants() {
@@ -24,7 +27,9 @@ func (w *Writer) assertInvariants() {
 		}
 		requestCount += len(t.requests)
 		assertTrue(liveCount == t.liveCount, "liveCount counts the live requests", t.operation)
-		assertTrue(liveCount > 0 || t.wakeAt != Never || awaitsResume, "a task awaits a reply or Resume, or sleeps", t.operation)
+		read, _ := t.operation.(*Read)
+		awaitsRefresh := w.watermarkRefresh != nil && slices.Contains(w.watermarkRefresh.waiters, read)
+		assertTrue(liveCount > 0 || t.wakeAt != Never || awaitsResume || awaitsRefresh, "a task awaits a reply, Resume or watermarks, or sleeps", t.operation)
 		if c, isCommit := t.operation.(*Commit); isCommit {
 			c.assertInvariants()
 		}
