@@ -28,6 +28,7 @@ const (
 type nodeRecord struct {
 	isInService      bool
 	recoveringShards []uint32
+	awaitedSince     map[topology.NodeID]time.Duration
 	// changedAt is the start of the current period in or out of service.
 	changedAt, nextProbeAt time.Duration
 	// unansweredSince is 0, or the time of the first probe after the last healthy report.
@@ -160,6 +161,11 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 	if !slices.Equal(record.recoveringShards, message.Report.RecoveringShards) {
 		record.recoveringShards, m.nextPlanAt = message.Report.RecoveringShards, 0
 	}
+	awaitedSince := map[topology.NodeID]time.Duration{}
+	for _, node := range message.Report.AwaitedNodes {
+		awaitedSince[node] = cmp.Or(record.awaitedSince[node], m.now)
+	}
+	record.awaitedSince = awaitedSince
 	probeInterval := m.getProbeInterval()
 	if len(record.recoveringShards) > 0 || len(message.Report.NewHistories) > 0 {
 		probeInterval = min(probeInterval, suspectProbeInterval)
@@ -210,7 +216,14 @@ func (m *monitor) getObservation() Observation {
 		if duration >= replyTimeout { // Until then, a node that has returned may not have answered this controller.
 			duration += record.inheritedOutage
 		}
-		observation.Health[node] = Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards}
+		health := Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards}
+		if len(record.awaitedSince) > 0 {
+			health.WaitDurations = map[topology.NodeID]time.Duration{}
+		}
+		for awaited, since := range record.awaitedSince {
+			health.WaitDurations[awaited] = m.now - since
+		}
+		observation.Health[node] = health
 	}
 	return observation
 }

@@ -32,6 +32,8 @@ type Health struct {
 	Duration    time.Duration
 	// RecoveringShards lists the replicas of a node in service that do not vote yet.
 	RecoveringShards []uint32
+	// WaitDurations says for how long those replicas have lacked the answer of each node.
+	WaitDurations map[topology.NodeID]time.Duration
 }
 
 // Observation is what the controller knows of the cluster.
@@ -309,6 +311,14 @@ func (p *planner) hasFailed(node *nodeState) bool {
 	return node.IsDead || !node.IsInService && node.Duration >= p.stabilityPeriod
 }
 
+// isRebuildCutOff reports whether the source of the move of shard has failed, and its target gets no answer from a replica in service.
+func (p *planner) isRebuildCutOff(shard int) bool {
+	move := p.table.Shards[shard].Move
+	return p.hasFailed(p.nodesByID[move.Source]) && slices.ContainsFunc(p.replicas[shard][:], func(node *nodeState) bool {
+		return node.IsInService && min(node.Duration, p.nodesByID[move.Target].WaitDurations[node.Id]) >= p.stabilityPeriod
+	})
+}
+
 // redirectMoves undoes each move whose target has failed or is to be emptied, or else finds another target.
 // A move cannot end either while a replica that stays is out of service, so one that is not retained is replaced.
 func (p *planner) redirectMoves() {
@@ -320,7 +330,7 @@ func (p *planner) redirectMoves() {
 		position := slices.IndexFunc(p.replicas[index][:], func(node *nodeState) bool { return !node.isRetained() && !node.IsInService && p.hasFailed(node) })
 		isUrgent := position >= 0
 		if !isUrgent {
-			if !p.hasFailed(target) && (target.isRetained() || target == source && target.IsInService) {
+			if !p.hasFailed(target) && !p.isRebuildCutOff(index) && (target.isRetained() || target == source && target.IsInService) {
 				continue
 			}
 			position = slices.Index(shard.Replicas, target.Id)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,5 +66,20 @@ func TestMoveFinishesAfterAnyOfItsNodesHaveDied(t *testing.T) {
 			require.Empty(t, m.pendingWork)
 			m.checkFinal()
 		})
+	}
+}
+
+func TestRebuildLeavesATargetThatCannotReachASurvivor(t *testing.T) {
+	m := newModel(t, 0, 6, 1, 1)
+	holders := m.current.GetHolders(0)
+	m.setInService(holders[0], false)
+	for m.current.GetTable().Shards[0].Move == nil {
+		m.planWithConvergence(false)
+	}
+	target := m.current.GetTable().Shards[0].Move.Target
+	for _, duration := range []time.Duration{maxStabilityPeriod - 1, maxStabilityPeriod} {
+		m.health[target] = Health{IsInService: true, WaitDurations: map[topology.NodeID]time.Duration{holders[0]: time.Hour, holders[1]: duration}}
+		m.planWithConvergence(false)
+		require.Equal(t, duration < maxStabilityPeriod, m.current.GetTable().Shards[0].Move.Target == target)
 	}
 }

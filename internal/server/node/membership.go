@@ -246,6 +246,7 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 		if shard.Role == storage.RoleRecovering {
 			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))
 		}
+		report.AwaitedNodes = append(report.AwaitedNodes, convertNodeIDs[topology.NodeID](shard.WaitingFor)...)
 		entry, configuration := current.GetTable().Shards[shard.Shard], shard.Configuration
 		if shard.IsReadyLeader && configuration.HasLaterHistoryThan(entry.Configuration) {
 			report.NewHistories[uint32(shard.Shard)] = configuration.Encoded
