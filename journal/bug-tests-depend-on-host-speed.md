@@ -26,6 +26,6 @@ Two more failed at a load average of 250, and the tests were wrong:
 - `TestCrashesDuringRebuild` waited for a move after the last had ended. A role that misses the moves now gets another rebuild, so each role still crashes during one.
   `TestMoveToATargetThatNeverReturnsIsUndone` had the same race.
 - `TestCutShardScenarioSeparatesAffectedTransactions` has a timeout of 1 s, which a starved host exceeds with no fault. Beside 50 busy loops on two cores, it failed 13 of 18 runs.
-  The phases without the fault are now a control: if calls fail there, the same transactions run on a time scale of 4, then 16. The assertions are unchanged, and do not decide that.
+  The phases without the fault are now a control: if calls fail there, the same transactions run on a time scale of 4, then 16. The assertions are unchanged, and do not decide that. It then passed 18 of 18, of which about 6 ran beside the busy loops.
 
 The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.
