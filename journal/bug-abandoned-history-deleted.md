@@ -9,5 +9,5 @@ State: fixed.
 - **Rejected.** Renaming `state` would also discard the node's current replicas of other shards. An exit would leave them with two copies until an operator acts.
 - **Cost.** One reopening, and the space of the old data until the operator deletes it. `node purge` does not cover it.
 - **Limits.** The copy has the placement table with which the process started. After a restart between the receipt of the new table and the copy, delete the copy's `placement` before using it.
-  A disk that is also corrupt is retained if the history is later than that table's, so a restart during its rebuild lets it be deleted.
+  A disk that is also corrupt is retained if the history is later than that table's, [even after a restart](bug-restart-deletes-abandoned-corrupt-state.md).
 - **Tests.** `TestDiskFromBeforeABootstrapIsRetained`, `TestAcceptLossRetainsOnlyTheDisksWithGivenUpWrites`, `TestCorruptDiskOfAnAbandonedHistoryIsRetained`.

@@ -10,5 +10,5 @@ State: open after an attempt.
 - **What remains.** In run 1, node 3 is down, and nodes 1 and 2 restart: they must serve, since one replica is lost. Run 2 is equal, except that in between the operator has resumed node 3 with another host,
   and neither is reachable now. Nodes 1 and 2, and a new client that reaches only them, have the same inputs in both runs.
 - **Other shards.** Each reply has the history's ID, and a client [refuses an earlier one](bug-cluster-copy-accepted.md). On real processes, a running coordinator reported 11 saved keys as absent, and now none.
-- **Not tried.** A voter that returns to an older disk could also wait if its sync record has a later history.
+- **An old copy of a survivor** gave a running given-up voter its quorum back. It now waits if its sync record is of a history that no voter knows. `TestOldCopyDoesNotRejoinAnAbandonedHistory` checks that.
 - **Test.** `TestGivenUpHostsDoNotServe` passes with a table, and is expected to fail without one. `TestNodeThatMissesAFullRestartIsFencedAndRejoins` checks the table, and `TestClientRefusesANodeOfAnEarlierHistory` the client.

@@ -16,6 +16,7 @@ A model found it among the manual's limits, and showed it on three processes: no
 The three processes now stay down until `accept-loss`, as they do after a rollback of all three disks.
 
 **Cost.** One `pwrite` to memory per log sync, of 40 bytes per shard. A deliberate return to copies needs empty runtime directories, or `accept-loss`.
+Two old disks also need `accept-loss` if the third node stopped shortly before them, even without a client. An idle agent stores a new ceilingTs about every 0.3 s, and its successor must start above that.
 
 **What no node can detect.**
 

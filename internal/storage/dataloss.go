@@ -37,6 +37,12 @@ func (r *replica) getRollbackFloor() position {
 
 func (r *replica) isRolledBack() bool { return r.getRollbackFloor() != position{} }
 
+// hasLostLaterHistory reports whether the replica has synced an entry of a history that no voter knows, given their highest term.
+// A history raises the term by at least minForcedGenerationStep, and recordMemoryRollback by half of that.
+func (r *replica) hasLostLaterHistory(highestTerm uint64) bool {
+	return r.getRollbackFloor().Term > highestTerm+minForcedGenerationStep*3/4
+}
+
 func (r *replica) hasLostData() bool { return r.isIncomplete() || r.isRolledBack() }
 
 // countLostVoters returns how many of voters are known to have lost entries that may be beyond coveredLast.

@@ -86,6 +86,8 @@ type incarnation struct {
 	firstKeptSegment uint64
 	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
 	hasDamagedState bool
+	// damagedHistoryIDs has, for each shard, a lower bound of the history of that state.
+	damagedHistoryIDs []uint64
 	// shouldRetainDamagedState means that a replica has recovered without the data of some peer.
 	shouldRetainDamagedState bool
 	isBootstrapWaitLogged    bool
@@ -123,7 +125,7 @@ func (inc *incarnation) openDisk() error {
 	if err := errors.Join(err, directory.createState(), inc.releaseReserveIfFull()); err != nil {
 		return err
 	}
-	inc.hasDamagedState = len(damagedNames) > 0
+	inc.hasDamagedState, inc.damagedHistoryIDs = len(damagedNames) > 0, inc.node.readDamagedHistories(damagedNames)
 	if err := inc.openFiles(); err != nil {
 		return err
 	}
@@ -225,7 +227,7 @@ func (inc *incarnation) releaseDamagedState() {
 	}
 	inc.hasDamagedState = false
 	shouldRetain := inc.shouldRetainDamagedState ||
-		slices.ContainsFunc(replicas, func(r *replica) bool { return r.configuration.HistoryId > r.hosted.damagedHistoryID })
+		slices.ContainsFunc(replicas, func(r *replica) bool { return r.configuration.HistoryId > inc.damagedHistoryIDs[r.shard] })
 	if shouldRetain {
 		inc.config.Logger.Warn("rebuilt while another replica had also lost data, or from a later history; the corrupt state is retained", "directory", inc.node.directory.getPath(retainedPrefix+"*"))
 	}

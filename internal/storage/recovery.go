@@ -235,7 +235,7 @@ func (r *replica) evaluateReports() {
 		r.incarnation.shouldRetainDamagedState = true
 	}
 	hasData := floor.Index > 0 || r.log.last.Index > 0
-	if r.detectLostCommit(floor) || r.detectAnnouncedLoss() || (hasData && r.hasIncompleteQuorum()) {
+	if r.detectLostCommit(floor) || r.detectAnnouncedLoss() || (hasData && (r.hasIncompleteQuorum() || r.hasLostLaterHistory(term))) {
 		// A replica that has joined keeps its floor. It requests no further reports, so its result would go stale.
 		r.recovery.isQuorumIncomplete = r.raft == nil
 		r.recovery.isAwaitingBootstrap = r.raft == nil && !isAnyDamaged && r.areAllLogsEmpty() && !r.mayHaveMovedAway()

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +17,9 @@ import (
 
 // partialCopyName holds that copy until it is durable.
 const partialCopyName = "retaining"
+
+// historyIDsName is the file of a damaged state that maps each shard to its hostedShard.damagedHistoryID.
+const historyIDsName = "history-ids.json"
 
 // errRetentionRequired ends an incarnation whose disk has not failed.
 var errRetentionRequired = errors.New("a later history replaces data of this directory")
@@ -72,7 +78,26 @@ func (inc *incarnation) markRetainedReplicas() {
 
 // recordDamagedHistories precedes a quarantine, whose state is retained if a later history replaces it.
 func (n *Node) recordDamagedHistories() {
-	for _, hosted := range n.shards {
+	historyIDs := map[int]uint64{}
+	for shard, hosted := range n.shards {
 		hosted.damagedHistoryID = max(hosted.damagedHistoryID, hosted.getStatus().Configuration.HistoryID)
+		historyIDs[shard] = hosted.damagedHistoryID
 	}
+	data, _ := json.Marshal(historyIDs)
+	_ = writeFile(n.directory.fs, n.directory.getPath(stateName, historyIDsName), data) // A missing file can only retain more.
+}
+
+// readDamagedHistories returns, for each shard, a lower bound of its history ID in all the named states. It is 0 if a file is unreadable.
+func (n *Node) readDamagedHistories(damagedNames []string) []uint64 {
+	minIDs := slices.Repeat([]uint64{math.MaxUint64}, len(n.shards))
+	for _, name := range damagedNames {
+		var historyIDs map[int]uint64
+		if data, err := readFile(n.directory.fs, n.directory.getPath(name, historyIDsName)); err != nil || json.Unmarshal(data, &historyIDs) != nil {
+			historyIDs = nil
+		}
+		for shard := range minIDs {
+			minIDs[shard] = min(minIDs[shard], historyIDs[shard])
+		}
+	}
+	return minIDs
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
@@ -97,21 +98,50 @@ func TestSurvivorIsKeptIfTheLeaderHasTruncatedItsFlushedEntry(t *testing.T) {
 	})
 }
 
+// abandonCorruptDisk stops node C after it has joined a new history on another disk, and returns its first disk with a corrupt log.
+func abandonCorruptDisk(t *testing.T, c *cluster) *faultfs.Disk {
+	c.createKeys(0, "key", 5)
+	disk := corruptFileHeaders(t, c.crashNode(nodeC), "log", "segment")
+	c.forceConfiguration(nodeA, nodeB)
+	c.startNode(nodeC, newDisk())
+	c.waitUntil("node C votes in the new history", func() bool {
+		configuration := c.machines[nodeC].getShardStatus(0).Configuration
+		return configuration.HistoryID > 0 && configuration.IsStable
+	})
+	c.requireEqualReplicas()
+	c.crashNode(nodeC)
+	c.machines[nodeC].isCorruptionExpected.Store(true)
+	return disk
+}
+
 func TestCorruptDiskOfAnAbandonedHistoryIsRetained(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startCluster(t, 1)
-		c.createKeys(0, "key", 5)
-		disk := corruptFileHeaders(t, c.crashNode(nodeC), "log", "segment")
-		c.forceConfiguration(nodeA, nodeB)
-		c.startNode(nodeC, newDisk())
-		c.waitUntil("node C votes in the new history", func() bool {
-			configuration := c.machines[nodeC].getShardStatus(0).Configuration
-			return configuration.HistoryID > 0 && configuration.IsStable
-		})
-		c.requireEqualReplicas()
-		c.crashNode(nodeC)
-		c.machines[nodeC].isCorruptionExpected.Store(true)
+		disk := abandonCorruptDisk(t, c)
 		c.startNode(nodeC, disk)
 		c.waitUntil("the corrupt state is retained", func() bool { return len(listDirectories(t, disk, retainedPrefix)) == 1 })
+	})
+}
+
+// The node restarts with a table of the new history. The second corrupt state is of that history, so it is deleted.
+func TestRestartDuringARebuildRetainsOnlyTheStateOfAnAbandonedHistory(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		var storedTable *Placement
+		c := startCluster(t, 1, func(config *Config) { config.Placement = storedTable })
+		countDirectories := func(prefix string) int { return len(listDirectories(t, c.machines[nodeC].disk, prefix)) }
+		rebuildWithRestart := func(disk *faultfs.Disk) {
+			c.isolateNode(nodeC)
+			c.startNode(nodeC, disk)
+			c.waitUntil("the corrupt state is in quarantine", func() bool { return c.getStatus(nodeC).DiskFailureCount > 0 })
+			storedTable = &Placement{Shards: []Assignment{{Replicas: testNodeIDs, Configuration: c.machines[nodeA].getShardStatus(0).Configuration.Encoded}}}
+			c.restartNode(nodeC)
+			c.reconnectNode(nodeC)
+			c.waitUntil("the quarantine has ended", func() bool { return countDirectories(damagedPrefix) == 0 })
+			require.Equal(t, 1, countDirectories(retainedPrefix))
+		}
+		rebuildWithRestart(abandonCorruptDisk(t, c))
+		c.requireEqualReplicas()
+		c.closeNode(nodeC)
+		rebuildWithRestart(corruptFileHeaders(t, c.machines[nodeC].disk, "log", "segment"))
 	})
 }

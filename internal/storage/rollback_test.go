@@ -235,3 +235,22 @@ func TestSyncRecordDoesNotReplaceTheReportOfAThirdVoter(t *testing.T) {
 		c.requireValue("new", c.ids...)
 	})
 }
+
+// Node A is given up, but keeps running. Node B returns to a copy from before that, and reaches only A.
+func TestOldCopyDoesNotRejoinAnAbandonedHistory(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion)
+		c.demoteNodeC()
+		oldCopy := c.copyDisk(nodeB)
+		c.network.unblockLinks()
+		c.isolateNode(nodeA)
+		c.forceConfiguration(nodeB, nodeC)
+		c.writeValue("new", nodeB, nodeC)
+		c.crashNodes(faultfs.DropUnsynced, nodeB, nodeC)
+		c.network.unblockLinks()
+		c.startNode(nodeB, oldCopy)
+		require.Empty(t, c.listServedValues())
+		c.startNodes(nodeC)
+		c.requireValue("new", c.ids...)
+	})
+}

@@ -11,7 +11,6 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -51,29 +50,39 @@ func TestStaleGroupDoesNotServe(t *testing.T) {
 	})
 }
 
-// As above, but B has a copy from before both moves too.
+// startStaleGroupWithoutATombstone starts A and B with copies from before both moves, and C, which was dead during them.
+func startStaleGroupWithoutATombstone(t *testing.T, shouldReboot bool) *cluster {
+	c := startMoveCluster(t, 5)
+	c.requireEqualReplicas()
+	oldImages := map[NodeID]faultfs.Image{nodeA: c.machines[nodeA].disk.TakeImage(), nodeB: c.machines[nodeB].disk.TakeImage()}
+	c.crashNodes(faultfs.DropUnsynced, nodeC)
+	c.moveShard(nodeA, nodeB, nodeD)
+	c.moveShard(nodeA, nodeD, nodeE)
+	c.writeValue("new", c.replicas[0]...)
+	c.restartNode(nodeB) // Its sync record must outlast a start without the replica.
+	for id, image := range oldImages {
+		c.crashNodes(faultfs.DropUnsynced, id)
+		if c.machines[id].disk.Restore(image); shouldReboot {
+			c.machines[id].memory = vfs.NewCrashableMem()
+		}
+	}
+	c.crashNodes(faultfs.DropUnsynced, nodeD, nodeE)
+	c.network.forgetLeaders()
+	c.startNodes(testNodeIDs...)
+	return c
+}
+
+func TestStaleGroupWithSyncRecordsDoesNotServe(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startStaleGroupWithoutATombstone(t, false)
+		require.Empty(t, c.listServedValues())
+		c.requireRecovery("new")
+	})
+}
+
 func TestStaleGroupWithoutATombstoneDoesNotServe(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startMoveCluster(t, 5)
-		c.requireEqualReplicas()
-		oldImages := map[NodeID]faultfs.Image{nodeA: c.machines[nodeA].disk.TakeImage(), nodeB: c.machines[nodeB].disk.TakeImage()}
-		c.crashNodes(faultfs.DropUnsynced, nodeC)
-		c.moveShard(nodeA, nodeB, nodeD)
-		c.moveShard(nodeA, nodeD, nodeE)
-		c.writeValue("new", c.replicas[0]...)
-		for id, image := range oldImages {
-			c.crashNodes(faultfs.DropUnsynced, id)
-			c.machines[id].disk.Restore(image)
-		}
-		c.crashNodes(faultfs.DropUnsynced, nodeD, nodeE)
-		c.network.forgetLeaders()
-		c.startNodes(testNodeIDs...)
-		advanceClock(t, 10*electionTimeout)
-		knownbug.ExpectFailure(t, "former-replicas-serve", func(t require.TestingT) {
-			for _, id := range testNodeIDs {
-				require.NotEqual(t, "old", string((<-c.machines[id].startOperation(scriptedGet)).Value))
-			}
-		})
+		startStaleGroupWithoutATombstone(t, true).expectStaleValue("former-replicas-serve")
 	})
 }
 

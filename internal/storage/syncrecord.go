@@ -124,8 +124,10 @@ func (inc *incarnation) applySyncRecords(isUpgrading bool) error {
 				}
 			}
 			r.publishStatus()
-			f.records[shard] = record
+		} else {
+			record.isDetectionOnly = true
 		}
+		f.records[shard] = record
 	}
 	f.checksumSeed, f.isModified = computeChecksumSeed(config, FormatVersion), true
 	return f.saveRecords()
@@ -159,13 +161,16 @@ func (f *syncRecordFile) readRecords() map[uint32]syncRecord {
 	return records
 }
 
-// setRecord takes effect with the next saveRecords.
+// setRecord takes effect with the next saveRecords. A deleted replica passes the zero value. It keeps its last record for
+// detection only, because an old copy of the disk still has that replica.
 func (f *syncRecordFile) setRecord(shard uint32, record syncRecord) {
-	if record == f.records[shard] {
-		return
+	previous, hasPrevious := f.records[shard]
+	if hasPrevious && record == (syncRecord{}) {
+		record = previous
+		record.isDetectionOnly = true
 	}
-	if f.records[shard], f.isModified = record, true; record == (syncRecord{}) {
-		delete(f.records, shard)
+	if record != previous {
+		f.records[shard], f.isModified = record, true
 	}
 }
 

@@ -30,12 +30,17 @@ func (f *syncRecordFile) replaceFormerPath(directory *dataDirectory) error {
 			return fmt.Errorf("delete the sync records of the former runtime directory: %w", err)
 		}
 	}
-	file, err := directory.fs.Create(directory.getPath(syncRecordPathName), vfs.WriteCategoryUnspecified)
+	return writeFile(directory.fs, directory.getPath(syncRecordPathName), []byte(f.path))
+}
+
+// writeFile syncs the file and its directory.
+func writeFile(fileSystem vfs.FS, path string, data []byte) error {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write([]byte(f.path))
-	return errors.Join(err, file.Sync(), file.Close(), dirsync.SyncDirectory(directory.fs, directory.path))
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close(), dirsync.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
 }
 
 func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
