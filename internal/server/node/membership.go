@@ -256,6 +256,12 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 			report.ConvergedShards[uint32(shard.Shard)] = configuration.Encoded
 		}
 	}
+	for _, shard := range current.GetShards(n.config.NodeID) {
+		isReplica := func(replica storage.ShardStatus) bool { return replica.Shard == shard }
+		if entry := current.GetTable().Shards[shard]; entry.Move.GetTarget() == n.config.NodeID && !slices.ContainsFunc(status.Shards, isReplica) {
+			report.AwaitedNodes = append(report.AwaitedNodes, entry.Replicas...) // The leader among them has not reached this node.
+		}
+	}
 	return &topologypb.Message{Version: current.GetVersion(), Report: report}
 }
 

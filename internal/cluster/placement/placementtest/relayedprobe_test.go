@@ -20,6 +20,6 @@ func TestDeadNodeIsRebuiltWhileTheControllerCannotReachItsPeer(t *testing.T) {
 	require.NoError(t, c.admin.SetFaults(c.ctx, holders[0], &adminpb.Faults{BlockedSources: controllers, BlockedDestinations: controllers}))
 	require.NoError(t, c.getNode(holders[1]).Kill())
 	c.waitForStatus("the dead node's replica moves", func(*admin.ClusterStatus) bool {
-		return !slices.Contains(c.admin.GetPlacement().GetTable().Shards[1].Replicas, holders[1])
+		return !slices.Contains(c.admin.GetPlacement().GetHolders(1), holders[1])
 	})
 }
