@@ -115,7 +115,7 @@ func TestClosureFollowsOnlyTheCallsOfItsSessionThatPrecedeItsRead(t *testing.T) 
 func TestClosureRereadsKeyThatItsSessionHasSeenChange(t *testing.T) {
 	t.Parallel()
 	client := startCluster(t).Client
-	for _, mergesToken := range []bool{false, true} {
+	for _, call := range []string{"read", "merge", "closure", "failed condition"} {
 		session, other, runCount := client.NewSession(), client.NewSession(), 0
 		_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
 			if _, err := snapshot.GetItem(ctx, "list"); err != nil {
@@ -124,9 +124,19 @@ func TestClosureRereadsKeyThatItsSessionHasSeenChange(t *testing.T) {
 			if runCount++; runCount == 1 {
 				commitWrites(t, other, jubilee.AddCounter("list", "count", 1))
 			}
-			if mergesToken {
+			switch call {
+			case "merge":
 				require.NoError(t, session.MergeToken(other.GetToken()))
-			} else {
+			case "closure":
+				_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+					_, err := snapshot.GetItem(ctx, "list")
+					return err
+				})
+				require.NoError(t, err)
+			case "failed condition":
+				_, err := session.Commit(t.Context(), jubilee.CommitRequest{Conditions: []jubilee.Condition{jubilee.RequireFieldExists("list", "carl")}, Writes: []jubilee.Write{jubilee.PutValue("card", nil)}})
+				require.ErrorIs(t, err, jubilee.ErrConditionFailed)
+			default:
 				_, err := session.Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys("list")})
 				require.NoError(t, err)
 			}
@@ -134,6 +144,6 @@ func TestClosureRereadsKeyThatItsSessionHasSeenChange(t *testing.T) {
 			return err
 		})
 		require.NoError(t, err)
-		require.Equal(t, 2, runCount, "mergesToken %t", mergesToken)
+		require.Equal(t, 2, runCount, call)
 	}
 }

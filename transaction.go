@@ -54,6 +54,7 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 		return result, s.wrapError("run read-only transaction", err)
 	}
 	defer call.End()
+	defer state.PublishReads()
 	ctx = writerhost.AttachTransaction(ctx, state)
 	for runCount := 1; ; runCount++ {
 		recordClosureRun(span, runCount)
@@ -92,6 +93,7 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 		return CommitResult{ID: options.ID}, s.wrapError("run transaction", err)
 	}
 	defer call.End()
+	defer state.PublishReads()
 	ctx = writerhost.AttachTransaction(ctx, state)
 	if settlement := state.NewSettlement(); settlement != nil {
 		if call.Run(ctx, settlement); !settlement.ShouldRestart() {

@@ -138,7 +138,9 @@ func (c *Commit) handlePrepareReply(partIndex int, m *message.Message) {
 	}
 	if failed := reply.FailedCondition; failed != nil {
 		if c.raiseToken(failed.StateTs); !c.revokeDelegation(false) {
-			c.handleFailedCondition(c.plan.newConditionError(partIndex, failed))
+			failure := c.plan.newConditionError(partIndex, failed)
+			c.session.commits.appendEntry([]string{failure.Key}, true, failed.StateTs)
+			c.handleFailedCondition(failure)
 		}
 		return
 	}

@@ -1,8 +1,11 @@
 package writer
 
-import "sync/atomic"
+import (
+	"math"
+	"sync/atomic"
+)
 
-// commitLog tells the running closures of a session which keys it has written, or read outside closures, since their first read (R5).
+// commitLog tells the running closures of a session which keys it has written, or read in a finished call, since their first read (R5).
 // The session refers only to the end of the list, so an entry is collected with the last run that precedes it.
 type commitLog struct {
 	// end is nil until the session's first closure.
@@ -18,7 +21,9 @@ type commitLogEntry struct {
 	keys []string
 	// isRead means that the session has not written keys, but may have seen them change.
 	isRead bool
-	next   commitLogPosition
+	// timestamp bounds the states that the call has seen.
+	timestamp uint64
+	next      commitLogPosition
 }
 
 func (l *commitLog) getEnd() *commitLogPosition {
@@ -28,26 +33,26 @@ func (l *commitLog) getEnd() *commitLogPosition {
 	return l.end.Load()
 }
 
-func (l *commitLog) appendCommit(keys []string) { l.appendEntry(keys, false) }
+func (l *commitLog) appendCommit(keys []string) { l.appendEntry(keys, false, math.MaxUint64) }
 
-func (l *commitLog) appendRead(lookups []lookup) {
+func (l *commitLog) appendRead(s *snapshot) {
 	if l.end.Load() == nil {
 		return
 	}
-	keys := make([]string, len(lookups))
-	for index := range lookups {
-		keys[index] = lookups[index].selection.Key
+	keys := make([]string, len(s.lookups))
+	for index := range s.lookups {
+		keys[index] = s.lookups[index].selection.Key
 	}
-	l.appendEntry(keys, true)
+	l.appendEntry(keys, true, s.timestamp)
 }
 
 // appendEntry must follow the rise of the token. Concurrent calls can leave end at an earlier position, which only causes redundant checks.
-func (l *commitLog) appendEntry(keys []string, isRead bool) {
+func (l *commitLog) appendEntry(keys []string, isRead bool, timestamp uint64) {
 	position := l.end.Load()
 	if position == nil {
 		return
 	}
-	entry := &commitLogEntry{keys: keys, isRead: isRead}
+	entry := &commitLogEntry{keys: keys, isRead: isRead, timestamp: timestamp}
 	for !position.entry.CompareAndSwap(nil, entry) {
 		position = &position.entry.Load().next
 	}
@@ -56,8 +61,8 @@ func (l *commitLog) appendEntry(keys []string, isRead bool) {
 
 // writtenKeySet accumulates the entries of a commitLog from position on.
 type writtenKeySet struct {
-	position *commitLogPosition
-	isLogged map[loggedKey]bool
+	position   *commitLogPosition
+	timestamps map[loggedKey]uint64
 }
 
 // loggedKey has an empty key for an entry whose keys are unknown.
@@ -66,18 +71,20 @@ type loggedKey struct {
 	isRead bool
 }
 
-// containsKey reports whether an entry with that value of isRead covers key.
-func (s *writtenKeySet) containsKey(key string, isRead bool) bool {
+// containsKey reports whether an entry with that value of isRead covers the key of requested after its known state.
+func (s *writtenKeySet) containsKey(requested *lookup, isRead bool) bool {
 	for entry := s.position.entry.Load(); entry != nil; entry = s.position.entry.Load() {
-		if s.isLogged == nil {
-			s.isLogged = map[loggedKey]bool{}
+		if s.timestamps == nil {
+			s.timestamps = map[loggedKey]uint64{}
 		}
-		for _, logged := range entry.keys {
-			s.isLogged[loggedKey{logged, entry.isRead}] = true
+		keys := entry.keys
+		if s.position = &entry.next; keys == nil {
+			keys = []string{""}
 		}
-		if s.position = &entry.next; entry.keys == nil {
-			s.isLogged[loggedKey{isRead: entry.isRead}] = true
+		for _, key := range keys {
+			logged := loggedKey{key, entry.isRead}
+			s.timestamps[logged] = max(s.timestamps[logged], entry.timestamp)
 		}
 	}
-	return s.isLogged[loggedKey{isRead: isRead}] || s.isLogged[loggedKey{key, isRead}]
+	return max(s.timestamps[loggedKey{isRead: isRead}], s.timestamps[loggedKey{requested.selection.Key, isRead}]) > requested.validUntilTs
 }

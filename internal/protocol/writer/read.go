@@ -339,7 +339,7 @@ func (r *Read) collectResult() error {
 	r.Result.SnapshotTs = s.timestamp
 	r.raiseToken(s.timestamp)
 	if r.transaction == nil {
-		r.session.commits.appendRead(s.lookups)
+		r.session.commits.appendRead(s)
 	}
 	for index := range r.conditions {
 		condition, state := &r.conditions[index], s.lookups[r.conditionLookups[index]].state

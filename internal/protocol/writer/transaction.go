@@ -99,9 +99,11 @@ func (t *Transaction) RecordNestedCall() { t.hasNestedCall.Store(true) }
 // mustFollowToken reports whether a later read of requested must include the session's token (R5).
 // The session's other calls are concurrent with the run, which would never end if it followed them all.
 func (t *Transaction) mustFollowToken(requested *lookup) bool {
-	key := requested.selection.Key
-	return t.hasNestedCall.Load() || t.sessionWrites.containsKey(key, false) || requested.isExposed && t.sessionWrites.containsKey(key, true)
+	return t.hasNestedCall.Load() || t.sessionWrites.containsKey(requested, false) || requested.isExposed && t.sessionWrites.containsKey(requested, true)
 }
+
+// PublishReads ends the call. The session's other closures then follow the reads of its last run (R5).
+func (t *Transaction) PublishReads() { t.session.commits.appendRead(&t.snapshot) }
 
 // Err returns the first error of a read or write in this run, which may be ErrRestart.
 func (t *Transaction) Err() error { return t.err }
