@@ -9,6 +9,6 @@ Found by a model testing the storage engine. A node with a budget of 384 MiB rea
 **Fix.** A merge reads at most 80 newer runs, whose largest blocks take at most 32 MiB unless there are only two. A merge of all first merges groups of that size.
 The wait for the recovery ends once a shard has more than 64 runs.
 
-**Cost.** A merge reads the indexes of its newer runs once more. Values above 0.4 MiB can be rewritten more often. A scan or a snapshot still holds one block of each run in its range.
+**Cost.** A merge reads the indexes of its newer runs once more. Values above 0.4 MiB can be rewritten more often.
 
 **Test.** `TestMergeOfManyRunsHasBoundedInputs`.

@@ -39,10 +39,10 @@ func (inc *incarnation) pollDirectory() error {
 // updateFreeBytes has no effect if the file system does not report its usage.
 func (inc *incarnation) updateFreeBytes() (isKnown bool) {
 	usage, err := inc.config.FS.GetDiskUsage(inc.node.directory.getPath(stateName))
-	if err == nil {
+	if isKnown = err == nil && usage.TotalBytes > 0; isKnown {
 		inc.freeBytes.Store(int64(usage.AvailBytes))
 	}
-	return err == nil
+	return isKnown
 }
 
 func (inc *incarnation) isSpaceLow() bool {

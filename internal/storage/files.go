@@ -36,7 +36,7 @@ func (inc *incarnation) openFiles() (err error) {
 	var verification errgroup.Group
 	verification.Go(inc.verifyTables)
 	inc.log, err = raftlog.Open(raftlog.Options{
-		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes,
+		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, IsSpaceLow: inc.isSpaceLow,
 		AfterReplay: func(log *raftlog.Log) error {
 			if err := verification.Wait(); err != nil {
 				return err

@@ -211,7 +211,7 @@ func (r *replica) handleTick() {
 		if (isHeartbeatTick && peer.isLost) || r.isLogUnverified(peer) {
 			r.requestReport(peer.session)
 		}
-		if peer.transfer != nil && r.incarnation.tickCount > peer.receiveTick+transferTimeoutTicks {
+		if peer.transfer != nil && (r.incarnation.tickCount > peer.receiveTick+transferTimeoutTicks || r.hasExcessPinnedFiles()) {
 			peer.transfer.cancel()
 		}
 	}

@@ -24,6 +24,10 @@ const (
 	// An unacknowledged chunk is sent again after a delay that doubles between these bounds.
 	minResendTicks = 4
 	maxResendTicks = 64
+	// A transfer has no rate limit while it pins more than 1/urgentPinnedDivisor of the free space.
+	urgentPinnedDivisor = 4
+	// maxPinnedFactor bounds the files that a transfer pins, relative to the free space.
+	maxPinnedFactor = 8
 )
 
 // snapshotTransfer is a snapshot being sent.
@@ -45,6 +49,12 @@ func (p *replicaPeer) cancelTransfer() {
 		p.transfer.cancel()
 		p.transfer = nil
 	}
+}
+
+// hasExcessPinnedFiles reports whether the transfers of the shard must end, because their files are about to fill the disk.
+func (r *replica) hasExcessPinnedFiles() bool {
+	pinnedBytes, freeBytes := r.applier.store.GetPinnedBytes(), r.incarnation.freeBytes.Load()
+	return pinnedBytes/maxPinnedFactor > freeBytes || (pinnedBytes > freeBytes && r.incarnation.isSpaceLow())
 }
 
 func (p *replicaPeer) handleSnapshotAck(ack *storagepb.SnapshotAck) {
@@ -155,6 +165,7 @@ func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(
 			return err
 		}
 		chunk := &storagepb.SnapshotChunk{Shard: r.shard, SequenceNumber: sequenceNumber, State: state, IsLast: !page.HasMore, IsIncremental: isIncremental}
+		chunk.IsUrgent = reader.IsLate() || r.applier.store.GetPinnedBytes() > r.incarnation.freeBytes.Load()/urgentPinnedDivisor
 		for _, entry := range page.Entries {
 			chunk.Records = append(chunk.Records, &storagepb.SnapshotRecord{Key: []byte(entry.Key), Version: uint64(entry.Version), Value: entry.Value})
 		}
@@ -291,8 +302,10 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	}
 	incoming.chunkCount++
 	node := a.replica.incarnation.node
-	_, delay := node.receiveLimiter.reserveBytes(getLimitedBytes(chunk.SizeVT(), incoming.roundNumber), node.config.RebuildBytesPerSecond)
-	ack.DelayNanoseconds = int64(delay)
+	if !chunk.IsUrgent {
+		_, delay := node.receiveLimiter.reserveBytes(getLimitedBytes(chunk.SizeVT(), incoming.roundNumber), node.config.RebuildBytesPerSecond)
+		ack.DelayNanoseconds = int64(delay)
+	}
 	ack.ChunkCount, ack.IsComplete = incoming.chunkCount, chunk.IsLast
 	if !chunk.IsLast {
 		return ack, nil

@@ -40,8 +40,12 @@ func isFinalAck(ack *storagepb.SnapshotAck) bool {
 func (w *chunkWindow) deliverChunk(ctx context.Context, chunk *storagepb.SnapshotChunk) *storagepb.SnapshotAck {
 	inc, roundNumber := w.replica.incarnation, w.transfer.roundNumber
 	outgoing := &outgoingChunk{chunk: chunk, sizeBytes: chunk.SizeVT()}
-	senderDelay, _ := inc.node.sendLimiter.reserveBytes(getLimitedBytes(outgoing.sizeBytes, roundNumber), inc.config.RebuildBytesPerSecond)
-	if wait.ForDuration(ctx, max(senderDelay, time.Until(w.resumeTime))) != nil {
+	var delay time.Duration
+	if !chunk.IsUrgent {
+		senderDelay, _ := inc.node.sendLimiter.reserveBytes(getLimitedBytes(outgoing.sizeBytes, roundNumber), inc.config.RebuildBytesPerSecond)
+		delay = max(senderDelay, time.Until(w.resumeTime))
+	}
+	if wait.ForDuration(ctx, delay) != nil {
 		return nil
 	}
 	w.chunks, w.totalBytes = append(w.chunks, outgoing), w.totalBytes+outgoing.sizeBytes

@@ -85,6 +85,7 @@ func (s *Shard) finishFlush(output manifest, firstKeys []string) {
 	}
 	for _, reader := range s.snapshotReaders {
 		reader.flushes = append(reader.flushes, newFileSet(output))
+		reader.flushBytes += sumRunBytes(output.runs)
 	}
 }
 

@@ -11,13 +11,17 @@ const (
 	maxScanReadBytes = 32 << 10
 	// A direct read has no readahead.
 	maxDirectReadBytes = 384 << 10
+	// maxScanBufferBytes is to a scan what maxMergeBufferBytes is to a merge or a snapshot.
+	maxScanBufferBytes = 8 << 20
 )
 
 // runIterator visits the records of some files of a run, deletions included.
 type runIterator struct {
-	// record is nil at the end. It is valid until the iterator advances.
+	// record is nil at the end, and after releaseBlock. It is valid until the iterator advances.
 	record Record
 	key    string
+	// isLastInBlock is set by releaseBlock, and describes the record of key.
+	isLastInBlock bool
 	// age orders the runs of a mergingIterator.
 	age int
 
@@ -57,6 +61,35 @@ func (r *runIterator) advanceTo(start string) (err error) {
 			return err
 		}
 	}
+}
+
+// releaseBlock drops the buffer and the record if the buffer exceeds maxBytes. It keeps the position.
+func (r *runIterator) releaseBlock(maxBytes int) {
+	if max(cap(r.buffer.data), cap(r.buffer.scratch)) > maxBytes {
+		r.key, r.isLastInBlock = strings.Clone(r.key), len(r.payload) == 0
+		r.record, r.payload, r.buffer = nil, nil, blockBuffer{}
+	}
+}
+
+// restoreBlock undoes releaseBlock. The iterator must not be at the end.
+func (r *runIterator) restoreBlock() error {
+	if r.record != nil {
+		return nil
+	}
+	if r.nextBlock--; r.job != nil { // The block counts once toward the progress of the job.
+		r.job.readBytes -= r.reader.index.getBlockEnd(r.nextBlock) - r.reader.index.getBlockEnd(r.nextBlock-1)
+	}
+	return r.advanceTo(r.key)
+}
+
+// skipRecord moves to the record after that of key. The iterator must not be at the end.
+func (r *runIterator) skipRecord() error {
+	if r.record == nil && !r.isLastInBlock {
+		if err := r.restoreBlock(); err != nil {
+			return err
+		}
+	}
+	return r.advanceTo("")
 }
 
 func (r *runIterator) readNextBlock() (err error) {
@@ -132,12 +165,18 @@ type mergingIterator struct {
 	inputs      iteratorHeap
 	end         string
 	previousKey []byte
+	// maxInputBytes bounds the buffer of each input but the first. A larger block is read again when its record is selected.
+	maxInputBytes int
 }
 
 // newMergingIterator starts at the first key in [start, end). An empty end means no upper bound.
 // Unless job is nil, the caller must call closeFiles.
 func newMergingIterator(runs []*sortedRun, start, end string, job *backgroundJob) *mergingIterator {
-	m := &mergingIterator{end: end}
+	bufferBytes := maxMergeBufferBytes
+	if job == nil {
+		bufferBytes = maxScanBufferBytes
+	}
+	m := &mergingIterator{end: end, maxInputBytes: max(bufferBytes/max(len(runs), 1), maxDirectReadBytes)}
 	for age, run := range runs {
 		files := run.listFilesFrom(start)
 		for len(files) > 0 && end != "" && files[len(files)-1].firstKey >= end {
@@ -149,6 +188,7 @@ func newMergingIterator(runs []*sortedRun, start, end string, job *backgroundJob
 			return m
 		}
 		if input.record != nil {
+			input.releaseBlock(m.maxInputBytes)
 			heap.Push(&m.inputs, input)
 		}
 	}
@@ -158,6 +198,7 @@ func newMergingIterator(runs []*sortedRun, start, end string, job *backgroundJob
 
 func (m *mergingIterator) selectRecord() {
 	if m.record = nil; m.err == nil && len(m.inputs) > 0 && (m.end == "" || m.inputs[0].key < m.end) {
+		m.err = m.inputs[0].restoreBlock()
 		m.record = m.inputs[0].record
 	}
 }
@@ -165,8 +206,11 @@ func (m *mergingIterator) selectRecord() {
 func (m *mergingIterator) advanceToNextKey() {
 	m.previousKey = append(m.previousKey[:0], m.inputs[0].key...)
 	for m.err == nil && len(m.inputs) > 0 && m.inputs[0].key == string(m.previousKey) {
-		if m.err = m.inputs[0].advanceTo(""); m.inputs[0].record != nil {
-			heap.Fix(&m.inputs, 0)
+		input := m.inputs[0]
+		if m.err = input.skipRecord(); input.record != nil {
+			if heap.Fix(&m.inputs, 0); m.inputs[0] != input {
+				input.releaseBlock(m.maxInputBytes)
+			}
 		} else if m.err == nil {
 			heap.Pop(&m.inputs)
 		}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ const (
 	lowSpaceMergeRatio = 0.125
 	// The fraction is at most freeSpaceFactor times the free space, relative to the size of all runs.
 	freeSpaceFactor = 3
-	// minMergedRunCount keeps a small shard from being rewritten after every flush.
+	// minMergedRunCount keeps a small shard from being rewritten after every flush, unless the runs of all shards exceed the free space.
 	minMergedRunCount = 8
 	// Above maxRunCount, a shard merges up to maxPartialMergeRunCount of its newer runs. A merge of more would often be
 	// repeated by the next merge of all. Each run costs a lookup one probe of a filter.
@@ -119,15 +120,22 @@ func (e *Engine) selectMerge() (selected mergeCandidate) {
 	maxRatio := 0.0
 	for _, shard := range e.listShards() {
 		runs := shard.getManifest().runs
-		if len(runs) < minMergedRunCount {
+		if len(runs) < 2 {
 			continue
 		}
 		if maxRatio == 0 {
 			maxRatio = e.getMaxMergeRatio()
 		}
 		ratio := float64(sumRunBytes(runs[:len(runs)-1])) / float64(runs[len(runs)-1].sizeBytes)
-		// The random factor applies to minMergedRunCount too, which decides for a small shard.
-		sizeScore := min(ratio, minMergeRatio*float64(len(runs))/minMergedRunCount) / min(shard.mergeRatio, maxRatio)
+		minRunCount := minMergedRunCount
+		if maxRatio < freeSpaceFactor {
+			minRunCount = 1
+		}
+		if len(runs) < minRunCount {
+			continue
+		}
+		// The random factor applies to minRunCount too, which decides for a small shard.
+		sizeScore := min(ratio, minMergeRatio*float64(len(runs))/float64(minRunCount)) / min(shard.mergeRatio, maxRatio)
 		if score := max(sizeScore, float64(len(runs))/maxRunCount); score > selected.score {
 			selected = mergeCandidate{shard: shard, isFull: sizeScore > 1, score: score}
 		}
@@ -138,8 +146,8 @@ func (e *Engine) selectMerge() (selected mergeCandidate) {
 // getMaxMergeRatio lets the newer runs take a half to three quarters of the space that the oldest ones leave.
 func (e *Engine) getMaxMergeRatio() float64 {
 	usage, err := e.fs.GetDiskUsage(e.options.Directory)
-	if err != nil {
-		return 2 * minMergeRatio // Not every file system reports it.
+	if err != nil || usage.TotalBytes == 0 {
+		return math.Inf(1) // Not every file system reports it.
 	}
 	return max(freeSpaceFactor*float64(usage.AvailBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
 }

@@ -35,6 +35,14 @@ func (e *Engine) listObsoleteFiles(isSelected func(*tableFile) bool) (files []*t
 	return files
 }
 
+// GetPinnedBytes returns the size of the files of the shard that exist only because a reader uses them.
+func (s *Shard) GetPinnedBytes() (sizeBytes int64) {
+	for _, file := range s.engine.listObsoleteFiles(func(file *tableFile) bool { return file.shard == s && file.referenceCount.Load() > 0 }) {
+		sizeBytes += file.getSizeBytes()
+	}
+	return sizeBytes
+}
+
 // runRemover deletes the obsolete files that no reader uses. That takes milliseconds per file, so readers leave it to
 // this goroutine.
 func (e *Engine) runRemover() {

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type SnapshotReader struct {
 	knownVersion kv.Version
 	// flushes holds the output of each later flush, from the oldest to the newest. The shard's mutex guards it.
 	flushes []*fileSet
+	// flushBytes is the size of flushes, and has the same guard.
+	flushBytes int64
 }
 
 // startSnapshotJob returns a job that never pauses, because a transfer has its own rate limit.
@@ -71,24 +74,37 @@ func (r *SnapshotReader) RestartFromKnownState(isKnown func(state []byte) bool, 
 }
 
 // StartNextRound flushes the shard, and continues with what has changed since the current round, which must have been read
-// to its end. It returns false if nothing has, or if the shard has been replaced or deleted before any change.
+// to its end. A round covers at most maxMergeInputCount flushes, and ends in the state of the last.
+// It returns false if nothing has, or if the shard has been replaced or deleted before any change.
 func (r *SnapshotReader) StartNextRound() (hasChanges bool, err error) {
 	if err := r.shard.flushWithoutPauses(); err != nil {
 		return false, err
 	}
-	r.takeFlushes()
-	r.isReadingChanges = true
+	r.takeFlushes(maxMergeInputCount)
+	r.isReadingChanges, r.job.readBytes = true, 0
 	r.startIterator()
 	return len(r.files) > 0, nil
 }
 
-// takeFlushes replaces the files of the current round by those of the later flushes.
-func (r *SnapshotReader) takeFlushes() {
+// IsLate reports whether the current round has read less than twice the size of the flushes that await a later round.
+// A reader that keeps pace pins flushes of at most half the size of each round.
+func (r *SnapshotReader) IsLate() bool {
+	r.shard.mutex.Lock()
+	defer r.shard.mutex.Unlock()
+	return r.job.readBytes < 2*r.flushBytes
+}
+
+// takeFlushes replaces the files of the current round by those of the next maxCount flushes.
+func (r *SnapshotReader) takeFlushes(maxCount int) {
 	r.iterator.closeFiles()
 	r.releaseFiles()
 	r.shard.mutex.Lock()
 	defer r.shard.mutex.Unlock()
-	r.files, r.flushes = r.flushes, nil
+	count := min(len(r.flushes), maxCount)
+	r.files, r.flushes = r.flushes[:count], r.flushes[count:]
+	for _, files := range r.files {
+		r.flushBytes -= sumRunBytes(files.runs)
+	}
 }
 
 func (r *SnapshotReader) releaseFiles() {
@@ -123,7 +139,7 @@ func (r *SnapshotReader) Close() {
 	s.mutex.Lock()
 	s.snapshotReaders = slices.DeleteFunc(s.snapshotReaders, func(other *SnapshotReader) bool { return other == r })
 	s.mutex.Unlock()
-	r.takeFlushes()
+	r.takeFlushes(math.MaxInt)
 	r.releaseFiles()
 }
 

@@ -23,6 +23,7 @@ type directory struct {
 	first, last   uint64
 	spares        []uint64
 	maxSpareCount int
+	isSpaceLow    func() bool
 	// firstReusable is the first segment whose file may become a spare.
 	firstReusable uint64
 	// sizeMarker is zero until this process has created one.
@@ -35,7 +36,7 @@ type directory struct {
 
 // openDirectory creates or lists the log directory.
 func openDirectory(options Options) (*directory, error) {
-	d := &directory{fs: options.FS, path: options.Directory, maxSpareCount: options.MaxSpareSegments}
+	d := &directory{fs: options.FS, path: options.Directory, maxSpareCount: options.MaxSpareSegments, isSpaceLow: options.IsSpaceLow}
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
 		return nil, err
 	}
@@ -171,5 +172,16 @@ func (d *directory) retireSegment(number uint64) error {
 		return d.fs.Remove(d.getSegmentPath(number))
 	}
 	d.spares = append(d.spares, number)
+	if d.isSpaceLow != nil && d.isSpaceLow() {
+		return d.removeSpares(1)
+	}
 	return nil
+}
+
+// removeSpares deletes all spares but the newest keptCount.
+func (d *directory) removeSpares(keptCount int) (err error) {
+	for ; len(d.spares) > keptCount; d.spares = d.spares[1:] {
+		err = errors.Join(err, d.fs.Remove(d.getSegmentPath(d.spares[0])))
+	}
+	return err
 }

@@ -30,6 +30,8 @@ type Options struct {
 	// MaxSpareSegments is the number of obsolete files that are kept for reuse. Further ones are
 	// deleted. The default is 8.
 	MaxSpareSegments int
+	// IsSpaceLow, unless it is nil, limits the spares to one while it returns true. It must not block.
+	IsSpaceLow func() bool
 	// MustExist makes Open fail with ErrCorrupt instead of creating a log.
 	MustExist bool
 	// AfterReplay, unless it is nil, is called before Open deletes or starts a segment. It may read the log. Its error makes Open fail.

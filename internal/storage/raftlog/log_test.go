@@ -191,6 +191,14 @@ func TestPinsPreventReuseUntilTruncationIsSynced(t *testing.T) {
 	require.Len(t, disk.ListFiles(testDirectory), 5, "the new segment is a former spare")
 }
 
+func TestLowSpaceLeavesOneSpare(t *testing.T) {
+	disk := faultfs.NewDisk(1)
+	log := openWithOptions(t, Options{FS: disk.GetFS(), Directory: testDirectory, SegmentBytes: testSegmentBytes, IsSpaceLow: func() bool { return true }})
+	appendEntries(t, log, 1, 1, 24, testSegmentBytes/4)
+	truncateEntries(t, log, 1, 24, true)
+	require.Len(t, disk.ListFiles(testDirectory), 4, "two markers, the active segment and one spare")
+}
+
 func TestRewriteOfTheLastPinnedEntryRetiresItsSegment(t *testing.T) {
 	log := openLog(t, faultfs.NewDisk(1))
 	appendEntries(t, log, 1, 1, 1, 10)

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
 
 	"jubilee.example/jubilee/internal/storage/dirsync"
@@ -28,12 +27,9 @@ func (l *Log) StartPurge() (segmentNumber uint64, err error) {
 }
 
 // stopReuse deletes the spares, and makes retireSegment delete the segments that are now live.
-func (d *directory) stopReuse() (err error) {
-	for _, number := range d.spares {
-		err = errors.Join(err, d.fs.Remove(d.getSegmentPath(number)))
-	}
-	d.spares, d.firstReusable = nil, d.last+1
-	return err
+func (d *directory) stopReuse() error {
+	d.firstReusable = d.last + 1
+	return d.removeSpares(0)
 }
 
 // SyncDirectory waits for the deletions of segments that are in progress, and makes them durable.

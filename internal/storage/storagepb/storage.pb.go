@@ -1260,7 +1260,9 @@ type SnapshotChunk struct {
 	// The records are changes to the receiver's own state. The first such chunk replaces all earlier ones.
 	IsIncremental bool `protobuf:"varint,9,opt,name=is_incremental,json=isIncremental,proto3" json:"is_incremental,omitempty"`
 	// The generation of the sender's configuration.
-	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The chunk counts toward no rate limit, because the transfer would otherwise pin too many of the sender's files.
+	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,6 +1358,13 @@ func (x *SnapshotChunk) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *SnapshotChunk) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 // SnapshotRecord is one key of a snapshot. Keys are in ascending order among the chunks with one state.
@@ -1633,7 +1642,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0fis_disk_current\x18\v \x01(\bR\risDiskCurrent\x12H\n" +
 	"\x0frequested_entry\x18\f \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0erequestedEntry\x12F\n" +
 	"\x0erollback_floor\x18\r \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12J\n" +
-	"\x10announced_commit\x18\x0e \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0fannouncedCommit\"\xdf\x02\n" +
+	"\x10announced_commit\x18\x0e \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0fannouncedCommit\"\xfc\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1645,7 +1654,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0eis_incremental\x18\t \x01(\bR\risIncremental\x12\x1e\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
-	"generation\"R\n" +
+	"generation\x12\x1b\n" +
+	"\tis_urgent\x18\n" +
+	" \x01(\bR\bisUrgent\"R\n" +
 	"\x0eSnapshotRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +

@@ -1202,6 +1202,16 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUrgent {
+		i--
+		if m.IsUrgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsIncremental {
 		i--
 		if m.IsIncremental {
@@ -1879,6 +1889,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.IsIncremental {
+		n += 2
+	}
+	if m.IsUrgent {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5249,6 +5262,26 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncremental = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
