@@ -132,6 +132,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [bounded-metadata.md](bounded-metadata.md) | Memory, disk and metadata over 30 minutes with a cut-off shard |
 | [review.md](review.md) | A review of the changed tests and of the code outside the simulator |
 | [new-user.md](new-user.md) | Following the manual from a fresh clone: unsafe defaults, tests on two cores, and the fixtures |
+| [test-changes.md](test-changes.md) | The review of each test that has changed since release 1217076 |
 
 ## Bugs
 
@@ -232,39 +233,39 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [replace-and-remove-stuck](bug-replace-and-remove-stuck.md), [replace-chain-stuck](bug-replace-chain-stuck.md),
 [replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md), [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md),
 [replication-latency-never-relearned](bug-replication-latency-never-relearned.md), [reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md),
-[restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md), [restore-races](bug-restore-races.md),
-[restore-slow-link](bug-restore-slow-link.md), [resume-complete-backup](bug-resume-complete-backup.md),
-[resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md), [retry-after-import](bug-retry-after-import.md),
-[retry-after-resharding-restore](bug-retry-after-resharding-restore.md), [returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md),
-[role-check-serializes-list](bug-role-check-serializes-list.md), [rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md),
-[rotate-switch-interrupted](bug-rotate-switch-interrupted.md), [second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md),
-[second-bootstrap-without-records](bug-second-bootstrap-without-records.md), [serving-without-quorum](bug-serving-without-quorum.md),
-[shared-session-starves-read-only](bug-shared-session-starves-read-only.md), [shutdown-truncates-reply](bug-shutdown-truncates-reply.md),
-[silent-first-name-server](bug-silent-first-name-server.md), [silent-seeds](bug-silent-seeds.md),
-[slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md), [slow-commit-starves](bug-slow-commit-starves.md),
-[slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md), [slow-store-livelock](bug-slow-store-livelock.md),
-[stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md), [stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md),
-[stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md), [stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md),
-[status-hides-accept-loss](bug-status-hides-accept-loss.md), [status-hides-closed-cluster](bug-status-hides-closed-cluster.md),
-[store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md), [survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md),
-[test-changes-unreviewed](bug-test-changes-unreviewed.md), [token-switch-refuses-calls](bug-token-switch-refuses-calls.md),
-[token-switch-refuses-streams](bug-token-switch-refuses-streams.md), [transport-test-flaky](bug-transport-test-flaky.md),
-[truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md), [truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md),
-[truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md), [two-moved-nodes](bug-two-moved-nodes.md),
-[typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md), [typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md),
-[typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md), [typescript-empty-field-list](bug-typescript-empty-field-list.md),
-[typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md), [typescript-future-id-replaced](bug-typescript-future-id-replaced.md),
-[typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md), [typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md),
-[typescript-receive-window](bug-typescript-receive-window.md), [typescript-settle-storm](bug-typescript-settle-storm.md),
-[typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md), [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md),
-[unbounded-merge-inputs](bug-unbounded-merge-inputs.md), [unused-permit-skips-history](bug-unused-permit-skips-history.md),
-[up-after-node-removal](bug-up-after-node-removal.md), [up-interrupted-creation](bug-up-interrupted-creation.md),
-[up-interrupted-store-creation](bug-up-interrupted-store-creation.md), [up-seeds-only-panic](bug-up-seeds-only-panic.md),
-[upgrade-after-revert](bug-upgrade-after-revert.md), [upgrade-needs-more-space](bug-upgrade-needs-more-space.md),
-[valid-store-urls-refused](bug-valid-store-urls-refused.md), [vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md),
-[vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md), [version-not-advanced](bug-version-not-advanced.md),
-[wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md), [wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md),
-[wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md).
+[restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md), [restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md),
+[restore-races](bug-restore-races.md), [restore-slow-link](bug-restore-slow-link.md),
+[resume-complete-backup](bug-resume-complete-backup.md), [resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md),
+[retry-after-import](bug-retry-after-import.md), [retry-after-resharding-restore](bug-retry-after-resharding-restore.md),
+[returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md), [role-check-serializes-list](bug-role-check-serializes-list.md),
+[rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md), [rotate-switch-interrupted](bug-rotate-switch-interrupted.md),
+[second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md), [second-bootstrap-without-records](bug-second-bootstrap-without-records.md),
+[serving-without-quorum](bug-serving-without-quorum.md), [shared-session-starves-read-only](bug-shared-session-starves-read-only.md),
+[shutdown-truncates-reply](bug-shutdown-truncates-reply.md), [silent-first-name-server](bug-silent-first-name-server.md),
+[silent-seeds](bug-silent-seeds.md), [slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md),
+[slow-commit-starves](bug-slow-commit-starves.md), [slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md),
+[slow-store-livelock](bug-slow-store-livelock.md), [stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md),
+[stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md), [stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md),
+[stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md), [status-hides-accept-loss](bug-status-hides-accept-loss.md),
+[status-hides-closed-cluster](bug-status-hides-closed-cluster.md), [store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md),
+[survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md), [test-changes-unreviewed](bug-test-changes-unreviewed.md),
+[token-switch-refuses-calls](bug-token-switch-refuses-calls.md), [token-switch-refuses-streams](bug-token-switch-refuses-streams.md),
+[transport-test-flaky](bug-transport-test-flaky.md), [truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md),
+[truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md), [truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md),
+[two-moved-nodes](bug-two-moved-nodes.md), [typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md),
+[typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md), [typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md),
+[typescript-empty-field-list](bug-typescript-empty-field-list.md), [typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md),
+[typescript-future-id-replaced](bug-typescript-future-id-replaced.md), [typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md),
+[typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md), [typescript-receive-window](bug-typescript-receive-window.md),
+[typescript-settle-storm](bug-typescript-settle-storm.md), [typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md),
+[typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
+[unused-permit-skips-history](bug-unused-permit-skips-history.md), [up-after-node-removal](bug-up-after-node-removal.md),
+[up-interrupted-creation](bug-up-interrupted-creation.md), [up-interrupted-store-creation](bug-up-interrupted-store-creation.md),
+[up-seeds-only-panic](bug-up-seeds-only-panic.md), [upgrade-after-revert](bug-upgrade-after-revert.md),
+[upgrade-needs-more-space](bug-upgrade-needs-more-space.md), [valid-store-urls-refused](bug-valid-store-urls-refused.md),
+[vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md), [vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md),
+[version-not-advanced](bug-version-not-advanced.md), [wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md),
+[wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md), [wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md).
 
 ## Measurement
 
