@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func TestGeneratedIDIsNotReturnedWithErrNotCommitted(t *testing.T) {
@@ -115,7 +116,7 @@ func TestClosureFollowsOnlyTheCallsOfItsSessionThatPrecedeItsRead(t *testing.T) 
 func TestClosureRereadsKeyThatItsSessionHasSeenChange(t *testing.T) {
 	t.Parallel()
 	client := startCluster(t).Client
-	for _, call := range []string{"read", "merge", "closure", "failed condition"} {
+	for _, call := range []string{"read", "merge", "closure", "true condition", "failed condition"} {
 		session, other, runCount := client.NewSession(), client.NewSession(), 0
 		_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
 			if _, err := snapshot.GetItem(ctx, "list"); err != nil {
@@ -133,6 +134,9 @@ func TestClosureRereadsKeyThatItsSessionHasSeenChange(t *testing.T) {
 					return err
 				})
 				require.NoError(t, err)
+			case "true condition":
+				_, err := session.Commit(t.Context(), jubilee.CommitRequest{Conditions: []jubilee.Condition{jubilee.RequireKeyExists("list")}, Writes: []jubilee.Write{jubilee.PutValue("card", nil)}})
+				require.NoError(t, err)
 			case "failed condition":
 				_, err := session.Commit(t.Context(), jubilee.CommitRequest{Conditions: []jubilee.Condition{jubilee.RequireFieldExists("list", "carl")}, Writes: []jubilee.Write{jubilee.PutValue("card", nil)}})
 				require.ErrorIs(t, err, jubilee.ErrConditionFailed)
@@ -146,4 +150,40 @@ func TestClosureRereadsKeyThatItsSessionHasSeenChange(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 2, runCount, call)
 	}
+}
+
+const maxRunCount = 5
+
+func TestPrefetchedFieldFollowsTheReadsOfItsSession(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, 2, countRunsBesidePolling(t, "other"))
+}
+
+func TestClosureEndsWhileItsSessionPollsABusyKey(t *testing.T) {
+	t.Parallel()
+	runCount := countRunsBesidePolling(t, "run")
+	knownbug.ExpectFailure(t, "polled-key-starves-closure", func(t require.TestingT) { require.LessOrEqual(t, runCount, maxRunCount) })
+}
+
+// countRunsBesidePolling reads firstField, and then a field that the session sees change in each of the first maxRunCount runs.
+func countRunsBesidePolling(t *testing.T, firstField string) int {
+	client := startCluster(t).Client
+	session, runCount := client.NewSession(), 0
+	_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+		if _, _, err := snapshot.GetField(ctx, "list", firstField); err != nil {
+			return err
+		}
+		if runCount++; runCount <= maxRunCount {
+			commitWrites(t, client.NewSession(), jubilee.SetField("list", "other", []byte("constant")), jubilee.SetField("list", "run", []byte{byte(runCount)}))
+			_, err := session.Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys("list")})
+			require.NoError(t, err)
+		}
+		value, _, err := snapshot.GetField(ctx, "list", "run")
+		if err == nil {
+			require.EqualValues(t, min(runCount, maxRunCount), value[0], "a prefetched field follows the session too")
+		}
+		return err
+	})
+	require.NoError(t, err)
+	return runCount
 }

@@ -6,7 +6,7 @@ Found by a model testing [an earlier fix](bug-shared-session-starves-read-only.m
 
 **Cause.** A repeated read followed the token only after the session's writes, or after a call with the closure's context.
 
-**Fix.** The session also logs the keys of its reads, failed conditions and finished closures, and each merged token. They apply to the selections that the run has already seen, so prefetched ones and derived pages cause no restart.
+**Fix.** The session also logs the keys of its reads, failed conditions and finished closures, and each merged token.
 An entry counts only if its snapshot is later than the run's, so closures that merely overlap do not restart each other.
 
 **Cost.** A slow closure that reads a busy key twice restarts in every run in which its session reads that key, or merges a token, in between.

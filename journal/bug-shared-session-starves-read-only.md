@@ -6,7 +6,7 @@ Found by a model testing [an earlier fix](bug-closure-misses-own-write.md). Read
 
 **Cause.** Any call raises the token. So every prefetched selection was checked again, and any client's write restarted the run.
 
-**Fix.** A fetched selection is checked only if the session has since written its key, or if the closure has made a call with its own context. Other reads of the session overlap the closure's call, and have no order with it.
+**Fix.** A fetched selection is checked only if the session has since written its key, or if the closure has made a call with its own context. [Its reads of that key](bug-closure-read-goes-backward.md) count too.
 A commit whose keys are unknown, such as one that `Settle` finds, counts for every key.
 
 Rejected: counting these restarts in V5, which would delay all writers of a hot list for the length of a run.

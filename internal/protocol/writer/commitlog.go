@@ -1,9 +1,6 @@
 package writer
 
-import (
-	"math"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // commitLog tells the running closures of a session which keys it has written, or read in a finished call, since their first read (R5).
 // The session refers only to the end of the list, so an entry is collected with the last run that precedes it.
@@ -19,9 +16,7 @@ type commitLogPosition struct {
 type commitLogEntry struct {
 	// keys is nil if the keys are unknown.
 	keys []string
-	// isRead means that the session has not written keys, but may have seen them change.
-	isRead bool
-	// timestamp bounds the states that the call has seen.
+	// timestamp bounds the states that the call has seen or written.
 	timestamp uint64
 	next      commitLogPosition
 }
@@ -33,7 +28,17 @@ func (l *commitLog) getEnd() *commitLogPosition {
 	return l.end.Load()
 }
 
-func (l *commitLog) appendCommit(keys []string) { l.appendEntry(keys, false, math.MaxUint64) }
+// appendCommit takes no elements if they are unknown.
+func (l *commitLog) appendCommit(elements []planElement, commitTs uint64) {
+	if l.end.Load() == nil {
+		return
+	}
+	var keys []string
+	for index := range elements {
+		keys = append(keys, elements[index].key)
+	}
+	l.appendEntry(keys, commitTs)
+}
 
 func (l *commitLog) appendRead(s *snapshot) {
 	if l.end.Load() == nil {
@@ -43,48 +48,42 @@ func (l *commitLog) appendRead(s *snapshot) {
 	for index := range s.lookups {
 		keys[index] = s.lookups[index].selection.Key
 	}
-	l.appendEntry(keys, true, s.timestamp)
+	l.appendEntry(keys, s.timestamp)
 }
 
 // appendEntry must follow the rise of the token. Concurrent calls can leave end at an earlier position, which only causes redundant checks.
-func (l *commitLog) appendEntry(keys []string, isRead bool, timestamp uint64) {
+func (l *commitLog) appendEntry(keys []string, timestamp uint64) {
 	position := l.end.Load()
 	if position == nil {
 		return
 	}
-	entry := &commitLogEntry{keys: keys, isRead: isRead, timestamp: timestamp}
+	entry := &commitLogEntry{keys: keys, timestamp: timestamp}
 	for !position.entry.CompareAndSwap(nil, entry) {
 		position = &position.entry.Load().next
 	}
 	l.end.Store(&entry.next)
 }
 
-// writtenKeySet accumulates the entries of a commitLog from position on.
-type writtenKeySet struct {
-	position   *commitLogPosition
-	timestamps map[loggedKey]uint64
+// observedKeySet accumulates the entries of a commitLog from position on.
+type observedKeySet struct {
+	position *commitLogPosition
+	// timestamps has the empty key for the entries whose keys are unknown.
+	timestamps map[string]uint64
 }
 
-// loggedKey has an empty key for an entry whose keys are unknown.
-type loggedKey struct {
-	key    string
-	isRead bool
-}
-
-// containsKey reports whether an entry with that value of isRead covers the key of requested after its known state.
-func (s *writtenKeySet) containsKey(requested *lookup, isRead bool) bool {
+// getTimestamp returns the highest timestamp of an entry that covers key, or 0.
+func (s *observedKeySet) getTimestamp(key string) uint64 {
 	for entry := s.position.entry.Load(); entry != nil; entry = s.position.entry.Load() {
 		if s.timestamps == nil {
-			s.timestamps = map[loggedKey]uint64{}
+			s.timestamps = map[string]uint64{}
 		}
 		keys := entry.keys
 		if s.position = &entry.next; keys == nil {
 			keys = []string{""}
 		}
-		for _, key := range keys {
-			logged := loggedKey{key, entry.isRead}
+		for _, logged := range keys {
 			s.timestamps[logged] = max(s.timestamps[logged], entry.timestamp)
 		}
 	}
-	return max(s.timestamps[loggedKey{isRead: isRead}], s.timestamps[loggedKey{requested.selection.Key, isRead}]) > requested.validUntilTs
+	return max(s.timestamps[""], s.timestamps[key])
 }

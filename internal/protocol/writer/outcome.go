@@ -62,11 +62,11 @@ func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResul
 	switch {
 	case outcome.CommitTs != 0:
 		t.raiseToken(outcome.CommitTs)
-		var writtenKeys []string
+		var elements []planElement
 		if commit, isCommit := t.operation.(*Commit); isCommit && commit.id == id && outcome.State == message.Outcome_COMMITTED {
-			writtenKeys = commit.plan.homeKeys // Another attempt may have had other writes.
+			elements = commit.plan.elements // Another attempt may have had other writes.
 		}
-		t.session.commits.appendCommit(writtenKeys)
+		t.session.commits.appendCommit(elements, outcome.CommitTs)
 		t.session.RemoveUnknownID(id)
 		return OutcomeResult{State: message.Outcome_COMMITTED, CommitTs: outcome.CommitTs}
 	case isAbortFinal(outcome):

@@ -121,7 +121,7 @@ func (r *Read) startOperation() {
 		return
 	}
 	if r.transaction != nil && !r.transaction.hasRead {
-		r.transaction.sessionWrites = writtenKeySet{position: r.session.commits.getEnd()}
+		r.transaction.observedKeys = observedKeySet{position: r.session.commits.getEnd()}
 	}
 	if r.transaction == nil || !r.transaction.hasRead {
 		r.snapshot.timestamp = r.session.GetToken()

@@ -29,7 +29,7 @@ func (s *Session) GetToken() uint64 { return s.token.Load() }
 // MergeToken is RaiseToken for the token of another session, which may have seen any key change (R5).
 func (s *Session) MergeToken(timestamp uint64) {
 	s.RaiseToken(timestamp)
-	s.commits.appendEntry(nil, true, timestamp)
+	s.commits.appendEntry(nil, timestamp)
 }
 
 // RaiseToken merges another token.

@@ -33,8 +33,8 @@ type Transaction struct {
 	// knownAbortedIDs is the session's lastAbortedIDs at the start of the call.
 	knownAbortedIDs *[]record.ID
 
-	// sessionWrites has the keys that the session has written since the first read of this run.
-	sessionWrites writtenKeySet
+	// observedKeys has the keys that the session has written or read since the first read of this run.
+	observedKeys  observedKeySet
 	hasNestedCall atomic.Bool
 
 	snapshot   snapshot
@@ -99,7 +99,7 @@ func (t *Transaction) RecordNestedCall() { t.hasNestedCall.Store(true) }
 // mustFollowToken reports whether a later read of requested must include the session's token (R5).
 // The session's other calls are concurrent with the run, which would never end if it followed them all.
 func (t *Transaction) mustFollowToken(requested *lookup) bool {
-	return t.hasNestedCall.Load() || t.sessionWrites.containsKey(requested, false) || requested.isExposed && t.sessionWrites.containsKey(requested, true)
+	return t.hasNestedCall.Load() || t.observedKeys.getTimestamp(requested.selection.Key) > requested.validUntilTs
 }
 
 // PublishReads ends the call. The session's other closures then follow the reads of its last run (R5).
