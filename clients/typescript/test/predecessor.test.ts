@@ -34,6 +34,7 @@ for (const [name, reply] of Object.entries({ "has expired": newOutcome(Outcome.E
 test("overlapping commits settle each unknown commit once, and report all aborts in one error", async (t) => {
   let settleCount = 0;
   const { session, ids } = await startSession(t, 200, "unauthenticated", () => (settleCount++, newOutcome(Outcome.ABORTED)));
+  t.mock.timers.enable({ apis: ["setTimeout"] }); // An attempt that times out on a slow host is sent again.
   await Promise.all(ids.map(() => assert.rejects(session.commit(request), { code: "predecessor_aborted", abortedTransactionIds: ids })));
   await session.commit(request);
   assert.equal(settleCount, ids.length);
