@@ -21,4 +21,4 @@ The simulation found two gaps in the first version: two followers that had excha
 B and C have the same memory, disks and messages in both. Some hypervisors announce a new generation ID to the guest. Jubilee does not listen for it, and no hypervisor was available to test that.
 
 **Tests.** `TestSimulationOfRollbacks` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.
-All set the state of the process directly; no real snapshot was resumed.
+All set the state of the process directly. A real snapshot showed [two more gaps](bug-resumed-leader-corrupts-restarted-peers.md).

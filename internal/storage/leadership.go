@@ -72,6 +72,7 @@ func (r *replica) updateLeadership() {
 		r.stepDown()
 	case l == nil && isLeader:
 		r.leadership = &leadership{term: status.GetTerm(), startTick: tick}
+		r.ledTerm = status.GetTerm()
 	case l == nil || l.successor == 0:
 	case l.isTransferStarted && status.LeadTransferee == 0:
 		l.successor = 0 // Raft has abandoned the transfer.

@@ -75,7 +75,7 @@ func (r *replica) requestReport(s *peerSession) {
 	frame := s.getFrame(messageOverheadBytes)
 	frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{
 		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: r.listIncarnations(), CommitIndex: r.getCommitIndex(),
-		AwaitedNode: r.getAwaitedNode(),
+		AwaitedNode: r.getAwaitedNode(), LogSample: r.getLogSample(s.peer),
 	})
 }
 
@@ -85,7 +85,7 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 	if r.isDirty {
 		r.processReady() // Brings r.log up to date with the messages that Raft has accepted.
 	}
-	if r.isDeleted {
+	if r.isDeleted || !r.verifySample(peer, request.LogSample) {
 		return
 	}
 	incarnations := r.listIncarnations()
@@ -103,6 +103,7 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
 		RequestedEntry: encodePosition(position{Index: requestedIndex, Term: requestedTerm}),
 		RollbackFloor:  encodePosition(r.getRollbackFloor()), AnnouncedCommit: encodePosition(r.announcedCommit),
+		LedTerm: r.ledTerm, VerifiedSample: request.LogSample.GetPosition(),
 	})
 }
 
@@ -122,7 +123,7 @@ func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
 		if !slices.Contains(r.recovery.consultedNodes, from) {
 			r.recovery.consultedNodes = append(r.recovery.consultedNodes, from)
 		}
-	case peer.isLost || (r.raft != nil && r.hasUsableReport(peer)):
+	case peer.isLost || (r.raft != nil && r.hasUsableReport(peer)) || r.requestSampleVerification(peer, report):
 		return
 	default:
 		peer.report = report

@@ -77,6 +77,8 @@ type replica struct {
 	commitIndex uint64
 	// announcedCommit is storagepb.StateReport.AnnouncedCommit.
 	announcedCommit position
+	// ledTerm is storagepb.StateReport.LedTerm.
+	ledTerm uint64
 	// appendTick is the tick at which an append last arrived.
 	appendTick uint64
 	// isLagging means that an append since the last tick has shown the replica far behind its leader.
@@ -102,6 +104,8 @@ type replicaPeer struct {
 	startTick uint64
 	// report is its answer to this replica's recovery, if that is still valid.
 	report *storagepb.StateReport
+	// logSample is what this replica's requests ask it to verify. See memoryrollback.go.
+	logSample *storagepb.LogSample
 	// verifiedHistoryID is the history in which verifyLog has accepted a report of its current incarnation.
 	verifiedHistoryID uint64
 	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
@@ -251,6 +255,9 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 		peer.hasLed = true
 	case raftpb.MsgApp:
 		peer.hasLed, r.announcedCommit = true, position{Term: encoded.Term, Index: encoded.Commit}
+		if encoded.Term > r.ledTerm {
+			r.ledTerm = 0
+		}
 		r.isLagging = r.isLagging || encoded.Commit > r.log.last.Index+maxSuccessorLag
 		if r.appendTick = inc.tickCount; inc.isLogBacklogFull() {
 			return

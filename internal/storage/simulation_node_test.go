@@ -88,13 +88,19 @@ func (n *simulatedNode) startIncarnation(node *Node) {
 
 // retainDirectory replaces Node.superviseIncarnations.
 func (n *simulatedNode) retainDirectory() {
-	inc := n.incarnation
 	n.simulation.logEvent("node %d retains its directory", n.id)
+	node := n.closeIncarnation()
+	require.NoError(n.simulation.t, node.retainDirectory())
+	n.startIncarnation(node)
+}
+
+// closeIncarnation requires that the incarnation has stopped itself.
+func (n *simulatedNode) closeIncarnation() *Node {
+	inc := n.incarnation
 	inc.node.stopServing()
 	inc.workers.Wait()
 	inc.closeDisk()
-	require.NoError(n.simulation.t, inc.node.retainDirectory())
-	n.startIncarnation(inc.node)
+	return inc.node
 }
 
 // crashProcess drops the log writes that have not been synced.

@@ -120,8 +120,7 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	h, r := &s.history, node.getReplica()
 	if err := context.Cause(node.incarnation.lifetime); errors.Is(err, errMemoryRollback) && node.incarnation == h.resumedProcess {
 		s.logEvent("node %d reopens its disk: %v", node.id, err)
-		node.crashProcess()
-		node.startProcess()
+		node.startIncarnation(node.closeIncarnation())
 		return
 	} else if err != nil {
 		s.failRun("node %d stopped: %v", node.id, err)

@@ -58,18 +58,6 @@ func (r *replica) verifyDisk(record syncRecord) {
 	}
 }
 
-// recordMemoryRollback makes the next incarnation treat each log as an old copy, with no useful bound of its acknowledgments.
-// It runs after the log writer has ended. The recorded term is below that of any later history.
-func (inc *incarnation) recordMemoryRollback() {
-	for shard, r := range inc.replicas {
-		last := position{Term: max(r.log.term, r.configuration.HistoryId) + minForcedGenerationStep/2}
-		inc.syncRecords.setRecord(shard, syncRecord{last: last, isDetectionOnly: true})
-	}
-	if err := inc.syncRecords.saveRecords(); err != nil {
-		inc.config.Logger.Warn("cannot record that the disk is an old copy", "error", err)
-	}
-}
-
 // syncRecordFile holds the records of a node. It exists only while there is one. It belongs to the log writer.
 type syncRecordFile struct {
 	config *Config

@@ -1002,7 +1002,9 @@ type ConfigurationNotice struct {
 	// In a request: the sender's commit index.
 	CommitIndex uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// In a request of a learner that has not joined Raft: the member whose report it lacks, if that is only one.
-	AwaitedNode   uint64 `protobuf:"varint,7,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
+	AwaitedNode uint64 `protobuf:"varint,7,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
+	// In a request of a replica that has not joined Raft: its last entry, or its last one of the recipient's StateReport.led_term.
+	LogSample     *LogSample `protobuf:"bytes,8,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1088,66 @@ func (x *ConfigurationNotice) GetAwaitedNode() uint64 {
 	return 0
 }
 
+func (x *ConfigurationNotice) GetLogSample() *LogSample {
+	if x != nil {
+		return x.LogSample
+	}
+	return nil
+}
+
+type LogSample struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The XXH64 of the entry's data, or 0 if that is unknown.
+	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogSample) Reset() {
+	*x = LogSample{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogSample) ProtoMessage() {}
+
+func (x *LogSample) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogSample.ProtoReflect.Descriptor instead.
+func (*LogSample) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LogSample) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *LogSample) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // StateReport tells a recovering replica the state of the sender's replica.
 type StateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1114,13 +1176,17 @@ type StateReport struct {
 	RollbackFloor *LogPosition `protobuf:"bytes,13,opt,name=rollback_floor,json=rollbackFloor,proto3" json:"rollback_floor,omitempty"`
 	// The commit index in the last append that the sender has received, and the term of that append.
 	AnnouncedCommit *LogPosition `protobuf:"bytes,14,opt,name=announced_commit,json=announcedCommit,proto3" json:"announced_commit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last term in which this incarnation of the sender has led, or 0 if it has received a later leader's append.
+	LedTerm uint64 `protobuf:"varint,15,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
+	// The position of the request's log_sample.
+	VerifiedSample *LogPosition `protobuf:"bytes,16,opt,name=verified_sample,json=verifiedSample,proto3" json:"verified_sample,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
 	*x = StateReport{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1198,7 @@ func (x *StateReport) String() string {
 func (*StateReport) ProtoMessage() {}
 
 func (x *StateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1211,7 @@ func (x *StateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReport.ProtoReflect.Descriptor instead.
 func (*StateReport) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StateReport) GetShard() uint32 {
@@ -1246,6 +1312,20 @@ func (x *StateReport) GetAnnouncedCommit() *LogPosition {
 	return nil
 }
 
+func (x *StateReport) GetLedTerm() uint64 {
+	if x != nil {
+		return x.LedTerm
+	}
+	return 0
+}
+
+func (x *StateReport) GetVerifiedSample() *LogPosition {
+	if x != nil {
+		return x.VerifiedSample
+	}
+	return nil
+}
+
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1269,7 +1349,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1361,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1374,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetShard() uint32 {
@@ -1380,7 +1460,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1472,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1485,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRecord) GetKey() []byte {
@@ -1448,7 +1528,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1540,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1553,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotAck) GetShard() uint32 {
@@ -1614,7 +1694,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa7\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xe5\x02\n" +
 	"\x13ConfigurationNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
@@ -1622,7 +1702,12 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
 	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\x12!\n" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12!\n" +
-	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\"\x80\x05\n" +
+	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\x12<\n" +
+	"\n" +
+	"log_sample\x18\b \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\"d\n" +
+	"\tLogSample\x12;\n" +
+	"\bposition\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xe5\x05\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1642,7 +1727,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0fis_disk_current\x18\v \x01(\bR\risDiskCurrent\x12H\n" +
 	"\x0frequested_entry\x18\f \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0erequestedEntry\x12F\n" +
 	"\x0erollback_floor\x18\r \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12J\n" +
-	"\x10announced_commit\x18\x0e \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0fannouncedCommit\"\xfc\x02\n" +
+	"\x10announced_commit\x18\x0e \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0fannouncedCommit\x12\x19\n" +
+	"\bled_term\x18\x0f \x01(\x04R\aledTerm\x12H\n" +
+	"\x0fverified_sample\x18\x10 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0everifiedSample\"\xfc\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1683,7 +1770,7 @@ func file_jubilee_storage_v1_storage_proto_rawDescGZIP() []byte {
 	return file_jubilee_storage_v1_storage_proto_rawDescData
 }
 
-var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_jubilee_storage_v1_storage_proto_goTypes = []any{
 	(*LogPosition)(nil),         // 0: jubilee.storage.v1.LogPosition
 	(*ShardState)(nil),          // 1: jubilee.storage.v1.ShardState
@@ -1697,10 +1784,11 @@ var file_jubilee_storage_v1_storage_proto_goTypes = []any{
 	(*RaftMessage)(nil),         // 9: jubilee.storage.v1.RaftMessage
 	(*RaftEntry)(nil),           // 10: jubilee.storage.v1.RaftEntry
 	(*ConfigurationNotice)(nil), // 11: jubilee.storage.v1.ConfigurationNotice
-	(*StateReport)(nil),         // 12: jubilee.storage.v1.StateReport
-	(*SnapshotChunk)(nil),       // 13: jubilee.storage.v1.SnapshotChunk
-	(*SnapshotRecord)(nil),      // 14: jubilee.storage.v1.SnapshotRecord
-	(*SnapshotAck)(nil),         // 15: jubilee.storage.v1.SnapshotAck
+	(*LogSample)(nil),           // 12: jubilee.storage.v1.LogSample
+	(*StateReport)(nil),         // 13: jubilee.storage.v1.StateReport
+	(*SnapshotChunk)(nil),       // 14: jubilee.storage.v1.SnapshotChunk
+	(*SnapshotRecord)(nil),      // 15: jubilee.storage.v1.SnapshotRecord
+	(*SnapshotAck)(nil),         // 16: jubilee.storage.v1.SnapshotAck
 }
 var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: jubilee.storage.v1.ShardState.applied:type_name -> jubilee.storage.v1.LogPosition
@@ -1715,25 +1803,28 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	8,  // 9: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
 	9,  // 10: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
 	11, // 11: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	12, // 12: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	13, // 13: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	15, // 14: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	13, // 12: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	14, // 13: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	16, // 14: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
 	6,  // 15: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
 	7,  // 16: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
 	10, // 17: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
 	2,  // 18: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	0,  // 19: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 20: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 21: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 22: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 23: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 24: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	14, // 25: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 19: jubilee.storage.v1.ConfigurationNotice.log_sample:type_name -> jubilee.storage.v1.LogSample
+	0,  // 20: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 21: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 22: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 23: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 24: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 25: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 26: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
+	1,  // 27: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	15, // 28: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }
@@ -1747,7 +1838,7 @@ func file_jubilee_storage_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_storage_v1_storage_proto_rawDesc), len(file_jubilee_storage_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

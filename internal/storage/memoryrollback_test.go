@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+// resumeLeadership makes a resumed follower lead in its current term again, and append entryCount entries that its original never had.
+func (r *replica) resumeLeadership(t *testing.T, entryCount int) {
+	self, voter, term := r.incarnation.config.NodeID, r.peers[0].session.peer, r.log.term
+	r.writeUpdate(raftlog.Update{HardState: &raftpb.HardState{Term: new(term - 1)}})
+	r.startRaft()
+	require.NoError(t, r.raft.Campaign())
+	for _, messageType := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+		for _, from := range []NodeID{self, voter} {
+			r.stepRaft(&raftpb.Message{Type: &messageType, From: &from, To: &self, Term: &term})
+		}
+	}
+	for range entryCount - 1 { // Raft has appended the first.
+		require.NoError(t, r.raft.Propose(nil))
+	}
+	r.processReady()
+}
+
+func TestLeaderFromAMemorySnapshotReusesNoIndex(t *testing.T) {
+	for _, peerRestart := range []string{"none", "in the same term", "after an election"} {
+		for _, entryCount := range []int{1, 100} { // The resumed log is shorter or longer than the original.
+			t.Run(fmt.Sprintf("peer restart %s, %d entries", peerRestart, entryCount), func(t *testing.T) {
+				runSimulation(t, 0, func(s *simulation) {
+					s.waitUntilConverged()
+					leader, peers := s.nodes[0], s.nodes[1:]
+					require.True(s.t, leader.getStatus().IsReadyLeader)
+					resumeProcess := leader.takeMemorySnapshot()
+					for range 3 {
+						s.waitForWrite(progressTimeout)
+					}
+					if s.partitionNodes(s.nodes[:1], peers); peerRestart == "after an election" {
+						s.runForDuration(2 * time.Second)
+					}
+					leader.crashProcess()
+					s.runForDuration(simulatedTick) // The frames in flight would reveal the snapshot.
+					resumeProcess()
+					resumed := leader.incarnation
+					leader.runStep(func() { leader.getReplica().resumeLeadership(s.t, entryCount) })
+					if s.runForDuration(simulatedTick); peerRestart != "none" {
+						s.restartNodes(peers...)
+					}
+					s.waitUntilConverged()
+					require.Error(s.t, resumed.lifetime.Err())
+					s.runUntil("node 1 leads", progressTimeout, func() bool { return leader.getStatus().IsReadyLeader })
+					s.waitForWrite(progressTimeout)
+				})
+			})
+		}
+	}
+}
