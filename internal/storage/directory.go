@@ -39,8 +39,9 @@ type dataDirectory struct {
 	fs   vfs.FS
 	path string
 	lock io.Closer
-	// handle is set by pinDirectory.
-	handle *os.File
+	// handle and pinnedInfo are set by pinDirectory. Only pinnedInfo outlasts unpinDirectory.
+	handle     *os.File
+	pinnedInfo fs.FileInfo
 	// hasCurrentCopy means that no incarnation has run since Node.retainDirectory.
 	hasCurrentCopy bool
 }
@@ -99,7 +100,7 @@ var errNoIdentity = errors.New("directory is not empty and is not a Jubilee data
 // It accepts files without an identity, which this process may have written since then.
 func (d *dataDirectory) restoreOwnership(config *Config) error {
 	if err := d.checkMount(); err != nil {
-		return err
+		return errors.Join(err, d.closeDirectory()) // An open file would prevent the repair of a detached volume.
 	}
 	if err := cmp.Or(d.fs.MkdirAll(d.path, 0o700), d.pinDirectory()); err != nil {
 		return err

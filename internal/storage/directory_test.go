@@ -27,6 +27,8 @@ func TestDetachedVolumeIsNotReplacedByItsMountPoint(t *testing.T) {
 	entries, err := os.ReadDir(mountPoint)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+	require.Nil(t, directory.handle, "an open file prevents the repair of the volume")
+	require.Nil(t, directory.lock)
 
 	require.NoError(t, os.CopyFS(mountPoint, os.DirFS(volume)))
 	require.Error(t, directory.restoreOwnership(config), "an earlier start without the volume has initialized the mount point")

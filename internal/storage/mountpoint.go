@@ -19,11 +19,16 @@ func (d *dataDirectory) pinDirectory() error {
 		return nil // A file system in memory has no mounts.
 	}
 	handle, err := os.Open(d.path)
-	if err == nil {
-		d.unpinDirectory()
-		d.handle = handle
+	if err != nil {
+		return err
 	}
-	return err
+	info, err := handle.Stat()
+	if err != nil {
+		return errors.Join(err, handle.Close())
+	}
+	d.unpinDirectory()
+	d.handle, d.pinnedInfo = handle, info
+	return nil
 }
 
 func (d *dataDirectory) unpinDirectory() {
@@ -35,10 +40,13 @@ func (d *dataDirectory) unpinDirectory() {
 
 // checkMount returns an error if the pinned directory exists, but the path does not lead to it.
 func (d *dataDirectory) checkMount() error {
-	if d.handle == nil {
+	if d.pinnedInfo == nil {
 		return nil
 	}
-	expected, expectedErr := d.handle.Stat()
+	expected, expectedErr := d.pinnedInfo, error(nil)
+	if d.handle != nil {
+		expected, expectedErr = d.handle.Stat()
+	}
 	actual, err := os.Stat(d.path)
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
