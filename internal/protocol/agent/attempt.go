@@ -29,6 +29,8 @@ type attemptState struct {
 	// firstVersion is the memory of the first version that a Prepare adds.
 	firstVersion  addedVersion
 	inlinePrepare [1]*prepareRequest
+	// acceptedPrepareCount counts prepares, and the Prepares whose task has not run yet.
+	acceptedPrepareCount int
 	// reviewNumber is the serial number of the entry in reviewQueue.
 	reviewNumber int
 	isEnded      bool
@@ -150,7 +152,7 @@ func (a *Agent) endAttempt(attempt *attemptState) {
 func (a *Agent) reviewAttempts() time.Duration {
 	return a.reviewQueue.popDue(a.now, a.config.OrphanTimeout/reviewsPerTimeout, func(attempt *attemptState) {
 		a.removeGuards(attempt, func(g *guard) bool { return g.maxCommitTs < a.clock.Read() })
-		if len(attempt.versions)+len(attempt.guards)+len(attempt.prepares) == 0 {
+		if len(attempt.versions)+len(attempt.guards)+attempt.acceptedPrepareCount == 0 {
 			a.endAttempt(attempt)
 			return
 		}

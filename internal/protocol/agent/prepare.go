@@ -62,6 +62,7 @@ type prepareKey struct {
 func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
 	r.handler = r
+	r.attempt.acceptedPrepareCount++
 	a.setHoldTime(r.attempt, body.HoldMs)
 	return &r.request
 }
@@ -332,7 +333,7 @@ func (r *prepareRequest) waitForReadValidity() bool {
 }
 
 func (r *prepareRequest) releaseResources() {
-	if r.pins == nil {
+	if r.attempt.acceptedPrepareCount--; r.pins == nil {
 		return
 	}
 	r.countShedLocks()
