@@ -79,7 +79,7 @@ var lockMutations = []mutation{
 		"growth = min(growth, 0)", ""),
 	newMutation("Q6.readers", "TestReadersOfAnUpdatedKeyAreNotRefused", "protocol/agent/queueload.go",
 		" && (!l.isOptional || !l.key.load.firstRunsOnlyRead)", ""),
-	newMutation("Q6.relativeGrowth", "TestManyCallersOfSeveralKeysAreNotRefused", "protocol/agent/queueload.go",
+	newMutation("Q6.relativeGrowth", "TestSmallRelativeGrowthOfALongQueueIsNotOverload", "protocol/agent/queueload.go",
 		"minOverloadGrowth+length/2", "minOverloadGrowth"),
 	newMutation("Q6.delayedBurst", "TestDelayedBurstIsNotOverload", "protocol/agent/queueload.go",
 		"|| !hasNewCalls {", "|| !hasNewCalls && false {"),

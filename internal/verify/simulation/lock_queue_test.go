@@ -131,6 +131,27 @@ func TestManyCallersOfSeveralKeysAreNotRefused(t *testing.T) {
 	require.Empty(t, l.otherErrors)
 }
 
+// The queue grows steadily by 5 times minOverloadGrowth, which is only a quarter of its length.
+func TestSmallRelativeGrowthOfALongQueueIsNotOverload(t *testing.T) {
+	t.Parallel()
+	const initialCount, addedCount, growthStart, duration = 480, 120, 2 * time.Second, 3 * time.Second
+	var growthDuration time.Duration
+	l := newClosureLoad(t, func(config *agent.Config) { growthDuration = 16 * config.QueueSampleInterval })
+	endTime := l.now + duration
+	var startNext func()
+	startNext = func() {
+		if l.now < endTime && len(l.refusalLatencies) == 0 {
+			l.startClosure(newUpdate("hot"), startNext)
+		}
+	}
+	for index := range time.Duration(addedCount) {
+		l.schedule(growthStart+growthDuration*index/addedCount, startNext)
+	}
+	l.runWorkers(initialCount, duration, func() modelClosure { return newUpdate("hot") })
+	require.Empty(t, l.refusalLatencies)
+	require.Empty(t, l.otherErrors)
+}
+
 func TestDelayedBurstIsNotOverload(t *testing.T) {
 	t.Parallel()
 	l := newClosureLoad(t)

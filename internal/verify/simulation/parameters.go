@@ -68,6 +68,8 @@ type parameters struct {
 	clockErrors                                clockErrors
 	// suggestsEveryDelegation makes each reply that grants a lock suggest a delegation, unless the ID is from the future (C11).
 	suggestsEveryDelegation bool
+	// sendsEarlyCopies keeps the default MaxEarlyCopies of writer.Config, which is otherwise 0 (Q9).
+	sendsEarlyCopies bool
 	// snapshotReaderCount is the number of processes that read pinned snapshots.
 	snapshotReaderCount int
 }
@@ -122,7 +124,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.OrphanTimeout = chooseMilliseconds(s, 12, 60)
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
 	config.FirstDelayingValidation = 3
-	config.MaxGrantRepetitions = 0 // The network duplicates messages anyway.
+	config.MaxGrantRepetitions = 0 // enableEarlyCopies restores the default.
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)
 	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)
 	config.ScanInterval = chooseMilliseconds(s, 20, 100, 100, 600) // Frequent scans hide missing intent records.

@@ -5,10 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// AllProfiles is the profile name that distributes the seeds over all profiles.
+// AllProfiles is the profile name that distributes the seeds over the elements of profiles.
 const AllProfiles = "all"
 
 // profile biases the random parameters of a seed toward a group of rare paths.
@@ -35,10 +36,13 @@ var profiles = []profile{
 	{"delegation", favorDelegation},
 }
 
+// selectableProfiles adds those that AllProfiles omits, since another element of profiles would change the profile of most seeds.
+var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies})
+
 // GetProfileNames returns the valid values of Options.Profile.
 func GetProfileNames() []string {
 	names := []string{AllProfiles}
-	for _, p := range profiles {
+	for _, p := range selectableProfiles {
 		names = append(names, p.name)
 	}
 	return names
@@ -48,11 +52,11 @@ func selectProfiles(name string) ([]profile, error) {
 	if name == AllProfiles {
 		return profiles, nil
 	}
-	index := slices.IndexFunc(profiles, func(p profile) bool { return p.name == name })
+	index := slices.IndexFunc(selectableProfiles, func(p profile) bool { return p.name == name })
 	if index < 0 {
 		return nil, fmt.Errorf("simulate: profile %q is not one of %v", name, GetProfileNames())
 	}
-	return profiles[index : index+1], nil
+	return selectableProfiles[index : index+1], nil
 }
 
 // collectQuickly makes records disappear within the lifetime of a delayed message.
@@ -144,6 +148,13 @@ func favorDelegation(s *scheduler, p *parameters) {
 	p.suggestsEveryDelegation, p.sessionCount, p.closureRate, p.secondWriterRate = true, 5, 0.9, 0
 	p.readRate, p.singleShardRate, p.handOffRate = choose(s, 0.05, 0.3), min(p.singleShardRate, 0.3), choose(s, 0, 0.3)
 	p.dropRate, p.duplicateRate = choose(s, 0, 0, 0.05), choose(s, 0.05, 0.4)
+}
+
+// enableEarlyCopies adds production's repeated requests and grants (Q9) to another profile. Half of the seeds have contended locks.
+func enableEarlyCopies(s *scheduler, p *parameters) {
+	choose(s, choose(s, profiles...).adjustParameters, choose(s, favorConditions, favorPages, favorDelegation))(s, p)
+	p.sendsEarlyCopies = true
+	p.agentConfig.MaxGrantRepetitions = agent.NewConfig(0, 0, 0, p.agentConfig.IDRetention).MaxGrantRepetitions
 }
 
 // favorRetries submits each ID several times, while commit CASes time out.

@@ -47,6 +47,14 @@ func TestQuickSeeds(t *testing.T) {
 	}
 }
 
+func TestQuickSeedsWithEarlyCopies(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 200, Profile: "early-copies"})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Positive(t, report.PathCounts["writer: Q9 early copy sent"])
+}
+
 // expectedPaths holds the paths that are absent from the counts unless they run.
 var expectedPaths = []string{
 	"client: ID retried after an unknown outcome", "client: ID reused with different writes",

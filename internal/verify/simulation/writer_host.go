@@ -32,7 +32,9 @@ func (s *simulation) startWriter() *writerHost {
 	}
 	config := writer.NewConfig(s.shardCount, s.random.Uint64(), writer.NewIDClock(wallTimeMs, host.GetElapsed()))
 	config.MinTimeout, config.MaxTimeout, config.DownTimeout = s.minWriterTimeout, 4*s.minWriterTimeout, s.downTimeout
-	config.MaxEarlyCopies = 0 // The network duplicates messages anyway.
+	if !s.sendsEarlyCopies {
+		config.MaxEarlyCopies = 0
+	}
 	host.writer, host.machine = writer.New(config, host), host
 	s.writers = append(s.writers, host)
 	return host
