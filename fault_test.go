@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
@@ -16,100 +17,108 @@ import (
 
 func TestSessionSettlesUnknownCommitBeforeItsNextCommit(t *testing.T) {
 	t.Parallel()
-	for shouldCommit, expected := range map[bool]jubilee.Outcome{true: jubilee.OutcomeCommitted, false: jubilee.OutcomeAborted} {
-		cluster := startCluster(t)
-		session := cluster.Client.NewSession()
-		cluster.InjectUnknownOutcome(shouldCommit)
-		_, err := session.Commit(newFaultContext(t), newIncrement(uuid.Nil, "first"))
-		var unknown *jubilee.OutcomeUnknownError
-		require.ErrorAs(t, err, &unknown)
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.NotErrorIs(t, err, jubilee.ErrNotCommitted)
-		require.Equal(t, []jubilee.TransactionID{unknown.ID}, session.GetUnknownCommits())
+	synctest.Test(t, func(t *testing.T) {
+		for shouldCommit, expected := range map[bool]jubilee.Outcome{true: jubilee.OutcomeCommitted, false: jubilee.OutcomeAborted} {
+			cluster := startCluster(t)
+			session := cluster.Client.NewSession()
+			cluster.InjectUnknownOutcome(shouldCommit)
+			_, err := session.Commit(newFaultContext(t), newIncrement(uuid.Nil, "first"))
+			var unknown *jubilee.OutcomeUnknownError
+			require.ErrorAs(t, err, &unknown)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.NotErrorIs(t, err, jubilee.ErrNotCommitted)
+			require.Equal(t, []jubilee.TransactionID{unknown.ID}, session.GetUnknownCommits())
 
-		if !shouldCommit {
-			_, err = session.Commit(t.Context(), newIncrement(uuid.Nil, "second"))
-			requirePredecessorAborted(t, err, unknown.ID)
+			if !shouldCommit {
+				_, err = session.Commit(t.Context(), newIncrement(uuid.Nil, "second"))
+				requirePredecessorAborted(t, err, unknown.ID)
+			}
+			second := commitWrites(t, session, jubilee.PutValue("second", nil))
+			require.Empty(t, session.GetUnknownCommits())
+			first, err := cluster.Client.NewSession().GetOutcome(t.Context(), unknown.ID)
+			require.NoError(t, err)
+			require.Equal(t, expected, first.Outcome)
+			require.Less(t, first.Version, second.Version)
+			require.Equal(t, shouldCommit, readItem(t, session, "first").Exists)
 		}
-		second := commitWrites(t, session, jubilee.PutValue("second", nil))
-		require.Empty(t, session.GetUnknownCommits())
-		first, err := cluster.Client.NewSession().GetOutcome(t.Context(), unknown.ID)
-		require.NoError(t, err)
-		require.Equal(t, expected, first.Outcome)
-		require.Less(t, first.Version, second.Version)
-		require.Equal(t, shouldCommit, readItem(t, session, "first").Exists)
-	}
+	})
 }
 
 func TestRetryAfterUnknownOutcomeCommitsOnce(t *testing.T) {
 	t.Parallel()
-	for _, shouldCommit := range []bool{true, false} {
-		cluster := startCluster(t)
-		session := cluster.Client.NewSession()
-		cluster.InjectUnknownOutcome(shouldCommit)
-		result, err := session.Commit(newFaultContext(t), newIncrement(uuid.Nil, "key"))
-		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
-		_, err = session.Commit(t.Context(), newIncrement(result.ID, "key"))
-		require.NoError(t, err)
-		require.EqualValues(t, 1, readItem(t, session, "key").Counters["count"])
-		require.Empty(t, session.GetUnknownCommits())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		for _, shouldCommit := range []bool{true, false} {
+			cluster := startCluster(t)
+			session := cluster.Client.NewSession()
+			cluster.InjectUnknownOutcome(shouldCommit)
+			result, err := session.Commit(newFaultContext(t), newIncrement(uuid.Nil, "key"))
+			require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+			_, err = session.Commit(t.Context(), newIncrement(result.ID, "key"))
+			require.NoError(t, err)
+			require.EqualValues(t, 1, readItem(t, session, "key").Counters["count"])
+			require.Empty(t, session.GetUnknownCommits())
+		}
+	})
 }
 
 func TestCutOffShardAffectsOnlyItsTransactions(t *testing.T) {
 	t.Parallel()
-	const cutShard = 2
-	cluster := startCluster(t)
-	session := cluster.Client.NewSession()
-	cutKey, healthyKey := findKey(cluster, "cut", cutShard), findKey(cluster, "healthy", 0)
-	id := generateID(t, cluster, cutKey)
-	cluster.SetShardReachable(cutShard, false)
+	synctest.Test(t, func(t *testing.T) {
+		const cutShard = 2
+		cluster := startCluster(t)
+		session := cluster.Client.NewSession()
+		cutKey, healthyKey := findKey(cluster, "cut", cutShard), findKey(cluster, "healthy", 0)
+		id := generateID(t, cluster, cutKey)
+		cluster.SetShardReachable(cutShard, false)
 
-	// The status key is on the cut shard, so a version left on healthyKey would block it.
-	writes := []jubilee.Write{jubilee.PutValue(cutKey, nil), jubilee.PutValue(healthyKey, nil)}
-	_, err := session.Commit(newFaultContext(t), jubilee.CommitRequest{Writes: writes})
-	var shardError *jubilee.ShardError
-	require.ErrorAs(t, err, &shardError)
-	require.Equal(t, cutShard, shardError.Shard)
-	require.ErrorIs(t, err, jubilee.ErrNotCommitted)
-	require.False(t, readItem(t, session, healthyKey).Exists)
-	commitWrites(t, session, jubilee.PutValue(healthyKey, nil))
+		// The status key is on the cut shard, so a version left on healthyKey would block it.
+		writes := []jubilee.Write{jubilee.PutValue(cutKey, nil), jubilee.PutValue(healthyKey, nil)}
+		_, err := session.Commit(newFaultContext(t), jubilee.CommitRequest{Writes: writes})
+		var shardError *jubilee.ShardError
+		require.ErrorAs(t, err, &shardError)
+		require.Equal(t, cutShard, shardError.Shard)
+		require.ErrorIs(t, err, jubilee.ErrNotCommitted)
+		require.False(t, readItem(t, session, healthyKey).Exists)
+		commitWrites(t, session, jubilee.PutValue(healthyKey, nil))
 
-	_, err = session.Commit(newFaultContext(t), jubilee.CommitRequest{ID: id, Writes: writes})
-	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
-	require.True(t, readItem(t, session, healthyKey).Exists)
-	_, err = session.Commit(newFaultContext(t), newIncrement(uuid.Nil, healthyKey))
-	var unsettled *jubilee.UnsettledCommitError
-	require.ErrorAs(t, err, &unsettled)
-	require.Equal(t, id, unsettled.ID)
-	session.WaiveUnknownCommit(id)
-	commitWrites(t, session, jubilee.DeleteKey(healthyKey))
+		_, err = session.Commit(newFaultContext(t), jubilee.CommitRequest{ID: id, Writes: writes})
+		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+		require.True(t, readItem(t, session, healthyKey).Exists)
+		_, err = session.Commit(newFaultContext(t), newIncrement(uuid.Nil, healthyKey))
+		var unsettled *jubilee.UnsettledCommitError
+		require.ErrorAs(t, err, &unsettled)
+		require.Equal(t, id, unsettled.ID)
+		session.WaiveUnknownCommit(id)
+		commitWrites(t, session, jubilee.DeleteKey(healthyKey))
 
-	cluster.SetShardReachable(cutShard, true)
-	_, err = session.Commit(t.Context(), jubilee.CommitRequest{ID: id, Writes: writes})
-	require.NoError(t, err)
-	require.True(t, readItem(t, session, cutKey).Exists)
+		cluster.SetShardReachable(cutShard, true)
+		_, err = session.Commit(t.Context(), jubilee.CommitRequest{ID: id, Writes: writes})
+		require.NoError(t, err)
+		require.True(t, readItem(t, session, cutKey).Exists)
+	})
 }
 
 func TestBlockedKeyNamesTheStatusShard(t *testing.T) {
 	t.Parallel()
-	const statusShard = 3
-	cluster := startCluster(t)
-	key := findKey(cluster, "key", 1)
-	request := newIncrement(generateID(t, cluster, findKey(cluster, "home", statusShard)), key)
-	cluster.SetShardReachable(statusShard, false)
-	ctx := commitfault.AttachFault(newFaultContext(t), commitfault.Fault{AbandonAt: commitfault.AfterSomePrepares, PrepareCount: 1})
-	request.Writes = append(request.Writes, jubilee.DeleteKey(findKey(cluster, "unsent", 2)))
-	_, err := cluster.Client.NewSession().Commit(ctx, request)
-	require.ErrorIs(t, err, commitfault.ErrAbandoned)
+	synctest.Test(t, func(t *testing.T) {
+		const statusShard = 3
+		cluster := startCluster(t)
+		key := findKey(cluster, "key", 1)
+		request := newIncrement(generateID(t, cluster, findKey(cluster, "home", statusShard)), key)
+		cluster.SetShardReachable(statusShard, false)
+		ctx := commitfault.AttachFault(newFaultContext(t), commitfault.Fault{AbandonAt: commitfault.AfterSomePrepares, PrepareCount: 1})
+		request.Writes = append(request.Writes, jubilee.DeleteKey(findKey(cluster, "unsent", 2)))
+		_, err := cluster.Client.NewSession().Commit(ctx, request)
+		require.ErrorIs(t, err, commitfault.ErrAbandoned)
 
-	var shardError *jubilee.ShardError
-	require.Eventually(t, func() bool { // The Prepare may still be in flight.
-		_, err = cluster.Client.NewSession().Read(newFaultContext(t), jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
-		return err != nil
-	}, time.Minute, time.Millisecond)
-	require.ErrorAs(t, err, &shardError)
-	require.Equal(t, &jubilee.ShardError{Shard: statusShard, BlockedKey: key}, shardError)
+		var shardError *jubilee.ShardError
+		require.Eventually(t, func() bool { // The Prepare may still be in flight.
+			_, err = cluster.Client.NewSession().Read(newFaultContext(t), jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
+			return err != nil
+		}, time.Minute, time.Millisecond)
+		require.ErrorAs(t, err, &shardError)
+		require.Equal(t, &jubilee.ShardError{Shard: statusShard, BlockedKey: key}, shardError)
+	})
 }
 
 func TestAbandonedCommitIsAtomic(t *testing.T) {

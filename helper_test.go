@@ -13,8 +13,8 @@ import (
 	"jubilee.example/jubilee/jubileetest"
 )
 
-// faultTimeout is the deadline of calls that are expected to time out. It leaves a busy machine
-// time to reach the injected fault.
+// faultTimeout is the deadline of calls that are expected to time out. Their tests need synctest:
+// in real time, a call on a busy machine can expire before it reaches the injected fault.
 const faultTimeout = 2 * time.Second
 
 func startCluster(t testing.TB) *jubileetest.Cluster {

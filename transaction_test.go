@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -260,11 +261,13 @@ func TestClosureUnderCommittedIDSucceeds(t *testing.T) {
 
 func TestClosureIsNotRerunAfterUnknownOutcome(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
-	cluster.InjectUnknownOutcome(true)
-	err := runTransaction(newFaultContext(t), cluster.Client.NewSession(), incrementValue)
-	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
-	require.Equal(t, 1, decodeNumber(readItem(t, cluster.Client.NewSession(), "hot")))
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		cluster.InjectUnknownOutcome(true)
+		err := runTransaction(newFaultContext(t), cluster.Client.NewSession(), incrementValue)
+		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+		require.Equal(t, 1, decodeNumber(readItem(t, cluster.Client.NewSession(), "hot")))
+	})
 }
 
 func TestClosureMisuseCommitsNothing(t *testing.T) {

@@ -2,12 +2,18 @@ package kvtest
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/kv"
 )
+
+const smallReadInterval = 100 * time.Millisecond
 
 func (s *shardClient) formatLongKey(length int) string {
 	return s.prefix + strings.Repeat("k", length-len(s.prefix))
@@ -23,9 +29,27 @@ func (s *shardClient) newLargestBatch() []kv.Operation {
 	return operations
 }
 
+// startSmallReads reads an absent key every smallReadInterval, in place of an agent's lease traffic. A store may
+// extend the timeout of a large read only while its server answers other calls, as kv/adapter does.
+func (s *shardClient) startSmallReads() (stopReads func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for wait.ForDuration(ctx, smallReadInterval) == nil {
+			// It may time out behind a large reply. The caller records any violation.
+			_, _ = s.caller.submitBatch(s.config.Store, s.shard, kv.Batch{Operations: []kv.Operation{newGet(s.prefix + "absent")}})
+		}
+	})
+	return func() {
+		cancel()
+		reader.Wait()
+	}
+}
+
 func checkLargestRequests(s *shardClient) {
 	operations := s.newLargestBatch()
 	versions := s.mustApply(operations...)
+	defer s.startSmallReads()()
 	entries := s.scanAll(operations[0].Key, s.getPrefixEnd(), 1)
 	s.Equal(len(operations), len(entries), "number of scanned entries")
 	for index, operation := range operations {

@@ -68,9 +68,9 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 	// The clients outlast the last fault, which may pause them for all of --duration.
 	clientContext, stopClients := context.WithCancel(ctx)
 	cluster := r.injector.cluster
-	var workers sync.WaitGroup
+	var clients, workers sync.WaitGroup
 	for index := range r.flags.Clients {
-		workers.Go(func() { r.load.runClient(clientContext, index) })
+		clients.Go(func() { r.load.runClient(clientContext, index) })
 	}
 	if r.flags.Snapshots {
 		workers.Go(func() { r.runSnapshots(ctx, trafficContext) })
@@ -94,9 +94,14 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 		faultErr = r.injector.injectFaults(ctx, trafficContext, r.faultNames)
 	}
 	cancel()
-	stopClients()
 	workers.Wait()
-	return errors.Join(faultErr, rotationErr)
+	err := errors.Join(faultErr, rotationErr)
+	if err == nil {
+		err = r.load.waitForProgress(ctx)
+	}
+	stopClients()
+	clients.Wait()
+	return err
 }
 
 // runIdleTrials runs them, and the skew trials, after restarts of one and of all nodes, if the audit has started the cluster.

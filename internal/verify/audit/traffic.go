@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -304,6 +303,15 @@ func (t *traffic) readFinalState(ctx context.Context) error {
 	return t.checkProgress()
 }
 
+// waitForProgress waits until checkProgress passes. Only runClient may add calls to the history meanwhile.
+func (t *traffic) waitForProgress(ctx context.Context) error {
+	return waitUntil(ctx, func(context.Context) error {
+		t.pauseMutex.Lock()
+		defer t.pauseMutex.Unlock()
+		return t.checkProgress()
+	})
+}
+
 // checkProgress refuses a history in which a workload observed nothing, since it could not fail.
 func (t *traffic) checkProgress() error {
 	var hasSet, hasAccount, hasBoard bool
@@ -317,7 +325,7 @@ func (t *traffic) checkProgress() error {
 		hasBoard = hasBoard || c.Board != nil
 	}
 	if !hasSet || !hasAccount || !hasBoard {
-		return errors.New("a workload completed no read; increase --duration")
+		return fmt.Errorf("a workload completed no read: sets %t, accounts %t, boards %t", hasSet, hasAccount, hasBoard)
 	}
 	for name, hasSucceeded := range hasCommit {
 		if !hasSucceeded {

@@ -1,11 +1,13 @@
 package bench_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/bench"
@@ -22,26 +24,31 @@ func runScenario(t *testing.T, name string, configure func(*bench.Options)) *ben
 	return result.Scenario
 }
 
-// runCutShardScenario uses the phases without the fault as a control. If calls that the fault cannot affect fail
-// there, the host is too slow for the timeout, and the same transactions run again on a larger time scale.
-func runCutShardScenario(t *testing.T) (result *bench.ScenarioResult) {
-	for _, timeout := range []time.Duration{time.Second, 4 * time.Second, 16 * time.Second} {
-		result = runScenario(t, bench.ScenarioCutShard, func(options *bench.Options) {
-			options.Timeout, options.Duration, options.Rate = timeout, 6*timeout, options.Rate/timeout.Seconds()
-		})
-		before, after := result.Phases[0], result.Phases[2]
-		failedCount := before.Affected.FailedCount + before.Unaffected.FailedCount + after.Unaffected.FailedCount
-		if failedCount == 0 {
-			break
-		}
-		t.Logf("%d calls of the control phases failed with timeout %v", failedCount, timeout)
+// measureSlowdown returns the ratio of elapsed time to CPU time of a busy thread. It is 1 on an idle host.
+func measureSlowdown(t *testing.T) int {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	getCPUTime := func() time.Duration {
+		var value unix.Timespec
+		require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value))
+		return time.Duration(value.Nano())
 	}
-	return result
+	startTime, initialCPUTime := time.Now(), getCPUTime()
+	for {
+		if cpuTime := getCPUTime() - initialCPUTime; cpuTime >= 100*time.Millisecond {
+			return int(time.Since(startTime) / cpuTime)
+		}
+	}
 }
 
 func TestCutShardScenarioSeparatesAffectedTransactions(t *testing.T) {
 	t.Parallel()
-	result := runCutShardScenario(t)
+	// The scenario runs once, and no behavior of the cluster affects its time scale.
+	timeout := time.Duration(min(max(measureSlowdown(t)/2, 1), 16)) * time.Second
+	t.Logf("the timeout is %v", timeout)
+	result := runScenario(t, bench.ScenarioCutShard, func(options *bench.Options) {
+		options.Timeout, options.Duration, options.Rate = timeout, 6*timeout, options.Rate/timeout.Seconds()
+	})
 	during := result.Phases[1]
 	assert.Equal(t, []int{1}, result.AffectedShards)
 	assert.Positive(t, during.Affected.FailedCount)
