@@ -13,7 +13,7 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-const smallReadInterval = 100 * time.Millisecond
+const smallReadInterval = 200 * time.Millisecond
 
 func (s *shardClient) formatLongKey(length int) string {
 	return s.prefix + strings.Repeat("k", length-len(s.prefix))

@@ -34,6 +34,8 @@ type attemptState struct {
 	// reviewNumber is the serial number of the entry in reviewQueue.
 	reviewNumber int
 	isEnded      bool
+	// isSingleShard reports that the attempt is known to write only this shard, which is also its status shard.
+	isSingleShard bool
 	// timeoutExtension is that of the agent when the attempt arrived.
 	timeoutExtension time.Duration
 	// holdTime is the least time for which the attempt is not aborted after a reply or a Renewal (Q10).

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 // The review of attempts (G1) is due while the task of the second Prepare has not run yet.
@@ -15,4 +17,23 @@ func TestPrepareBehindOtherTasksKeepsItsAttempt(t *testing.T) {
 	h.runUntilIdle()
 	require.Len(t, h.listReceivers("prepared"), 2, "events %q", h.events)
 	h.requireCleanup(t)
+}
+
+// The status record, which lists the written shards, leaves the cache after HistoryRetention.
+func TestSingleShardWriteKeepsItsTurnAfterALongWaitForCapacity(t *testing.T) {
+	for _, isBeginFinished := range []bool{false, true} {
+		h := newHarness(func(config *Config) { config.MaxKeyVersions = 1 })
+		t1.sendPrepare(setField("a"), func(r *message.PrepareRequest) { r.HoldMs = 4000 }).run(h)
+		attempt := newLocalAttempt(1)
+		if h.queueMessage(t2, newBegin(&message.BeginRequest{Attempt: attempt, WrittenShards: []uint32{0}})); isBeginFinished {
+			h.runUntilIdle()
+		}
+		t2.sendPrepare(setField("b"), func(r *message.PrepareRequest) { r.Attempt = attempt }).run(h)
+		t3.sendPrepare(setField("c")).run(h)
+		t4.sendPrepare(setField("d")).run(h)
+		h.advanceTime(h.agent.config.HistoryRetention * 3 / 2)
+		h.events = nil
+		t1.sendRetraction().run(h)
+		require.Equal(t, []transaction{t2}, h.listReceivers("prepared"), "isBeginFinished %t, events %q", isBeginFinished, h.events)
+	}
 }

@@ -26,7 +26,8 @@ func (r *prepareRequest) refuseStalePrepare() bool {
 	}
 	for index := range r.keys {
 		p, k := &r.keys[index], r.keys[index].key
-		if p.isQueued && (p.capacityState == capacityOffered && len(k.capacityWaiters) > 0 || p.isUpdate() && k.indexes[prepareLocks].hasConflictingUpdate(&p.lock)) {
+		yieldsCapacity := p.capacityState == capacityOffered && len(k.capacityWaiters) > 0 && !r.attempt.isSingleShard
+		if p.isQueued && (yieldsCapacity || p.isUpdate() && k.indexes[prepareLocks].hasConflictingUpdate(&p.lock)) {
 			a.countPath(pathRequestTimeout)
 			k.backlogEndsAt = a.getRecoveryTime()
 			r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
@@ -40,6 +41,13 @@ func (r *prepareRequest) refuseStalePrepare() bool {
 func (a *Agent) isOnlyWrittenShard(attempt *attemptState) bool {
 	status := a.findStatus(attempt.ID)
 	return status != nil && slices.Equal(status.record.GetWrittenShards(), []uint32{uint32(a.config.Shard)})
+}
+
+// recordSingleShard keeps the result of isOnlyWrittenShard beyond the eviction of the status record. attempt may be nil.
+func (a *Agent) recordSingleShard(attempt *attemptState) {
+	if attempt != nil && a.isOnlyWrittenShard(attempt) {
+		attempt.isSingleShard = true
+	}
 }
 
 // shouldRefuseWait reports whether the queue of the key is closed to p. It is open to a transaction

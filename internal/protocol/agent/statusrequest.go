@@ -143,6 +143,9 @@ func (r *beginRequest) examineRecord() {
 	case futureFailure != nil:
 		r.finishWithFailure(futureFailure)
 	case status.isPending(r.attempt) && status.record.Epoch == a.getEpoch():
+		if len(r.body.WrittenShards) == 1 {
+			a.recordSingleShard(a.findAttempt(r.attempt))
+		}
 		r.sendOutcome(outcome) // This guarantees nothing: the commit CAS validates it.
 	default:
 		next := newStatusRecord(record.Status_PENDING, r.attempt)

@@ -44,7 +44,7 @@ func measureSlowdown(t *testing.T) int {
 func TestCutShardScenarioSeparatesAffectedTransactions(t *testing.T) {
 	t.Parallel()
 	// The scenario runs once, and no behavior of the cluster affects its time scale.
-	timeout := time.Duration(min(max(measureSlowdown(t)/2, 1), 16)) * time.Second
+	timeout := time.Duration(min(max(measureSlowdown(t)/4, 1), 16)) * time.Second
 	t.Logf("the timeout is %v", timeout)
 	result := runScenario(t, bench.ScenarioCutShard, func(options *bench.Options) {
 		options.Timeout, options.Duration, options.Rate = timeout, 6*timeout, options.Rate/timeout.Seconds()
