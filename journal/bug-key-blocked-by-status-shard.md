@@ -11,4 +11,6 @@ Every running process outside S has received the same messages in both. A read o
 More copies of the outcome before the acknowledgment only enlarge the set that has to be cut off, unless they include every written shard. Even then the cut can follow the CAS directly: a session
 that has read T's write on S must then see it in K, and one that has read S after an abort must not.
 
+[A review](impossibility-review.md) names a part that was not tried.
+
 Other keys, other fields, and a key that a later write has replaced are served (rule G9). `TestKeyIsReadableWhileTheStatusShardOfItsWriteIsCutOff` is expected to fail.

@@ -12,6 +12,7 @@ A model found it among the manual's limits, and showed it in the simulation. Rec
 The simulation found two gaps in the first version: two followers that had exchanged no report counted nothing, and a peer that had restarted was taken for a duplicate.
 
 **Cost.** Three integers per frame, and one frame per 0.9 s between followers. An append that a later frame overtakes is dropped, and sent again.
+With 30% of the messages reordered by a fault hook, three nodes on a busy host committed 31 to 63% less, in six pairs of runs. No call failed.
 
 **What no node can detect.**
 

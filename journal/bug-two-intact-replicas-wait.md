@@ -1,6 +1,6 @@
 # A shard can need an operator although two replicas are intact
 
-State: impossible.
+State: open after an attempt.
 
 A model found it among the manual's limits. No write is lost and no answer is wrong: the shard waits for its third node or for `accept-loss`.
 In each case the two running nodes observe the same in a second execution, in which serving would lose a write that is kept today.
@@ -14,5 +14,6 @@ In each case the two running nodes observe the same in a second execution, in wh
 **Attempt.** I let a [sync record](bug-old-disk-and-second-loss.md) replace the third voter's report in the first case. It served the old value in `TestSyncRecordDoesNotReplaceTheReportOfAThirdVoter`:
 a node that returns to its former machine, or to a snapshot of it, has a record that matches its old disk. One rollback would then lose writes, so I did not keep it.
 The third case could trust only a C that has never restarted. A snapshot of its memory defeats that too; I did not build it.
+[A review](impossibility-review.md) found the argument for that case circular, so it may be fixable.
 
 `TestVoterAndDemotedReplicaResumeWithoutAnOperator` is expected to fail.

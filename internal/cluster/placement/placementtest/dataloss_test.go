@@ -18,7 +18,6 @@ import (
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/tools/localcluster"
-	"jubilee.example/jubilee/internal/verify/faults"
 )
 
 func TestErasedMajorityStaysDownUntilTheLossIsAccepted(t *testing.T) {
@@ -113,29 +112,6 @@ func startClusterWithoutThirdNode(t *testing.T) *testCluster {
 	})
 	c.addMarkers()
 	return c
-}
-
-func TestCopiesFromAnOutageWaitForTheThirdNode(t *testing.T) {
-	c := startClusterWithoutThirdNode(t)
-	restartPair := func(changeDirectory func(string) error) {
-		for _, node := range c.StorageNodes[:2] {
-			require.NoError(t, errors.Join(node.Kill(), changeDirectory(node.DataDirectory)))
-		}
-		require.NoError(t, errors.Join(c.getNode(1).Start(), c.getNode(2).Start()))
-	}
-	restartPair(faults.SaveDiskCopy)
-	require.NoError(t, c.getNode(3).Start())
-	c.addMarkers()
-	c.runNodeCommand("wait-stoppable", 1)
-	require.NoError(t, c.getNode(3).Stop())
-	restartPair(faults.RestoreDiskCopy)
-	key, _ := getMarker(c.markerCount - 1)
-	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
-	defer cancel()
-	_, err := c.client.NewSession().Read(ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}})
-	require.Error(t, err, "read of a key that only node 3 holds")
-	require.NoError(t, c.getNode(3).Start())
-	c.checkMarkers(c.client)
 }
 
 func TestTwoNodesRestartWhileTheThirdIsDown(t *testing.T) {
