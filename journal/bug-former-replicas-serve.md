@@ -7,5 +7,5 @@ State: open after an attempt.
 - **Narrowed.** Nodes now state their table version when they connect, so one connection to any current node ends the stale group at once.
 - **Fixed part.** A client [refuses a configuration older than one in its replies or its table](bug-cluster-copy-accepted.md). `TestClientRefusesAnOlderStateOfAShard` and `TestClientRefusesAConfigurationOlderThanItsTable` check that.
 - **Without a reboot.** A deleted replica now keeps its last sync record, so A and B both know that their disks are old, and the group stays down. That costs 40 bytes of memory per deleted replica. `TestStaleGroupWithSyncRecordsDoesNotServe` checks it.
-- **What remains.** A new client that reaches only these nodes. After a reboot of A and B, the two runs above cannot be told apart. If only one of them reboots, the other looks like the single old disk that a shard must survive.
+- **What remains.** A new client that reaches only these nodes. After a reboot of A and B, the two runs above cannot be told apart. If only one of them reboots, the other's [recorded commit index](bug-sync-record-proves-loss-but-shard-serves.md) keeps the group down.
 - **Test.** `TestStaleGroupWithoutATombstoneDoesNotServe` is expected to fail.

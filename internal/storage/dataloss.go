@@ -37,6 +37,22 @@ func (r *replica) getRollbackFloor() position {
 
 func (r *replica) isRolledBack() bool { return r.getRollbackFloor() != position{} }
 
+// getLostCommitIndex returns the commit index of the sync record that has proved the disk old, or zero.
+func (r *replica) getLostCommitIndex() uint64 {
+	if !r.isRolledBack() {
+		return 0
+	}
+	return r.recovery.recordedCommitIndex
+}
+
+// isRecordedCommitMissing reports whether a sync record has a commit that no voter's log reaches. It requires the reports of all voters.
+// Each is later than that commit, because its sender has accepted the incarnation that read the record.
+func (r *replica) isRecordedCommitMissing() bool {
+	lastIndex := r.getLatestVoterLog().Index
+	return r.getLostCommitIndex() > lastIndex ||
+		slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter && peer.report.GetLostCommitIndex() > lastIndex })
+}
+
 // hasLostLaterHistory reports whether the replica has synced an entry of a history that no voter knows, given their highest term.
 // A history raises the term by at least minForcedGenerationStep, and recordMemoryRollback by half of that.
 func (r *replica) hasLostLaterHistory(highestTerm uint64) bool {

@@ -45,6 +45,8 @@ type recovery struct {
 	rebuildFloor position
 	// rollbackFloor is set if a sync record has proved the disk old. No committed entry that the replica has acknowledged is beyond it.
 	rollbackFloor position
+	// recordedCommitIndex is the commitIndex of that record.
+	recordedCommitIndex uint64
 	// consultedNodes lists the non-members that have reported to know no later configuration.
 	consultedNodes []NodeID
 }
@@ -103,7 +105,7 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
 		RequestedEntry: encodePosition(position{Index: requestedIndex, Term: requestedTerm}),
 		RollbackFloor:  encodePosition(r.getRollbackFloor()), AnnouncedCommit: encodePosition(r.announcedCommit),
-		LedTerm: r.ledTerm, VerifiedSample: request.LogSample.GetPosition(),
+		LedTerm: r.ledTerm, VerifiedSample: request.LogSample.GetPosition(), LostCommitIndex: r.getLostCommitIndex(),
 	})
 }
 
@@ -236,7 +238,7 @@ func (r *replica) evaluateReports() {
 		r.incarnation.shouldRetainDamagedState = true
 	}
 	hasData := floor.Index > 0 || r.log.last.Index > 0
-	if r.detectLostCommit(floor) || r.detectAnnouncedLoss() || (hasData && (r.hasIncompleteQuorum() || r.hasLostLaterHistory(term))) {
+	if r.detectLostCommit(floor) || r.detectAnnouncedLoss() || (hasData && (r.hasIncompleteQuorum() || r.isRecordedCommitMissing() || r.hasLostLaterHistory(term))) {
 		// A replica that has joined keeps its floor. It requests no further reports, so its result would go stale.
 		r.recovery.isQuorumIncomplete = r.raft == nil
 		r.recovery.isAwaitingBootstrap = r.raft == nil && !isAnyDamaged && r.areAllLogsEmpty() && !r.mayHaveMovedAway()

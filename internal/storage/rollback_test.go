@@ -3,6 +3,7 @@ package storage
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -252,5 +253,28 @@ func TestOldCopyDoesNotRejoinAnAbandonedHistory(t *testing.T) {
 		require.Empty(t, c.listServedValues())
 		c.startNodes(nodeC)
 		c.requireValue("new", c.ids...)
+	})
+}
+
+// Only node A, whose disk is empty, keeps its sync record. The record of a write has the commit index of the previous one.
+func TestOneSyncRecordRevealsACommitThatAllDisksLack(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		oldCopy := c.copyDisk(nodeB)
+		c.crashNode(nodeC)
+		c.writeValue("new", nodeA)
+		c.writeValue("newest", nodeA)
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		currentCopy := c.copyDisk(nodeB)
+		c.machines[nodeB].memory = vfs.NewCrashableMem()
+		c.startNode(nodeA, newDisk())
+		c.startNode(nodeB, oldCopy)
+		c.startNodes(nodeC)
+		require.Empty(t, c.listServedValues())
+		c.restartNode(c.ids...)
+		require.Empty(t, c.listServedValues())
+		c.crashNode(nodeB)
+		c.startNode(nodeB, currentCopy)
+		c.requireValue("newest", c.ids...)
 	})
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -51,7 +52,7 @@ func TestStaleGroupDoesNotServe(t *testing.T) {
 }
 
 // startStaleGroupWithoutATombstone starts A and B with copies from before both moves, and C, which was dead during them.
-func startStaleGroupWithoutATombstone(t *testing.T, shouldReboot bool) *cluster {
+func startStaleGroupWithoutATombstone(t *testing.T, rebootedNodes ...NodeID) *cluster {
 	c := startMoveCluster(t, 5)
 	c.requireEqualReplicas()
 	oldImages := map[NodeID]faultfs.Image{nodeA: c.machines[nodeA].disk.TakeImage(), nodeB: c.machines[nodeB].disk.TakeImage()}
@@ -62,7 +63,7 @@ func startStaleGroupWithoutATombstone(t *testing.T, shouldReboot bool) *cluster 
 	c.restartNode(nodeB) // Its sync record must outlast a start without the replica.
 	for id, image := range oldImages {
 		c.crashNodes(faultfs.DropUnsynced, id)
-		if c.machines[id].disk.Restore(image); shouldReboot {
+		if c.machines[id].disk.Restore(image); slices.Contains(rebootedNodes, id) {
 			c.machines[id].memory = vfs.NewCrashableMem()
 		}
 	}
@@ -73,16 +74,20 @@ func startStaleGroupWithoutATombstone(t *testing.T, shouldReboot bool) *cluster 
 }
 
 func TestStaleGroupWithSyncRecordsDoesNotServe(t *testing.T) {
-	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startStaleGroupWithoutATombstone(t, false)
-		require.Empty(t, c.listServedValues())
-		c.requireRecovery("new")
-	})
+	for _, rebootedNodes := range [][]NodeID{nil, {nodeA}, {nodeB}} {
+		t.Run(fmt.Sprint("rebooted ", rebootedNodes), func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startStaleGroupWithoutATombstone(t, rebootedNodes...)
+				require.Empty(t, c.listServedValues())
+				c.requireRecovery("new")
+			})
+		})
+	}
 }
 
 func TestStaleGroupWithoutATombstoneDoesNotServe(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		startStaleGroupWithoutATombstone(t, true).expectStaleValue("former-replicas-serve")
+		startStaleGroupWithoutATombstone(t, nodeA, nodeB).expectStaleValue("former-replicas-serve")
 	})
 }
 

@@ -21,6 +21,8 @@ import (
 type syncRecord struct {
 	generation, term uint64
 	last             position
+	// commitIndex is a lower bound of the shard's commit index.
+	commitIndex uint64
 	// isDetectionOnly means that the record can prove a disk old, but never current.
 	isDetectionOnly bool
 }
@@ -31,6 +33,8 @@ const (
 	syncRecordBytes = 5 * 8
 	// detectionOnlyFlag is a bit of the field that holds the shard.
 	detectionOnlyFlag = 1 << 32
+	// commitIndexFlag is a bit of the number of records. It means that a commitIndex follows each one, as it does since format version 5.
+	commitIndexFlag = 1 << 32
 )
 
 // newSyncRecord describes the log with all updates so far. Only one of two voters needs a proof that its disk is current, and
@@ -40,6 +44,7 @@ func (r *replica) newSyncRecord() syncRecord {
 		return syncRecord{}
 	}
 	record := syncRecord{generation: r.configuration.Generation, term: r.log.term, last: cmp.Or(r.getRollbackFloor(), r.log.last)}
+	record.commitIndex = max(r.getCommitIndex(), r.getLostCommitIndex())
 	hasReachedFloor := r.recovery.isCaughtUp || (r.raft != nil && comparePositions(r.log.last, r.recovery.floor) >= 0)
 	record.isDetectionOnly = !r.isVoter || !hasTwoVoters(r.configuration) || (!hasReachedFloor && !r.recovery.isDiskCurrent)
 	return record
@@ -53,8 +58,8 @@ func (r *replica) verifyDisk(record syncRecord) {
 		// One of two voters records its vote before any entry of that term. So a later entry was written on another machine.
 		isRecordCurrent := !record.isDetectionOnly && record.generation >= c.HistoryId && r.log.last.Term <= record.term
 		r.recovery.isDiskCurrent = isRecordCurrent && c.Generation >= record.generation && r.log.term >= record.term
-	case comparePositions(r.recovery.rollbackFloor, record.last) < 0:
-		r.recovery.rollbackFloor = record.last
+	case comparePositions(r.recovery.rollbackFloor, record.last) <= 0:
+		r.recovery.rollbackFloor, r.recovery.recordedCommitIndex = record.last, record.commitIndex
 	}
 }
 
@@ -135,16 +140,24 @@ func (f *syncRecordFile) readRecords() map[uint32]syncRecord {
 		return nil
 	}
 	getField := func(offset, index int) uint64 { return binary.LittleEndian.Uint64(data[offset+8*index:]) }
-	sizeBytes := syncHeaderBytes + int(min(getField(0, 1), uint64(len(data))))*syncRecordBytes
+	recordBytes, hasCommitIndexes := syncRecordBytes, getField(0, 1)&commitIndexFlag != 0
+	if hasCommitIndexes {
+		recordBytes += 8
+	}
+	sizeBytes := syncHeaderBytes + int(min(getField(0, 1)&^commitIndexFlag, uint64(len(data))))*recordBytes
 	if sizeBytes > len(data) || getField(0, 0) != f.checksumSeed^xxhash.Sum64(data[8:sizeBytes]) {
 		return nil
 	}
 	records := map[uint32]syncRecord{}
-	for offset := syncHeaderBytes; offset < sizeBytes; offset += syncRecordBytes {
-		records[uint32(getField(offset, 0))] = syncRecord{
+	for offset := syncHeaderBytes; offset < sizeBytes; offset += recordBytes {
+		record := syncRecord{
 			generation: getField(offset, 1), term: getField(offset, 2), last: position{Term: getField(offset, 3), Index: getField(offset, 4)},
 			isDetectionOnly: getField(offset, 0)&detectionOnlyFlag != 0,
 		}
+		if hasCommitIndexes {
+			record.commitIndex = getField(offset, 5)
+		}
+		records[uint32(getField(offset, 0))] = record
 	}
 	return records
 }
@@ -187,13 +200,13 @@ func (f *syncRecordFile) saveRecords() error {
 }
 
 func (f *syncRecordFile) writeRecords() (err error) {
-	data := binary.LittleEndian.AppendUint64(append(f.buffer[:0], make([]byte, 8)...), uint64(len(f.records)))
+	data := binary.LittleEndian.AppendUint64(append(f.buffer[:0], make([]byte, 8)...), uint64(len(f.records))|commitIndexFlag)
 	for shard, record := range f.records {
 		shardField := uint64(shard)
 		if record.isDetectionOnly {
 			shardField |= detectionOnlyFlag
 		}
-		for _, field := range [...]uint64{shardField, record.generation, record.term, record.last.Term, record.last.Index} {
+		for _, field := range [...]uint64{shardField, record.generation, record.term, record.last.Term, record.last.Index, record.commitIndex} {
 			data = binary.LittleEndian.AppendUint64(data, field)
 		}
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"testing"
@@ -129,8 +130,8 @@ func TestRollbackOfBothVotersDuringADemotionIsReported(t *testing.T) {
 func TestDiskWithAnEarlierTermOrGenerationIsNotCurrent(t *testing.T) {
 	last := position{Term: 3, Index: 10}
 	for record, expected := range map[syncRecord]bool{
-		{2, 3, last, false}: true, {2, 4, last, false}: false, {3, 3, last, false}: false, {}: false,
-		{2, 3, last, true}: false, {2, 2, position{Term: 2, Index: 9}, false}: false,
+		{2, 3, last, 0, false}: true, {2, 4, last, 0, false}: false, {3, 3, last, 0, false}: false, {}: false,
+		{2, 3, last, 0, true}: false, {2, 2, position{Term: 2, Index: 9}, 0, false}: false,
 	} {
 		r := &replica{configuration: &configuration{Generation: 2}, log: &replicaLog{term: 3, last: last}}
 		r.verifyDisk(record)
@@ -231,9 +232,11 @@ func (s *simulation) crashWithVersion4Records() {
 	files := []*syncRecordFile{s.nodes[0].incarnation.syncRecords, s.nodes[1].incarnation.syncRecords}
 	s.crashNodes(s.nodes...)
 	for _, f := range files {
-		f.checksumSeed = xxhash.Sum64String("/data")
-		require.NoError(s.t, f.writeRecords())
-		f.closeFile()
+		record := f.records[0]
+		body, err := binary.Append(nil, binary.LittleEndian, []uint64{1, 0, record.generation, record.term, record.last.Term, record.last.Index})
+		require.NoError(s.t, err)
+		checksum := binary.LittleEndian.AppendUint64(nil, xxhash.Sum64String("/data")^xxhash.Sum64(body))
+		require.NoError(s.t, writeFile(f.config.RuntimeFS, f.path, slices.Concat(checksum, body)))
 	}
 }
 

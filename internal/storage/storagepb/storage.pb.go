@@ -1180,8 +1180,10 @@ type StateReport struct {
 	LedTerm uint64 `protobuf:"varint,15,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
 	// The position of the request's log_sample.
 	VerifiedSample *LogPosition `protobuf:"bytes,16,opt,name=verified_sample,json=verifiedSample,proto3" json:"verified_sample,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The commit index in the sync record from which rollback_floor was taken, or 0.
+	LostCommitIndex uint64 `protobuf:"varint,17,opt,name=lost_commit_index,json=lostCommitIndex,proto3" json:"lost_commit_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
@@ -1324,6 +1326,13 @@ func (x *StateReport) GetVerifiedSample() *LogPosition {
 		return x.VerifiedSample
 	}
 	return nil
+}
+
+func (x *StateReport) GetLostCommitIndex() uint64 {
+	if x != nil {
+		return x.LostCommitIndex
+	}
+	return 0
 }
 
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
@@ -1707,7 +1716,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"log_sample\x18\b \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\"d\n" +
 	"\tLogSample\x12;\n" +
 	"\bposition\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xe5\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x91\x06\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1729,7 +1738,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0erollback_floor\x18\r \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12J\n" +
 	"\x10announced_commit\x18\x0e \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0fannouncedCommit\x12\x19\n" +
 	"\bled_term\x18\x0f \x01(\x04R\aledTerm\x12H\n" +
-	"\x0fverified_sample\x18\x10 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0everifiedSample\"\xfc\x02\n" +
+	"\x0fverified_sample\x18\x10 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0everifiedSample\x12*\n" +
+	"\x11lost_commit_index\x18\x11 \x01(\x04R\x0flostCommitIndex\"\xfc\x02\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +

@@ -1094,6 +1094,13 @@ func (m *StateReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostCommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostCommitIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.VerifiedSample != nil {
 		size, err := m.VerifiedSample.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1953,6 +1960,9 @@ func (m *StateReport) SizeVT() (n int) {
 	if m.VerifiedSample != nil {
 		l = m.VerifiedSample.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostCommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostCommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5298,6 +5308,25 @@ func (m *StateReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCommitIndex", wireType)
+			}
+			m.LostCommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostCommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
