@@ -8,7 +8,7 @@ On real processes, 101 reads in 12 s showed a removed member after a PostgreSQL 
 
 Versions are not ordered, so nothing told an older state from a newer one.
 
-Every case but those under "What cannot be detected" is fixed.
+Every case but those under "What cannot be detected", and [one after more than 16 terms](bug-first-agent-hides-store-rollback.md), is fixed.
 
 ## Fix
 

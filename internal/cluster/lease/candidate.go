@@ -172,6 +172,8 @@ func (c *Candidate) isLeaseAvailable() bool {
 func (c *Candidate) newAcquisition() leaseRecord {
 	acquired := c.record
 	acquired.Holder, acquired.Incarnation, acquired.Term = c.config.NodeID, c.config.Incarnation, acquired.Term+1
+	copy(acquired.EndedTerms[1:], c.record.EndedTerms[:])
+	acquired.EndedTerms[0] = endedTerm{uint32(c.record.Incarnation), c.record.WriteCount}
 	return acquired
 }
 
@@ -220,7 +222,8 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	if next.IsHalted {
 		next.HistoryID = max(next.HistoryID+1, uint64(startTime.UnixMilli()))
 	}
-	next.leaseExtension = leaseExtension{WriteCount: next.WriteCount + 1, WritePolls: c.writePolls, HistoryID: next.HistoryID}
+	next.WriteCount, next.WritePolls, next.IsHalted = next.WriteCount+1, c.writePolls, false
+	next.RankWriteCounts[c.config.Rank]++
 	if !c.isHolder() { // The store is as slow for the successor.
 		next.WritePolls = c.record.WritePolls
 	}

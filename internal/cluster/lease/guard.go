@@ -16,8 +16,11 @@ import (
 // errDiverged ends the service of a process for good. journal/bug-outside-store-rollback-undetected.md has the argument.
 var errDiverged = errors.New("the store has lost acknowledged writes, or the agents use different copies of it")
 
-// position is a point in the history of one lease. In one history, Term and WriteCount never decrease, and a Term has one Incarnation.
-type position struct{ Term, Incarnation, WriteCount, HistoryID uint64 }
+// position is a point in the history of one lease. In one history, Term and the counts never decrease, and a Term has one Incarnation.
+type position struct {
+	Term, Incarnation, WriteCount, HistoryID uint64
+	RankWriteCounts                          rankWriteCounts
+}
 
 // shardHistory is what this process knows of one lease.
 type shardHistory struct {
@@ -76,14 +79,48 @@ func (g *GuardedStore) getPositions(shard int) (observed, floor position) {
 	return history.observed, history.floor
 }
 
+// getPositionToSave returns the floor, unless that would replace a saved position which no record has been compared with.
+func (g *GuardedStore) getPositionToSave(shard int) position {
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	floor, saved := history.floor, history.saved
+	if history.isObserved || saved.Term == 0 || floor.HistoryID > saved.HistoryID ||
+		floor.Incarnation == saved.Incarnation && floor.WriteCount >= saved.WriteCount {
+		return floor
+	}
+	return saved
+}
+
 // mergePosition advances known to other.
 func (g *GuardedStore) mergePosition(shard int, known *position, other position) {
 	if other.Term > known.Term {
 		known.Term, known.Incarnation = other.Term, other.Incarnation
 	} else if other.Term == known.Term && other.Incarnation != known.Incarnation {
-		g.haltService(fmt.Errorf("two processes have acquired term %d of the lease of shard %d", other.Term, shard))
+		g.haltService(newDuplicateTermError(shard, other.Term))
 	}
 	known.WriteCount, known.HistoryID = max(known.WriteCount, other.WriteCount), max(known.HistoryID, other.HistoryID)
+	for rank, count := range other.RankWriteCounts {
+		known.RankWriteCounts[rank] = max(known.RankWriteCounts[rank], count)
+	}
+}
+
+// verifyEndedTerm halts if current shows that the term of known had another process, or ended before known.
+func (g *GuardedStore) verifyEndedTerm(shard int, known position, current *leaseRecord) {
+	if known.Term >= current.Term || current.Term-known.Term > endedTermCount {
+		return
+	}
+	switch ended := current.EndedTerms[current.Term-1-known.Term]; {
+	case ended == endedTerm{}:
+	case ended.Incarnation != uint32(known.Incarnation):
+		g.haltService(newDuplicateTermError(shard, known.Term))
+	case ended.WriteCount < known.WriteCount:
+		g.haltService(fmt.Errorf("term %d of the lease of shard %d ended at write count %d, but had reached %d", known.Term, shard, ended.WriteCount, known.WriteCount))
+	}
+}
+
+func newDuplicateTermError(shard int, term uint64) error {
+	return fmt.Errorf("two processes have acquired term %d of the lease of shard %d", term, shard)
 }
 
 // raiseFloor records what another agent node has observed.
@@ -99,16 +136,24 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
-	reached := position{current.Term, current.Incarnation, current.WriteCount, current.HistoryID}
+	reached := position{current.Term, current.Incarnation, current.WriteCount, current.HistoryID, current.RankWriteCounts}
 	if saved := history.saved; current.HistoryID <= saved.HistoryID {
 		g.mergePosition(shard, &floor, saved)
 		g.mergePosition(shard, &saved, reached) // Compares the incarnations.
+		g.verifyEndedTerm(shard, history.saved, &current)
 	}
 	if current.Term < floor.Term || current.WriteCount < floor.WriteCount {
 		g.haltService(fmt.Errorf("the lease of shard %d has term %d and write count %d, but had %d and %d", shard, current.Term, current.WriteCount, floor.Term, floor.WriteCount))
 	} else if current.IsHalted && history.isObserved && current.WriteCount > history.observed.WriteCount {
 		g.haltService(fmt.Errorf("another running agent node has marked the lease of shard %d", shard))
 	}
+	for rank, count := range current.RankWriteCounts {
+		if count < floor.RankWriteCounts[rank] {
+			g.haltService(fmt.Errorf("the lease of shard %d has %d writes by its candidate of rank %d, but had %d", shard, count, rank, floor.RankWriteCounts[rank]))
+		}
+	}
+	g.verifyEndedTerm(shard, floor, &current)
+	g.verifyEndedTerm(shard, history.observed, &current) // A report may have replaced its term in floor.
 	g.mergePosition(shard, &history.floor, reached)
 	if err := g.getHaltCause(); err != nil {
 		return err

@@ -215,7 +215,11 @@ func TestRecordsOfEveryFormatAreRead(t *testing.T) {
 	cluster := newCluster()
 	cluster.ClusterID = "01234567-89ab-4def-8123-456789abcdef"
 	const common = "0123456789ab4def8123456789abcdef 00000000 00000001 00000002 0000000000000007 0000000000000005"
-	for encoded, expected := range map[string]leaseExtension{"01" + common: {}, "02" + common + "0000000000000009 03 01 0000000000000004": {9, 3, true, 4}} {
+	extension := "0000000000000009 03 01 0000000000000004 0000000000000006 0000000000000002 0000000000000000 00000008 0000000000000006" + strings.Repeat("00", 15*12)
+	for encoded, expected := range map[string]leaseExtension{
+		"01" + common:             {},
+		"02" + common + extension: {9, 3, true, 4, rankWriteCounts{6, 2}, [endedTermCount]endedTerm{{8, 6}}},
+	} {
 		value, err := hex.DecodeString(strings.ReplaceAll(encoded, " ", ""))
 		require.NoError(t, err)
 		decoded, err := decodeRecord(cluster, 0, kv.Result{Version: 1, Value: value})

@@ -26,6 +26,8 @@ const (
 	formatVersion = 2
 	// maxConcurrentShards bounds the requests of CreateCluster and VerifyStore.
 	maxConcurrentShards = 256
+	// endedTermCount bounds the size of the record, which every batch of an agent reads.
+	endedTermCount = 16
 )
 
 // ErrWrongStore means that a shard of the store does not hold that shard of this cluster.
@@ -54,6 +56,19 @@ type leaseExtension struct {
 	IsHalted bool
 	// HistoryID increases, to the time in Unix milliseconds, when a halted lease is acquired. That accepts a loss.
 	HistoryID uint64
+	// RankWriteCounts is a version vector: the writes of one candidate cannot replace the lost ones of another.
+	RankWriteCounts rankWriteCounts
+	// EndedTerms[i] describes term Term-1-i. It is zero if that term ended in format version 1.
+	EndedTerms [endedTermCount]endedTerm
+}
+
+// rankWriteCounts counts the acquisitions and renewals by Config.Rank.
+type rankWriteCounts [3]uint64
+
+// endedTerm holds the low 32 bits of the Incarnation of a term, and its last WriteCount.
+type endedTerm struct {
+	Incarnation uint32
+	WriteCount  uint64
 }
 
 func (r leaseRecord) newSwap(expected kv.Version) kv.Operation {

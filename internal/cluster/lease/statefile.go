@@ -64,11 +64,7 @@ func (f *StateFile) Run(ctx context.Context) {
 func (f *StateFile) savePositions() error {
 	saved := savedState{ClusterID: f.guard.cluster.ClusterID, Positions: map[int]position{}}
 	for shard := range f.guard.histories {
-		_, floor := f.guard.getPositions(shard)
-		if previous := f.guard.histories[shard].saved; floor.HistoryID <= previous.HistoryID && floor.WriteCount < previous.WriteCount {
-			floor = previous
-		}
-		if floor.Term > 0 && f.guard.getHaltCause() == nil {
+		if floor := f.guard.getPositionToSave(shard); floor.Term > 0 && f.guard.getHaltCause() == nil {
 			saved.Positions[shard] = floor
 		}
 	}

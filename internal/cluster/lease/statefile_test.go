@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv/memory"
 )
 
@@ -57,5 +59,82 @@ func TestAgentThatMissedAnAcceptedLossRaisesNoAlarm(t *testing.T) {
 		nodes[2].isCutOff.Store(false)
 		nodes[2].isPartitioned.Store(false)
 		requireHolders(t, nodes, 15*time.Second, 1)
+	})
+}
+
+// restartOneNodeEarly returns the store to an older state while no agent runs. The node of earlyRank, which has no state file,
+// then acquires termCount terms and exceeds the saved write counts, before the other nodes start.
+func restartOneNodeEarly(t *testing.T, nodes []*testNode, earlyRank, termCount int, loss lossKind) {
+	store, stateDirectory := copyStore(t, nodes[0]), t.TempDir()
+	restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+	requireHolders(t, nodes, 15*time.Second, 1)
+	if loss == lostRenewals {
+		store = copyStore(t, nodes[0])
+	}
+	requireHolders(t, nodes, 3*time.Second, 1)
+	for _, n := range nodes {
+		n.stop()
+	}
+	time.Sleep(time.Second)
+	if loss != noLoss {
+		for _, n := range nodes {
+			n.store.Store(store)
+		}
+	}
+	early := nodes[earlyRank]
+	early.stateDirectory = ""
+	for range termCount {
+		early.stop()
+		time.Sleep(time.Second)
+		early.startProcess(nodes, earlyRank)
+		requireHolders(t, nodes, 30*time.Second, earlyRank+1)
+	}
+	// The first processes get the early node's reports, but cannot read the store. Their files must keep the evidence.
+	for _, isCutOff := range []bool{true, false} {
+		for rank, n := range nodes {
+			if n != early {
+				n.stop()
+				time.Sleep(time.Second)
+				n.isCutOff.Store(isCutOff)
+				n.startProcess(nodes, rank)
+			}
+		}
+		time.Sleep(3 * time.Second)
+	}
+}
+
+type lossKind int
+
+const (
+	noLoss lossKind = iota
+	lostRenewals
+	lostTerm
+)
+
+func TestAgentThatStartsFirstDoesNotHideARollback(t *testing.T) {
+	for _, test := range []struct{ earlyRank, termCount int }{{2, 1}, {2, 2 * endedTermCount}, {0, 1}, {0, 3}, {0, endedTermCount}} {
+		for _, loss := range []lossKind{noLoss, lostRenewals, lostTerm} {
+			t.Run(fmt.Sprintf("%+v loss %d", test, loss), func(t *testing.T) {
+				runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+					restartOneNodeEarly(t, nodes, test.earlyRank, test.termCount, loss)
+					for _, n := range nodes {
+						if err := checkOwnership(t, n.candidate.config.Guard); loss == noLoss {
+							require.NoError(t, err)
+						} else {
+							require.ErrorIs(t, err, errDiverged)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestFormerHolderWithoutAFileDoesNotHideARollbackAfterManyTerms(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		restartOneNodeEarly(t, nodes, 0, endedTermCount+1, lostRenewals)
+		knownbug.ExpectFailure(t, "outside-store-rollback-undetected", func(expectation require.TestingT) {
+			require.ErrorIs(expectation, checkOwnership(t, nodes[1].candidate.config.Guard), errDiverged)
+		})
 	})
 }
