@@ -1,7 +1,6 @@
 package jubilee
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,8 +8,8 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
+	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/client/writerhost"
-	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -35,23 +34,8 @@ type Client writerhost.Handle
 // client credentials that the file refers to, and follows the changes of all these files. It waits for a
 // connection, for at most 3 s, only if the file lists seeds and no storage nodes.
 func Open(configPath string, options Options) (*Client, error) {
-	configs, err := credentials.LoadConfig(configPath)
-	if err != nil {
-		return nil, err
-	}
-	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	cluster, err := describeCluster(configs.GetCurrent(), logger)
-	if err != nil {
-		return nil, err
-	}
-	handle, err := writerhost.NewHandle(cluster, writerhost.Options(options))
-	if err != nil {
-		return nil, err
-	}
-	handle.StartWatcher(func(ctx context.Context, replace func(writerhost.Cluster) error) {
-		followConfig(ctx, configs, logger, replace)
-	})
-	return (*Client)(handle), nil
+	handle, err := writerhost.OpenHandle(configPath, writerhost.Options(options), &router.Factory{})
+	return (*Client)(handle), err
 }
 
 func (c *Client) getHost() *writerhost.Host { return (*writerhost.Handle)(c).GetHost() }

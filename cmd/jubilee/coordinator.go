@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -35,6 +36,9 @@ type coordinatorCommand struct {
 	MaxCalls         int             `default:"8192" help:"Limit on the calls in progress."`
 	MaxBufferedBytes int64           `default:"268435456" help:"Limit on the size of the requests and replies in progress."`
 	TraceEndpoint    string          `placeholder:"URL" help:"Send the spans of calls with a sampled traceparent header to this OTLP/HTTP URL, such as http://localhost:4318/v1/traces."`
+
+	// routers outlasts each client, so that a change of the credentials keeps the known shard positions.
+	routers router.Factory
 }
 
 func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
@@ -106,16 +110,16 @@ func (c *coordinatorCommand) serveCluster(ctx context.Context, env *environment,
 	}
 	defer stopMonitor()
 	options.Logger = env.Logger
-	client, err := jubilee.Open(c.Config, jubilee.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls, TracerProvider: tracerProvider})
+	handle, err := writerhost.OpenHandle(c.Config, writerhost.Options{Logger: env.Logger, MaxInFlight: c.MaxCalls, TracerProvider: tracerProvider}, &c.routers)
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	defer client.Close()
+	defer handle.Close()
 	// The API tokens in options authorize only this cluster.
-	if actual, expected := (*writerhost.Handle)(client).PinCredentials(), credentials.FormatID(cluster); actual != expected {
+	if actual, expected := handle.PinCredentials(), credentials.FormatID(cluster); actual != expected {
 		return fmt.Errorf("%s changed during the start, from %s to %s", c.Config, expected, actual)
 	}
-	server, err := coordinator.NewServer(client, options)
+	server, err := coordinator.NewServer((*jubilee.Client)(handle), options)
 	if err != nil {
 		return err
 	}

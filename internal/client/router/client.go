@@ -38,20 +38,37 @@ var _ Router = (*Client)(nil)
 // when it first sends to it. If cluster lists only seeds, it waits up to seedTimeout for the placement
 // table. logger may be nil.
 func NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
-	return newClient(cluster, credentials.RoleClient, receiver, logger)
+	return new(Factory).NewClient(cluster, receiver, logger)
 }
 
 // NewAdminClient is NewClient with the admin certificate, which snapshot requests need.
 func NewAdminClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
-	return newClient(cluster, credentials.RoleAdmin, receiver, logger)
+	return new(Factory).newClient(cluster, credentials.RoleAdmin, receiver, logger)
 }
 
-func newClient(cluster *topology.Config, role credentials.Role, receiver Receiver, logger *slog.Logger) (*Client, error) {
+// Factory creates Clients that share the known shard positions of their cluster, so that a replacement refuses
+// the same stale replies as its predecessor. The zero value is ready for concurrent use.
+type Factory struct {
+	positions sync.Map // From clusterKey to *positionTable.
+}
+
+type clusterKey struct {
+	clusterID  string
+	shardCount int
+}
+
+// NewClient is like the function NewClient, but keeps the positions of the earlier Clients of f.
+func (f *Factory) NewClient(cluster *topology.Config, receiver Receiver, logger *slog.Logger) (*Client, error) {
+	return f.newClient(cluster, credentials.RoleClient, receiver, logger)
+}
+
+func (f *Factory) newClient(cluster *topology.Config, role credentials.Role, receiver Receiver, logger *slog.Logger) (*Client, error) {
 	clientCredentials, err := credentials.Load(cluster, credentials.Identity{Role: role})
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{receiver: receiver, positions: newPositionTable(cluster.ShardCount, logger), tuning: cluster.Tuning.FillDefaults()}
+	positions, _ := f.positions.LoadOrStore(clusterKey{cluster.ClusterID, cluster.ShardCount}, newPositionTable(cluster.ShardCount, logger))
+	client := &Client{receiver: receiver, positions: positions.(*positionTable), tuning: cluster.Tuning.FillDefaults()}
 	initial := topology.NewPlacement(cluster)
 	client.transport = transport.New(transport.Config{
 		Cluster:           cluster,
@@ -60,6 +77,8 @@ func newClient(cluster *topology.Config, role credentials.Role, receiver Receive
 		Handler:           client.handleFrames,
 		OnNodeUnreachable: client.handleUnreachableNode,
 		Logger:            logger,
+
+		KnownPlacementVersion: client.positions.tableVersion.Load(),
 	})
 	client.relays = relay.NewSender(relay.Config{
 		Tuning: cluster.Tuning, Transport: client.transport, Placement: initial, OnDetour: client.handleDetour, OnRelayLoss: client.retransmitRequests,

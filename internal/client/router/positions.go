@@ -17,7 +17,9 @@ type positionTable struct {
 	shards []shardPosition
 	// rollbackCount is the number of shards with a rollbackErr. Transactions span shards, so one makes all of them suspect.
 	rollbackCount atomic.Int32
-	logger        *slog.Logger
+	// tableVersion is that of the last placement table that a node has sent.
+	tableVersion atomic.Uint64
+	logger       *slog.Logger
 }
 
 // shardPosition holds the highest values in the accepted replies of one shard.
@@ -41,6 +43,7 @@ func newPositionTable(shardCount int, logger *slog.Logger) *positionTable {
 }
 
 func (t *positionTable) setPlacement(placement *topology.Placement) {
+	t.tableVersion.Store(placement.GetVersion())
 	for shard, entry := range placement.GetTable().Shards {
 		seen, configuration := &t.shards[shard], &topologypb.ConfigurationHeader{}
 		if len(entry.Configuration) > 0 {

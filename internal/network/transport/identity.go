@@ -180,7 +180,8 @@ const maxVersionsPerHistory = 1 << 19
 // checkHistory protects a client from given-up nodes, which can serve old data while they reach no current node.
 // An administrator must reach them.
 func (t *Transport) checkHistory(s *tlsSession) error {
-	if version := t.placementVersion.Load(); t.config.Credentials.Identity.Role == credentials.RoleClient && version > s.peerPlacementVersion+maxVersionsPerHistory {
+	version := max(t.placementVersion.Load(), t.config.KnownPlacementVersion)
+	if t.config.Credentials.Identity.Role == credentials.RoleClient && version > s.peerPlacementVersion+maxVersionsPerHistory {
 		return fmt.Errorf("peer %s has placement version %d, from before the `jubilee node accept-loss` or bootstrap of version %d; if the cluster was restored to that time, restart this process",
 			s.peer, s.peerPlacementVersion, version)
 	}

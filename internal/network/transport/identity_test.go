@@ -147,6 +147,9 @@ func TestClientRefusesANodeOfAnEarlierHistory(t *testing.T) {
 	client.SetNodes(placement)
 	transporttest.Receive(t, connection.GetContext().Done())
 	require.ErrorContains(t, client.dialNode(t, 1), "from before the `jubilee node accept-loss`")
+	replacement := startClient(t, cluster, func(config *Config) { config.KnownPlacementVersion = table.Version })
+	require.ErrorContains(t, replacement.dialNode(t, 1), "from before the `jubilee node accept-loss`")
 	node.SetNodes(placement)
+	require.NoError(t, replacement.dialNode(t, 1))
 	require.NoError(t, client.dialNode(t, 1))
 }

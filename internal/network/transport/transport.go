@@ -42,6 +42,8 @@ type Config struct {
 	Credentials *credentials.Credentials
 	// Placement supplies the first storage nodes. The default is the initial placement of Cluster.
 	Placement *topology.Placement
+	// KnownPlacementVersion is that of a client's previous Transport. Nodes of an earlier history stay refused.
+	KnownPlacementVersion uint64
 	// Handler receives the frames of every connection, except those opened by Dial.
 	Handler Handler
 	// OnNodeUnreachable, if set, is called when GetFailure(node) changes from nil to an error. It
