@@ -150,14 +150,15 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 **Open after an attempt:**
 [cluster-copy-accepted](bug-cluster-copy-accepted.md), [former-replicas-serve](bug-former-replicas-serve.md),
 [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md), [hot-update-under-faults](bug-hot-update-under-faults.md),
-[outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md), [polled-key-starves-closure](bug-polled-key-starves-closure.md),
-[retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md), [slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md),
-[tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md), [two-intact-replicas-wait](bug-two-intact-replicas-wait.md).
+[memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
+[polled-key-starves-closure](bug-polled-key-starves-closure.md), [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md),
+[slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md), [tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md),
+[two-intact-replicas-wait](bug-two-intact-replicas-wait.md).
 
 **Impossible:**
 [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md), [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md),
-[memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md), [old-disk-and-second-loss](bug-old-disk-and-second-loss.md),
-[page-blocked-by-other-field](bug-page-blocked-by-other-field.md), [two-old-voters-serve](bug-two-old-voters-serve.md).
+[old-disk-and-second-loss](bug-old-disk-and-second-loss.md), [page-blocked-by-other-field](bug-page-blocked-by-other-field.md),
+[two-old-voters-serve](bug-two-old-voters-serve.md).
 
 **Fixed:**
 [abandoned-handover-panic](bug-abandoned-handover-panic.md), [abandoned-history-deleted](bug-abandoned-history-deleted.md),
@@ -179,23 +180,24 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [clock-ahead-stops-collection](bug-clock-ahead-stops-collection.md), [closure-misses-observed-removal](bug-closure-misses-observed-removal.md),
 [closure-misses-own-write](bug-closure-misses-own-write.md), [closure-read-goes-backward](bug-closure-read-goes-backward.md),
 [closure-skips-unknown-commit](bug-closure-skips-unknown-commit.md), [condition-validation-livelock](bug-condition-validation-livelock.md),
-[congestion-tests-relaxed](bug-congestion-tests-relaxed.md), [connection-burst-evicted](bug-connection-burst-evicted.md),
-[controller-cut-blocks-rebuild](bug-controller-cut-blocks-rebuild.md), [coordinator-keeps-old-token](bug-coordinator-keeps-old-token.md),
-[coordinator-pause-ends-transfers](bug-coordinator-pause-ends-transfers.md), [copy-forward-memory](bug-copy-forward-memory.md),
-[corrupt-replica-votes](bug-corrupt-replica-votes.md), [cut-stops-collection](bug-cut-stops-collection.md),
-[damaged-state-retained-after-reboot](bug-damaged-state-retained-after-reboot.md), [degraded-alert-never-fires](bug-degraded-alert-never-fires.md),
-[dependent-read-starves](bug-dependent-read-starves.md), [detached-volume-rebuilds-in-mount-point](bug-detached-volume-rebuilds-in-mount-point.md),
-[detour-large-commits-collapse](bug-detour-large-commits-collapse.md), [down-shard-blocks-large-calls](bug-down-shard-blocks-large-calls.md),
-[drained-nodes-stop-collection](bug-drained-nodes-stop-collection.md), [duplicate-deletes-sync-records](bug-duplicate-deletes-sync-records.md),
-[emptied-directory-blocks-restart](bug-emptied-directory-blocks-restart.md), [empty-node-waits-for-table](bug-empty-node-waits-for-table.md),
-[empty-scans-stall-backup](bug-empty-scans-stall-backup.md), [error-causes-missing](bug-error-causes-missing.md),
-[etcd-dead-connection](bug-etcd-dead-connection.md), [etcd-empty-member-reads-absent](bug-etcd-empty-member-reads-absent.md),
-[etcd-empty-member-stops-all-shards](bug-etcd-empty-member-stops-all-shards.md), [etcd-garbage-fragments-outage](bug-etcd-garbage-fragments-outage.md),
-[etcd-member-excluded-during-creation](bug-etcd-member-excluded-during-creation.md), [etcd-no-fsync-accepted](bug-etcd-no-fsync-accepted.md),
-[etcd-pre-images-outage](bug-etcd-pre-images-outage.md), [etcd-removed-leader-stale-read](bug-etcd-removed-leader-stale-read.md),
-[etcd-term-after-restore](bug-etcd-term-after-restore.md), [expired-id-advances-clocks](bug-expired-id-advances-clocks.md),
-[export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md), [export-not-importable](bug-export-not-importable.md),
-[external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md), [failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md),
+[config-reload-forgets-positions](bug-config-reload-forgets-positions.md), [congestion-tests-relaxed](bug-congestion-tests-relaxed.md),
+[connection-burst-evicted](bug-connection-burst-evicted.md), [controller-cut-blocks-rebuild](bug-controller-cut-blocks-rebuild.md),
+[coordinator-keeps-old-token](bug-coordinator-keeps-old-token.md), [coordinator-pause-ends-transfers](bug-coordinator-pause-ends-transfers.md),
+[copy-forward-memory](bug-copy-forward-memory.md), [corrupt-replica-votes](bug-corrupt-replica-votes.md),
+[cut-stops-collection](bug-cut-stops-collection.md), [damaged-state-retained-after-reboot](bug-damaged-state-retained-after-reboot.md),
+[degraded-alert-never-fires](bug-degraded-alert-never-fires.md), [dependent-read-starves](bug-dependent-read-starves.md),
+[detached-volume-rebuilds-in-mount-point](bug-detached-volume-rebuilds-in-mount-point.md), [detour-large-commits-collapse](bug-detour-large-commits-collapse.md),
+[down-shard-blocks-large-calls](bug-down-shard-blocks-large-calls.md), [drained-nodes-stop-collection](bug-drained-nodes-stop-collection.md),
+[duplicate-deletes-sync-records](bug-duplicate-deletes-sync-records.md), [emptied-directory-blocks-restart](bug-emptied-directory-blocks-restart.md),
+[empty-node-waits-for-table](bug-empty-node-waits-for-table.md), [empty-scans-stall-backup](bug-empty-scans-stall-backup.md),
+[error-causes-missing](bug-error-causes-missing.md), [etcd-dead-connection](bug-etcd-dead-connection.md),
+[etcd-empty-member-reads-absent](bug-etcd-empty-member-reads-absent.md), [etcd-empty-member-stops-all-shards](bug-etcd-empty-member-stops-all-shards.md),
+[etcd-garbage-fragments-outage](bug-etcd-garbage-fragments-outage.md), [etcd-member-excluded-during-creation](bug-etcd-member-excluded-during-creation.md),
+[etcd-no-fsync-accepted](bug-etcd-no-fsync-accepted.md), [etcd-pre-images-outage](bug-etcd-pre-images-outage.md),
+[etcd-removed-leader-stale-read](bug-etcd-removed-leader-stale-read.md), [etcd-term-after-restore](bug-etcd-term-after-restore.md),
+[expired-id-advances-clocks](bug-expired-id-advances-clocks.md), [export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md),
+[export-not-importable](bug-export-not-importable.md), [external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md),
+[failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md), [first-agent-hides-store-rollback](bug-first-agent-hides-store-rollback.md),
 [full-disk-never-marked-dead](bug-full-disk-never-marked-dead.md), [full-log-never-reopens](bug-full-log-never-reopens.md),
 [generated-id-not-aborted](bug-generated-id-not-aborted.md), [generated-id-on-down-shard](bug-generated-id-on-down-shard.md),
 [grpc-deflate-breaks-channel](bug-grpc-deflate-breaks-channel.md), [grpc-error-exceeds-metadata-limit](bug-grpc-error-exceeds-metadata-limit.md),
@@ -252,17 +254,18 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md), [stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md),
 [status-hides-accept-loss](bug-status-hides-accept-loss.md), [status-hides-closed-cluster](bug-status-hides-closed-cluster.md),
 [store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md), [survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md),
-[test-changes-unreviewed](bug-test-changes-unreviewed.md), [token-switch-refuses-calls](bug-token-switch-refuses-calls.md),
-[token-switch-refuses-streams](bug-token-switch-refuses-streams.md), [transport-test-flaky](bug-transport-test-flaky.md),
-[truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md), [truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md),
-[truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md), [two-moved-nodes](bug-two-moved-nodes.md),
-[typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md), [typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md),
-[typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md), [typescript-empty-field-list](bug-typescript-empty-field-list.md),
-[typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md), [typescript-future-id-replaced](bug-typescript-future-id-replaced.md),
-[typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md), [typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md),
-[typescript-receive-window](bug-typescript-receive-window.md), [typescript-settle-storm](bug-typescript-settle-storm.md),
-[typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md), [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md),
-[unbounded-merge-inputs](bug-unbounded-merge-inputs.md), [unused-permit-skips-history](bug-unused-permit-skips-history.md),
+[sync-record-proves-loss-but-shard-serves](bug-sync-record-proves-loss-but-shard-serves.md), [test-changes-unreviewed](bug-test-changes-unreviewed.md),
+[token-switch-refuses-calls](bug-token-switch-refuses-calls.md), [token-switch-refuses-streams](bug-token-switch-refuses-streams.md),
+[transport-test-flaky](bug-transport-test-flaky.md), [truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md),
+[truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md), [truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md),
+[two-moved-nodes](bug-two-moved-nodes.md), [typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md),
+[typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md), [typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md),
+[typescript-empty-field-list](bug-typescript-empty-field-list.md), [typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md),
+[typescript-future-id-replaced](bug-typescript-future-id-replaced.md), [typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md),
+[typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md), [typescript-receive-window](bug-typescript-receive-window.md),
+[typescript-settle-storm](bug-typescript-settle-storm.md), [typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md),
+[typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
+[undo-fails-after-first-start](bug-undo-fails-after-first-start.md), [unused-permit-skips-history](bug-unused-permit-skips-history.md),
 [up-after-node-removal](bug-up-after-node-removal.md), [up-interrupted-creation](bug-up-interrupted-creation.md),
 [up-interrupted-store-creation](bug-up-interrupted-store-creation.md), [up-seeds-only-panic](bug-up-seeds-only-panic.md),
 [upgrade-after-revert](bug-upgrade-after-revert.md), [upgrade-needs-more-space](bug-upgrade-needs-more-space.md),

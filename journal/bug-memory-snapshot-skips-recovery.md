@@ -1,8 +1,9 @@
 # A node that resumed from a snapshot of its memory could lose writes
 
-State: impossible.
+State: open after an attempt.
 
-That state applies only to the case at the end. The others are fixed.
+The case at the end is impossible to fix. By reasoning, [a resumed leader that restarts before it reaches a peer](bug-resumed-leader-corrupts-restarted-peers.md) is not detected either,
+and one that loses power just after the detection keeps its entries. Neither has a test of its own.
 
 A model found it among the manual's limits, and showed it in the simulation. Recovery runs when a process opens its disk, which a resumed snapshot does not do. It then formed a quorum with a lagging replica.
 
@@ -19,7 +20,7 @@ With 30% of the messages reordered by a fault hook, three nodes on a busy host c
 1. C is cut off. B's machine is paused, A fails, and B resumes and reaches C. One replica is lost, so B and C must serve.
 2. B's machine is copied at the instant of that pause, and continues. A and B acknowledge a write, and A fails. B returns to the copy and reaches C. They must not serve.
 
-B and C have the same memory, disks and messages in both. Some hypervisors announce a new generation ID to the guest. Jubilee does not listen for it, and no hypervisor was available to test that.
+B and C have the same memory, disks and messages in both. Some hypervisors announce a new generation ID to the guest. Jubilee does not listen for it.
 
 **Tests.** `TestSimulationOfRollbacks` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.
 All set the state of the process directly. A real snapshot showed [two more gaps](bug-resumed-leader-corrupts-restarted-peers.md).
