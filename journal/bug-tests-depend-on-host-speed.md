@@ -26,6 +26,23 @@ Two more failed at a load average of 250, and the tests were wrong:
 - `TestCrashesDuringRebuild` waited for a move after the last had ended. A role that misses the moves now gets another rebuild, so each role still crashes during one.
   `TestMoveToATargetThatNeverReturnsIsUndone` had the same race.
 - `TestCutShardScenarioSeparatesAffectedTransactions` has a timeout of 1 s, which a starved host exceeds with no fault. Beside 50 busy loops on two cores, it failed 13 of 18 runs.
-  The phases without the fault are now a control: if calls fail there, the same transactions run on a time scale of 4, then 16. The assertions are unchanged, and do not decide that. It then passed 18 of 18, of which about 6 ran beside the busy loops.
+  Its time scale now follows the CPU share of a busy thread, which is measured before its only run.
+
+`predecessor.test.ts` counted 264 Settle calls instead of 200, because attempts that timed out were sent again. It now has mock timers, and passes with an injected stall of 3 s.
+
+These counts are failed runs with the race detector. *Starved* means several processes on two shared cores, at a load average of 200 to 300 that varied between runs.
+
+| Test | Cause and change | Conditions | Before | After |
+|---|---|---|---|---|
+| `TestBurstIsNotRefused` | [The product](bug-burst-retries-without-progress.md); the test is unchanged | Starved, 16 busy loops for 100 s | 4 of 6 | 0 of 6, in up to 247 of its 300 s |
+| | | `GOMAXPROCS=2`, stopped at 60 s | 3 of 12 | 0 of 12, in up to 22 s |
+| `TestBlockedKeyNamesTheStatusShard` | Its 2 s ended before the agent's report. It and the four other tests of `newFaultContext` now have virtual time. | Starved, 16 busy loops | 2 of 6 | 0 of 6 |
+| `LargestRequests` through the network | The adapter extends a read's 5 s only while other calls succeed, as lease renewals do. The check now sends small reads. | Scans of 12 s (`TestLargestRequestsPassWithSlowScans`) | 1 of 1 | 0 of 1 |
+| | | Starved | 1 of 6, in the write | 0 of 6 |
+| `TestAuditPassesWhenGivenUpDisksReturn` | The fault paused the clients for most of the traffic. They now continue until each workload has read, for up to 2 min. | Starved | 0 of 4 | 0 of 4 |
+| | | The command with `--duration 1ms`, no detector | 1 of 4 | 0 of 4 |
+| `TestCutShardScenarioSeparatesAffectedTransactions` | See above | Starved, 16 busy loops | | 0 of 6 |
+
+The write of 32 MiB in `LargestRequests` can still time out: it did in 4 of 4 starved runs beside 12 busy loops, and no change addresses that.
 
 The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.

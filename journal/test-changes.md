@@ -1,7 +1,7 @@
 # Review of the changes to released tests
 
 It covers 1217076 to 4c80a26: every hunk that changes or removes a line of code in
-`git diff --diff-filter=MD 1217076 4c80a26 -- '*_test.go' '*.test.ts' internal/verify .ci`. The reviewer, a model, wrote those of 6066e2b, fe22ff9, 2088174 and 4c80a26, so these four still need another review.
+`git diff --diff-filter=MD 1217076 4c80a26 -- '*_test.go' '*.test.ts' internal/verify .ci`. The reviewer, a model, wrote those of 6066e2b, fe22ff9, 2088174 and 4c80a26, so another model [reviewed](#second-review) these four.
 
 | Change | Verdict |
 |---|---|
@@ -14,9 +14,32 @@ It covers 1217076 to 4c80a26: every hunk that changes or removes a line of code 
 | Deleted: tests of lease reads, of the bootstrap by agreement, of the key load report, and of V7 with its 3 mutations; `C3.expired` | The mechanisms are gone. Permits and `TestRealTimeOrderWhileTwoClocksStopInTurn` replace two of them. |
 | A quiet client's first read may take 2 rounds | The cost of removing V7. Its second read must take 1. |
 | `V1.ceiling`, `V1.loaded` and `C2.sharedWholeOnly` are redundant | Justified: stronger rules cover them, and have the mutations `V1.owner` and `C2.otherNames`. |
-| The random simulation turns off the new early copies of Q9 | As strict as before, but only the latency model runs them. Its network duplicates messages. |
+| The random simulation turns off the new early copies of Q9 | As strict as before. The profile `early-copies` now runs them. |
 | Timeout of a mutation's test from 20 s to 5 min | As strict: a slow run is less likely to count as a detection. |
 | Rebuild tests and the abandoned backup in virtual time; TypeScript fault tests connect before the fault | Same assertions. A new test has the lost first request. |
 | Other mutation patterns, signatures and helpers | Mechanical |
 
 No line of `.ci` was changed or removed, and no seed was replaced.
+
+## Second review
+
+A model that wrote none of these changes read those four commits, the changes that their authors listed, and every changed or removed test line from 4c80a26 to ea42bbb.
+
+| Change | Verdict |
+|---|---|
+| `TestCutShardScenarioSeparatesAffectedTransactions` ran again, more slowly, if calls of the first or last phase failed | **A rerun; replaced.** The cut itself can fail calls in both phases, and those runs were discarded unchecked. It now runs once, with the released 1 s unless a busy thread gets under an eighth of a core beforehand. |
+| `TestCopiesFromAnOutageWaitForTheThirdNode` became the two tests of `outagecopy_test.go` | Stricter on wrong answers: no shard may serve. **Narrower on availability:** with the released order of stops, the shards may now need `accept-loss`, even if node 3 lacks only an agent's own write. The store cannot tell that from a client's, so it was not restored. |
+| `TestCrashesDuringRebuild` and `TestMoveToATargetThatNeverReturnsIsUndone` start further moves | As strict: only a missed crash is repeated, each role still crashes, and no failure is discarded. |
+| A third of the store's random seeds demote at production's timeout, not after an hour; failed syncs lose pages; full tables; 300 seeds of load balancing; a longer truncated log | As strict or stricter. The added disk fault changes which faults a seed draws. |
+| The store's oracle exempts a follower with an unverified peer from the check of entries | Stricter than before 2088174. 1217076 had no such exemption. |
+| Queue delays of 125 and 200 ms; the event loop with and without spare cores; more cases of queueing, of HTTP/1.0, of a closure's session, and of stale groups | Stricter |
+| The audit runs `accept-loss` only for the documented state, and its clients outlast the last fault | Stricter |
+| `restoreOldCopies` restarts the audit's clients | As strict: new clients cannot hide a stale node. It also applies to `old-copy`, which thus has no call in flight at the rollback. |
+| Sync records always exist; `TestVoterThatIsCatchingUpDoesNotTakeItsFloorFromAnOldCopy` and the copy of all disks run without them; `bootstrapShard` selects a node with a replica | As strict: each still reaches its case. |
+| The expected failures of stale groups, of lossy updates, and of imports | The first two have harder cases, and their former ones must pass. The third records a real cost, `any-import-expires-undecided-ids`. |
+| `ImportGracePeriod` 0 in one race; one more retention with wrong clocks | Follow changed behaviour, which has its own tests. |
+| `TestStoppedAgentReleasesLoadBudget`; the check moved out of `TestWrongStoreIsRefused`; format texts and fixtures; the patterns of `O4.timedOut`, `R1.refresh` and `R1.sharedWholeOnly` | As strict |
+| The store's simulation closes a disk after a detected snapshot of memory, and no longer crashes it | Same checks, and as in production. |
+| `predecessor.test.ts` has mock timers | As strict: the count is still exact. |
+
+The second reviewer's own changes are in the last table of [bug-tests-depend-on-host-speed.md](bug-tests-depend-on-host-speed.md), and still need a review by another.
