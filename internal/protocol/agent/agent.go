@@ -81,8 +81,6 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 		}
 	case *message.Message_Inheritance:
 		a.handleInheritance(body.Inheritance)
-	case *message.Message_Renewal:
-		a.handleRenewal(body.Renewal)
 	case *message.Message_Vote:
 		a.handleVote(body.Vote)
 	case *message.Message_StatusReply:

@@ -38,8 +38,6 @@ type attemptState struct {
 	isSingleShard bool
 	// timeoutExtension is that of the agent when the attempt arrived.
 	timeoutExtension time.Duration
-	// holdTime is the least time for which the attempt is not aborted after a reply or a Renewal (Q10).
-	holdTime time.Duration
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
 	repliedAt  time.Duration
@@ -162,7 +160,7 @@ func (a *Agent) reviewAttempts() time.Duration {
 		if !attempt.hasReplied {
 			return
 		}
-		if a.now-attempt.repliedAt >= max(a.getOrphanTimeout(attempt), attempt.holdTime) {
+		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
 			a.countPath(pathOrphanAborted)
 			a.requestAbort(attempt)
 		}

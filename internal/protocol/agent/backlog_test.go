@@ -22,8 +22,9 @@ func TestPrepareBehindOtherTasksKeepsItsAttempt(t *testing.T) {
 // The status record, which lists the written shards, leaves the cache after HistoryRetention.
 func TestSingleShardWriteKeepsItsTurnAfterALongWaitForCapacity(t *testing.T) {
 	for _, isBeginFinished := range []bool{false, true} {
-		h := newHarness(func(config *Config) { config.MaxKeyVersions = 1 })
-		t1.sendPrepare(setField("a"), func(r *message.PrepareRequest) { r.HoldMs = 4000 }).run(h)
+		h := newHarness(func(config *Config) { config.MaxKeyVersions, config.MinBlockerTimeout = 1, config.HistoryRetention/32 })
+		// The abort timeout of a fifth attempt is 64 times MinBlockerTimeout (Q7).
+		t1.sendPrepare(setField("a"), func(r *message.PrepareRequest) { r.Attempt = t1.getAttempt(5) }).run(h)
 		attempt := newLocalAttempt(1)
 		if h.queueMessage(t2, newBegin(&message.BeginRequest{Attempt: attempt, WrittenShards: []uint32{0}})); isBeginFinished {
 			h.runUntilIdle()
@@ -33,7 +34,9 @@ func TestSingleShardWriteKeepsItsTurnAfterALongWaitForCapacity(t *testing.T) {
 		t4.sendPrepare(setField("d")).run(h)
 		h.advanceTime(h.agent.config.HistoryRetention * 3 / 2)
 		h.events = nil
-		t1.sendRetraction().run(h)
+		retraction := t1.newResolve(0, false)
+		retraction.GetResolve().Attempt = t1.getAttempt(5)
+		t1.sendMessage(retraction).run(h)
 		require.Equal(t, []transaction{t2}, h.listReceivers("prepared"), "isBeginFinished %t, events %q", isBeginFinished, h.events)
 	}
 }

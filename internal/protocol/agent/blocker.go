@@ -120,7 +120,7 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 		return
 	}
 	queryAt := blocker.repliedAt + a.getBlockerTimeout()
-	abortAt := blocker.repliedAt + max(a.getAbortTimeout(blocker), blocker.holdTime)
+	abortAt := blocker.repliedAt + scaleTimeout(a.getStallTimeout(), blocker.Number)
 	switch {
 	case a.isStatusUnreachable(blocker):
 		a.countPath(pathStatusUnreachable)
@@ -142,14 +142,6 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 		a.requestAbort(blocker)
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval) // A guard can end by the clock.
 	}
-}
-
-// getAbortTimeout returns how long blocker may keep others waiting (Q7). It continues to double up to MaxHoldTime, so that
-// a writer whose first round takes seconds succeeds on a fast shard too.
-func (a *Agent) getAbortTimeout(blocker *attemptState) time.Duration {
-	timeout := scaleTimeout(a.getStallTimeout(), blocker.Number)
-	furtherAttemptNumber := max(blocker.Number, maxTimeoutDoublings+1) - maxTimeoutDoublings
-	return max(timeout, min(scaleTimeout(timeout, furtherAttemptNumber), a.config.MaxHoldTime))
 }
 
 // getBlockerTimeout returns a few typical commit latencies.

@@ -63,7 +63,6 @@ func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
 	r.handler = r
 	r.attempt.acceptedPrepareCount++
-	a.setHoldTime(r.attempt, body.HoldMs)
 	return &r.request
 }
 
@@ -202,8 +201,7 @@ func (r *prepareRequest) executeKeys() {
 	}
 	r.phase, r.unverifiedStatusCount = prepareWriting, a.unverifiedStatusCount
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
-	// C4: the reply has one bound for all guards, and addVersion moves the clock.
-	guardEndTs := a.getGuardEndTs(r.attempt.Number) + hlc.ConvertDuration(r.attempt.holdTime)
+	guardEndTs := a.getGuardEndTs(r.attempt.Number) // C4: the reply has one bound for all guards, and addVersion moves the clock.
 	for index := range r.keys {
 		key := &r.keys[index]
 		if !key.conditionFootprint.IsEmpty() {

@@ -84,7 +84,7 @@ func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write,
 	}
 	v, stored := &added.version, &added.stored
 	stored.Attempt, stored.PrepareTs, stored.Operations = attempt.encoded, a.clock.Tick(), write.Operations
-	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow)+attempt.holdTime)
+	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow))
 	*v = version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
 	v.OriginTs = stored.PrepareTs
 	v.attachAttempt(attempt)

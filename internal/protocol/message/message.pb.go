@@ -329,7 +329,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Failure_Reason int32
@@ -418,7 +418,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -473,7 +473,6 @@ type Message struct {
 	//	*Message_SnapshotReply
 	//	*Message_Inheritance
 	//	*Message_Vote
-	//	*Message_Renewal
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -770,15 +769,6 @@ func (x *Message) GetVote() *Vote {
 	return nil
 }
 
-func (x *Message) GetRenewal() *Renewal {
-	if x != nil {
-		if x, ok := x.Body.(*Message_Renewal); ok {
-			return x.Renewal
-		}
-	}
-	return nil
-}
-
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -845,10 +835,6 @@ type Message_Vote struct {
 	Vote *Vote `protobuf:"bytes,33,opt,name=vote,proto3,oneof"`
 }
 
-type Message_Renewal struct {
-	Renewal *Renewal `protobuf:"bytes,34,opt,name=renewal,proto3,oneof"`
-}
-
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -878,8 +864,6 @@ func (*Message_SnapshotReply) isMessage_Body() {}
 func (*Message_Inheritance) isMessage_Body() {}
 
 func (*Message_Vote) isMessage_Body() {}
-
-func (*Message_Renewal) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -1411,10 +1395,8 @@ type PrepareRequest struct {
 	// The priority (Q1): the start of the call, in Unix microseconds.
 	StartTimeUs uint64 `protobuf:"fixed64,10,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
 	// The conditions are the reads of a closure, so the request may fail with CONFLICT (Q3).
-	IsClosure  bool        `protobuf:"varint,11,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
-	Delegation *Delegation `protobuf:"bytes,12,opt,name=delegation,proto3" json:"delegation,omitempty"`
-	// The time that a slow writer expects the attempt to take, or 0 (Q10). It affects only progress.
-	HoldMs        uint32 `protobuf:"varint,13,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	IsClosure     bool        `protobuf:"varint,11,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
+	Delegation    *Delegation `protobuf:"bytes,12,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,13 +1485,6 @@ func (x *PrepareRequest) GetDelegation() *Delegation {
 		return x.Delegation
 	}
 	return nil
-}
-
-func (x *PrepareRequest) GetHoldMs() uint32 {
-	if x != nil {
-		return x.HoldMs
-	}
-	return 0
 }
 
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
@@ -2308,51 +2283,6 @@ func (x *Inheritance) GetStartTimeUs() uint64 {
 	return 0
 }
 
-// Renewal restarts the timeouts of an attempt with a hold_ms, whose writer is still working on it (Q10). It has no reply, and affects only progress.
-type Renewal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Renewal) Reset() {
-	*x = Renewal{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Renewal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Renewal) ProtoMessage() {}
-
-func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
-func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Renewal) GetAttempt() *record.AttemptRef {
-	if x != nil {
-		return x.Attempt
-	}
-	return nil
-}
-
 // SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it.
 type SnapshotRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2371,7 +2301,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2313,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2326,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -2477,7 +2407,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2419,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2432,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -2586,7 +2516,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2528,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2541,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2695,7 +2625,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xc7\f\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x8e\f\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2736,8 +2666,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bsnapshot\x18\x1e \x01(\v2#.jubilee.message.v1.SnapshotRequestH\x00R\bsnapshot\x12J\n" +
 	"\x0esnapshot_reply\x18\x1f \x01(\v2!.jubilee.message.v1.SnapshotReplyH\x00R\rsnapshotReply\x12C\n" +
 	"\vinheritance\x18  \x01(\v2\x1f.jubilee.message.v1.InheritanceH\x00R\vinheritance\x12.\n" +
-	"\x04vote\x18! \x01(\v2\x18.jubilee.message.v1.VoteH\x00R\x04vote\x127\n" +
-	"\arenewal\x18\" \x01(\v2\x1b.jubilee.message.v1.RenewalH\x00R\arenewalB\x06\n" +
+	"\x04vote\x18! \x01(\v2\x18.jubilee.message.v1.VoteH\x00R\x04voteB\x06\n" +
 	"\x04body\"\xf9\x02\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -2798,7 +2727,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xfa\x02\n" +
+	"operations\"\xe1\x02\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -2812,8 +2741,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"is_closure\x18\v \x01(\bR\tisClosure\x12>\n" +
 	"\n" +
 	"delegation\x18\f \x01(\v2\x1e.jubilee.message.v1.DelegationR\n" +
-	"delegation\x12\x17\n" +
-	"\ahold_ms\x18\r \x01(\rR\x06holdMs\"Q\n" +
+	"delegation\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -2875,9 +2803,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\"j\n" +
 	"\vInheritance\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
-	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"B\n" +
-	"\aRenewal\x127\n" +
-	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\"\xaa\x04\n" +
+	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\xaa\x04\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -2967,7 +2893,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(KeyRead_Selection)(0),      // 1: jubilee.message.v1.KeyRead.Selection
@@ -2995,17 +2921,16 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*StatusReply)(nil),         // 23: jubilee.message.v1.StatusReply
 	(*Resolve)(nil),             // 24: jubilee.message.v1.Resolve
 	(*Inheritance)(nil),         // 25: jubilee.message.v1.Inheritance
-	(*Renewal)(nil),             // 26: jubilee.message.v1.Renewal
-	(*SnapshotRequest)(nil),     // 27: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 28: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 29: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 30: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 31: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 32: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 33: jubilee.record.v1.Operation
-	(*record.DecidedId)(nil),    // 34: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 35: jubilee.record.v1.Item
-	(*record.SnapshotPin)(nil),  // 36: jubilee.record.v1.SnapshotPin
+	(*SnapshotRequest)(nil),     // 26: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 27: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 28: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 29: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 30: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 31: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 32: jubilee.record.v1.Operation
+	(*record.DecidedId)(nil),    // 33: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 34: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 35: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -3019,46 +2944,44 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	17, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
 	22, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
 	23, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	29, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	27, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	28, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	28, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	26, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	27, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
 	25, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
 	15, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
-	26, // 16: jubilee.message.v1.Message.renewal:type_name -> jubilee.message.v1.Renewal
-	1,  // 17: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	2,  // 18: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	30, // 19: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
-	7,  // 20: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	8,  // 21: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
-	31, // 22: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	10, // 23: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	32, // 24: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	33, // 25: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	30, // 26: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	12, // 27: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	14, // 28: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
-	30, // 29: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 30: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	30, // 31: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	30, // 32: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	30, // 33: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	20, // 34: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	3,  // 35: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	22, // 36: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	30, // 37: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	30, // 38: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	30, // 39: jubilee.message.v1.Renewal.attempt:type_name -> jubilee.record.v1.AttemptRef
-	4,  // 40: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	34, // 41: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	35, // 42: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	34, // 43: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	36, // 44: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	5,  // 45: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	1,  // 16: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	2,  // 17: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	29, // 18: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	7,  // 19: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	8,  // 20: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	30, // 21: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	10, // 22: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	31, // 23: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	32, // 24: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	29, // 25: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	12, // 26: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	14, // 27: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
+	29, // 28: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 29: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	29, // 30: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	29, // 31: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	29, // 32: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	20, // 33: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	3,  // 34: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	22, // 35: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	29, // 36: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	29, // 37: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	4,  // 38: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	33, // 39: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	34, // 40: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	33, // 41: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	35, // 42: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	5,  // 43: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -3082,7 +3005,6 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_SnapshotReply)(nil),
 		(*Message_Inheritance)(nil),
 		(*Message_Vote)(nil),
-		(*Message_Renewal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3090,7 +3012,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,7 +59,6 @@ func (c *Commit) startAttempt() {
 		return
 	}
 	c.enterPhase(phasePreparing)
-	c.measureStall()
 	c.attemptNumber++
 	c.attempt = record.Attempt{ID: c.id, Number: c.attemptNumber, Nonce: w.environment.GetRandom()}.Encode()
 	c.attemptStartedAt, c.minCommitTs, c.maxCommitTs, c.isPrepared, c.blocksOlder = w.now, 0, 0, true, false
@@ -69,7 +68,6 @@ func (c *Commit) startAttempt() {
 	}
 	c.hasLocks = c.transaction.hasReservations()
 	c.inheritedStartTimeUs, c.delegation, c.hasConflict = 0, c.newDelegation(), false
-	c.updateHoldTime()
 	c.requests = slices.Grow(c.requests, len(c.plan.parts)+1)
 
 	begin := &request{index: statusIndex}
@@ -103,7 +101,6 @@ func (c *Commit) sendPrepares(isValidation bool) {
 		}
 		call.prepare.Attempt, call.prepare.Keys, call.body.Prepare = c.attempt, part.keys, &call.prepare
 		call.prepare.StartTimeUs, call.prepare.IsClosure = c.startTimeUs, c.transaction != nil
-		call.prepare.HoldMs = uint32(c.holdTime.Milliseconds())
 		if !isValidation {
 			call.prepare.Delegation = c.delegation
 		}
@@ -290,7 +287,6 @@ func (c *Commit) retryAttempt() {
 
 func (c *Commit) retryStalledAttempt() {
 	c.stallCount++
-	c.durations.isStalled = true
 	c.retryAttempt()
 }
 
@@ -303,7 +299,7 @@ func (c *Commit) handleShardDown(int) {
 		for _, part := range c.plan.parts { // Large values can themselves be the reason for the silence.
 			timeout += 2 * time.Duration(part.byteCount) * transferTimePerByte
 		}
-		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(timeout, c.stallCount, Never), c.attemptStartedAt+c.holdTime))
+		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(timeout, c.stallCount, Never)))
 	}
 }
 

@@ -93,8 +93,6 @@ type Commit struct {
 	attempt                  *record.AttemptRef
 	attemptStartedAt         time.Duration
 	minCommitTs, maxCommitTs uint64
-	durations                attemptDurations
-	holdTime                 time.Duration // Q10
 	// views has one element per part of the plan, or none if the attempt cannot need a validation (V4).
 	views shardViews
 	// isPrepared means that attempt may have versions or guards, and no Resolve was sent for it.
@@ -180,7 +178,6 @@ func (c *Commit) finishSettling() {
 }
 
 func (c *Commit) handleReply(r *request, reply *message.Message) {
-	c.measureFirstRound(r, reply)
 	switch {
 	case c.phase == phaseSettling:
 		c.handlePredecessor(r.index, getOutcome(reply))

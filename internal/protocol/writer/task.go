@@ -37,8 +37,6 @@ type task struct {
 	requests  []*request
 	liveCount int
 	wakeAt    time.Duration
-	// renewalAt is when a Commit next calls sendRenewals, or Never.
-	renewalAt time.Duration
 	// timerAt is at or before the deadline, wakeAt and every retransmission.
 	timerAt   time.Duration
 	heapIndex int
@@ -85,10 +83,7 @@ func (t *task) runTimers() {
 		t.operation.wakeUp()
 		return
 	}
-	if t.renewalAt <= w.now {
-		t.operation.(*Commit).sendRenewals()
-	}
-	timerAt := min(t.call.Deadline, t.wakeAt, t.renewalAt)
+	timerAt := min(t.call.Deadline, t.wakeAt)
 	for _, r := range t.requests {
 		switch {
 		case r.retransmitAt > w.now:

@@ -80,7 +80,7 @@ func (w *Writer) Start(operation Operation, call Call) {
 func (w *Writer) startTask(operation Operation, call Call) {
 	t := operation.getTask()
 	t.writer, t.operation, t.call = w, operation, call
-	t.wakeAt, t.renewalAt, t.timerAt = Never, Never, call.Deadline
+	t.wakeAt, t.timerAt = Never, call.Deadline
 	t.longestWait = cmp.Or(t.longestWait, &t.ownLongestWait)
 	heap.Push(&w.tasks, t)
 	if t.session != nil {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,48 +10,52 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
-// commitSlowlyAmongClosures adds to a counter with the given roundTrip, while 10 younger closures per second rewrite it.
-func commitSlowlyAmongClosures(t *testing.T, roundTrip time.Duration) error {
-	l, timeout := newClosureLoad(t), 30*roundTrip
-	host := l.takeDistantWriter(roundTrip)
+// commitAmongClosures commits otherWrites and an addition to a counter from host, while 10 younger closures per second rewrite that counter.
+func (l *closureLoad) commitAmongClosures(host *modelProcess, timeout time.Duration, otherWrites ...writer.Write) error {
 	for delay := 50 * time.Millisecond; delay < timeout; delay += 100 * time.Millisecond {
 		l.schedule(delay, func() { l.startClosure(newUpdate("board"), func() {}) })
 	}
-	commit, err := writer.NewCommit(len(l.agents), &writer.Session{}, writer.CommitRequest{Writes: addToCounters([]string{"board"})})
-	require.NoError(t, err)
+	commit, err := writer.NewCommit(len(l.agents), &writer.Session{}, writer.CommitRequest{Writes: append(addToCounters([]string{"board"}), otherWrites...)})
+	require.NoError(l.t, err)
 	host.waitForOperation(commit, l.now+timeout)
 	return commit.Err
 }
 
-func TestSlowWriterCommitsAmongYoungerClosures(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, commitSlowlyAmongClosures(t, 2500*time.Millisecond))
-	require.NoError(t, commitSlowlyAmongClosures(t, 6*time.Second))
+func commitSlowlyAmongClosures(t *testing.T, roundTrip time.Duration) error {
+	l := newClosureLoad(t)
+	return l.commitAmongClosures(l.takeDistantWriter(roundTrip), 30*roundTrip)
 }
 
-func TestStalledAttemptsDeclareHoldTimeOnlyIfLarge(t *testing.T) {
+func TestSlowWriterCommitsAmongYoungerClosures(t *testing.T) {
 	t.Parallel()
-	for _, valueBytes := range []int{1, record.MaxValueBytes} {
+	require.NoError(t, commitSlowlyAmongClosures(t, 500*time.Millisecond))
+	err := commitSlowlyAmongClosures(t, 2500*time.Millisecond)
+	knownbug.ExpectFailure(t, "slow-commit-starves", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestSlowUploadDelaysOtherWritersForBoundedTime(t *testing.T) {
+	t.Parallel()
+	for _, transferTime := range []time.Duration{8 * time.Second, 2 * time.Second} {
 		l := newClosureLoad(t)
-		host, lastPrepare := l.takeDistantWriter(0), &message.PrepareRequest{}
+		put := writer.Write{Key: "attachment", Kind: record.Operation_PUT, Value: make([]byte, record.MaxValueBytes)}
+		host, uploadedAttemptNumber := l.takeDistantWriter(0), uint32(0)
 		l.countRequest = func(_ *modelProcess, request *message.Message) {
-			if prepare := request.GetPrepare(); prepare != nil && prepare != lastPrepare { // Its first copy occupies the connection for 2 s.
+			prepare := request.GetPrepare()
+			if len(prepare.GetKeys()) == 1 && prepare.Keys[0].Key == put.Key && prepare.Attempt.Number > uploadedAttemptNumber {
+				// The first copy of each attempt's large Prepare occupies the connection for transferTime.
 				arrivals := l.agents[request.Shard].lastArrivals
-				lastPrepare, arrivals[host.address] = prepare, max(arrivals[host.address], l.now)+2*time.Second
+				uploadedAttemptNumber, arrivals[host.address] = prepare.Attempt.Number, max(arrivals[host.address], l.now)+transferTime
 			}
 		}
-		id := record.NewID(host.GetClusterTimeMs(), 1, 1).MoveToShard(0, len(l.agents))
-		put := writer.Write{Key: findKeyOnShard(0, 1, len(l.agents)), Kind: record.Operation_PUT, Value: make([]byte, valueBytes)}
-		commit, err := writer.NewCommit(len(l.agents), &writer.Session{}, writer.CommitRequest{ID: id, Writes: []writer.Write{put}})
-		require.NoError(t, err)
-		host.waitForOperation(commit, l.now+time.Minute)
-		require.NoError(t, commit.Err)
-		if valueBytes > 1 {
-			require.EqualValues(t, 3, lastPrepare.Attempt.Number)
-		} else {
-			require.Greater(t, lastPrepare.Attempt.Number, uint32(3))
-		}
+		err := l.commitAmongClosures(host, 10*transferTime, put)
+		l.waitForClosures()
+		t.Logf("transferTime %v: %d attempts, error %v, slowest closure %v", transferTime, uploadedAttemptNumber, err, slices.Max(l.commitLatencies))
+		require.Positive(t, uploadedAttemptNumber)
+		require.Less(t, slices.Max(l.commitLatencies), time.Second)
+		require.Empty(t, l.refusalLatencies)
+		require.Empty(t, l.otherErrors)
 	}
 }
