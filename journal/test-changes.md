@@ -28,17 +28,17 @@ A model that wrote none of these changes read those four commits, the changes th
 | Change | Verdict |
 |---|---|
 | `TestCutShardScenarioSeparatesAffectedTransactions` ran again, more slowly, if calls of the first or last phase failed | **A rerun; replaced.** The cut itself can fail calls in both phases, and those runs were discarded unchecked. It now runs once, with the released 1 s unless a busy thread gets under an eighth of a core beforehand. |
-| `TestCopiesFromAnOutageWaitForTheThirdNode` became the two tests of `outagecopy_test.go` | Stricter on wrong answers: no shard may serve. **Narrower on availability:** with the released order of stops, the shards may now need `accept-loss`, even if node 3 lacks only an agent's own write. The store cannot tell that from a client's, so it was not restored. |
+| `TestCopiesFromAnOutageWaitForTheThirdNode` became the two tests of `outagecopy_test.go` | Stricter on wrong answers: no shard may serve. **Narrower on availability:** with the released order of stops, the shards may now need `accept-loss`, even if node 3 lacks only an agent's own write. The store cannot tell that from a client's, so it was not restored. A third model judged the replacements as strict, since the former test resumed without a committed entry. |
 | `TestCrashesDuringRebuild` and `TestMoveToATargetThatNeverReturnsIsUndone` start further moves | As strict: only a missed crash is repeated, each role still crashes, and no failure is discarded. |
 | A third of the store's random seeds demote at production's timeout, not after an hour; failed syncs lose pages; full tables; 300 seeds of load balancing; a longer truncated log | As strict or stricter. The added disk fault changes which faults a seed draws. |
 | The store's oracle exempts a follower with an unverified peer from the check of entries | Stricter than before 2088174. 1217076 had no such exemption. |
 | Queue delays of 125 and 200 ms; the event loop with and without spare cores; more cases of queueing, of HTTP/1.0, of a closure's session, and of stale groups | Stricter |
 | The audit runs `accept-loss` only for the documented state, and its clients outlast the last fault | Stricter |
-| `restoreOldCopies` restarts the audit's clients | As strict: new clients cannot hide a stale node. It also applies to `old-copy`, which thus has no call in flight at the rollback. |
+| `restoreOldCopies` restarts the audit's clients | **Too wide; narrowed** to `restore-all`. The tolerated fault `old-copy` again has calls in flight at the rollback, and keeps its clients. |
 | Sync records always exist; `TestVoterThatIsCatchingUpDoesNotTakeItsFloorFromAnOldCopy` and the copy of all disks run without them; `bootstrapShard` selects a node with a replica | As strict: each still reaches its case. |
 | The expected failures of stale groups, of lossy updates, and of imports | The first two have harder cases, and their former ones must pass. The third records a real cost, `any-import-expires-undecided-ids`. |
 | `ImportGracePeriod` 0 in one race; one more retention with wrong clocks | Follow changed behaviour, which has its own tests. |
-| `TestStoppedAgentReleasesLoadBudget`; the check moved out of `TestWrongStoreIsRefused`; format texts and fixtures; the patterns of `O4.timedOut`, `R1.refresh` and `R1.sharedWholeOnly` | As strict |
+| `TestStoppedAgentReleasesLoadBudget`; the check moved out of `TestWrongStoreIsRefused`; format texts and fixtures; `crashWithVersion4Records`, which now encodes the released layout itself; the patterns of `O4.timedOut`, `R1.refresh` and `R1.sharedWholeOnly` | As strict |
 | The store's simulation closes a disk after a detected snapshot of memory, and no longer crashes it | Same checks, and as in production. |
 | `predecessor.test.ts` has mock timers | As strict: the count is still exact. |
 

@@ -61,7 +61,10 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	// One of the given-up nodes returns with its process, which may still be a leader.
 	"given-up-host":  func(i *injector, nodes []*node) { i.returnGivenUpNodes(nodes, (*node).Pause, (*node).Resume) },
 	"health-reports": (*injector).checkHealthReports,
-	"old-copy":       func(i *injector, nodes []*node) { i.restoreOldCopies(nodes[:1]) },
+	"old-copy": func(i *injector, nodes []*node) {
+		i.saveOldCopies(nodes[:1])
+		i.restartNodes(syscall.SIGKILL, nodes[:1], restoreCopy)
+	},
 	"old-majority": func(i *injector, nodes []*node) {
 		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
 		i.startOutdatedMajority(nodes[0:1], nodes[1:2], nodes[2:3])
@@ -262,10 +265,15 @@ func (i *injector) startOutdatedMajority(current, rolledBack, lagging []*node) {
 	i.startNodes(current)
 }
 
-func (i *injector) restoreOldCopies(nodes []*node) {
+// saveOldCopies copies the disks of nodes, and lets the traffic continue for maxStepTime.
+func (i *injector) saveOldCopies(nodes []*node) {
 	i.restartNodes(syscall.SIGKILL, nodes, saveCopy)
 	i.waitForRecovery()
 	time.Sleep(i.maxStepTime)
+}
+
+func (i *injector) restoreOldCopies(nodes []*node) {
+	i.saveOldCopies(nodes)
 	i.load.pauseMutex.Lock()
 	defer i.load.pauseMutex.Unlock()
 	i.restartNodes(syscall.SIGKILL, nodes, restoreCopy)
