@@ -23,7 +23,7 @@ No line of `.ci` was changed or removed, and no seed was replaced.
 
 ## Second review
 
-A model that wrote none of these changes read those four commits, the changes that their authors listed, and every changed or removed test line from 4c80a26 to ea42bbb.
+A model that wrote none of these changes read those four commits, the changes that their authors listed, and every changed or removed test line from 4c80a26 to b2cd5e7.
 
 | Change | Verdict |
 |---|---|
@@ -40,6 +40,7 @@ A model that wrote none of these changes read those four commits, the changes th
 | `ImportGracePeriod` 0 in one race; one more retention with wrong clocks | Follow changed behaviour, which has its own tests. |
 | `TestStoppedAgentReleasesLoadBudget`; the check moved out of `TestWrongStoreIsRefused`; format texts and fixtures; `crashWithVersion4Records`, which now encodes the released layout itself; the patterns of `O4.timedOut`, `R1.refresh` and `R1.sharedWholeOnly` | As strict |
 | The store's simulation closes a disk after a detected snapshot of memory, and no longer crashes it | Same checks, and as in production. |
+| The tests of hold times are deleted, and the slow writer is an expected failure again | Follow the undoing of Q10: `slow-commit-starves` is open. `TestSingleShardWriteKeepsItsTurnAfterALongWaitForCapacity` still fails without its fix. |
 | `predecessor.test.ts` has mock timers | As strict: the count is still exact. |
 
 The second reviewer's own changes are in the last table of [bug-tests-depend-on-host-speed.md](bug-tests-depend-on-host-speed.md), and still need a review by another.
