@@ -1,0 +1,54 @@
+package knownbug
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	rowPattern  = regexp.MustCompile("(?m)^\\| \\[[\\w-]+\\]\\(journal/bug-([\\w-]+)\\.md\\).*`(Test\\w+)` \\|$")
+	linkPattern = regexp.MustCompile(`journal/bug-([\w-]+)\.md`)
+	markPattern = regexp.MustCompile(`knownbug\.\w+\([\w.]+, "([\w-]+)"`)
+)
+
+func TestReadmeListsExactlyTheOpenBugsWithTheirTests(t *testing.T) {
+	root := os.DirFS("../../..")
+	readText := func(name string) string {
+		content, err := fs.ReadFile(root, name)
+		require.NoError(t, err)
+		return string(content)
+	}
+	var openNames, listedNames []string
+	var testSource strings.Builder
+	require.NoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		bugName, isBugEntry := strings.CutPrefix(name, "journal/bug-")
+		switch {
+		case err != nil:
+		case entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "node_modules"):
+			return fs.SkipDir
+		case isBugEntry && !strings.Contains(readText(name), "\nState: fixed."):
+			openNames = append(openNames, strings.TrimSuffix(bugName, ".md"))
+		case strings.HasSuffix(name, "_test.go"):
+			testSource.WriteString(readText(name))
+		}
+		return err
+	}))
+	for _, row := range rowPattern.FindAllStringSubmatch(readText("README.md"), -1) {
+		for _, expected := range []string{`"` + row[1] + `"`, "func " + row[2] + "("} {
+			assert.True(t, strings.Contains(testSource.String(), expected), "no test file contains %s", expected)
+		}
+	}
+	for _, link := range linkPattern.FindAllStringSubmatch(readText("README.md"), -1) {
+		listedNames = append(listedNames, link[1])
+	}
+	assert.ElementsMatch(t, openNames, listedNames)
+	for _, mark := range markPattern.FindAllStringSubmatch(testSource.String(), -1) {
+		assert.Contains(t, openNames, mark[1])
+	}
+}
