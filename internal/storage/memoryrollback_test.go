@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // resumeLeadership makes a resumed follower lead in its current term again, and append entryCount entries that its original never had.
@@ -59,4 +60,37 @@ func TestLeaderFromAMemorySnapshotReusesNoIndex(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDemotedLeaderFromAMemorySnapshotReusesNoIndex(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilConverged()
+		leader, peers := s.nodes[0], s.nodes[1:]
+		require.True(s.t, leader.getStatus().IsReadyLeader)
+		resumeProcess := leader.takeMemorySnapshot()
+		for range 3 {
+			s.waitForWrite(progressTimeout)
+		}
+		s.partitionNodes(s.nodes[:1], peers)
+		leader.crashProcess()
+		s.runUntil("node 1 is demoted", progressTimeout, func() bool {
+			return len(peers[0].getStatus().Configuration.Voters) == 2 && len(peers[1].getStatus().Configuration.Voters) == 2
+		})
+		s.waitForWrite(progressTimeout)
+		s.restartNodes(peers...)
+		s.runUntil("a peer leads", progressTimeout, func() bool { return peers[0].getStatus().IsReadyLeader || peers[1].getStatus().IsReadyLeader })
+		resumeProcess()
+		resumed := leader.getReplica()
+		leader.runStep(func() { resumed.resumeLeadership(s.t, 1) })
+		reused := resumed.log.last
+		checksum := resumed.log.computeChecksum(reused)
+		s.removeFaults()
+		s.runUntil("node 1 restarts or commits the index", progressTimeout, func() bool {
+			return resumed.incarnation.lifetime.Err() != nil || resumed.commitIndex >= reused.Index
+		})
+		knownbug.ExpectFailure(s.t, "resumed-leader-diverges-after-demotion", func(t require.TestingT) {
+			require.False(t, resumed.commitIndex >= reused.Index && resumed.log.computeChecksum(reused) == checksum, "node 1 has committed its own entry at %v", reused)
+		})
+		s.replaceDisk(leader, -1)
+	})
 }
