@@ -10,6 +10,7 @@ Found by a model testing the fix of [wide reads](bug-wide-read-exceeds-memory-li
 **Fix.** The budget has a reserve of the same size, which one request of the process uses at a time, oldest first. Only a request whose own keys exceed the budget is refused,
 and at once. One that has waited 1 s for the reserve is repeated by its writer. All calls of the original case succeed.
 
-**Cost.** Keys that are being loaded can take a third of the memory instead of a sixth. Undecided attempts that fill the reserve too still delay other loads, by up to 2 s.
+**Cost.** The reserve took nodes to 522 MiB in the wide read, so the budget is now a ninth of the memory instead of a sixth: 422 to 430 MiB in three runs
+(`TestLoadsFitBesideFullCachesIn512MiB`). Smaller requests are therefore refused. Undecided attempts that fill the reserve too still delay other loads, by up to 2 s.
 
 **Tests.** `TestRequestsThatEachHoldPartOfLoadBudgetAllComplete` and `TestPrepareLoadsWhileUndecidedAttemptHoldsLoadBudget`.

@@ -6,7 +6,7 @@ Found by a model testing faults that users of similar systems have reported. A r
 
 **Cause.** A request pinned all its keys and loaded each whole item at once. Only the reply had a limit. A Prepare did the same.
 
-**Fix.** The agents of a process share a budget of a sixth of its memory for the large keys that they have loaded and cannot evict yet. Each decoded record or chunk is charged.
+**Fix.** The agents of a process share a budget of a sixth ([now a ninth](bug-load-budget-deadlock.md)) of its memory for the large keys that they have loaded and cannot evict yet. Each decoded record or chunk is charged.
 A load beyond the budget is discarded, and repeated once there is room. A request that holds large keys and gets no room within 1 s fails as overloaded.
 Sizes are unknown before a Get, so a request loads only a few keys at a time: 2 to 8 on a node of 512 MiB, and more in proportion to memory.
 A charge ends when its key can be evicted, or after 2 s, so that keys in constant use do not stop other loads.

@@ -43,4 +43,7 @@ A model that wrote none of these changes read those four commits, the changes th
 | The tests of hold times are deleted, and the slow writer is an expected failure again | Follow the undoing of Q10: `slow-commit-starves` is open. `TestSingleShardWriteKeepsItsTurnAfterALongWaitForCapacity` still fails without its fix. |
 | `predecessor.test.ts` has mock timers | As strict: the count is still exact. |
 
-The second reviewer's own changes are in the last table of [bug-tests-depend-on-host-speed.md](bug-tests-depend-on-host-speed.md), and still need a review by another.
+The second reviewer's own changes are in the last table of [bug-tests-depend-on-host-speed.md](bug-tests-depend-on-host-speed.md). A third model read them: the assertions are unchanged.
+`LargestRequests` gained the small reads that every agent sends, and the cut-shard scenario has its former timing on an idle host.
+
+`TestNodeReportsSkippedTableFilesUntilTheyAreVerified` failed 5 of 240 runs in its setup, which assumed that 100 writes always release a part of the log. It now writes until they have. Nobody else has checked that change.

@@ -15,8 +15,11 @@ func TestNodeReportsSkippedTableFilesUntilTheyAreVerified(t *testing.T) {
 		const shardCount = 8
 		c := startCluster(t, shardCount)
 		for shard := range shardCount {
-			c.createKeys(shard, "key", 100)
-			c.waitUntil("node B has flushed", func() bool { return c.machines[nodeB].getShardStatus(shard).FirstIndex > 1 })
+			// Only writes advance FirstIndex, and their number depends on the batching.
+			for prefix := "key"; c.machines[nodeB].getShardStatus(shard).FirstIndex <= 1; prefix += "/" {
+				require.Less(t, len(prefix), 20, "node B has not flushed")
+				c.createKeys(shard, prefix, 100)
+			}
 		}
 		require.False(t, c.getStatus(nodeB).HasUnverifiedFiles)
 		c.isolateNode(nodeB)

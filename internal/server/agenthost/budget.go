@@ -20,10 +20,10 @@ func getMemoryShareBytes() int {
 	return max(int(debug.SetMemoryLimit(-1)/budgetDivisor), minBudgetBytes)
 }
 
-// newLoadBudget takes a third of the half of the runtime's memory limit that the caches leave.
-func newLoadBudget() *agent.LoadBudget {
-	const loadBudgetDivisor = 6
-	return agent.NewLoadBudget(int(debug.SetMemoryLimit(-1) / loadBudgetDivisor))
+// getLoadBudgetBytes keeps the budget and its reserve below half of the memory that the caches leave.
+func getLoadBudgetBytes() int {
+	const loadBudgetDivisor = 9
+	return int(debug.SetMemoryLimit(-1) / loadBudgetDivisor)
 }
 
 // budget is the sum of the backlogs of all shards: the messages in their inboxes, and their requests in progress.

@@ -1,0 +1,14 @@
+package agenthost
+
+import (
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A node with full caches and this GOMEMLIMIT has 425 MiB resident. The budget has a reserve of its own size.
+func TestLoadsFitBesideFullCachesIn512MiB(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(384 << 20))
+	require.LessOrEqual(t, 425<<20+2*getLoadBudgetBytes(), 512<<20)
+}
