@@ -12,7 +12,7 @@ import (
 
 // A leader that resumes from a snapshot of its memory appends other entries at positions that it has used, which Raft takes for
 // equal ones. A peer that has restarted has no frame numbers to show that, so it has the leader verify its last entry of that
-// term before it joins. docs/recovery.md has the argument.
+// term before it joins, or else before it sends it an append. docs/recovery.md has the argument.
 
 // computeChecksum returns 0 if the log has no entry at this position, or a large one that is only on disk.
 func (l *replicaLog) computeChecksum(at position) uint64 {
@@ -47,10 +47,10 @@ func (l *replicaLog) findTermEnd(term uint64) (end position, isFound bool) {
 	return end, end.Term == term
 }
 
-// getLogSample returns the sample for a request to node id. It is nil once the replica has joined Raft.
+// getLogSample returns the sample for a request to node id. It is nil once the replica has joined Raft, unless isSampleUnverified.
 func (r *replica) getLogSample(id NodeID) *storagepb.LogSample {
 	peer := r.findPeer(id)
-	if peer == nil || r.raft != nil {
+	if peer == nil || (r.raft != nil && !peer.isSampleUnverified) {
 		return nil
 	}
 	if peer.logSample == nil {
@@ -61,7 +61,7 @@ func (r *replica) getLogSample(id NodeID) *storagepb.LogSample {
 
 // requestSampleVerification repeats the request and returns true if peer has led a term whose last entry in this log it has not verified.
 func (r *replica) requestSampleVerification(peer *replicaPeer, report *storagepb.StateReport) bool {
-	if r.raft != nil || report.LedTerm == 0 {
+	if report.LedTerm == 0 {
 		return false
 	}
 	end, isFound := r.log.findTermEnd(report.LedTerm)

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // resumeLeadership makes a resumed follower lead in its current term again, and append entryCount entries that its original never had.
@@ -82,15 +81,11 @@ func TestDemotedLeaderFromAMemorySnapshotReusesNoIndex(t *testing.T) {
 		resumeProcess()
 		resumed := leader.getReplica()
 		leader.runStep(func() { resumed.resumeLeadership(s.t, 1) })
-		reused := resumed.log.last
-		checksum := resumed.log.computeChecksum(reused)
+		reusedIndex := resumed.log.last.Index
 		s.removeFaults()
-		s.runUntil("node 1 restarts or commits the index", progressTimeout, func() bool {
-			return resumed.incarnation.lifetime.Err() != nil || resumed.commitIndex >= reused.Index
+		s.runUntil("node 1 restarts or commits reusedIndex", progressTimeout, func() bool {
+			return resumed.incarnation.lifetime.Err() != nil || resumed.commitIndex >= reusedIndex
 		})
-		knownbug.ExpectFailure(s.t, "resumed-leader-diverges-after-demotion", func(t require.TestingT) {
-			require.False(t, resumed.commitIndex >= reused.Index && resumed.log.computeChecksum(reused) == checksum, "node 1 has committed its own entry at %v", reused)
-		})
-		s.replaceDisk(leader, -1)
+		require.Less(s.t, resumed.commitIndex, reusedIndex)
 	})
 }

@@ -118,6 +118,9 @@ func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
 	if report.Generation != r.configuration.Generation || (peer != nil && r.isLogUnverified(peer) && !r.verifyLog(peer, report)) {
 		return
 	}
+	if peer != nil && peer.isSampleUnverified && r.leadership != nil {
+		peer.isSampleUnverified = r.requestSampleVerification(peer, report)
+	}
 	switch {
 	case r.recovery.isCaughtUp:
 		return
@@ -125,7 +128,7 @@ func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
 		if !slices.Contains(r.recovery.consultedNodes, from) {
 			r.recovery.consultedNodes = append(r.recovery.consultedNodes, from)
 		}
-	case peer.isLost || (r.raft != nil && r.hasUsableReport(peer)) || r.requestSampleVerification(peer, report):
+	case peer.isLost || (r.raft != nil && r.hasUsableReport(peer)) || (r.raft == nil && r.requestSampleVerification(peer, report)):
 		return
 	default:
 		peer.report = report
@@ -274,6 +277,9 @@ func (r *replica) evaluateReports() {
 		r.writeUpdate(raftlog.Update{HardState: state})
 		r.startRaft()
 		r.recovery.joinTick = r.incarnation.tickCount
+		for _, peer := range r.peers {
+			peer.isSampleUnverified = peer.report == nil
+		}
 	}
 	r.updateCaughtUp()
 	r.markDirty()
@@ -311,6 +317,7 @@ func (r *replica) handlePeerRestart(id NodeID) {
 	peer.cancelTransfer()
 	*peer = replicaPeer{
 		session: peer.session, joinGeneration: peer.joinGeneration, isVoter: peer.isVoter, startTick: r.incarnation.tickCount, isLost: peer.isLost,
+		isSampleUnverified: peer.isSampleUnverified,
 	}
 	if r.leadership != nil {
 		r.resetProgress(peer)

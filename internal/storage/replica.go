@@ -106,6 +106,8 @@ type replicaPeer struct {
 	report *storagepb.StateReport
 	// logSample is what this replica's requests ask it to verify. See memoryrollback.go.
 	logSample *storagepb.LogSample
+	// isSampleUnverified means that this replica has joined without its report, and sends it no append until it has verified logSample.
+	isSampleUnverified bool
 	// verifiedHistoryID is the history in which verifyLog has accepted a report of its current incarnation.
 	verifiedHistoryID uint64
 	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
@@ -336,6 +338,14 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgApp:
+		if peer.isSampleUnverified { // Raft repeats the append after the next heartbeat response.
+			inc.runExclusively(func() {
+				if !r.isDeleted {
+					r.requestReport(peer.session)
+				}
+			})
+			return
+		}
 		if peer.hasLargeAppend || r.holdUnsyncedAppend(peer, message) {
 			return
 		}
