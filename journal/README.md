@@ -162,86 +162,87 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 
 **Fixed:**
 [abandoned-handover-panic](bug-abandoned-handover-panic.md), [abandoned-history-deleted](bug-abandoned-history-deleted.md),
-[aborted-predecessors-fail-commits](bug-aborted-predecessors-fail-commits.md), [accept-loss-original-disk](bug-accept-loss-original-disk.md),
-[accept-loss-silent-nodes](bug-accept-loss-silent-nodes.md), [accept-loss-stale-table](bug-accept-loss-stale-table.md),
-[accept-loss-table-fork](bug-accept-loss-table-fork.md), [adapter-accepts-no-servers](bug-adapter-accepts-no-servers.md),
-[add-leaving-address](bug-add-leaving-address.md), [agents-outlive-accept-loss](bug-agents-outlive-accept-loss.md),
-[all-nodes-down-alert-masked](bug-all-nodes-down-alert-masked.md), [announcement-stalls-healthy-reads](bug-announcement-stalls-healthy-reads.md),
-[audit-accepts-loss](bug-audit-accepts-loss.md), [audit-misses-real-time-order](bug-audit-misses-real-time-order.md),
-[backup-livelock-on-slow-reads](bug-backup-livelock-on-slow-reads.md), [backup-lost-by-short-outage](bug-backup-lost-by-short-outage.md),
-[blocked-key-exhausts-slots](bug-blocked-key-exhausts-slots.md), [blocked-key-retry-storm](bug-blocked-key-retry-storm.md),
-[board-back-repeats-form](bug-board-back-repeats-form.md), [board-draft-shown-to-next-user](bug-board-draft-shown-to-next-user.md),
-[board-post-cancels-removal](bug-board-post-cancels-removal.md), [board-saved-form-reported-unsaved](bug-board-saved-form-reported-unsaved.md),
-[board-small-faults](bug-board-small-faults.md), [board-unknown-removal-forgotten](bug-board-unknown-removal-forgotten.md),
-[bootstrap-after-demotion](bug-bootstrap-after-demotion.md), [bootstrap-deletes-added-nodes](bug-bootstrap-deletes-added-nodes.md),
-[bootstrap-ignores-added-nodes](bug-bootstrap-ignores-added-nodes.md), [bootstrap-original-disk](bug-bootstrap-original-disk.md),
-[burst-retries-without-progress](bug-burst-retries-without-progress.md), [card-edit-corrupts-indexes](bug-card-edit-corrupts-indexes.md),
-[cli-exit-1-after-commit](bug-cli-exit-1-after-commit.md), [cli-repeated-field-dropped](bug-cli-repeated-field-dropped.md),
-[cli-session-lock-hang](bug-cli-session-lock-hang.md), [clock-ahead-stops-collection](bug-clock-ahead-stops-collection.md),
-[closure-misses-observed-removal](bug-closure-misses-observed-removal.md), [closure-misses-own-write](bug-closure-misses-own-write.md),
-[closure-read-goes-backward](bug-closure-read-goes-backward.md), [closure-skips-unknown-commit](bug-closure-skips-unknown-commit.md),
-[condition-validation-livelock](bug-condition-validation-livelock.md), [config-reload-forgets-positions](bug-config-reload-forgets-positions.md),
-[congestion-tests-relaxed](bug-congestion-tests-relaxed.md), [connection-burst-evicted](bug-connection-burst-evicted.md),
-[controller-cut-blocks-rebuild](bug-controller-cut-blocks-rebuild.md), [coordinator-keeps-old-token](bug-coordinator-keeps-old-token.md),
-[coordinator-pause-ends-transfers](bug-coordinator-pause-ends-transfers.md), [copy-forward-memory](bug-copy-forward-memory.md),
-[corrupt-replica-votes](bug-corrupt-replica-votes.md), [cut-stops-collection](bug-cut-stops-collection.md),
-[damaged-state-retained-after-reboot](bug-damaged-state-retained-after-reboot.md), [degraded-alert-never-fires](bug-degraded-alert-never-fires.md),
-[dependent-read-starves](bug-dependent-read-starves.md), [detached-volume-rebuilds-in-mount-point](bug-detached-volume-rebuilds-in-mount-point.md),
-[detour-large-commits-collapse](bug-detour-large-commits-collapse.md), [down-shard-blocks-large-calls](bug-down-shard-blocks-large-calls.md),
-[drained-nodes-stop-collection](bug-drained-nodes-stop-collection.md), [duplicate-deletes-sync-records](bug-duplicate-deletes-sync-records.md),
-[emptied-directory-blocks-restart](bug-emptied-directory-blocks-restart.md), [empty-node-waits-for-table](bug-empty-node-waits-for-table.md),
-[empty-scans-stall-backup](bug-empty-scans-stall-backup.md), [error-causes-missing](bug-error-causes-missing.md),
-[etcd-dead-connection](bug-etcd-dead-connection.md), [etcd-empty-member-reads-absent](bug-etcd-empty-member-reads-absent.md),
-[etcd-empty-member-stops-all-shards](bug-etcd-empty-member-stops-all-shards.md), [etcd-garbage-fragments-outage](bug-etcd-garbage-fragments-outage.md),
-[etcd-member-excluded-during-creation](bug-etcd-member-excluded-during-creation.md), [etcd-no-fsync-accepted](bug-etcd-no-fsync-accepted.md),
-[etcd-pre-images-outage](bug-etcd-pre-images-outage.md), [etcd-removed-leader-stale-read](bug-etcd-removed-leader-stale-read.md),
-[etcd-term-after-restore](bug-etcd-term-after-restore.md), [expired-id-advances-clocks](bug-expired-id-advances-clocks.md),
-[export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md), [export-not-importable](bug-export-not-importable.md),
-[external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md), [failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md),
-[first-agent-hides-store-rollback](bug-first-agent-hides-store-rollback.md), [full-disk-never-marked-dead](bug-full-disk-never-marked-dead.md),
-[full-log-never-reopens](bug-full-log-never-reopens.md), [generated-id-not-aborted](bug-generated-id-not-aborted.md),
-[generated-id-on-down-shard](bug-generated-id-on-down-shard.md), [grpc-deflate-breaks-channel](bug-grpc-deflate-breaks-channel.md),
-[grpc-error-exceeds-metadata-limit](bug-grpc-error-exceeds-metadata-limit.md), [health-check-memory](bug-health-check-memory.md),
-[hot-key-version-limit](bug-hot-key-version-limit.md), [hot-list-hangs-node](bug-hot-list-hangs-node.md),
-[hung-disk-blocks-rebuild](bug-hung-disk-blocks-rebuild.md), [hung-disk-memory](bug-hung-disk-memory.md),
-[hung-disk-reported-ok](bug-hung-disk-reported-ok.md), [idle-connection-delays-shutdown](bug-idle-connection-delays-shutdown.md),
-[idle-connections-block-handshakes](bug-idle-connections-block-handshakes.md), [import-accepts-invalid-lines](bug-import-accepts-invalid-lines.md),
-[import-blocks-live-sessions](bug-import-blocks-live-sessions.md), [import-overwrite-identical](bug-import-overwrite-identical.md),
-[injected-outcome-order](bug-injected-outcome-order.md), [interrupted-upgrade-loses-sync-records](bug-interrupted-upgrade-loses-sync-records.md),
-[isolated-agent-keeps-leases](bug-isolated-agent-keeps-leases.md), [large-calls-fail-in-brief-outage](bug-large-calls-fail-in-brief-outage.md),
-[large-hot-read-starves](bug-large-hot-read-starves.md), [large-read-timeout-livelock](bug-large-read-timeout-livelock.md),
-[large-reads-never-recover](bug-large-reads-never-recover.md), [late-names-bind-loopback](bug-late-names-bind-loopback.md),
-[lease-reads-stale](bug-lease-reads-stale.md), [load-budget-deadlock](bug-load-budget-deadlock.md),
-[lock-lease-unbounded](bug-lock-lease-unbounded.md), [locks-held-for-cut-shard](bug-locks-held-for-cut-shard.md),
-[loss-alarm-misses-other-agent-group](bug-loss-alarm-misses-other-agent-group.md), [lost-credentials-runbook-fails](bug-lost-credentials-runbook-fails.md),
-[lost-hosts-return](bug-lost-hosts-return.md), [many-bounds-stall](bug-many-bounds-stall.md),
-[many-clients-collapse](bug-many-clients-collapse.md), [many-clients-test-loosened](bug-many-clients-test-loosened.md),
-[missing-log-after-move](bug-missing-log-after-move.md), [missing-log-loses-writes](bug-missing-log-loses-writes.md),
-[move-cut-link](bug-move-cut-link.md), [moved-controller](bug-moved-controller.md),
-[outcome-classes](bug-outcome-classes.md), [outside-store-upgrade-has-no-revert](bug-outside-store-upgrade-has-no-revert.md),
-[oversized-record](bug-oversized-record.md), [overwrite-never-frees-key](bug-overwrite-never-frees-key.md),
-[own-host-name-binds-loopback](bug-own-host-name-binds-loopback.md), [paged-closure-stalls-list](bug-paged-closure-stalls-list.md),
-[paged-restart-exceeds-reply-limit](bug-paged-restart-exceeds-reply-limit.md), [paged-snapshot-starves](bug-paged-snapshot-starves.md),
-[pause-ends-rebuild-permanently](bug-pause-ends-rebuild-permanently.md), [paused-caller-holds-lock-queue](bug-paused-caller-holds-lock-queue.md),
-[paused-reader-exhausts-coordinators](bug-paused-reader-exhausts-coordinators.md), [position-limit](bug-position-limit.md),
-[post-after-aborted-removal](bug-post-after-aborted-removal.md), [post-after-out-of-range-removal](bug-post-after-out-of-range-removal.md),
-[postgres-16-keeps-locks](bug-postgres-16-keeps-locks.md), [postgres-canceled-wait-hidden-by-log-level](bug-postgres-canceled-wait-hidden-by-log-level.md),
-[postgres-empty-first-host-stops-all-shards](bug-postgres-empty-first-host-stops-all-shards.md), [postgres-full-disk-reported-serving](bug-postgres-full-disk-reported-serving.md),
-[postgres-hostssl-agent-exits](bug-postgres-hostssl-agent-exits.md), [postgres-role-connection-leak](bug-postgres-role-connection-leak.md),
-[postgres-silent-first-host](bug-postgres-silent-first-host.md), [postgres-stalled-disk-backend-growth](bug-postgres-stalled-disk-backend-growth.md),
-[postgres-switchover-lost-commit](bug-postgres-switchover-lost-commit.md), [postgres-versions-repeat](bug-postgres-versions-repeat.md),
-[purge-after-backup](bug-purge-after-backup.md), [purge-hangs-with-external-agents](bug-purge-hangs-with-external-agents.md),
-[purge-keeps-damaged-directory](bug-purge-keeps-damaged-directory.md), [purge-keeps-deleted-key-names](bug-purge-keeps-deleted-key-names.md),
-[ready-without-vote](bug-ready-without-vote.md), [real-time-order-needs-clocks](bug-real-time-order-needs-clocks.md),
-[rebuild-fills-healthy-disks](bug-rebuild-fills-healthy-disks.md), [rebuild-never-finishes](bug-rebuild-never-finishes.md),
-[rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md), [recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md),
-[replace-and-remove-stuck](bug-replace-and-remove-stuck.md), [replace-chain-stuck](bug-replace-chain-stuck.md),
-[replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md), [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md),
-[replication-latency-never-relearned](bug-replication-latency-never-relearned.md), [reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md),
-[restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md), [restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md),
-[restore-races](bug-restore-races.md), [restore-slow-link](bug-restore-slow-link.md),
-[resume-complete-backup](bug-resume-complete-backup.md), [resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md),
-[resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md), [retry-after-import](bug-retry-after-import.md),
+[aborted-predecessors-fail-commits](bug-aborted-predecessors-fail-commits.md), [absent-agent-blocks-loss-acceptance](bug-absent-agent-blocks-loss-acceptance.md),
+[accept-loss-original-disk](bug-accept-loss-original-disk.md), [accept-loss-silent-nodes](bug-accept-loss-silent-nodes.md),
+[accept-loss-stale-table](bug-accept-loss-stale-table.md), [accept-loss-table-fork](bug-accept-loss-table-fork.md),
+[adapter-accepts-no-servers](bug-adapter-accepts-no-servers.md), [add-leaving-address](bug-add-leaving-address.md),
+[agents-outlive-accept-loss](bug-agents-outlive-accept-loss.md), [all-nodes-down-alert-masked](bug-all-nodes-down-alert-masked.md),
+[announcement-stalls-healthy-reads](bug-announcement-stalls-healthy-reads.md), [audit-accepts-loss](bug-audit-accepts-loss.md),
+[audit-misses-real-time-order](bug-audit-misses-real-time-order.md), [backup-livelock-on-slow-reads](bug-backup-livelock-on-slow-reads.md),
+[backup-lost-by-short-outage](bug-backup-lost-by-short-outage.md), [blocked-key-exhausts-slots](bug-blocked-key-exhausts-slots.md),
+[blocked-key-retry-storm](bug-blocked-key-retry-storm.md), [board-back-repeats-form](bug-board-back-repeats-form.md),
+[board-draft-shown-to-next-user](bug-board-draft-shown-to-next-user.md), [board-post-cancels-removal](bug-board-post-cancels-removal.md),
+[board-saved-form-reported-unsaved](bug-board-saved-form-reported-unsaved.md), [board-small-faults](bug-board-small-faults.md),
+[board-unknown-removal-forgotten](bug-board-unknown-removal-forgotten.md), [bootstrap-after-demotion](bug-bootstrap-after-demotion.md),
+[bootstrap-deletes-added-nodes](bug-bootstrap-deletes-added-nodes.md), [bootstrap-ignores-added-nodes](bug-bootstrap-ignores-added-nodes.md),
+[bootstrap-original-disk](bug-bootstrap-original-disk.md), [burst-retries-without-progress](bug-burst-retries-without-progress.md),
+[card-edit-corrupts-indexes](bug-card-edit-corrupts-indexes.md), [cli-exit-1-after-commit](bug-cli-exit-1-after-commit.md),
+[cli-repeated-field-dropped](bug-cli-repeated-field-dropped.md), [cli-session-lock-hang](bug-cli-session-lock-hang.md),
+[clock-ahead-stops-collection](bug-clock-ahead-stops-collection.md), [closure-misses-observed-removal](bug-closure-misses-observed-removal.md),
+[closure-misses-own-write](bug-closure-misses-own-write.md), [closure-read-goes-backward](bug-closure-read-goes-backward.md),
+[closure-skips-unknown-commit](bug-closure-skips-unknown-commit.md), [condition-validation-livelock](bug-condition-validation-livelock.md),
+[config-reload-forgets-positions](bug-config-reload-forgets-positions.md), [congestion-tests-relaxed](bug-congestion-tests-relaxed.md),
+[connection-burst-evicted](bug-connection-burst-evicted.md), [controller-cut-blocks-rebuild](bug-controller-cut-blocks-rebuild.md),
+[coordinator-keeps-old-token](bug-coordinator-keeps-old-token.md), [coordinator-pause-ends-transfers](bug-coordinator-pause-ends-transfers.md),
+[copy-forward-memory](bug-copy-forward-memory.md), [corrupt-replica-votes](bug-corrupt-replica-votes.md),
+[cut-stops-collection](bug-cut-stops-collection.md), [damaged-state-retained-after-reboot](bug-damaged-state-retained-after-reboot.md),
+[degraded-alert-never-fires](bug-degraded-alert-never-fires.md), [dependent-read-starves](bug-dependent-read-starves.md),
+[detached-volume-rebuilds-in-mount-point](bug-detached-volume-rebuilds-in-mount-point.md), [detour-large-commits-collapse](bug-detour-large-commits-collapse.md),
+[down-shard-blocks-large-calls](bug-down-shard-blocks-large-calls.md), [drained-nodes-stop-collection](bug-drained-nodes-stop-collection.md),
+[duplicate-deletes-sync-records](bug-duplicate-deletes-sync-records.md), [emptied-directory-blocks-restart](bug-emptied-directory-blocks-restart.md),
+[empty-node-waits-for-table](bug-empty-node-waits-for-table.md), [empty-scans-stall-backup](bug-empty-scans-stall-backup.md),
+[error-causes-missing](bug-error-causes-missing.md), [etcd-dead-connection](bug-etcd-dead-connection.md),
+[etcd-empty-member-reads-absent](bug-etcd-empty-member-reads-absent.md), [etcd-empty-member-stops-all-shards](bug-etcd-empty-member-stops-all-shards.md),
+[etcd-garbage-fragments-outage](bug-etcd-garbage-fragments-outage.md), [etcd-member-excluded-during-creation](bug-etcd-member-excluded-during-creation.md),
+[etcd-no-fsync-accepted](bug-etcd-no-fsync-accepted.md), [etcd-pre-images-outage](bug-etcd-pre-images-outage.md),
+[etcd-removed-leader-stale-read](bug-etcd-removed-leader-stale-read.md), [etcd-term-after-restore](bug-etcd-term-after-restore.md),
+[expired-id-advances-clocks](bug-expired-id-advances-clocks.md), [export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md),
+[export-not-importable](bug-export-not-importable.md), [external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md),
+[failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md), [first-agent-hides-store-rollback](bug-first-agent-hides-store-rollback.md),
+[full-disk-never-marked-dead](bug-full-disk-never-marked-dead.md), [full-log-never-reopens](bug-full-log-never-reopens.md),
+[generated-id-not-aborted](bug-generated-id-not-aborted.md), [generated-id-on-down-shard](bug-generated-id-on-down-shard.md),
+[grpc-deflate-breaks-channel](bug-grpc-deflate-breaks-channel.md), [grpc-error-exceeds-metadata-limit](bug-grpc-error-exceeds-metadata-limit.md),
+[health-check-memory](bug-health-check-memory.md), [hot-key-version-limit](bug-hot-key-version-limit.md),
+[hot-list-hangs-node](bug-hot-list-hangs-node.md), [hung-disk-blocks-rebuild](bug-hung-disk-blocks-rebuild.md),
+[hung-disk-memory](bug-hung-disk-memory.md), [hung-disk-reported-ok](bug-hung-disk-reported-ok.md),
+[idle-connection-delays-shutdown](bug-idle-connection-delays-shutdown.md), [idle-connections-block-handshakes](bug-idle-connections-block-handshakes.md),
+[import-accepts-invalid-lines](bug-import-accepts-invalid-lines.md), [import-blocks-live-sessions](bug-import-blocks-live-sessions.md),
+[import-overwrite-identical](bug-import-overwrite-identical.md), [injected-outcome-order](bug-injected-outcome-order.md),
+[interrupted-upgrade-loses-sync-records](bug-interrupted-upgrade-loses-sync-records.md), [isolated-agent-keeps-leases](bug-isolated-agent-keeps-leases.md),
+[large-calls-fail-in-brief-outage](bug-large-calls-fail-in-brief-outage.md), [large-hot-read-starves](bug-large-hot-read-starves.md),
+[large-read-timeout-livelock](bug-large-read-timeout-livelock.md), [large-reads-never-recover](bug-large-reads-never-recover.md),
+[late-names-bind-loopback](bug-late-names-bind-loopback.md), [lease-reads-stale](bug-lease-reads-stale.md),
+[load-budget-deadlock](bug-load-budget-deadlock.md), [lock-lease-unbounded](bug-lock-lease-unbounded.md),
+[locks-held-for-cut-shard](bug-locks-held-for-cut-shard.md), [loss-alarm-misses-other-agent-group](bug-loss-alarm-misses-other-agent-group.md),
+[lost-credentials-runbook-fails](bug-lost-credentials-runbook-fails.md), [lost-hosts-return](bug-lost-hosts-return.md),
+[many-bounds-stall](bug-many-bounds-stall.md), [many-clients-collapse](bug-many-clients-collapse.md),
+[many-clients-test-loosened](bug-many-clients-test-loosened.md), [missing-log-after-move](bug-missing-log-after-move.md),
+[missing-log-loses-writes](bug-missing-log-loses-writes.md), [move-cut-link](bug-move-cut-link.md),
+[moved-controller](bug-moved-controller.md), [outcome-classes](bug-outcome-classes.md),
+[outside-store-upgrade-has-no-revert](bug-outside-store-upgrade-has-no-revert.md), [oversized-record](bug-oversized-record.md),
+[overwrite-never-frees-key](bug-overwrite-never-frees-key.md), [own-host-name-binds-loopback](bug-own-host-name-binds-loopback.md),
+[paged-closure-stalls-list](bug-paged-closure-stalls-list.md), [paged-restart-exceeds-reply-limit](bug-paged-restart-exceeds-reply-limit.md),
+[paged-snapshot-starves](bug-paged-snapshot-starves.md), [pause-ends-rebuild-permanently](bug-pause-ends-rebuild-permanently.md),
+[paused-caller-holds-lock-queue](bug-paused-caller-holds-lock-queue.md), [paused-reader-exhausts-coordinators](bug-paused-reader-exhausts-coordinators.md),
+[position-limit](bug-position-limit.md), [post-after-aborted-removal](bug-post-after-aborted-removal.md),
+[post-after-out-of-range-removal](bug-post-after-out-of-range-removal.md), [postgres-16-keeps-locks](bug-postgres-16-keeps-locks.md),
+[postgres-canceled-wait-hidden-by-log-level](bug-postgres-canceled-wait-hidden-by-log-level.md), [postgres-empty-first-host-stops-all-shards](bug-postgres-empty-first-host-stops-all-shards.md),
+[postgres-full-disk-reported-serving](bug-postgres-full-disk-reported-serving.md), [postgres-hostssl-agent-exits](bug-postgres-hostssl-agent-exits.md),
+[postgres-role-connection-leak](bug-postgres-role-connection-leak.md), [postgres-silent-first-host](bug-postgres-silent-first-host.md),
+[postgres-stalled-disk-backend-growth](bug-postgres-stalled-disk-backend-growth.md), [postgres-switchover-lost-commit](bug-postgres-switchover-lost-commit.md),
+[postgres-versions-repeat](bug-postgres-versions-repeat.md), [purge-after-backup](bug-purge-after-backup.md),
+[purge-hangs-with-external-agents](bug-purge-hangs-with-external-agents.md), [purge-keeps-damaged-directory](bug-purge-keeps-damaged-directory.md),
+[purge-keeps-deleted-key-names](bug-purge-keeps-deleted-key-names.md), [ready-without-vote](bug-ready-without-vote.md),
+[real-time-order-needs-clocks](bug-real-time-order-needs-clocks.md), [rebuild-fills-healthy-disks](bug-rebuild-fills-healthy-disks.md),
+[rebuild-never-finishes](bug-rebuild-never-finishes.md), [rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md),
+[recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md), [replace-and-remove-stuck](bug-replace-and-remove-stuck.md),
+[replace-chain-stuck](bug-replace-chain-stuck.md), [replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md),
+[replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md), [replication-latency-never-relearned](bug-replication-latency-never-relearned.md),
+[reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md), [restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md),
+[restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md), [restore-races](bug-restore-races.md),
+[restore-slow-link](bug-restore-slow-link.md), [resume-complete-backup](bug-resume-complete-backup.md),
+[resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md), [resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md),
+[resumed-leader-diverges-after-demotion](bug-resumed-leader-diverges-after-demotion.md), [retry-after-import](bug-retry-after-import.md),
 [retry-after-resharding-restore](bug-retry-after-resharding-restore.md), [returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md),
 [role-check-serializes-list](bug-role-check-serializes-list.md), [rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md),
 [rotate-switch-interrupted](bug-rotate-switch-interrupted.md), [second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md),
@@ -279,6 +280,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 
 | Entry | Subject |
 |---|---|
+| [cost-of-fixes.md](cost-of-fixes.md) | The bug fixes against release 1217076 |
 | [distributed-benchmark.md](distributed-benchmark.md) | Load and checks on many machines: the shuffle, clocks, and processes that lose power |
 | [benchmark-method.md](benchmark-method.md) | How `jubilee bench` generates load, measures and injects faults |
 | [scaling.md](scaling.md) | Every run on 12 to 400 separate machines, and the bottlenecks at 400 |

@@ -36,3 +36,5 @@ etcd confirms every read with a quorum. The client of the bundled store already 
 The reproduction makes 20 switchovers on real processes in 4 minutes. It has passed 27 more runs, at most 15 of them in a row, and lost none of 504,815
 commits in their 540 switchovers. Six other runs ended with a setup error and no loss: in three a new standby did not start within 60 s on an overloaded host,
 and in three the executable was replaced during the run.
+
+At 0ec596a, both reproductions then passed 60 runs in a row, with 1,500 switchovers in all.
