@@ -150,10 +150,11 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 **Open after an attempt:**
 [cluster-copy-accepted](bug-cluster-copy-accepted.md), [former-replicas-serve](bug-former-replicas-serve.md),
 [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md), [hot-update-under-faults](bug-hot-update-under-faults.md),
-[memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
-[polled-key-starves-closure](bug-polled-key-starves-closure.md), [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md),
-[slow-commit-starves](bug-slow-commit-starves.md), [slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md),
-[tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md), [two-intact-replicas-wait](bug-two-intact-replicas-wait.md).
+[many-clients-queue-too-long](bug-many-clients-queue-too-long.md), [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md),
+[outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md), [polled-key-starves-closure](bug-polled-key-starves-closure.md),
+[retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md), [slow-commit-starves](bug-slow-commit-starves.md),
+[slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md), [tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md),
+[two-intact-replicas-wait](bug-two-intact-replicas-wait.md), [very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md).
 
 **Impossible:**
 [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md), [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md),

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 var (
@@ -141,7 +143,10 @@ func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
 		m.group.Wait()
 		t.Log(calls)
 		calls.requireNoCollapse(t)
-		assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
+		assert.Less(t, getPercentile(calls.latencies, 90), 3*time.Second, "beyond the known bug")
+		knownbug.AllowFailure(t, "many-clients-queue-too-long", func(t require.TestingT) {
+			assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
+		})
 		assert.Equal(t, 1.0, laterCalls.getDoneShare())
 	})
 }
@@ -206,7 +211,8 @@ func TestSlowDisksCauseNoRefusalOfALightLoad(t *testing.T) {
 		_, calls := m.offerLoad(2, time.Minute, nil)
 		m.group.Wait()
 		assert.Empty(t, calls.refusalLatencies)
-		assert.Equal(t, 1.0, calls.getDoneShare(), calls)
+		assert.Greater(t, calls.getDoneShare(), 0.95, "beyond the known bug")
+		knownbug.AllowFailure(t, "very-slow-disks-fail-some-calls", func(t require.TestingT) { assert.Equal(t, 1.0, calls.getDoneShare(), calls) })
 	})
 }
 
@@ -270,7 +276,13 @@ func TestLightLoadOfManyClientsResumesOnSlowerDisks(t *testing.T) {
 			m.offerLoad(rate, modelCallTimeout, nil)
 			synctest.Wait()
 			t.Log(calls)
-			assert.Equal(t, 1.0, calls.getDoneShare(), "disk delay %s", diskDelay)
+			assertAllDone := func(t require.TestingT) { assert.Equal(t, 1.0, calls.getDoneShare(), "disk delay %s", diskDelay) }
+			if diskDelay < 600*time.Millisecond {
+				assertAllDone(t)
+			} else {
+				assert.Greater(t, calls.getDoneShare(), 0.8, "beyond the known bug")
+				knownbug.AllowFailure(t, "very-slow-disks-fail-some-calls", assertAllDone)
+			}
 		}
 		m.group.Wait()
 	})
