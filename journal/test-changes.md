@@ -47,3 +47,6 @@ The second reviewer's own changes are in the last table of [bug-tests-depend-on-
 `LargestRequests` gained the small reads that every agent sends, and the cut-shard scenario has its former timing on an idle host.
 
 `TestNodeReportsSkippedTableFilesUntilTheyAreVerified` failed 5 of 240 runs in its setup, which assumed that 100 writes always release a part of the log. It now writes until they have. Nobody else has checked that change.
+
+`TestFlushIfFullWritesNothingOnceAnotherFlushHasMadeRoom` failed about 120 of 16,000 runs, when a background merge flushed its second write. It now waits until the merger is idle, with the same assertions,
+and passed 16,000 runs. Nobody else has checked that change.

@@ -234,13 +234,17 @@ func TestFirstMergeWaitsForTheRecoveryOrItsTimeout(t *testing.T) {
 }
 
 func TestFlushIfFullWritesNothingOnceAnotherFlushHasMadeRoom(t *testing.T) {
-	m := newModelShard(t, openTestShard(t, 8<<10), 1)
-	m.writeKeys(100, 0, 1000)
-	require.NoError(t, m.FlushIfFull())
-	require.Len(t, m.getManifest().runs, 1)
+	synctest.Test(t, func(t *testing.T) {
+		m := newModelShard(t, openTestShard(t, 8<<10), 1)
+		synctest.Wait()
+		m.writeKeys(100, 0, 1000)
+		require.NoError(t, m.FlushIfFull())
+		require.Len(t, m.getManifest().runs, 1)
 
-	m.writeKeys(1, 0, 1000)
-	require.NoError(t, m.FlushIfFull())
-	require.Len(t, m.getManifest().runs, 1)
-	m.requireContents(m.Shard)
+		synctest.Wait() // A background merge flushes too.
+		m.writeKeys(1, 0, 1000)
+		require.NoError(t, m.FlushIfFull())
+		require.Len(t, m.getManifest().runs, 1)
+		m.requireContents(m.Shard)
+	})
 }
