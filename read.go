@@ -34,7 +34,7 @@ func (s *Session) readStates(ctx context.Context, request ReadRequest) (result w
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
 	}
 	if err == nil {
-		err = runOperation(ctx, host, read)
+		err = s.runOperation(ctx, host, read)
 	}
 	if err != nil {
 		return writer.ReadResult{}, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"jubilee.example/jubilee/internal/client/runbarrier"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -14,8 +15,9 @@ import (
 // Session orders its calls causally: whoever sees one of its commits also sees everything that the
 // session had read or written before. It is safe for concurrent use.
 type Session struct {
-	client *Client
-	state  writer.Session
+	client   *Client
+	state    writer.Session
+	barriers runbarrier.Set
 }
 
 // GetToken returns the session's history. A call that fails can extend it too. A token does not
@@ -25,13 +27,14 @@ func (s *Session) GetToken() Token {
 }
 
 // MergeToken adds the history of token to the session. It returns [ErrInvalidToken], and changes
-// nothing, unless this cluster issued every part of token.
+// nothing, unless this cluster issued every part of token. It can wait for a run of [Session.RunReadOnly].
 func (s *Session) MergeToken(token Token) error {
 	timestamp, err := s.client.getHost().GetTokens().Parse(string(token))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	s.state.MergeToken(timestamp)
+	s.state.RaiseToken(timestamp)
+	s.publishObservations(context.Background(), s.client.getHost().GetDefaultTimeout(), writer.Observation{Timestamp: timestamp})
 	return nil
 }
 
@@ -73,11 +76,11 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (result Com
 	}
 	id := record.ConvertUUID(request.ID)
 	host := s.client.getHost()
-	call, err := host.BeginCall(ctx)
+	call, err := s.beginCall(ctx, host)
 	if err != nil {
 		return CommitResult{ID: request.ID}, s.wrapError("commit", writer.NewRefusalError(&s.state, id, err))
 	}
-	defer call.End()
+	defer s.endCall(ctx, &call)
 	writes := make([]writer.Write, len(request.Writes))
 	for index := range writes {
 		writes[index] = writer.Write(request.Writes[index])
@@ -119,7 +122,7 @@ var outcomesByState = map[message.Outcome_State]Outcome{
 func (s *Session) queryOutcome(ctx context.Context, id TransactionID, shouldAbort bool) (OutcomeResult, error) {
 	query, err := writer.NewOutcomeQuery(&s.state, record.ConvertUUID(id), shouldAbort)
 	if err == nil {
-		err = runOperation(ctx, s.client.getHost(), query)
+		err = s.runOperation(ctx, s.client.getHost(), query)
 	}
 	if err != nil {
 		return OutcomeResult{}, err
@@ -128,12 +131,12 @@ func (s *Session) queryOutcome(ctx context.Context, id TransactionID, shouldAbor
 }
 
 // runOperation runs a call of one operation. It returns an error only if the call is refused.
-func runOperation(ctx context.Context, host *writerhost.Host, operation writer.Operation) error {
-	call, err := host.BeginCall(ctx)
+func (s *Session) runOperation(ctx context.Context, host *writerhost.Host, operation writer.Operation) error {
+	call, err := s.beginCall(ctx, host)
 	if err != nil {
 		return err
 	}
-	defer call.End()
+	defer s.endCall(ctx, &call)
 	call.Run(ctx, operation)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"jubilee.example/jubilee/internal/client/runbarrier"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
@@ -22,6 +23,9 @@ type Snapshot struct {
 	// state is nil once the closure has returned.
 	state      *writer.Transaction
 	roundCount int
+	// gaps is nil in a Transaction, whose locks keep its keys from changing. barrier may be nil.
+	gaps    *runbarrier.ReadGaps
+	barrier *runbarrier.Barrier
 }
 
 // Transaction is a Snapshot that also buffers writes. Its reads see those writes, with Version 0.
@@ -41,7 +45,8 @@ type TransactionOptions struct {
 
 // RunReadOnly runs closure with all its reads in one snapshot, and returns the closure's error. If
 // an item that the closure has read changes before a later read, it may run again, so it must have
-// no external side effects.
+// no external side effects. If the session's other calls have seen such a change, those that see
+// further changes of its keys return only when the next run has ended.
 func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context, *Snapshot) error) (result ReadOnlyResult, err error) {
 	ctx, span := s.startSpan(ctx, "RunReadOnly")
 	if span != nil {
@@ -53,16 +58,23 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 	if err != nil {
 		return result, s.wrapError("run read-only transaction", err)
 	}
-	defer call.End()
-	defer state.PublishReads()
-	ctx = writerhost.AttachTransaction(ctx, state)
+	defer s.endCall(ctx, &call)
+	defer state.RecordReads()
+	ctx = s.attachTransaction(ctx, state)
+	var gaps runbarrier.ReadGaps
+	needsBarrier := false
 	for runCount := 1; ; runCount++ {
 		recordClosureRun(span, runCount)
-		snapshot := &Snapshot{session: s, call: &call, state: state}
-		err := snapshot.runClosure(func() error { return closure(ctx, snapshot) })
+		snapshot := &Snapshot{session: s, call: &call, state: state, gaps: &gaps}
+		runContext := ctx
+		if needsBarrier {
+			runContext, snapshot.barrier = s.barriers.AddBarrier(ctx)
+		}
+		err := snapshot.runClosure(func() error { return closure(runContext, snapshot) })
 		result.RoundCount += snapshot.roundCount
 		switch readError := state.Err(); {
 		case errors.Is(readError, writer.ErrRestart):
+			needsBarrier = needsBarrier || state.IsBehindSession()
 			state.Restart()
 		case readError == nil || errors.Is(err, readError):
 			return result, err
@@ -92,9 +104,9 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 	if err != nil {
 		return CommitResult{ID: options.ID}, s.wrapError("run transaction", err)
 	}
-	defer call.End()
-	defer state.PublishReads()
-	ctx = writerhost.AttachTransaction(ctx, state)
+	defer s.endCall(ctx, &call)
+	defer state.RecordReads()
+	ctx = s.attachTransaction(ctx, state)
 	if settlement := state.NewSettlement(); settlement != nil {
 		if call.Run(ctx, settlement); !settlement.ShouldRestart() {
 			return convertCommitResult(settlement, options.ID), s.wrapError("run transaction", settlement.Err)
@@ -126,6 +138,7 @@ func (s *Session) beginTransaction(ctx context.Context, options writer.Transacti
 	if err != nil && !options.IsReadOnly {
 		err = writer.NewRefusalError(&s.state, options.ID, err)
 	}
+	state.Observations.Enclosing, call.Observations = s.getEnclosingTransaction(ctx), &state.Observations
 	return call, state, err
 }
 
@@ -142,7 +155,9 @@ func (s *Snapshot) runClosure(closure func() error) error {
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.state = nil
+		if s.state = nil; s.barrier != nil {
+			s.barrier.Remove()
+		}
 	}()
 	return closure()
 }
@@ -186,7 +201,9 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 	read, err := s.state.NewRead(convertKeyReads(reads), needsExistence)
 	if err == nil {
 		_, span := s.session.startSpan(ctx, "GetItems")
+		s.renewBarrier()
 		s.call.Run(ctx, read)
+		s.renewBarrier()
 		s.roundCount += read.Result.RoundCount
 		err = read.Err
 		endReadSpan(span, len(reads), read.Result.RoundCount, err)
@@ -195,6 +212,16 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 		return nil, s.session.wrapError("read", err)
 	}
 	return convertStates(reads, read.Result.States), nil
+}
+
+func (s *Snapshot) renewBarrier() {
+	if s.gaps == nil {
+		return
+	}
+	if expiresAt := s.gaps.RecordProgress(); s.barrier != nil {
+		keys, snapshotTs := s.state.GetSnapshotKeys()
+		s.barrier.Renew(keys, snapshotTs, expiresAt)
+	}
 }
 
 // AddWrites buffers copies of writes, for example tx.AddWrites(jubilee.PutValue(key, value)). An

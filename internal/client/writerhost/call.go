@@ -11,6 +11,9 @@ import (
 
 // Call is an admitted call of the public API. Its operations run one at a time, on one stripe.
 type Call struct {
+	// Observations is that of each writer.Call.
+	Observations *writer.CallObservations
+
 	stripe   *stripe
 	deadline time.Duration
 	// readyAt is the arrival of the call, and then the end of its latest operation.
@@ -56,9 +59,6 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 		h.inFlightCount.Add(-1)
 		return Call{}, fmt.Errorf("%w: the client has MaxInFlight %d calls in progress", writer.ErrOverloaded, h.options.MaxInFlight)
 	}
-	if enclosing, isNested := ctx.Value(transactionKey{}).(*writer.Transaction); isNested {
-		enclosing.RecordNestedCall()
-	}
 	call, now := Call{stripe: h.chooseStripe()}, h.getElapsed()
 	call.readyAt = now
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -69,12 +69,8 @@ func (h *Host) BeginCall(ctx context.Context) (Call, error) {
 	return call, nil
 }
 
-type transactionKey struct{}
-
-// AttachTransaction returns the context for the closure of transaction, by which BeginCall recognizes nested calls.
-func AttachTransaction(ctx context.Context, transaction *writer.Transaction) context.Context {
-	return context.WithValue(ctx, transactionKey{}, transaction)
-}
+// GetRemainingTime returns the time until the call's deadline.
+func (c *Call) GetRemainingTime() time.Duration { return c.deadline - c.stripe.host.getElapsed() }
 
 // End releases the call's share of MaxInFlight.
 func (c *Call) End() { c.stripe.host.inFlightCount.Add(-1) }
@@ -83,7 +79,7 @@ func (c *Call) End() { c.stripe.host.inFlightCount.Add(-1) }
 // It first waits while the window of a node that operation uses is full, and may refuse it with writer.ErrOverloaded.
 func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	s, w := c.stripe, c.stripe.host.waiters.Get().(*waiter)
-	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err(), Admission: w}
+	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err(), Admission: w, Observations: c.Observations}
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
 	w.reservedNodes = w.reservedNodes[:0]
 	if call.Refusal = c.acquireLargeShare(ctx, w, operation); call.Refusal == nil {

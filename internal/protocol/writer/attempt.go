@@ -136,7 +136,7 @@ func (c *Commit) handlePrepareReply(partIndex int, m *message.Message) {
 	if failed := reply.FailedCondition; failed != nil {
 		if c.raiseToken(failed.StateTs); !c.revokeDelegation(false) {
 			failure := c.plan.newConditionError(partIndex, failed)
-			c.session.commits.appendEntry([]string{failure.Key}, failed.StateTs)
+			c.recordObservation(Observation{[]string{failure.Key}, failed.StateTs})
 			c.handleFailedCondition(failure)
 		}
 		return

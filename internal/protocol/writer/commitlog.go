@@ -14,11 +14,8 @@ type commitLogPosition struct {
 }
 
 type commitLogEntry struct {
-	// keys is nil if the keys are unknown.
-	keys []string
-	// timestamp bounds the states that the call has seen or written.
-	timestamp uint64
-	next      commitLogPosition
+	Observation
+	next commitLogPosition
 }
 
 func (l *commitLog) getEnd() *commitLogPosition {
@@ -28,36 +25,13 @@ func (l *commitLog) getEnd() *commitLogPosition {
 	return l.end.Load()
 }
 
-// appendCommit takes no elements if they are unknown.
-func (l *commitLog) appendCommit(elements []planElement, commitTs uint64) {
-	if l.end.Load() == nil {
-		return
-	}
-	var keys []string
-	for index := range elements {
-		keys = append(keys, elements[index].key)
-	}
-	l.appendEntry(keys, commitTs)
-}
-
-func (l *commitLog) appendRead(s *snapshot) {
-	if l.end.Load() == nil {
-		return
-	}
-	keys := make([]string, len(s.lookups))
-	for index := range s.lookups {
-		keys[index] = s.lookups[index].selection.Key
-	}
-	l.appendEntry(keys, s.timestamp)
-}
-
 // appendEntry must follow the rise of the token. Concurrent calls can leave end at an earlier position, which only causes redundant checks.
-func (l *commitLog) appendEntry(keys []string, timestamp uint64) {
+func (l *commitLog) appendEntry(observation Observation) {
 	position := l.end.Load()
 	if position == nil {
 		return
 	}
-	entry := &commitLogEntry{keys: keys, timestamp: timestamp}
+	entry := &commitLogEntry{Observation: observation}
 	for !position.entry.CompareAndSwap(nil, entry) {
 		position = &position.entry.Load().next
 	}
@@ -77,12 +51,12 @@ func (s *observedKeySet) getTimestamp(key string) uint64 {
 		if s.timestamps == nil {
 			s.timestamps = map[string]uint64{}
 		}
-		keys := entry.keys
+		keys := entry.Keys
 		if s.position = &entry.next; keys == nil {
 			keys = []string{""}
 		}
 		for _, logged := range keys {
-			s.timestamps[logged] = max(s.timestamps[logged], entry.timestamp)
+			s.timestamps[logged] = max(s.timestamps[logged], entry.Timestamp)
 		}
 	}
 	return max(s.timestamps[""], s.timestamps[key])

@@ -83,6 +83,8 @@ type Call struct {
 	Refusal error
 	// Admission may be nil. A parked operation then resumes by itself.
 	Admission Admission
+	// Observations may be nil. The operation then publishes its observations itself.
+	Observations *CallObservations
 	// SendRequest, if set, replaces that of the Environment for the messages of this operation.
 	SendRequest func(request *message.Message, isRetry bool)
 }

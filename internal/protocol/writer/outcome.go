@@ -1,6 +1,8 @@
 package writer
 
 import (
+	"slices"
+
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -66,7 +68,10 @@ func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResul
 		if commit, isCommit := t.operation.(*Commit); isCommit && commit.id == id && outcome.State == message.Outcome_COMMITTED {
 			elements = commit.plan.elements // Another attempt may have had other writes.
 		}
-		t.session.commits.appendCommit(elements, outcome.CommitTs)
+		t.recordCommit(elements, outcome.CommitTs)
+		if t.call.Observations != nil && slices.Contains(t.session.GetUnknownIDs(), id) { // Other calls can reveal this outcome first.
+			t.session.PublishObservations(Observation{Timestamp: outcome.CommitTs})
+		}
 		t.session.RemoveUnknownID(id)
 		return OutcomeResult{State: message.Outcome_COMMITTED, CommitTs: outcome.CommitTs}
 	case isAbortFinal(outcome):

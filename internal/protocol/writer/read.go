@@ -266,6 +266,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	validUntilTs := cmp.Or(snapshotTs, result.ValidUntilTs)
 	view := &s.views[s.lookups[r.roundLookups[request.index]].viewIndex]
 	r.writer.recordOrigin(view, result.OriginTs, reply)
+	s.newestWriteTs = max(s.newestWriteTs, result.MinSnapshotTs)
 	if snapshotTs == 0 {
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
 	}
@@ -338,8 +339,10 @@ func (r *Read) collectResult() error {
 	s := r.snapshot
 	r.Result.SnapshotTs = s.timestamp
 	r.raiseToken(s.timestamp)
-	if r.transaction == nil {
-		r.session.commits.appendRead(s)
+	if r.transaction != nil {
+		r.notifyEnclosing(s.newestWriteTs)
+	} else if r.session.HasClosureReads() {
+		r.recordObservation(s.getObservation())
 	}
 	for index := range r.conditions {
 		condition, state := &r.conditions[index], s.lookups[r.conditionLookups[index]].state

@@ -26,16 +26,12 @@ type Session struct {
 // GetToken returns the session token.
 func (s *Session) GetToken() uint64 { return s.token.Load() }
 
-// MergeToken is RaiseToken for the token of another session, which may have seen any key change (R5).
-func (s *Session) MergeToken(timestamp uint64) {
-	s.RaiseToken(timestamp)
-	s.commits.appendEntry(nil, timestamp)
-}
-
 // RaiseToken merges another token.
-func (s *Session) RaiseToken(timestamp uint64) {
-	for current := s.token.Load(); current < timestamp && !s.token.CompareAndSwap(current, timestamp); {
-		current = s.token.Load()
+func (s *Session) RaiseToken(timestamp uint64) { raiseTimestamp(&s.token, timestamp) }
+
+func raiseTimestamp(target *atomic.Uint64, timestamp uint64) {
+	for current := target.Load(); current < timestamp && !target.CompareAndSwap(current, timestamp); {
+		current = target.Load()
 	}
 }
 

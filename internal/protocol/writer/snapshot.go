@@ -14,7 +14,9 @@ import (
 type snapshot struct {
 	lookups   []lookup
 	timestamp uint64
-	views     shardViews
+	// newestWriteTs is the largest minSnapshotTs of the replies. Unlike timestamp, it does not include the session token.
+	newestWriteTs uint64
+	views         shardViews
 	// clockSamples holds a sample of every shard from before the oldest Read of a closure's lookups (V3).
 	clockSamples []clockSample
 }

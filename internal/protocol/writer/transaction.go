@@ -34,8 +34,11 @@ type Transaction struct {
 	knownAbortedIDs *[]record.ID
 
 	// observedKeys has the keys that the session has written or read since the first read of this run.
-	observedKeys  observedKeySet
-	hasNestedCall atomic.Bool
+	observedKeys observedKeySet
+	// nestedTs is the highest timestamp that the session has observed in a call of the closure. A later run starts at or above it.
+	nestedTs atomic.Uint64
+	// Observations is for the Call of each operation.
+	Observations CallObservations
 
 	snapshot   snapshot
 	hasRead    bool
@@ -92,18 +95,6 @@ func (t *Transaction) NewSettlement() *Commit {
 	c.isSettlement = true
 	return c
 }
-
-// RecordNestedCall reports that the closure makes a call of its own, whose result precedes its later reads. Any goroutine may call it.
-func (t *Transaction) RecordNestedCall() { t.hasNestedCall.Store(true) }
-
-// mustFollowToken reports whether a later read of requested must include the session's token (R5).
-// The session's other calls are concurrent with the run, which would never end if it followed them all.
-func (t *Transaction) mustFollowToken(requested *lookup) bool {
-	return t.hasNestedCall.Load() || t.observedKeys.getTimestamp(requested.selection.Key) > requested.validUntilTs
-}
-
-// PublishReads ends the call. The session's other closures then follow the reads of its last run (R5).
-func (t *Transaction) PublishReads() { t.session.commits.appendRead(&t.snapshot) }
 
 // Err returns the first error of a read or write in this run, which may be ErrRestart.
 func (t *Transaction) Err() error { return t.err }
