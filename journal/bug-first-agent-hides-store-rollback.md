@@ -12,9 +12,8 @@ replace a saved position before any record had been compared with it.
 For a former holder that returns without its file, it also keeps the process and the last write count of the 16 previous terms. Both only grow in one history,
 so neither raises a false alarm. A saved position stays in the file until it has been compared.
 
-**Left.** A former holder without its file that acquires more than 16 terms before the others start. A complete list of terms would show that, but has no bound,
-and every batch reads the record. It belongs to [the open bug](bug-outside-store-rollback-undetected.md).
+Earlier terms are in [separate keys](bug-outside-store-rollback-undetected.md).
 
 **Cost.** The lease record grows by 216 bytes, and a report by 24 bytes per shard.
 
-**Tests.** `TestAgentThatStartsFirstDoesNotHideARollback`. `TestFormerHolderWithoutAFileDoesNotHideARollbackAfterManyTerms` is expected to fail.
+**Tests.** `TestAgentThatStartsFirstDoesNotHideARollback`.

@@ -1,6 +1,6 @@
 # Agents served a store that had gone back, or two copies of it
 
-State: open after an attempt.
+State: impossible.
 
 A model found it among the manual's limits. After a restore, a failover to a lagging standby, or with two primaries, agents kept
 serving from their caches and from the older state. Acknowledged removals came back, and later commits could lose keys.
@@ -8,7 +8,7 @@ On real processes, 101 reads in 12 s showed a removed member after a PostgreSQL 
 
 Versions are not ordered, so nothing told an older state from a newer one.
 
-Every case but those under "What cannot be detected", and [one after more than 16 terms](bug-first-agent-hides-store-rollback.md), is fixed.
+Every case but those under "What cannot be detected" is fixed.
 
 ## Fix
 
@@ -21,20 +21,23 @@ The lease record, now of format 2, counts its writes. In one history its term an
 - A loss can be shorter than one renewal. `kv.LossDetector` lets an adapter report it. On PostgreSQL each write increments a row that each new
   connection checks, etcd's revision must not decrease, and the bundled store's history ID must not change.
 - A node saves its highest values in a local file once a second and at its shutdown, and starts from them. Any earlier content is a valid lower bound, so
-  a stale or lost file raises no false alarm. A node that has reported a loss saves no values, so that the next restart of all agents accepts it.
+  a stale or lost file raises no false alarm. A node that has marked a loss in the store saves no values, so that the next restart of all agents accepts it.
+- Each batch of writes increments a counter that only its node writes, and the node syncs that count to the file before it uses the results. The increment is in the
+  batch if the store makes that atomic, and follows it otherwise. So every copy without the batch has a lower count, whatever other nodes write to it.
+- The record lists 16 ended terms. Before one leaves the list, a candidate copies the list to a key of its own, which a node reads only if it is that far behind.
 - A node that knows of a loss stops all its shards, since transactions span them, and keeps marking its leases. Every process that sees a
   new mark stops too. So service resumes only after all agents were stopped together, which also clears their gossip.
 
 Restarting only the shard's agent was rejected: it would serve the older state as current.
 
-**Cost:** one more small read in each ownership check, one more row in each PostgreSQL write, one synced file per node and second, and a restart of all agents after `accept-loss` or a restore of the store.
+**Cost:** one more small read in each ownership check, one more row in each PostgreSQL write, one more small write and a shared local sync in each batch of writes, 192 bytes per shard and 16 terms, and a restart of all agents after `accept-loss` or a restore of the store.
 
 ## What cannot be detected
 
-Another model checked the three cases first listed here. One was wrong: a store that went back while no agent ran is now detected through the local file. These remain:
+Other models found that three cases once listed here could be detected: a store that went back while no agent ran, the last second before all agents crashed, and a former holder
+without its file that acquires more than 16 terms. On real processes the last two showed a removed member, and now halt all agents. These remain:
 
-- A loss that no running agent and no file knows of: the last second before all agents were killed, or any loss if their files are gone too. That equals an execution
-  in which they had stopped earlier. A sync of the file before each reply would close that second, but cost every commit a second durable write, and not survive the host.
+- A loss that no running agent and no file knows of, since the files are gone or their disks had failed. That equals an execution in which the agents had stopped earlier, where they must serve.
 - Two primaries whose agents cannot reach each other. Each side equals an execution in which the other has crashed, where it must serve. Both stop when the partition ends.
   This rests on the promise that one agent suffices. Requiring a majority of the candidates would stop the smaller side, but also the survivor of two crashes on a correct store.
 - A loss shorter than one renewal, if the only agent whose writes it includes has ended too. The others see an execution in which those writes were never sent,
@@ -42,5 +45,5 @@ Another model checked the three cases first listed here. One was wrong: a store 
 
 ## Tests
 
-`guard_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
+`guard_test.go`, `counter_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
 `TestOnlyOneOfTwoPrimariesServesDuringAPartition` is expected to fail.

@@ -123,6 +123,18 @@ type LossDetector interface {
 	GetLoss() error
 }
 
+// AtomicityReporter is an optional interface of a Store. After each batch of writes, an agent increments a counter in the
+// store, which reveals a loss of that batch. With this interface, the increment is part of the batch, which saves a round trip.
+type AtomicityReporter interface {
+	// IsAtomic reports whether every copy of the store has all or none of the writes that batch applies,
+	// also if it gets one more write of at most 64 bytes. It does not block.
+	IsAtomic(batch Batch) bool
+}
+
+// ControlKeyPrefix begins the keys of the small records that agents write to acquire a lease and to count their
+// batches, also those of deletions. A store that is low on space should accept them as long as it renews leases.
+const ControlKeyPrefix = "l/"
+
 // SpaceReporter is an optional interface of a Store that refuses new data while it still renews the agents' leases.
 type SpaceReporter interface {
 	// GetWriteRefusal returns why shard takes no new data, or nil. It does not block. `jubilee status` shows it.

@@ -74,6 +74,16 @@ func (c *cluster) Execute(ctx context.Context, operations, finalGets []adapter.O
 	return e.results, e.sendRequests(ctx, e.splitOperations(len(operations), len(e.operations)))
 }
 
+// IsAtomic implements kv.AtomicityReporter. The adapter combines at most maxRequestOperations, and a call that it
+// has combined exceeds maxRequestBytes only with very long keys.
+func (s *Store) IsAtomic(batch kv.Batch) bool {
+	sizeBytes := 0
+	for _, operation := range batch.Operations {
+		sizeBytes += 4*len(operation.Key) + len(operation.Value)
+	}
+	return len(batch.Operations) < maxRequestOperations && sizeBytes <= maxInlineBytes
+}
+
 // splitOperations divides the indexes from start to end into requests. etcd refuses a request that
 // writes a key twice.
 func (e *execution) splitOperations(start, end int) (requests [][]int) {

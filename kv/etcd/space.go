@@ -3,6 +3,7 @@ package etcd
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"jubilee.example/jubilee/kv"
 )
@@ -14,7 +15,7 @@ const (
 	// maxUpdateQuotaPercent applies to the replacement of a value by one of at most maxUpdateBytes, which can resolve its versions.
 	maxUpdateQuotaPercent = 75
 	maxUpdateBytes        = 4 << 10
-	// maxControlQuotaPercent applies to the lease and the shard record, whose keys have one byte. Agents need both to delete
+	// maxControlQuotaPercent applies to the lease and the shard record, whose keys have one byte, and to kv.ControlKeyPrefix. Agents need them to delete
 	// their garbage, also after a burst of writes has exceeded the other limits between two probes.
 	maxControlQuotaPercent = 90
 	// writerCount is the number of agent nodes that are assumed to write as much as this one between two probes.
@@ -42,7 +43,7 @@ func (c *cluster) verifySpace(operation kv.Operation) error {
 	switch {
 	case operation.Kind != kv.CompareAndSwap:
 		return nil
-	case operation.ExpectedVersion != 0 && len(operation.Key) == 1:
+	case operation.ExpectedVersion != 0 && len(operation.Key) == 1, strings.HasPrefix(operation.Key, kv.ControlKeyPrefix):
 		return c.verifyUsage(maxControlQuotaPercent, 0)
 	case operation.ExpectedVersion != 0 && len(operation.Value) <= maxUpdateBytes:
 		return c.verifyUsage(maxUpdateQuotaPercent, 0)

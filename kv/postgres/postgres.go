@@ -1,6 +1,6 @@
 // Package postgres is a kv.Store over unmodified PostgreSQL servers. It uses one table on each, and
 // only statements that read or conditionally write single rows. Writes that arrive together share a
-// commit, but nothing depends on its atomicity. docs/own-store.md lists the settings that it refuses.
+// commit, but no transaction depends on its atomicity. docs/own-store.md lists the settings that it refuses.
 package postgres
 
 import (
@@ -112,6 +112,9 @@ func (s *Store) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult,
 		})
 	})
 }
+
+// IsAtomic implements kv.AtomicityReporter. A batch is part of one transaction.
+func (s *Store) IsAtomic(kv.Batch) bool { return true }
 
 // Close fails the requests in progress and closes the connections.
 func (s *Store) Close() {

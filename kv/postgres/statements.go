@@ -102,7 +102,8 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 		}
 	} else {
 		s.queueReads(batch, operations, reads, results)
-		s.queueCommit(batch, slices.ContainsFunc(operations, func(read adapter.Operation) bool { return read.Kind != kv.GetRelaxed }))
+		// A GetRelaxed too must not return a write whose wait for the standby was canceled. This commit replicates it.
+		s.queueCommit(batch, true)
 	}
 	if err := s.sendBatch(ctx, batch); err != nil {
 		return nil, err

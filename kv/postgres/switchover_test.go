@@ -110,14 +110,20 @@ func TestCanceledWaitForTheStandbyIsNoAcknowledgment(t *testing.T) {
 	primary, standby, config := startSynchronousPair(t)
 	changeSetting(t, primary, "client_min_messages", "error")
 	store, completion := openStore(t, config), make(chan error, 1)
+	reader := openStore(t, config)
 	require.NoError(t, executeOperation(store, kv.Get))
+	require.NoError(t, executeOperation(reader, kv.Get))
 	standby.Crash()
-	go func() { completion <- executeOperation(store, kv.CompareAndSwap) }()
-	require.Eventually(t, func() bool {
-		primary.ExecuteSQL("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
-		return len(completion) > 0
-	}, waitTimeout, pollInterval)
-	require.ErrorIs(t, <-completion, kv.ErrUnavailable)
+	requireUnavailable := func(target kv.Store, kind kv.OperationKind) {
+		go func() { completion <- executeOperation(target, kind) }()
+		require.Eventually(t, func() bool {
+			primary.ExecuteSQL("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+			return len(completion) > 0
+		}, waitTimeout, pollInterval)
+		require.ErrorIs(t, <-completion, kv.ErrUnavailable, "operation kind %d", kind)
+	}
+	requireUnavailable(store, kv.CompareAndSwap)
+	requireUnavailable(reader, kv.GetRelaxed) // The primary shows that write, which a failover would lose.
 }
 
 func TestWaitingCommitsAreDetectedUnderAnotherRole(t *testing.T) {

@@ -76,6 +76,8 @@ type Candidate struct {
 	writePolls uint8
 	// markOffset is the distance to the other shard whose lease was last marked as halted.
 	markOffset int
+	// archivedTerm is the last term for which archiveTerms has succeeded.
+	archivedTerm uint64
 }
 
 // NewCandidate returns a Candidate that does nothing until Run.
@@ -153,8 +155,14 @@ func (c *Candidate) markHalt(ctx context.Context, shard int) {
 			return
 		}
 		wasHalted := current.IsHalted
+		current.HistoryID = guard.chooseHistoryID(shard, &current)
 		current.Holder, current.IsHalted, current.WriteCount = 0, true, current.WriteCount+1
-		if result, _ := executeOperation(ctx, guard.store, shard, current.newSwap(version)); !result.Mismatch || wasHalted {
+		result, err := executeOperation(ctx, guard.store, shard, current.newSwap(version))
+		if err != nil {
+			return
+		}
+		if !result.Mismatch || wasHalted {
+			guard.recordMark(ctx, shard, current.HistoryID)
 			return
 		}
 	}
@@ -182,7 +190,7 @@ func (c *Candidate) readLease(ctx context.Context) error {
 	_, floor := guard.getPositions(c.config.Shard)
 	current, version, err := readRecord(ctx, guard.store, guard.cluster, c.config.Shard)
 	if err == nil {
-		err = guard.verifyRecord(c.config.Shard, floor, current)
+		err = guard.verifyHistory(ctx, c.config.Shard, floor, current)
 	} else if errors.Is(err, ErrWrongStore) {
 		err = guard.handleMissingShard(c.config.Shard, err)
 	}
@@ -217,11 +225,14 @@ func (c *Candidate) readLease(ctx context.Context) error {
 }
 
 func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgent bool) error {
+	if next.Term > c.record.Term && c.archivedTerm != c.record.Term {
+		if err := archiveTerms(ctx, c.config.Guard.store, &c.record); err != nil {
+			return err
+		}
+		c.archivedTerm = c.record.Term
+	}
 	guard, startTime := c.config.Guard, time.Now()
 	_, floor := guard.getPositions(c.config.Shard)
-	if next.IsHalted {
-		next.HistoryID = max(next.HistoryID+1, uint64(startTime.UnixMilli()))
-	}
 	next.WriteCount, next.WritePolls, next.IsHalted = next.WriteCount+1, c.writePolls, false
 	next.RankWriteCounts[c.config.Rank]++
 	if !c.isHolder() { // The store is as slow for the successor.
@@ -234,7 +245,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	if result.Mismatch {
 		return c.readLease(ctx)
 	}
-	if err := guard.verifyRecord(c.config.Shard, floor, next); err != nil {
+	if err := guard.verifyRecord(c.config.Shard, floor, next, false); err != nil {
 		return err
 	}
 	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)
@@ -272,11 +283,12 @@ func (c *Candidate) publishStatus(status Status) {
 
 func (c *Candidate) releaseLease() {
 	c.publishStatus(Status{Term: c.record.Term})
-	if c.version == 0 || !c.isHolder() {
-		return
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
-	c.record.Holder = 0
-	_, _ = executeOperation(ctx, c.config.Guard.store, c.config.Shard, c.record.newSwap(c.version)) // Otherwise the lease expires.
+	if c.config.Guard.getHaltCause() != nil { // No poll may have followed the halt.
+		c.markHalt(ctx, c.config.Shard)
+	} else if c.version != 0 && c.isHolder() {
+		c.record.Holder = 0
+		_, _ = executeOperation(ctx, c.config.Guard.store, c.config.Shard, c.record.newSwap(c.version)) // Otherwise the lease expires.
+	}
 }

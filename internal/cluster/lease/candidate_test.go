@@ -27,13 +27,14 @@ type testNode struct {
 	stop           context.CancelFunc
 	// isCutOff separates the node from the store, and isPartitioned from the other nodes.
 	isCutOff, isPartitioned, hasLoss atomic.Bool
+	isReadOnly, hasAtomicBatches     atomic.Bool
 	writeDelay                       atomic.Int64
 	changeCount                      atomic.Int32
 }
 
 func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
 	switch {
-	case n.isCutOff.Load():
+	case n.isCutOff.Load() || n.isReadOnly.Load() && batch.Operations[0].Kind == kv.CompareAndSwap:
 		done(nil, kv.ErrUnavailable)
 	case batch.Operations[0].Kind == kv.Get || n.writeDelay.Load() == 0: // In simulated time, concurrent timers of 0 s crash the race detector.
 		n.store.Load().Submit(shard, batch, done)
@@ -45,6 +46,8 @@ func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, erro
 func (n *testNode) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {
 	n.store.Load().Scan(shard, request, done)
 }
+
+func (n *testNode) IsAtomic(kv.Batch) bool { return n.hasAtomicBatches.Load() }
 
 func (n *testNode) GetLoss() error {
 	if n.hasLoss.Load() {

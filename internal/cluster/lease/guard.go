@@ -1,12 +1,14 @@
 package lease
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -28,8 +30,18 @@ type shardHistory struct {
 	// observed is from this process's own results, if isObserved is set. floor includes those of other agent nodes.
 	observed, floor position
 	isObserved      bool
-	// saved is the floor of an earlier process. It does not apply to a later HistoryID.
-	saved position
+	// saved is the floor of an earlier process.
+	saved savedShard
+	// markedHistoryID is 0 until this process has marked the lease as halted.
+	markedHistoryID uint64
+	counters        []*batchCounter
+	// uncountedBatches holds the completions of the batches that wait for an idle counter.
+	uncountedBatches []func(error)
+}
+
+// mustContinueSaved reports whether no loss has been accepted since saved.
+func (h *shardHistory) mustContinueSaved(current *leaseRecord) bool {
+	return current.HistoryID <= h.saved.HistoryID || current.IsHalted
 }
 
 // GuardedStore is the store of an agent node's agents. An agent reads the shard record before it serves and
@@ -42,6 +54,7 @@ type GuardedStore struct {
 	histories []shardHistory                  // By shard.
 	failures  []atomic.Pointer[failureSeries] // By shard.
 	haltCause atomic.Pointer[error]
+	stateFile *StateFile // May be nil.
 }
 
 // NewGuardedStore returns a GuardedStore that knows no history yet.
@@ -79,17 +92,53 @@ func (g *GuardedStore) getPositions(shard int) (observed, floor position) {
 	return history.observed, history.floor
 }
 
-// getPositionToSave returns the floor, unless that would replace a saved position which no record has been compared with.
-func (g *GuardedStore) getPositionToSave(shard int) position {
+// getStateToSave returns the floor, unless that would replace a saved position which no record has been compared with.
+// Once the store has this process's mark of a divergence, it returns no position, so that a restart of all agents accepts that.
+func (g *GuardedStore) getStateToSave(shard int) savedShard {
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
-	floor, saved := history.floor, history.saved
-	if history.isObserved || saved.Term == 0 || floor.HistoryID > saved.HistoryID ||
-		floor.Incarnation == saved.Incarnation && floor.WriteCount >= saved.WriteCount {
-		return floor
+	state, saved := savedShard{position: history.floor}, history.saved
+	switch {
+	case history.markedHistoryID > 0:
+		state.position = position{HistoryID: history.markedHistoryID}
+	case history.isObserved:
+		for _, counter := range history.counters {
+			state.BatchCounts = append(state.BatchCounts, counter.count)
+		}
+	case saved.Term == 0 || state.HistoryID > saved.HistoryID:
+	case state.Incarnation == saved.Incarnation && state.WriteCount >= saved.WriteCount:
+		state.BatchCounts = saved.BatchCounts
+	default:
+		return saved
 	}
-	return saved
+	state.HistoryID = max(state.HistoryID, saved.HistoryID)
+	return state
+}
+
+// chooseHistoryID returns the HistoryID for a mark that replaces current. The first mark of a process exceeds all that it knows.
+func (g *GuardedStore) chooseHistoryID(shard int, current *leaseRecord) uint64 {
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	if history.markedHistoryID > 0 && current.IsHalted {
+		return max(current.HistoryID, history.markedHistoryID)
+	}
+	return max(current.HistoryID, history.floor.HistoryID, history.saved.HistoryID, history.markedHistoryID, uint64(time.Now().UnixMilli())) + 1
+}
+
+// recordMark waits, until ctx ends, for the StateFile to have a new historyID. The process may be about to exit.
+func (g *GuardedStore) recordMark(ctx context.Context, shard int, historyID uint64) {
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	isNew := historyID > history.markedHistoryID
+	history.markedHistoryID = max(history.markedHistoryID, historyID)
+	history.mutex.Unlock()
+	if isNew && g.stateFile != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		g.stateFile.syncShard(shard, cancel)
+		<-ctx.Done()
+	}
 }
 
 // mergePosition advances known to other.
@@ -131,16 +180,39 @@ func (g *GuardedStore) raiseFloor(shard int, reported position) {
 	g.mergePosition(shard, &history.floor, reported)
 }
 
+// verifyHistory is verifyRecord, after the checks that read other keys.
+func (g *GuardedStore) verifyHistory(ctx context.Context, shard int, floor position, current leaseRecord) error {
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	known := savedShard{position: history.observed}
+	if !history.isObserved && history.mustContinueSaved(&current) {
+		known = history.saved
+	}
+	history.mutex.Unlock()
+	ctx, cancel := renewTimeout(ctx)
+	defer cancel()
+	if err := g.verifyArchivedTerm(ctx, shard, known.position, &current); err != nil {
+		return err
+	}
+	if err := g.loadSavedCounters(ctx, shard, known.BatchCounts); err != nil {
+		return err
+	}
+	return g.verifyRecord(shard, floor, current, true)
+}
+
 // verifyRecord checks the result of a linearizable operation that began after floor was known.
-func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseRecord) error {
+func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseRecord, hasVerifiedArchive bool) error {
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
+	if isArchived(history.observed, &current) && !hasVerifiedArchive {
+		return fmt.Errorf("the lease of shard %d has advanced from term %d to %d", shard, history.observed.Term, current.Term)
+	}
 	reached := position{current.Term, current.Incarnation, current.WriteCount, current.HistoryID, current.RankWriteCounts}
-	if saved := history.saved; current.HistoryID <= saved.HistoryID {
+	if saved := history.saved.position; history.mustContinueSaved(&current) {
 		g.mergePosition(shard, &floor, saved)
 		g.mergePosition(shard, &saved, reached) // Compares the incarnations.
-		g.verifyEndedTerm(shard, history.saved, &current)
+		g.verifyEndedTerm(shard, history.saved.position, &current)
 	}
 	if current.Term < floor.Term || current.WriteCount < floor.WriteCount {
 		g.haltService(fmt.Errorf("the lease of shard %d has term %d and write count %d, but had %d and %d", shard, current.Term, current.WriteCount, floor.Term, floor.WriteCount))
@@ -154,10 +226,12 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	}
 	g.verifyEndedTerm(shard, floor, &current)
 	g.verifyEndedTerm(shard, history.observed, &current) // A report may have replaced its term in floor.
-	g.mergePosition(shard, &history.floor, reached)
+	nextFloor := history.floor
+	g.mergePosition(shard, &nextFloor, reached)
 	if err := g.getHaltCause(); err != nil {
 		return err
 	}
+	history.floor = nextFloor
 	g.mergePosition(shard, &history.observed, reached)
 	history.isObserved = true
 	return nil
@@ -184,7 +258,7 @@ func (g *GuardedStore) Submit(shard int, batch kv.Batch, done func([]kv.Result, 
 	}
 	_, floor := g.getPositions(shard)
 	batch.Operations = slices.Concat([]kv.Operation{leaseRead}, batch.Operations)
-	g.store.Submit(shard, batch, func(results []kv.Result, err error) {
+	g.submitAndCount(shard, batch, func(results []kv.Result, err error) {
 		if err == nil {
 			err = markUnavailable(g.verifyResults(shard, floor, results, isCheck))
 		}
@@ -214,7 +288,7 @@ func (g *GuardedStore) verifyResults(shard int, floor position, results []kv.Res
 	case results[len(results)-1].Version == 0:
 		return g.handleMissingShard(shard, newMissingShardError(shard))
 	}
-	return g.verifyRecord(shard, floor, current)
+	return g.verifyRecord(shard, floor, current, false)
 }
 
 // Scan implements kv.Store. A missing shard gives an empty page too, so relaxed requests verify such a page.
@@ -248,11 +322,11 @@ func (g *GuardedStore) findNextKey(shard int, start string, done func(kv.ScanRes
 		case start <= record.ShardKey:
 			reportMissingShard()
 		default: // No key follows the status records.
-			g.Submit(shard, kv.Batch{Operations: []kv.Operation{{Kind: kv.GetRelaxed, Key: record.ShardKey}}}, func(results []kv.Result, err error) {
+			g.store.Scan(shard, kv.ScanRequest{Start: record.ShardKey, Limit: 1, IsRelaxed: true}, func(page kv.ScanResult, err error) {
 				switch {
 				case err != nil:
 					done(kv.ScanResult{}, err)
-				case results[0].Version == 0:
+				case len(page.Entries) == 0:
 					reportMissingShard()
 				default: // The shard may have returned just before that read.
 					g.store.Scan(shard, request, done)

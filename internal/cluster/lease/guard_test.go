@@ -20,10 +20,10 @@ import (
 // copyStore returns a store with the current records of n's store.
 func copyStore(t *testing.T, n *testNode) *memory.Store {
 	copied := memory.NewStore(1)
-	for _, key := range []string{storeKey, record.ShardKey} {
-		result, err := executeOperation(t.Context(), n, 0, kv.Operation{Kind: kv.Get, Key: key})
-		require.NoError(t, err)
-		_, err = executeOperation(t.Context(), copied, 0, kv.Operation{Kind: kv.CompareAndSwap, Key: key, Value: result.Value})
+	page, err := wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { n.Scan(0, kv.ScanRequest{Limit: 1000}, done) })
+	require.NoError(t, err)
+	for _, entry := range page.Entries {
+		_, err = executeOperation(t.Context(), copied, 0, kv.Operation{Kind: kv.CompareAndSwap, Key: entry.Key, Value: entry.Value})
 		require.NoError(t, err)
 	}
 	return copied

@@ -54,7 +54,8 @@ type leaseExtension struct {
 	WritePolls uint8
 	// IsHalted is set, in every poll, by each process that knows of errDiverged.
 	IsHalted bool
-	// HistoryID increases, to the time in Unix milliseconds, when a halted lease is acquired. That accepts a loss.
+	// HistoryID increases, to the time in Unix milliseconds, when a process first marks the lease as halted. Acquiring the lease
+	// then accepts the loss of the positions of lower IDs. It keeps the ID, so a copy of the halted record accepts no later loss.
 	HistoryID uint64
 	// RankWriteCounts is a version vector: the writes of one candidate cannot replace the lost ones of another.
 	RankWriteCounts rankWriteCounts

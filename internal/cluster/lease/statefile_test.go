@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv/memory"
 )
 
@@ -112,7 +111,7 @@ const (
 )
 
 func TestAgentThatStartsFirstDoesNotHideARollback(t *testing.T) {
-	for _, test := range []struct{ earlyRank, termCount int }{{2, 1}, {2, 2 * endedTermCount}, {0, 1}, {0, 3}, {0, endedTermCount}} {
+	for _, test := range []struct{ earlyRank, termCount int }{{2, 1}, {2, 2 * endedTermCount}, {0, 1}, {0, 3}, {0, endedTermCount}, {0, endedTermCount + 1}, {0, 3 * endedTermCount}} {
 		for _, loss := range []lossKind{noLoss, lostRenewals, lostTerm} {
 			t.Run(fmt.Sprintf("%+v loss %d", test, loss), func(t *testing.T) {
 				runWithNodes(t, func(t *testing.T, nodes []*testNode) {
@@ -130,11 +129,56 @@ func TestAgentThatStartsFirstDoesNotHideARollback(t *testing.T) {
 	}
 }
 
-func TestFormerHolderWithoutAFileDoesNotHideARollbackAfterManyTerms(t *testing.T) {
-	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
-		restartOneNodeEarly(t, nodes, 0, endedTermCount+1, lostRenewals)
-		knownbug.ExpectFailure(t, "outside-store-rollback-undetected", func(expectation require.TestingT) {
-			require.ErrorIs(expectation, checkOwnership(t, nodes[1].candidate.config.Guard), errDiverged)
+// The copy has the marks of an earlier loss. The cluster has since run on that store, or on a complete one.
+func TestCopyOfAHaltedStoreDoesNotHideARollback(t *testing.T) {
+	for _, isLossAccepted := range []bool{true, false} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			older, current, stateDirectory := copyStore(t, nodes[0]), nodes[0].store.Load(), t.TempDir()
+			restartNodes(nodes, current, stateDirectory)
+			requireHolders(t, nodes, 12*time.Second, 1)
+			restartNodes(nodes, older, stateDirectory)
+			requireHolders(t, nodes, 3*time.Second)
+			halted := copyStore(t, nodes[0])
+			if isLossAccepted {
+				current = older
+			}
+			restartNodes(nodes, current, stateDirectory)
+			requireHolders(t, nodes, 12*time.Second, 1)
+			for _, n := range nodes {
+				n.stop()
+			}
+			time.Sleep(time.Second)
+			nodes[2].stateDirectory = ""
+			for _, rank := range []int{2, 1, 0} {
+				nodes[rank].store.Store(halted)
+				nodes[rank].startProcess(nodes, rank)
+				time.Sleep(20 * time.Second)
+			}
+			requireHalt(t, nodes...)
 		})
+	}
+}
+
+func TestRollingRestartOnAnUnwritableStoreAcceptsNoLoss(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		older, stateDirectory := copyStore(t, nodes[0]), t.TempDir()
+		restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+		requireHolders(t, nodes, 12*time.Second, 1)
+		for _, n := range nodes {
+			n.isReadOnly.Store(true)
+		}
+		restartNodes(nodes, older, stateDirectory)
+		for rank, n := range nodes {
+			time.Sleep(3 * time.Second)
+			n.stop()
+			time.Sleep(time.Second)
+			n.startProcess(nodes, rank)
+		}
+		for _, n := range nodes {
+			n.isReadOnly.Store(false)
+		}
+		requireHolders(t, nodes, 5*time.Second)
+		restartNodes(nodes, older, stateDirectory)
+		requireHolders(t, nodes, 12*time.Second, 1)
 	})
 }

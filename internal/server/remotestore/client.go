@@ -86,6 +86,9 @@ func (c *Client) GetLoss() error {
 	return nil
 }
 
+// IsAtomic implements kv.AtomicityReporter. The writes of a batch are in one Raft entry.
+func (c *Client) IsAtomic(kv.Batch) bool { return true }
+
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	for _, frame := range frames {
 		reply := &remotestorepb.Reply{}

@@ -1,0 +1,186 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/kv"
+)
+
+// batchCounterCount bounds the counters of one node on one shard. Further concurrent batches share an increment.
+const batchCounterCount = 32
+
+// batchCounter is a key that only one agent node writes. The node increments one with or after each batch of writes, and
+// syncs the count to its StateFile before it uses the results. So a store that has lost the batch has a lower count than the file.
+// Only the user that has set isBusy changes the fields, under shardHistory.mutex.
+type batchCounter struct {
+	key string
+	// count is the highest value that the store is known to have had.
+	count uint64
+	// version is that of count, if isLoaded is set.
+	version          kv.Version
+	isLoaded, isBusy bool
+}
+
+func (c *batchCounter) newIncrement() kv.Operation {
+	return kv.Operation{Kind: kv.CompareAndSwap, Key: c.key, ExpectedVersion: c.version, Value: strconv.AppendUint(nil, c.count+1, 10)}
+}
+
+func (g *GuardedStore) getCounterKey(index int) string {
+	return fmt.Sprintf("%sbatches/%d/%d", kv.ControlKeyPrefix, g.stateFile.nodeID, index)
+}
+
+// acquireCounter returns an idle counter, or nil. The caller holds history.mutex.
+func (g *GuardedStore) acquireCounter(history *shardHistory, mustBeLoaded bool) *batchCounter {
+	for _, counter := range history.counters {
+		if !counter.isBusy && (counter.isLoaded || !mustBeLoaded) {
+			counter.isBusy = true
+			return counter
+		}
+	}
+	if mustBeLoaded || len(history.counters) == batchCounterCount {
+		return nil
+	}
+	counter := &batchCounter{key: g.getCounterKey(len(history.counters)), isBusy: true}
+	history.counters = append(history.counters, counter)
+	return counter
+}
+
+func isWrite(operation kv.Operation) bool {
+	return operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete
+}
+
+// submitAndCount is Submit of the underlying store, but delivers the results of writes only once the StateFile counts them.
+func (g *GuardedStore) submitAndCount(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	if g.stateFile == nil || !slices.ContainsFunc(batch.Operations, isWrite) {
+		g.store.Submit(shard, batch, done)
+		return
+	}
+	var counter *batchCounter
+	if reporter, isReporter := g.store.(kv.AtomicityReporter); isReporter && reporter.IsAtomic(batch) {
+		history := &g.histories[shard]
+		history.mutex.Lock()
+		if counter = g.acquireCounter(history, true); counter != nil {
+			batch.Operations = slices.Concat([]kv.Operation{counter.newIncrement()}, batch.Operations)
+		}
+		history.mutex.Unlock()
+	}
+	g.store.Submit(shard, batch, func(results []kv.Result, err error) {
+		isCounted := counter != nil && g.releaseCounter(shard, counter, results, err)
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		if counter != nil {
+			results = results[1:]
+		}
+		if isCounted {
+			g.stateFile.syncShard(shard, func() { done(results, nil) })
+		} else {
+			g.countBatches(shard, func(err error) { done(results, err) })
+		}
+	})
+}
+
+// releaseCounter reports whether the increment of counter, the first operation of a batch, has applied.
+func (g *GuardedStore) releaseCounter(shard int, counter *batchCounter, results []kv.Result, err error) bool {
+	history, isApplied := &g.histories[shard], err == nil && !results[0].Mismatch
+	history.mutex.Lock()
+	if counter.isBusy, counter.isLoaded = false, isApplied; isApplied {
+		counter.count, counter.version = counter.count+1, results[0].Version
+	}
+	history.mutex.Unlock()
+	g.countBatches(shard)
+	return isApplied
+}
+
+// countBatches queues the completions of executed batches. If a counter is idle, it increments that for all queued ones.
+func (g *GuardedStore) countBatches(shard int, added ...func(error)) {
+	var counter *batchCounter
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	history.uncountedBatches = append(history.uncountedBatches, added...)
+	completions := history.uncountedBatches
+	if len(completions) > 0 {
+		if counter = g.acquireCounter(history, false); counter != nil {
+			history.uncountedBatches = nil
+		}
+	}
+	history.mutex.Unlock()
+	if counter == nil {
+		return
+	}
+	g.incrementCounter(shard, counter, func(results []kv.Result, err error) {
+		completeBatches := func() {
+			for _, complete := range completions {
+				complete(err)
+			}
+		}
+		switch {
+		case g.releaseCounter(shard, counter, results, err):
+			g.stateFile.syncShard(shard, completeBatches)
+		case err != nil:
+			completeBatches()
+		default: // A delayed or duplicated increment has applied.
+			g.countBatches(shard, completions...)
+		}
+	})
+}
+
+// incrementCounter loads counter if necessary. The final Get keeps its write out of the queue of the lease renewals.
+func (g *GuardedStore) incrementCounter(shard int, counter *batchCounter, done func([]kv.Result, error)) {
+	read := kv.Operation{Kind: kv.Get, Key: counter.key}
+	if counter.isLoaded {
+		g.store.Submit(shard, kv.Batch{Operations: []kv.Operation{counter.newIncrement(), read}, HasFinalGet: true}, done)
+		return
+	}
+	g.store.Submit(shard, kv.Batch{Operations: []kv.Operation{read}}, func(results []kv.Result, err error) {
+		if err == nil {
+			err = markUnavailable(g.loadCounter(shard, counter, results[0]))
+		}
+		if err != nil {
+			done(nil, err)
+		} else {
+			g.incrementCounter(shard, counter, done)
+		}
+	})
+}
+
+// loadCounter halts if the result of a Get of counter is below its count.
+func (g *GuardedStore) loadCounter(shard int, counter *batchCounter, result kv.Result) error {
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	storedCount, _ := strconv.ParseUint(string(result.Value), 10, 64) // An absent key counts as 0.
+	if storedCount < counter.count {
+		g.haltService(fmt.Errorf("key %q of shard %d counts %d batches of writes, but counted %d", counter.key, shard, storedCount, counter.count))
+		return g.getHaltCause()
+	}
+	counter.count, counter.version, counter.isLoaded = storedCount, result.Version, true
+	return nil
+}
+
+// loadSavedCounters compares savedCounts with the store. It precedes the first write of this process to shard.
+func (g *GuardedStore) loadSavedCounters(ctx context.Context, shard int, savedCounts []uint64) error {
+	if len(savedCounts) == 0 {
+		return nil
+	}
+	counters, reads := make([]*batchCounter, len(savedCounts)), make([]kv.Operation, len(savedCounts))
+	for index, count := range savedCounts {
+		counters[index] = &batchCounter{key: g.getCounterKey(index), count: count}
+		reads[index] = kv.Operation{Kind: kv.Get, Key: counters[index].key}
+	}
+	results, err := wait.ForCallback(ctx, func(done func([]kv.Result, error)) { g.store.Submit(shard, kv.Batch{Operations: reads}, done) })
+	for index := 0; err == nil && index < len(results); index++ {
+		err = g.loadCounter(shard, counters[index], results[index])
+	}
+	if history := &g.histories[shard]; err == nil {
+		history.mutex.Lock()
+		history.counters = counters
+		history.mutex.Unlock()
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package lease
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/memory"
+)
+
+// createKeys writes each key in a batch of its own, concurrently.
+func createKeys(t *testing.T, guard *GuardedStore, prefix string, keyCount int) {
+	var writes sync.WaitGroup
+	for index := range keyCount {
+		writes.Go(func() {
+			result, err := executeOperation(t.Context(), guard, 0, kv.Operation{Kind: kv.CompareAndSwap, Key: prefix + strconv.Itoa(index)})
+			assert.NoError(t, err)
+			assert.NotZero(t, result.Version)
+		})
+	}
+	writes.Wait()
+}
+
+func TestLossOfTheLastWriteBeforeAllAgentsCrashIsDetected(t *testing.T) {
+	for _, test := range []struct{ isAtomic, isLost bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+				store, stateDirectory, crashDirectory := nodes[0].store.Load(), t.TempDir(), t.TempDir()
+				restartNodes(nodes, store, stateDirectory)
+				requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
+				guard := nodes[0].candidate.config.Guard
+				nodes[0].hasAtomicBatches.Store(test.isAtomic)
+				nodes[0].writeDelay.Store(int64(time.Millisecond))
+				createKeys(t, guard, "da", 3*batchCounterCount)
+				createKeys(t, guard, "db", 3*batchCounterCount)
+				if test.isLost {
+					store = copyStore(t, nodes[0])
+				}
+				createKeys(t, guard, "dc", 1)
+				nodes[0].writeDelay.Store(0)
+				synctest.Wait()
+				require.NoError(t, os.CopyFS(crashDirectory, os.DirFS(stateDirectory)))
+				if test.isLost {
+					restartNodes(nodes, store, crashDirectory)
+					requireHolders(t, nodes, 3*time.Second)
+					require.ErrorContains(t, nodes[0].candidate.GetStatus().Err, "batches of writes")
+				}
+				for round := range 2 {
+					restartNodes(nodes, store, crashDirectory)
+					requireHolders(t, nodes, 12*time.Second, 1)
+					createKeys(t, nodes[0].candidate.config.Guard, "d"+strconv.Itoa(round), 2)
+				}
+			})
+		})
+	}
+}
+
+func TestDelayedIncrementOfABatchCounterRaisesNoAlarm(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		restartNodes(nodes, nodes[0].store.Load(), t.TempDir())
+		requireHolders(t, nodes, 12*time.Second, 1)
+		guard := nodes[0].candidate.config.Guard
+		createKeys(t, guard, "da", 1)
+		for _, isAtomic := range []bool{false, true} {
+			nodes[0].hasAtomicBatches.Store(isAtomic)
+			synctest.Wait()
+			result, err := executeOperation(t.Context(), nodes[0], 0, guard.histories[0].counters[0].newIncrement())
+			require.True(t, err == nil && !result.Mismatch)
+			createKeys(t, guard, fmt.Sprint("d", isAtomic), 1)
+		}
+		requireHolders(t, nodes, time.Second, 1)
+	})
+}
+
+func TestHungStateFileDoesNotBlockWrites(t *testing.T) {
+	t.Parallel()
+	store, cluster, directory := memory.NewStore(1), newCluster(), t.TempDir()
+	require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
+	guard, pipePath := NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler)), filepath.Join(directory, "agent-1.leases.tmp")
+	LoadStateFile(guard, directory, 1)
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600)) // Opening it blocks until it has a reader.
+	createKeys(t, guard, "da", 1)
+	createKeys(t, guard, "db", 1)
+	_, err := os.ReadFile(pipePath)
+	require.NoError(t, err)
+}
