@@ -113,6 +113,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	if attempt == nil {
 		return
 	}
+	a.retainOutcome(attempt, commitTs)
 	if commitTs != 0 && attempt.hasReplied {
 		addLatencySample(&a.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout+attempt.timeoutExtension)
 	}

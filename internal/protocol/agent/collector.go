@@ -14,6 +14,7 @@ type collector struct {
 	periodicScans
 	statusCollector
 	purgeState
+	outcomeForwarder
 	// hasLoadedIntents reports that the keys in the intent records of earlier owners have been loaded.
 	hasLoadedIntents bool
 }
@@ -44,6 +45,7 @@ func (a *Agent) collectGarbage() {
 	if a.isShardDirty = true; a.isScanned() { // The shard record also stores the progress of the scans.
 		a.proposeResolvedState()
 	}
+	a.forwardOutcomes()
 	a.proposeHorizon()
 	a.expirePins()
 	a.reclaimSpace()

@@ -57,6 +57,8 @@ type Config struct {
 	// HistoryRetention is how long old states and status records stay in memory. resolvedTs trails
 	// the clock by the same duration (G5).
 	HistoryRetention time.Duration
+	// OutcomeRetention is how long an outcome stays in memory, to be forwarded to other shards (G12).
+	OutcomeRetention time.Duration
 	// CollectInterval is the period of resolvedTs and idHorizon updates.
 	CollectInterval time.Duration
 	// ScanInterval is the least pause between two scans of the data records (G8).
@@ -117,6 +119,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		FirstDelayingValidation:  10,
 		RewriteDelay:             500 * time.Millisecond,
 		HistoryRetention:         time.Second,
+		OutcomeRetention:         30 * time.Second,
 		CollectInterval:          2 * time.Second,
 		ScanInterval:             10 * time.Minute,
 		ScanPageInterval:         10 * time.Millisecond,

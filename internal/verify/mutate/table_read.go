@@ -1,6 +1,10 @@
 package main
 
 var readMutations = []mutation{
+	newMutation("G12.forward", "TestKeyIsReadableIfAnotherShardKnowsTheOutcomeOfItsWrite", "protocol/agent/collector.go",
+		"a.forwardOutcomes()", ""),
+	newMutation("G12.expired", "forwarding", "protocol/agent/attempt.go",
+		"v.state, v.attempt = versionExpired, nil", "v.state, v.attempt = versionExpired, nil; a.retainOutcome(attempt, 0)"),
 	newMutation("R1.pageVersion", "TestPageIsReadableBesideBlockedFieldAfterLaterWrite", "protocol/agent/blockedpage.go",
 		"v.commitsBelow(state.Version) && ", ""),
 	newMutation("R1.pageNames", "TestPageIsReadableBesideBlockedFieldAfterLaterWrite", "protocol/agent/blockedpage.go",

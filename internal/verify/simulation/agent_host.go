@@ -176,7 +176,9 @@ func (h *agentHost) GetResolvedState(shard int) *record.ResolvedState {
 // SendRequest implements agent.Environment.
 func (h *agentHost) SendRequest(request *message.Message, _ bool) {
 	if resolve := request.GetResolve(); resolve != nil {
-		h.oracle.checkResolve(resolve)
+		if h.oracle.checkResolve(resolve); resolve.KeepsReservations {
+			h.countPath("agent: G12 outcome forwarded")
+		}
 	}
 	if !h.isIsolated() && !h.stallQuery(request) {
 		h.sendMessage(envelope{sender: h.process, message: request})

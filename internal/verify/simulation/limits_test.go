@@ -2,12 +2,35 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
+func retainOutcomes(config *agent.Config) { config.OutcomeRetention = time.Minute }
+
+func TestKeyIsReadableIfAnotherShardKnowsTheOutcomeOfItsWrite(t *testing.T) {
+	for name, expectedCounter := range map[string]int64{"committed": 1, "retracted": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				c, request := s.addClient(), s.newIncrement()
+				s.holdMessages(func(e envelope) bool { return isStatus(e) || isResolve(e) && isSentBy(c)(e) && e.message.Shard == 0 })
+				if expectedCounter == 0 {
+					s.holdMessages(func(e envelope) bool { return e.message.GetBegin() != nil })
+				}
+				s.Equal(expectedCounter == 1, s.startCommit(c, request)().Err == nil)
+				s.restartAgent(0)
+				s.runFor(time.Second)
+				s.requireCounters(expectedCounter, expectedCounter)
+			}, retainOutcomes)
+		})
+	}
+}
+
+// No shard but the status shard has learned the outcome.
 func TestKeyIsReadableWhileTheStatusShardOfItsWriteIsCutOff(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.commitInDoubt(putCounter(s.keys[0], 1))

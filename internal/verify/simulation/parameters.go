@@ -125,6 +125,7 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
 	config.FirstDelayingValidation = 3
 	config.MaxGrantRepetitions = 0 // enableEarlyCopies restores the default.
+	config.OutcomeRetention = 0    // enableForwarding sets it.
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)
 	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)
 	config.ScanInterval = chooseMilliseconds(s, 20, 100, 100, 600) // Frequent scans hide missing intent records.

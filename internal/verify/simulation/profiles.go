@@ -37,7 +37,7 @@ var profiles = []profile{
 }
 
 // selectableProfiles adds those that AllProfiles omits, since another element of profiles would change the profile of most seeds.
-var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies})
+var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding})
 
 // GetProfileNames returns the valid values of Options.Profile.
 func GetProfileNames() []string {
@@ -155,6 +155,12 @@ func enableEarlyCopies(s *scheduler, p *parameters) {
 	choose(s, choose(s, profiles...).adjustParameters, choose(s, favorConditions, favorPages, favorDelegation))(s, p)
 	p.sendsEarlyCopies = true
 	p.agentConfig.MaxGrantRepetitions = agent.NewConfig(0, 0, 0, p.agentConfig.IDRetention).MaxGrantRepetitions
+}
+
+// enableForwarding adds production's forwarded outcomes (G12) to another profile. Half of the seeds have many unresolved versions.
+func enableForwarding(s *scheduler, p *parameters) {
+	choose(s, choose(s, profiles...).adjustParameters, choose(s, favorUnresolvedVersions, favorLateQueries, favorPartition))(s, p)
+	p.agentConfig.OutcomeRetention, p.resolveDropRate = chooseMilliseconds(s, 50, 1000), choose(s, 0.3, 0.6)
 }
 
 // favorRetries submits each ID several times, while commit CASes time out.

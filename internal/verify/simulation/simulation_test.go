@@ -55,6 +55,14 @@ func TestQuickSeedsWithEarlyCopies(t *testing.T) {
 	require.Positive(t, report.PathCounts["writer: Q9 early copy sent"])
 }
 
+func TestQuickSeedsWithForwarding(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 100, Profile: "forwarding"})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Positive(t, report.PathCounts["agent: G12 outcome forwarded"])
+}
+
 // expectedPaths holds the paths that are absent from the counts unless they run.
 var expectedPaths = []string{
 	"client: ID retried after an unknown outcome", "client: ID reused with different writes",
