@@ -3,6 +3,8 @@ package storage
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,4 +31,38 @@ func TestLeaderFromAMemorySnapshotAppendsNothing(t *testing.T) {
 	require.NoError(t, inc.lifetime.Err())
 	require.False(t, sendAppend(&follower, &resumed))
 	require.ErrorIs(t, context.Cause(inc.lifetime), errMemoryRollback)
+}
+
+func TestOnlyAClockThatHasLostTimeEndsTheIncarnation(t *testing.T) {
+	for name, test := range map[string]struct {
+		outage, delay, clockLoss time.Duration
+		expectedErr              error
+	}{
+		"delayed frames":         {delay: time.Hour},
+		"drift in a long cut":    {outage: time.Hour, clockLoss: 3 * time.Second},
+		"short suspension":       {outage: time.Second, clockLoss: maxClockLoss},
+		"suspension of a peer":   {outage: time.Minute, clockLoss: -time.Minute},
+		"snapshot of one second": {outage: time.Second, clockLoss: time.Second, expectedErr: errClockLoss},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				own, peer := &frameCounter{startTime: time.Now()}, &frameCounter{startTime: time.Now().Add(-time.Hour)}
+				inc, peerIncarnation := &incarnation{}, &incarnation{stop: func(error) {}}
+				inc.lifetime, inc.stop = context.WithCancelCause(t.Context())
+				sendFrame := func(sender, recipient *frameCounter, target *incarnation) {
+					frame := &storagepb.Frame{}
+					sender.numberFrame(frame)
+					time.Sleep(test.delay)
+					target.verifyNumbers(recipient, &receivedFrame{Frame: frame})
+				}
+				for range 3 {
+					sendFrame(own, peer, peerIncarnation)
+					sendFrame(peer, own, inc)
+					time.Sleep(test.outage)
+					own.startTime = own.startTime.Add(test.clockLoss)
+				}
+				require.ErrorIs(t, context.Cause(inc.lifetime), test.expectedErr)
+			})
+		})
+	}
 }

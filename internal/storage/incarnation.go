@@ -141,10 +141,8 @@ func (inc *incarnation) closeDisk() {
 	if inc.engine != nil {
 		_ = inc.engine.Close()
 	}
-	if errors.Is(context.Cause(inc.lifetime), errMemoryRollback) {
-		if err := inc.recordMemoryRollback(); err != nil {
-			inc.config.Logger.Error("cannot record that the disk is an old copy; empty the data directory", "error", err)
-		}
+	if err := inc.recordRollback(); err != nil {
+		inc.config.Logger.Error("cannot record that the disk is an old copy; empty the data directory", "error", err)
 	}
 	if inc.log != nil {
 		_ = inc.log.Close()

@@ -64,7 +64,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 		return nil, nil, err
 	}
 	r.configuration, r.proposed, r.recovery.rebuildFloor = metadata.Committed, metadata.Proposed, decodePosition(metadata.RebuildFloor)
-	r.recovery.rollbackFloor = decodePosition(metadata.RollbackFloor)
+	r.recovery.rollbackFloor, r.authoredTerm = decodePosition(metadata.RollbackFloor), metadata.AuthoredTerm
 	latest = selectLatest(known, selectLatest(metadata.Committed, state.Configuration))
 	initial := newInitialConfiguration(inc.config.Replicas[r.shard])
 	switch {
@@ -74,7 +74,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 		}
 		// The metadata precedes the first snapshot, which may be from before this replica joined.
 		if latest.Generation > 0 {
-			err = inc.log.Write([]raftlog.Update{{Group: group, Metadata: r.encodeMetadata()}}, true)
+			err = inc.log.Write([]raftlog.Update{{Group: group, Metadata: encodeMessage(&storagepb.ReplicaMetadata{Committed: latest})}}, true)
 		}
 	case r.configuration.GetGeneration() > 0:
 	case findMember(initial, inc.config.NodeID) == nil:
@@ -91,7 +91,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if r.log, err = openReplicaLog(inc.log, group, applied); err != nil {
 		return nil, nil, err
 	}
-	r.log.placeholderData = inc.config.getPlaceholderData()
+	r.log.placeholderData, r.log.truncatedSample = inc.config.getPlaceholderData(), metadata.TruncatedSample
 	r.applier = &applier{replica: r, store: store, initialVoters: initial.Voters, configuration: state.Configuration, tasks: newMailbox[func() error]()}
 	r.applier.appliedIndex.Store(applied.Index)
 	r.synced, r.dispatchedIndex, r.flushedIndex = r.log.last, applied.Index, applied.Index

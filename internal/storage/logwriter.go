@@ -75,6 +75,7 @@ func (r *replica) writeUpdate(update raftlog.Update) {
 	inc := r.incarnation
 	update.Group = uint64(r.shard)
 	r.recordProposedConfiguration(&update)
+	r.recordSampleMetadata(&update)
 	r.log.applyUpdate(&update)
 	write := unsyncedWrite{firstIndex: math.MaxUint64, last: r.log.last, sizeBytes: getEntriesBytes(update.Entries), startTick: inc.tickCount}
 	if len(update.Entries) > 0 {

@@ -180,7 +180,9 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 		if errors.Is(err, errRetentionRequired) {
 			err = n.retainDirectory()
 		}
-		if err != nil {
+		if errors.Is(err, errClockLoss) {
+			n.config.Logger.Warn("the replicas recover as after a restart", "cause", err)
+		} else if err != nil {
 			n.handleDiskFailure(err)
 		}
 		select {

@@ -47,6 +47,8 @@ type recovery struct {
 	rollbackFloor position
 	// recordedCommitIndex is the commitIndex of that record.
 	recordedCommitIndex uint64
+	// previousCommitIndex is the commitIndex of a sync record that matches the log.
+	previousCommitIndex uint64
 	// consultedNodes lists the non-members that have reported to know no later configuration.
 	consultedNodes []NodeID
 }
@@ -74,11 +76,15 @@ func (r *replica) listIncarnations() []uint64 {
 }
 
 func (r *replica) requestReport(s *peerSession) {
-	frame := s.getFrame(messageOverheadBytes)
-	frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{
+	request := &storagepb.ConfigurationNotice{
 		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: r.listIncarnations(), CommitIndex: r.getCommitIndex(),
-		AwaitedNode: r.getAwaitedNode(), LogSample: r.getLogSample(s.peer),
-	})
+		AwaitedNode: r.getAwaitedNode(), LastSample: r.newSample(r.log.last),
+	}
+	if peer := r.findPeer(s.peer); peer != nil && r.raft == nil {
+		request.LedTermSample = peer.ledTermSample
+	}
+	frame := s.getFrame(messageOverheadBytes)
+	frame.Notices = append(frame.Notices, request)
 }
 
 // sendReport also contacts each member of which the requester has accepted another incarnation.
@@ -87,7 +93,11 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 	if r.isDirty {
 		r.processReady() // Brings r.log up to date with the messages that Raft has accepted.
 	}
-	if r.isDeleted || !r.verifySample(peer, request.LogSample) {
+	if r.isDeleted {
+		return
+	}
+	r.compareSample(peer, request.LastSample)
+	if r.compareSample(peer, request.LedTermSample); r.incarnation.lifetime.Err() != nil {
 		return
 	}
 	incarnations := r.listIncarnations()
@@ -105,7 +115,8 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
 		RequestedEntry: encodePosition(position{Index: requestedIndex, Term: requestedTerm}),
 		RollbackFloor:  encodePosition(r.getRollbackFloor()), AnnouncedCommit: encodePosition(r.announcedCommit),
-		LedTerm: r.ledTerm, VerifiedSample: request.LogSample.GetPosition(), LostCommitIndex: r.getLostCommitIndex(),
+		LedTerm: r.ledTerm, VerifiedSample: cmp.Or(request.LedTermSample, request.LastSample).GetPosition(), LostCommitIndex: r.getLostCommitIndex(),
+		LastSample: r.newSample(r.log.last), CommonSample: r.newCommonSample(decodePosition(request.LastSample.GetPosition())),
 	})
 }
 
@@ -118,17 +129,17 @@ func (r *replica) handleReport(from NodeID, report *storagepb.StateReport) {
 	if report.Generation != r.configuration.Generation || (peer != nil && r.isLogUnverified(peer) && !r.verifyLog(peer, report)) {
 		return
 	}
-	if peer != nil && peer.isSampleUnverified && r.leadership != nil {
-		peer.isSampleUnverified = r.requestSampleVerification(peer, report)
+	if peer != nil && !peer.isLost {
+		r.compareSample(peer, report.CommonSample)
 	}
 	switch {
-	case r.recovery.isCaughtUp:
+	case r.recovery.isCaughtUp || r.incarnation.lifetime.Err() != nil:
 		return
 	case peer == nil:
 		if !slices.Contains(r.recovery.consultedNodes, from) {
 			r.recovery.consultedNodes = append(r.recovery.consultedNodes, from)
 		}
-	case peer.isLost || (r.raft != nil && r.hasUsableReport(peer)) || (r.raft == nil && r.requestSampleVerification(peer, report)):
+	case peer.isLost || (r.raft != nil && r.hasUsableReport(peer)):
 		return
 	default:
 		peer.report = report
@@ -264,6 +275,9 @@ func (r *replica) evaluateReports() {
 			return
 		}
 	}
+	if r.raft == nil && r.requestSampleVerification() {
+		return
+	}
 	if r.isIncomplete() {
 		r.setRebuildFloor(floor)
 	}
@@ -277,9 +291,6 @@ func (r *replica) evaluateReports() {
 		r.writeUpdate(raftlog.Update{HardState: state})
 		r.startRaft()
 		r.recovery.joinTick = r.incarnation.tickCount
-		for _, peer := range r.peers {
-			peer.isSampleUnverified = peer.report == nil
-		}
 	}
 	r.updateCaughtUp()
 	r.markDirty()
@@ -315,10 +326,7 @@ func (r *replica) handlePeerRestart(id NodeID) {
 		return
 	}
 	peer.cancelTransfer()
-	*peer = replicaPeer{
-		session: peer.session, joinGeneration: peer.joinGeneration, isVoter: peer.isVoter, startTick: r.incarnation.tickCount, isLost: peer.isLost,
-		isSampleUnverified: peer.isSampleUnverified,
-	}
+	*peer = replicaPeer{session: peer.session, joinGeneration: peer.joinGeneration, isVoter: peer.isVoter, startTick: r.incarnation.tickCount, isLost: peer.isLost}
 	if r.leadership != nil {
 		r.resetProgress(peer)
 	} else if r.leader == id {

@@ -79,6 +79,12 @@ type replica struct {
 	announcedCommit position
 	// ledTerm is storagepb.StateReport.LedTerm.
 	ledTerm uint64
+	// authoredTerm is storagepb.ReplicaMetadata.AuthoredTerm.
+	authoredTerm uint64
+	// snapshotSample is the sample of the last snapshot that Raft has been given.
+	snapshotSample *storagepb.LogSample
+	// conflict is nil unless the replica has ended the incarnation to discard entries.
+	conflict *logConflict
 	// appendTick is the tick at which an append last arrived.
 	appendTick uint64
 	// isLagging means that an append since the last tick has shown the replica far behind its leader.
@@ -104,10 +110,9 @@ type replicaPeer struct {
 	startTick uint64
 	// report is its answer to this replica's recovery, if that is still valid.
 	report *storagepb.StateReport
-	// logSample is what this replica's requests ask it to verify. See memoryrollback.go.
-	logSample *storagepb.LogSample
-	// isSampleUnverified means that this replica has joined without its report, and sends it no append until it has verified logSample.
-	isSampleUnverified bool
+	// ledTermSample is what it must verify before this replica joins. See memoryrollback.go.
+	ledTermSample    *storagepb.LogSample
+	isConflictLogged bool
 	// verifiedHistoryID is the history in which verifyLog has accepted a report of its current incarnation.
 	verifiedHistoryID uint64
 	// isLost means that only its reports are read, until one shows an empty log. See lostnode.go.
@@ -239,7 +244,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 	if r.raft == nil {
 		return
 	}
-	if peer.receiveTick = inc.tickCount; r.handleReadMessage(peer, encoded) {
+	if peer.receiveTick = inc.tickCount; r.handleReadMessage(peer, encoded) || (encoded.LogSample != nil && !r.matchesMessage(peer, encoded)) {
 		return
 	}
 	message := decodeRaftMessage(peer.session.peer, inc.config.NodeID, encoded)
@@ -338,14 +343,6 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgApp:
-		if peer.isSampleUnverified { // Raft repeats the append after the next heartbeat response.
-			inc.runExclusively(func() {
-				if !r.isDeleted {
-					r.requestReport(peer.session)
-				}
-			})
-			return
-		}
 		if peer.hasLargeAppend || r.holdUnsyncedAppend(peer, message) {
 			return
 		}
@@ -375,6 +372,7 @@ func (r *replica) sendRaftMessage(peer *replicaPeer, message *raftpb.Message) {
 
 func (r *replica) sendEncoded(peer *replicaPeer, message *storagepb.RaftMessage) {
 	message.Generation = r.configuration.Generation
+	r.attachSample(message)
 	peer.session.addMessage(message, !r.canDelay(peer, message))
 }
 

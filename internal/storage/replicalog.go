@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 const (
@@ -41,6 +42,8 @@ type replicaLog struct {
 	term, vote uint64
 	// The log holds the entries in (truncated, last]. applied is in the engine's memory or files.
 	truncated, applied, last position
+	// truncatedSample is storagepb.ReplicaMetadata.TruncatedSample.
+	truncatedSample *storagepb.LogSample
 	// tail ends at last. Every entry before it has been written to disk.
 	tail []*raftpb.Entry
 	// hasReadForFollower reports a read of applied entries in the current iteration of the Raft loop.

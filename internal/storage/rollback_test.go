@@ -125,7 +125,7 @@ func TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite(t *testing.T) 
 }
 
 // A test cannot copy a process, so it gives node B the Raft state that its memory had at the time of the copy.
-// Node C has been cut off since then.
+// Node C has been cut off since then, and the clock of B has kept running.
 func TestNodeFromAMemorySnapshotDoesNotLoseAWrite(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t)

@@ -139,7 +139,7 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		s.resetFragments()
 		s.epoch++
 		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
-		s.counter = &frameCounter{peerIncarnation: s.peerIncarnation}
+		s.counter = &frameCounter{peerIncarnation: s.peerIncarnation, startTime: time.Now()}
 		inc.frameCounters.Store(s.peer, s.counter)
 		s.getFrame(0) // Lets the peer accept this incarnation.
 		for _, r := range inc.replicas {

@@ -115,10 +115,18 @@ func loadOrStore[V any](observed map[uint64]V, key uint64, actual V) V {
 	return observed[key]
 }
 
+// isExpectedStop reports whether err ends inc because a process has resumed from a snapshot.
+func (h *replicaHistory) isExpectedStop(inc *incarnation, err error) bool {
+	if errors.Is(err, errLogConflict) {
+		return h.resumedProcess != nil
+	}
+	return inc == h.resumedProcess && (errors.Is(err, errMemoryRollback) || errors.Is(err, errClockLoss))
+}
+
 // checkInvariants runs after each step of node.
 func (s *simulation) checkInvariants(node *simulatedNode) {
 	h, r := &s.history, node.getReplica()
-	if err := context.Cause(node.incarnation.lifetime); errors.Is(err, errMemoryRollback) && node.incarnation == h.resumedProcess {
+	if err := context.Cause(node.incarnation.lifetime); h.isExpectedStop(node.incarnation, err) {
 		s.logEvent("node %d reopens its disk: %v", node.id, err)
 		node.startIncarnation(node.closeIncarnation())
 		return

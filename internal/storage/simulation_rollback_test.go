@@ -14,7 +14,7 @@ func TestSimulationOfRollbacks(t *testing.T) {
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			runSimulation(t, seed, func(s *simulation) {
-				for _, injectFault := range []func([]*simulatedNode){s.rollBackAndLoseSecondDisk, s.resumeFromMemorySnapshot} {
+				for _, injectFault := range []func([]*simulatedNode){s.rollBackAndLoseSecondDisk, s.resumeFromMemorySnapshot, s.resumeWithStoppedClock} {
 					nodes := slices.Clone(s.nodes)
 					s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 					s.reassignShard(nodes)
@@ -58,8 +58,32 @@ func (s *simulation) resumeFromMemorySnapshot(voters []*simulatedNode) {
 	s.runForDuration(5 * time.Second)
 }
 
+// resumeWithStoppedClock checks that a replica which has been cut off since the snapshot forms no quorum with the resumed process either.
+// If that has led, it gives the replica entries at used positions.
+func (s *simulation) resumeWithStoppedClock(voters []*simulatedNode) {
+	resumed := voters[1]
+	s.runForDuration(maxSimulatedDelay)
+	s.waitUntilConverged()
+	s.partitionNodes(voters[:1], voters[1:])
+	resumeProcess, snapshotTime, wasLeader := resumed.takeMemorySnapshot(), time.Now(), resumed.getStatus().IsReadyLeader
+	s.waitForWrite(progressTimeout)
+	s.runForDuration(2*maxClockLoss + s.drawDuration(time.Second))
+	s.blockLinks(s.nodes, s.nodes)
+	s.runForDuration(simulatedTick)
+	resumeProcess()
+	for _, session := range resumed.incarnation.sessions {
+		if c := session.counter; c != nil {
+			c.startTime = c.startTime.Add(time.Since(snapshotTime))
+		}
+	}
+	if s.partitionNodes(voters[2:], s.nodes); wasLeader {
+		resumed.runStep(func() { resumed.getReplica().resumeLeadership(s.t, 1+s.random.IntN(maxProposalsInFlight)) })
+	}
+	s.runForDuration(5 * time.Second)
+}
+
 // takeMemorySnapshot requires that the replica has synced its log. The returned function replaces the process by one
-// that has the disk, the incarnation and the sessions of the snapshot, and is a follower that needs no recovery.
+// that has the disk, the incarnation and the sessions of the snapshot, and is a follower that needs no recovery. Its clock has kept running.
 func (n *simulatedNode) takeMemorySnapshot() (resumeProcess func()) {
 	image, snapshot := n.disk.TakeImage(), &incarnation{sessions: map[NodeID]*peerSession{}}
 	copySessions(snapshot, n.incarnation)
@@ -83,6 +107,7 @@ func copySessions(target, source *incarnation) {
 		if c, s := original.counter, target.getSession(id); c != nil {
 			s.epoch, s.peerEpoch, s.peerIncarnation, s.isEstablished = original.epoch, original.peerEpoch, original.peerIncarnation, original.isEstablished
 			s.counter = &frameCounter{peerIncarnation: c.peerIncarnation, sentNumber: c.sentNumber, receivedNumber: c.receivedNumber, confirmedNumber: c.confirmedNumber}
+			s.counter.startTime, s.counter.received, s.counter.confirmed = c.startTime, c.received, c.confirmed
 			target.frameCounters.Store(id, s.counter)
 		}
 	}

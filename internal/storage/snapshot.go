@@ -201,6 +201,7 @@ func (r *replica) sendChunk(peer *replicaPeer, outgoing *outgoingChunk) {
 	if outgoing.isQueued || inc.tickCount < outgoing.resendTick {
 		return
 	}
+	chunk.LogSample = r.newLeaderSample(decodePosition(chunk.State.GetApplied()))
 	if chunk.Generation = r.configuration.Generation; outgoing.sizeBytes <= inc.config.LargeValueBytes {
 		frame := peer.session.getFrame(outgoing.sizeBytes)
 		frame.SnapshotChunks = append(frame.SnapshotChunks, chunk)
@@ -219,7 +220,7 @@ func (r *replica) sendChunk(peer *replicaPeer, outgoing *outgoingChunk) {
 // handleSnapshotChunk stages a chunk on the applier. A snapshot is committed state, so the engine
 // installs it whether or not Raft still needs it, and Raft learns of it afterwards.
 func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.SnapshotChunk) {
-	if r.raft == nil || r.queuedChunkBytes >= maxWindowBytes || chunk.Term < r.log.term {
+	if r.raft == nil || r.queuedChunkBytes >= maxWindowBytes || chunk.Term < r.log.term || r.reportConflict(peer, r.compareSample(peer, chunk.LogSample)) {
 		return
 	}
 	sizeBytes := messageOverheadBytes + chunk.SizeVT()
@@ -238,6 +239,7 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 				return
 			}
 			if ack.IsComplete {
+				r.snapshotSample = chunk.LogSample
 				r.stepRaft(&raftpb.Message{
 					Type: raftpb.MsgSnap.Enum(), From: &peer.session.peer, To: &inc.config.NodeID, Term: &chunk.Term,
 					Snapshot: r.log.newSnapshot(decodePosition(chunk.State.GetApplied())),

@@ -58,6 +58,9 @@ func (r *replica) verifyDisk(record syncRecord) {
 		// One of two voters records its vote before any entry of that term. So a later entry was written on another machine.
 		isRecordCurrent := !record.isDetectionOnly && record.generation >= c.HistoryId && r.log.last.Term <= record.term
 		r.recovery.isDiskCurrent = isRecordCurrent && c.Generation >= record.generation && r.log.term >= record.term
+		if r.log.last == record.last && c.Generation == record.generation {
+			r.recovery.previousCommitIndex = min(record.commitIndex, record.last.Index)
+		}
 	case comparePositions(r.recovery.rollbackFloor, record.last) <= 0:
 		r.recovery.rollbackFloor, r.recovery.recordedCommitIndex = record.last, record.commitIndex
 	}

@@ -162,3 +162,12 @@ func (l *Log) GetUsage() Usage {
 	slices.SortFunc(usage.Pins, func(a, b Pin) int { return cmp.Compare(a.Group, b.Group) })
 	return usage
 }
+
+// GetEntryChecksum returns the CRC-32C of the data of an entry, without I/O. Its errors are those of ReadEntries.
+func (l *Log) GetEntryChecksum(groupID, index uint64) (uint32, error) {
+	locations, err := l.locateEntries(groupID, index, index+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return locations[0].checksum, nil
+}

@@ -309,7 +309,7 @@ func (x *Member) GetJoinGeneration() uint64 {
 	return 0
 }
 
-// ReplicaMetadata is stored with the Raft log of a shard, once its configuration has changed or it was rebuilt.
+// ReplicaMetadata is stored with the Raft log of a shard, once any field is set.
 type ReplicaMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest committed configuration that the node knows.
@@ -322,8 +322,12 @@ type ReplicaMetadata struct {
 	RebuildFloor *LogPosition `protobuf:"bytes,4,opt,name=rebuild_floor,json=rebuildFloor,proto3" json:"rebuild_floor,omitempty"`
 	// The disk is an old copy. The committed entries that the replica has acknowledged end at or before this position.
 	RollbackFloor *LogPosition `protobuf:"bytes,5,opt,name=rollback_floor,json=rollbackFloor,proto3" json:"rollback_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last term in which the replica has appended entries as the leader, or 0 if it has discarded them.
+	AuthoredTerm uint64 `protobuf:"varint,6,opt,name=authored_term,json=authoredTerm,proto3" json:"authored_term,omitempty"`
+	// The last entry that has been truncated, or replaced by a snapshot.
+	TruncatedSample *LogSample `protobuf:"bytes,7,opt,name=truncated_sample,json=truncatedSample,proto3" json:"truncated_sample,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -391,6 +395,20 @@ func (x *ReplicaMetadata) GetRollbackFloor() *LogPosition {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetAuthoredTerm() uint64 {
+	if x != nil {
+		return x.AuthoredTerm
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetTruncatedSample() *LogSample {
+	if x != nil {
+		return x.TruncatedSample
+	}
+	return nil
+}
+
 // Frame is one message between nodes, after one format version byte and a CRC-32C.
 type Frame struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -420,6 +438,10 @@ type Frame struct {
 	// The highest `number` and the highest `received_number` among the recipient's frames that the sender has received.
 	ReceivedNumber  uint64 `protobuf:"varint,21,opt,name=received_number,json=receivedNumber,proto3" json:"received_number,omitempty"`
 	ConfirmedNumber uint64 `protobuf:"varint,22,opt,name=confirmed_number,json=confirmedNumber,proto3" json:"confirmed_number,omitempty"`
+	// The sender's monotonic clock. Then the `clock_us` of the frame with `received_number`, and the sender's clock at its arrival.
+	ClockUs         int64 `protobuf:"varint,23,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	ReceivedClockUs int64 `protobuf:"varint,24,opt,name=received_clock_us,json=receivedClockUs,proto3" json:"received_clock_us,omitempty"`
+	ArrivalClockUs  int64 `protobuf:"varint,25,opt,name=arrival_clock_us,json=arrivalClockUs,proto3" json:"arrival_clock_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -590,6 +612,27 @@ func (x *Frame) GetReceivedNumber() uint64 {
 func (x *Frame) GetConfirmedNumber() uint64 {
 	if x != nil {
 		return x.ConfirmedNumber
+	}
+	return 0
+}
+
+func (x *Frame) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *Frame) GetReceivedClockUs() int64 {
+	if x != nil {
+		return x.ReceivedClockUs
+	}
+	return 0
+}
+
+func (x *Frame) GetArrivalClockUs() int64 {
+	if x != nil {
+		return x.ArrivalClockUs
 	}
 	return 0
 }
@@ -814,7 +857,9 @@ type RaftMessage struct {
 	// The entries at index + 1, index + 2, and so on.
 	Entries []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The generation of the sender's configuration.
-	Generation    uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	// In an append: the entry at `index`, if that is of an earlier term. In a vote request or a granted vote: the sender's last entry.
+	LogSample     *LogSample `protobuf:"bytes,12,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +971,13 @@ func (x *RaftMessage) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetLogSample() *LogSample {
+	if x != nil {
+		return x.LogSample
+	}
+	return nil
+}
+
 // RaftEntry is a raftpb.Entry without its index.
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1003,8 +1055,10 @@ type ConfigurationNotice struct {
 	CommitIndex uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// In a request of a learner that has not joined Raft: the member whose report it lacks, if that is only one.
 	AwaitedNode uint64 `protobuf:"varint,7,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
-	// In a request of a replica that has not joined Raft: its last entry, or its last one of the recipient's StateReport.led_term.
-	LogSample     *LogSample `protobuf:"bytes,8,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
+	// In a request: the sender's last entry.
+	LastSample *LogSample `protobuf:"bytes,8,opt,name=last_sample,json=lastSample,proto3" json:"last_sample,omitempty"`
+	// In a request of a replica that has not joined Raft: the furthest entry of the recipient's StateReport.led_term that it has heard of.
+	LedTermSample *LogSample `protobuf:"bytes,9,opt,name=led_term_sample,json=ledTermSample,proto3" json:"led_term_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,20 +1142,30 @@ func (x *ConfigurationNotice) GetAwaitedNode() uint64 {
 	return 0
 }
 
-func (x *ConfigurationNotice) GetLogSample() *LogSample {
+func (x *ConfigurationNotice) GetLastSample() *LogSample {
 	if x != nil {
-		return x.LogSample
+		return x.LastSample
 	}
 	return nil
 }
 
+func (x *ConfigurationNotice) GetLedTermSample() *LogSample {
+	if x != nil {
+		return x.LedTermSample
+	}
+	return nil
+}
+
+// LogSample identifies the contents of the entry at `position`, and of some preceding ones of its term. See logsample.go.
 type LogSample struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The XXH64 of the entry's data, or 0 if that is unknown.
-	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The CRC-32C of the data of the entries at `position`, before it, and so on. Empty if the sender lacks that entry.
+	Checksums []uint32 `protobuf:"fixed32,3,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// The entries through this index replace conflicting ones that are not known to be committed.
+	AuthoritativeIndex uint64 `protobuf:"varint,4,opt,name=authoritative_index,json=authoritativeIndex,proto3" json:"authoritative_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LogSample) Reset() {
@@ -1141,9 +1205,16 @@ func (x *LogSample) GetPosition() *LogPosition {
 	return nil
 }
 
-func (x *LogSample) GetChecksum() uint64 {
+func (x *LogSample) GetChecksums() []uint32 {
 	if x != nil {
-		return x.Checksum
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *LogSample) GetAuthoritativeIndex() uint64 {
+	if x != nil {
+		return x.AuthoritativeIndex
 	}
 	return 0
 }
@@ -1178,12 +1249,16 @@ type StateReport struct {
 	AnnouncedCommit *LogPosition `protobuf:"bytes,14,opt,name=announced_commit,json=announcedCommit,proto3" json:"announced_commit,omitempty"`
 	// The last term in which this incarnation of the sender has led, or 0 if it has received a later leader's append.
 	LedTerm uint64 `protobuf:"varint,15,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
-	// The position of the request's log_sample.
+	// The position of the request's led_term_sample, or else of its last_sample.
 	VerifiedSample *LogPosition `protobuf:"bytes,16,opt,name=verified_sample,json=verifiedSample,proto3" json:"verified_sample,omitempty"`
 	// The commit index in the sync record from which rollback_floor was taken, or 0.
 	LostCommitIndex uint64 `protobuf:"varint,17,opt,name=lost_commit_index,json=lostCommitIndex,proto3" json:"lost_commit_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's last entry.
+	LastSample *LogSample `protobuf:"bytes,18,opt,name=last_sample,json=lastSample,proto3" json:"last_sample,omitempty"`
+	// The sender's last entry that has the term of the request's last_sample, and is not beyond it.
+	CommonSample  *LogSample `protobuf:"bytes,19,opt,name=common_sample,json=commonSample,proto3" json:"common_sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
@@ -1335,6 +1410,20 @@ func (x *StateReport) GetLostCommitIndex() uint64 {
 	return 0
 }
 
+func (x *StateReport) GetLastSample() *LogSample {
+	if x != nil {
+		return x.LastSample
+	}
+	return nil
+}
+
+func (x *StateReport) GetCommonSample() *LogSample {
+	if x != nil {
+		return x.CommonSample
+	}
+	return nil
+}
+
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1351,7 +1440,9 @@ type SnapshotChunk struct {
 	// The generation of the sender's configuration.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The chunk counts toward no rate limit, because the transfer would otherwise pin too many of the sender's files.
-	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The entry at state.applied.
+	LogSample     *LogSample `protobuf:"bytes,11,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1454,6 +1545,13 @@ func (x *SnapshotChunk) GetIsUrgent() bool {
 		return x.IsUrgent
 	}
 	return false
+}
+
+func (x *SnapshotChunk) GetLogSample() *LogSample {
+	if x != nil {
+		return x.LogSample
+	}
+	return nil
 }
 
 // SnapshotRecord is one key of a snapshot. Keys are in ascending order among the chunks with one state.
@@ -1635,14 +1733,16 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x16bootstrap_incarnations\x18\t \x03(\x06R\x15bootstrapIncarnations\"E\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
-	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xbe\x02\n" +
+	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xad\x03\n" +
 	"\x0fReplicaMetadata\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12D\n" +
 	"\rrebuild_floor\x18\x04 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\frebuildFloor\x12F\n" +
-	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\"\xd9\a\n" +
+	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12#\n" +
+	"\rauthored_term\x18\x06 \x01(\x04R\fauthoredTerm\x12H\n" +
+	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\"\xca\b\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1667,7 +1767,10 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\rslow_delay_us\x18\x13 \x01(\rR\vslowDelayUs\x12\x16\n" +
 	"\x06number\x18\x14 \x01(\x04R\x06number\x12'\n" +
 	"\x0freceived_number\x18\x15 \x01(\x04R\x0ereceivedNumber\x12)\n" +
-	"\x10confirmed_number\x18\x16 \x01(\x04R\x0fconfirmedNumber\"x\n" +
+	"\x10confirmed_number\x18\x16 \x01(\x04R\x0fconfirmedNumber\x12\x19\n" +
+	"\bclock_us\x18\x17 \x01(\x03R\aclockUs\x12*\n" +
+	"\x11received_clock_us\x18\x18 \x01(\x03R\x0freceivedClockUs\x12(\n" +
+	"\x10arrival_clock_us\x18\x19 \x01(\x03R\x0earrivalClockUs\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -1683,7 +1786,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eis_established\x18\x03 \x01(\bR\risEstablished\x12#\n" +
-	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\"\xc0\x02\n" +
+	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\"\xfe\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1699,11 +1802,13 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	" \x03(\v2\x1d.jubilee.storage.v1.RaftEntryR\aentries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
-	"generation\"G\n" +
+	"generation\x12<\n" +
+	"\n" +
+	"log_sample\x18\f \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe5\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xae\x03\n" +
 	"\x13ConfigurationNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
@@ -1711,12 +1816,14 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12\x1b\n" +
 	"\tlive_node\x18\x05 \x01(\x04R\bliveNode\x12!\n" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12!\n" +
-	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\x12<\n" +
-	"\n" +
-	"log_sample\x18\b \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\"d\n" +
+	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\x12>\n" +
+	"\vlast_sample\x18\b \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\n" +
+	"lastSample\x12E\n" +
+	"\x0fled_term_sample\x18\t \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\rledTermSample\"\x9d\x01\n" +
 	"\tLogSample\x12;\n" +
-	"\bposition\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x91\x06\n" +
+	"\bposition\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12\x1c\n" +
+	"\tchecksums\x18\x03 \x03(\aR\tchecksums\x12/\n" +
+	"\x13authoritative_index\x18\x04 \x01(\x04R\x12authoritativeIndexJ\x04\b\x02\x10\x03\"\x95\a\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1739,7 +1846,10 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x10announced_commit\x18\x0e \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0fannouncedCommit\x12\x19\n" +
 	"\bled_term\x18\x0f \x01(\x04R\aledTerm\x12H\n" +
 	"\x0fverified_sample\x18\x10 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0everifiedSample\x12*\n" +
-	"\x11lost_commit_index\x18\x11 \x01(\x04R\x0flostCommitIndex\"\xfc\x02\n" +
+	"\x11lost_commit_index\x18\x11 \x01(\x04R\x0flostCommitIndex\x12>\n" +
+	"\vlast_sample\x18\x12 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\n" +
+	"lastSample\x12B\n" +
+	"\rcommon_sample\x18\x13 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\fcommonSample\"\xba\x03\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1753,7 +1863,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_urgent\x18\n" +
-	" \x01(\bR\bisUrgent\"R\n" +
+	" \x01(\bR\bisUrgent\x12<\n" +
+	"\n" +
+	"log_sample\x18\v \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\"R\n" +
 	"\x0eSnapshotRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -1809,32 +1921,38 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	2,  // 5: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
 	0,  // 6: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
 	0,  // 7: jubilee.storage.v1.ReplicaMetadata.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	8,  // 8: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	8,  // 9: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	9,  // 10: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	11, // 11: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	13, // 12: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	14, // 13: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	16, // 14: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	6,  // 15: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
-	7,  // 16: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
-	10, // 17: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	2,  // 18: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	12, // 19: jubilee.storage.v1.ConfigurationNotice.log_sample:type_name -> jubilee.storage.v1.LogSample
-	0,  // 20: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 21: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 22: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 23: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 24: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 25: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 26: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
-	1,  // 27: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	15, // 28: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 8: jubilee.storage.v1.ReplicaMetadata.truncated_sample:type_name -> jubilee.storage.v1.LogSample
+	8,  // 9: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	8,  // 10: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	9,  // 11: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	11, // 12: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	13, // 13: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	14, // 14: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	16, // 15: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	6,  // 16: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
+	7,  // 17: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
+	10, // 18: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	12, // 19: jubilee.storage.v1.RaftMessage.log_sample:type_name -> jubilee.storage.v1.LogSample
+	2,  // 20: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	12, // 21: jubilee.storage.v1.ConfigurationNotice.last_sample:type_name -> jubilee.storage.v1.LogSample
+	12, // 22: jubilee.storage.v1.ConfigurationNotice.led_term_sample:type_name -> jubilee.storage.v1.LogSample
+	0,  // 23: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 24: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 25: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 26: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 27: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 28: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 29: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
+	12, // 30: jubilee.storage.v1.StateReport.last_sample:type_name -> jubilee.storage.v1.LogSample
+	12, // 31: jubilee.storage.v1.StateReport.common_sample:type_name -> jubilee.storage.v1.LogSample
+	1,  // 32: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	15, // 33: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	12, // 34: jubilee.storage.v1.SnapshotChunk.log_sample:type_name -> jubilee.storage.v1.LogSample
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }
