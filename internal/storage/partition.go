@@ -31,6 +31,8 @@ type partition struct {
 	replicaCount int
 	// dirty lists the replicas that may have work.
 	dirty []*replica
+	// timedLeaders has every leader that has scheduled an early copy.
+	timedLeaders []*replica
 	// queuedWrites holds the log writes of the current run.
 	queuedWrites []logWrite
 	commands     commandEncoder
@@ -128,6 +130,7 @@ func (p *partition) processReplicas() {
 	waiting := p.dirty[:0]
 	for _, r := range p.dirty {
 		r.processReady()
+		r.updateRoundTimers()
 		if r.isDirty = !p.isProposing && r.canStartRequests(); r.isDirty {
 			waiting = append(waiting, r)
 		}
@@ -136,6 +139,7 @@ func (p *partition) processReplicas() {
 }
 
 func (p *partition) finishRun() {
+	p.sendEarlyCopies()
 	if p.isProposing = false; len(p.dirty) > 0 {
 		p.propose.Schedule()
 	}

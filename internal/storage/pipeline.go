@@ -28,6 +28,8 @@ type pipeline struct {
 	readRoundCount uint64
 	// pruneTick is the tick at which expired requests were last removed from the waiting lists.
 	pruneTick uint64
+	// See earlycopy.go.
+	proposalTimer, readTimer roundTimer
 }
 
 // submitRequest is safe for concurrent use.

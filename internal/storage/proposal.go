@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,9 +19,10 @@ import (
 // entry. The results, mismatches and reads included, are therefore correct if the entry commits, and
 // they are delivered only then.
 type proposal struct {
-	index    uint64
-	requests []*request
-	records  []engine.Record
+	index     uint64
+	startTime time.Time
+	requests  []*request
+	records   []engine.Record
 	// latest holds the last element of records for each key.
 	latest map[string]engine.Record
 	// patchChanges take effect once Raft has accepted the entry. The next proposal reuses the versions of a refused one.
@@ -92,6 +94,7 @@ func (r *replica) proposeCommand(p *proposal, command []byte) {
 
 // addProposal records a proposal that Raft has accepted.
 func (p *pipeline) addProposal(accepted *proposal) {
+	accepted.startTime = time.Now()
 	for _, change := range accepted.patchChanges {
 		if change.offset == 0 {
 			delete(p.patchOffsets, change.version)
