@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // The review of attempts (G1) is due while the task of the second Prepare has not run yet.
@@ -32,6 +33,28 @@ func TestSingleShardWriteKeepsItsTurnAfterALongWaitForCapacity(t *testing.T) {
 		t2.sendPrepare(setField("b"), func(r *message.PrepareRequest) { r.Attempt = attempt }).run(h)
 		t3.sendPrepare(setField("c")).run(h)
 		t4.sendPrepare(setField("d")).run(h)
+		h.advanceTime(h.agent.config.HistoryRetention * 3 / 2)
+		h.events = nil
+		retraction := t1.newResolve(0, false)
+		retraction.GetResolve().Attempt = t1.getAttempt(5)
+		t1.sendMessage(retraction).run(h)
+		require.Equal(t, []transaction{t2}, h.listReceivers("prepared"), "isBeginFinished %t, events %q", isBeginFinished, h.events)
+	}
+}
+
+func TestSingleShardUpdateKeepsItsTurnAfterALongLockWait(t *testing.T) {
+	for _, isBeginFinished := range []bool{false, true} {
+		h := newHarness(func(config *Config) { config.MinBlockerTimeout = config.HistoryRetention / 32 })
+		t1.sendPrepare(setField("a"), func(r *message.PrepareRequest) { r.Attempt = t1.getAttempt(5) }).run(h)
+		attempt := newLocalAttempt(1)
+		if h.queueMessage(t2, newBegin(&message.BeginRequest{Attempt: attempt, WrittenShards: []uint32{0}})); isBeginFinished {
+			h.runUntilIdle()
+		}
+		addCondition := func(r *message.PrepareRequest) {
+			r.Keys[0].Conditions = []*record.Condition{{Kind: record.Condition_KEY_ABSENT}}
+		}
+		t2.sendPrepare(setField("a"), addCondition, func(r *message.PrepareRequest) { r.Attempt = attempt }).run(h)
+		t3.sendPrepare(setField("a"), addCondition).run(h)
 		h.advanceTime(h.agent.config.HistoryRetention * 3 / 2)
 		h.events = nil
 		retraction := t1.newResolve(0, false)

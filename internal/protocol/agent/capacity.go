@@ -37,7 +37,6 @@ func (r *prepareRequest) waitForCapacity() bool {
 			return false
 		}
 		r.hasWaited = true
-		r.agent.recordSingleShard(r.attempt)
 		key.setCapacityState(capacityAwaited)
 		if r.setBlocker(k, nil); isFirst && len(k.undecided) > 0 { // Otherwise the versions wait for a pre-image (S2).
 			r.setBlocker(k, k.undecided[0].attempt)

@@ -21,12 +21,12 @@ func (a *Agent) getMaxPrepareWait(attempt *attemptState) time.Duration {
 // starts another attempt, with the same priority. It reports whether it did.
 func (r *prepareRequest) refuseStalePrepare() bool {
 	a := r.agent
-	if a.now-r.arrivedAt <= a.getMaxPrepareWait(r.attempt) || a.isOnlyWrittenShard(r.attempt) {
+	if a.now-r.arrivedAt <= a.getMaxPrepareWait(r.attempt) || r.attempt.isSingleShard || a.isOnlyWrittenShard(r.attempt) {
 		return false
 	}
 	for index := range r.keys {
 		p, k := &r.keys[index], r.keys[index].key
-		yieldsCapacity := p.capacityState == capacityOffered && len(k.capacityWaiters) > 0 && !r.attempt.isSingleShard
+		yieldsCapacity := p.capacityState == capacityOffered && len(k.capacityWaiters) > 0
 		if p.isQueued && (yieldsCapacity || p.isUpdate() && k.indexes[prepareLocks].hasConflictingUpdate(&p.lock)) {
 			a.countPath(pathRequestTimeout)
 			k.backlogEndsAt = a.getRecoveryTime()

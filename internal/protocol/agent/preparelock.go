@@ -78,6 +78,7 @@ func (r *prepareRequest) isRepeated() bool {
 
 // enqueueLocks also ends the wait for version capacity. It fails the request if a queue is full (Q6).
 func (r *prepareRequest) enqueueLocks() {
+	r.agent.recordSingleShard(r.attempt)
 	for index := range r.keys {
 		p := &r.keys[index]
 		if !p.isQueued && p.shouldRefuseWait() {
