@@ -59,7 +59,12 @@ func (c *Commit) startAttempt() {
 		return
 	}
 	c.enterPhase(phasePreparing)
-	c.attemptNumber++
+	if c.blockedKey == nil || c.attemptNumber == 0 { // Counting probes would give the next whole attempt longer timeouts.
+		c.attemptNumber++
+	}
+	if c.retryCount > 0 {
+		c.updateUploadTimeout()
+	}
 	c.attempt = record.Attempt{ID: c.id, Number: c.attemptNumber, Nonce: w.environment.GetRandom()}.Encode()
 	c.attemptStartedAt, c.minCommitTs, c.maxCommitTs, c.isPrepared, c.blocksOlder = w.now, 0, 0, true, false
 	if c.blockedKey != nil {
@@ -87,6 +92,7 @@ func (c *Commit) startAttempt() {
 // sendPrepares sends a Prepare to each shard whose view is not retained.
 func (c *Commit) sendPrepares(isValidation bool) {
 	c.views.startRound(c.writer)
+	c.unsentPrepares = nil
 	calls := make([]prepareCall, len(c.plan.parts))
 	for index, part := range c.plan.parts {
 		call := &calls[index]
@@ -105,7 +111,14 @@ func (c *Commit) sendPrepares(isValidation bool) {
 			call.prepare.Delegation = c.delegation
 		}
 		call.request.message.Body, call.request.index, call.request.byteCount = &call.body, index, part.byteCount
-		c.sendRequest(&call.request, c.plan.shards[index])
+		if c.uploadTimeout > 0 {
+			c.unsentPrepares = append(c.unsentPrepares, &call.request)
+		} else {
+			c.sendRequest(&call.request, c.plan.shards[index])
+		}
+	}
+	if len(c.unsentPrepares) > 0 {
+		c.sendNextStage()
 	}
 }
 
@@ -185,6 +198,9 @@ func (c *Commit) failFirstRound(failure error) {
 func (c *Commit) continueFirstRound() {
 	switch {
 	case c.liveCount > 0:
+	case c.failure == nil && len(c.unsentPrepares) > 0:
+		c.sendNextStage()
+		c.handleShardDown(0)
 	case c.failure == nil && c.views.selectStale():
 		c.writer.countPath("V4 conditions validated")
 		c.sendPrepares(true)
@@ -248,6 +264,9 @@ func (c *Commit) handleAbortedAttempt(outcome *message.Outcome) {
 	const latenciesPerWait, pollsPerDoubling = 8, 3
 	w := c.writer
 	c.attemptNumber = max(c.attemptNumber, outcome.RecordAttemptNumber)
+	if c.phase == phaseCommitting && c.delegation == nil && !outcome.IsSuperseded {
+		c.observeAbort()
+	}
 	if outcome.IsSuperseded && c.pollUntil == 0 {
 		w.countPath("T4 attempt superseded")
 		wait := max(latenciesPerWait*w.latency.mean.getValue(), w.config.MinTimeout)
@@ -299,7 +318,7 @@ func (c *Commit) handleShardDown(int) {
 		for _, part := range c.plan.parts { // Large values can themselves be the reason for the silence.
 			timeout += 2 * time.Duration(part.byteCount) * transferTimePerByte
 		}
-		c.sleepUntil(max(w.now, c.attemptStartedAt+doubleDuration(timeout, c.stallCount, Never)))
+		c.sleepUntil(max(w.now, c.attemptStartedAt+c.uploadTimeout+doubleDuration(timeout, c.stallCount, Never)))
 	}
 }
 

@@ -107,8 +107,11 @@ type Commit struct {
 	hasConflict bool
 	pollUntil   time.Duration
 	blockedKey  *blockedKey
+	// If uploadTimeout is positive, the Prepares are sent in stages. unsentPrepares has the later ones of the current round (Q10).
+	uploadTimeout  time.Duration
+	unsentPrepares []*request
 
-	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount int
+	retryCount, stallCount, blockedCount, pollCount, supersededCount, regenerationCount, slowAbortCount int
 }
 
 // NewCommit validates and copies request, except for shared values.

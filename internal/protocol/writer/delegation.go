@@ -11,21 +11,34 @@ import (
 // maxDelegatedShards bounds the votes that the agent of a hot key receives for one commit.
 const maxDelegatedShards = 8
 
-// newDelegation returns nil unless this is the first attempt of a run whose locks have waiters. Giving up a delegated attempt
-// takes a CAS, so every shard with a condition must have a reservation. Another writer of the ID could hide its outcome.
+// newDelegation returns nil unless the attempt is delegated.
 func (c *Commit) newDelegation() *message.Delegation {
-	t := c.transaction
-	if t == nil || !t.isDelegationSuggested || !c.isGenerated || len(c.plan.shards) > maxDelegatedShards {
+	if len(c.plan.shards) > maxDelegatedShards {
 		return nil
+	}
+	if c.slowAbortCount >= slowAbortsPerDelegation { // Q10
+		c.slowAbortCount-- // Only an attempt that is not delegated can report a failure.
+	} else if !c.takeSuggestion() {
+		return nil
+	}
+	return &message.Delegation{ShardCount: uint32(len(c.plan.shards)), MinCommitTs: c.session.GetToken() + 1}
+}
+
+// takeSuggestion reports whether this is the first attempt of a run whose locks have waiters. Giving up a delegated attempt
+// takes a CAS, so every shard with a condition must have a reservation.
+func (c *Commit) takeSuggestion() bool {
+	t := c.transaction
+	if t == nil || !t.isDelegationSuggested || !c.isGenerated {
+		return false
 	}
 	t.isDelegationSuggested = false
 	for index, part := range c.plan.parts {
 		hasCondition := slices.ContainsFunc(part.keys, func(key *message.KeyPrepare) bool { return len(key.Conditions) > 0 })
 		if hasCondition && !slices.Contains(t.reservedShards, c.plan.shards[index]) {
-			return nil
+			return false
 		}
 	}
-	return &message.Delegation{ShardCount: uint32(len(c.plan.shards)), MinCommitTs: c.session.GetToken() + 1}
+	return true
 }
 
 // mayCommit reports whether the attempt can commit with no further message from this writer.
@@ -41,7 +54,7 @@ func (c *Commit) revokeDelegation(hasConflict bool) bool {
 	}
 	c.writer.countPath("C11 delegation revoked")
 	c.enterPhase(phaseCommitting)
-	c.hasConflict = hasConflict
+	c.hasConflict = hasConflict && c.transaction != nil
 	c.sendStatusQuery(c.attempt.Decode(), true, statusIndex)
 	return true
 }

@@ -81,6 +81,7 @@ func TestBlockedCommitRepeatsOnlyItsBlockedKey(t *testing.T) {
 	h.acceptFirstRound(h.expectMessages("Retract 1", "Begin 0", "Prepare 0", "Prepare 1", "Prepare 2"))
 	request := h.expectMessages("Commit 0")[0]
 	require.Greater(t, request.GetCommit().Attempt.Number, probe[0].GetPrepare().Attempt.Number)
+	require.EqualValues(t, 2, request.GetCommit().Attempt.Number, "the agents' timeouts double with this number")
 	h.replyOutcome(request, newCommittedOutcome(50))
 	require.NoError(t, commit.Err)
 	h.requireIdle()

@@ -33,6 +33,8 @@ type request struct {
 
 	firstSentAt, lastSentAt, retransmitAt time.Duration
 	timeoutCount, failureCount            int
+	// uploadTimeout extends the timeout of each copy (Q10).
+	uploadTimeout time.Duration
 	// earlyCopyAt is the time of the next copy of Q9, or Never.
 	earlyCopyAt                 time.Duration
 	earlyCopyCount              int
@@ -115,7 +117,7 @@ func (r *request) sendCopy(isRetry bool) {
 	} else if !r.isProbe() {
 		r.setWindow(peer.Observer)
 	}
-	r.scheduleRetransmission(timeout + r.getTransferTime())
+	r.scheduleRetransmission(timeout + max(r.getTransferTime(), r.uploadTimeout))
 	r.task.sendMessage(&r.message, isRetry)
 }
 
@@ -210,6 +212,11 @@ func (r *request) resumeRequest(spread time.Duration) {
 	w := r.task.writer
 	r.setParked(false)
 	r.isResumed = true
+	if r.uploadTimeout > 0 && r.peer != nil { // A further copy would delay the rest of the attempt by another upload.
+		r.hasFailed = true
+		r.scheduleRetransmission(min(r.uploadTimeout, w.config.MaxTimeout))
+		return
+	}
 	if r.message.GetRead() == nil && r.message.GetStatus() == nil {
 		spread = 0
 	}
