@@ -36,7 +36,9 @@ func TestSlowUploadIsRetriedInStages(t *testing.T) {
 	commit, err := NewCommit(testShardCount, h.session, CommitRequest{Writes: writes, Conditions: []Condition{{Key: findKey(1), Kind: record.Condition_KEY_ABSENT}}})
 	require.NoError(t, err)
 	h.writer.Start(commit, Call{Deadline: Never})
-	h.abortSlowly(h.expectMessages("Begin 0", "Prepare 0", "Prepare 1", "Prepare 2"), 5*time.Second)
+	h.now += 5 * time.Second
+	h.replyFailure(h.expectMessages("Begin 0", "Prepare 0", "Prepare 1", "Prepare 2")[3], &message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
+	h.waitForRetry()
 
 	round := h.expectMessages("Begin 0", "Prepare 2")
 	h.acceptFirstRound(round[:1])
