@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -17,6 +16,8 @@ import (
 const (
 	// minSlowAttemptDuration is just below the longest time that a waiter on a fast shard gives a holder (Q7).
 	minSlowAttemptDuration = 500 * time.Millisecond
+	// minUploadBytes is the size from which a Prepare is large.
+	minUploadBytes = 64 << 10
 	// maxUploadTimePerByte corresponds to 1 Mbit/s.
 	maxUploadTimePerByte = 8 * time.Microsecond
 	// slowAbortsPerDelegation keeps one stall from causing an attempt that cannot be retracted.
@@ -37,7 +38,7 @@ func (p *planPart) getStage() prepareStage {
 		return len(key.Conditions) > 0 || key.Operations[0].Kind != record.Operation_PUT
 	}
 	switch {
-	case p.byteCount < bulk.MinBytes:
+	case p.byteCount < minUploadBytes:
 		return stageSmall
 	case slices.ContainsFunc(p.keys, isUpdate):
 		return stageLarge
@@ -64,7 +65,7 @@ func (c *Commit) sendNextStage() {
 		if compareStages(r, first) > 0 {
 			return false
 		}
-		if r.byteCount >= bulk.MinBytes {
+		if r.byteCount >= minUploadBytes {
 			r.uploadTimeout = c.uploadTimeout
 		}
 		c.sendRequest(r, c.plan.shards[r.index])

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -32,7 +31,7 @@ func (h *harness) waitForRetry() {
 func TestSlowUploadIsRetriedInStages(t *testing.T) {
 	h := newHarness(t)
 	writes := newPuts(0, 1, 2)
-	writes[1].Value, writes[2].Value = make([]byte, 16*bulk.MinBytes), make([]byte, 16*bulk.MinBytes)
+	writes[1].Value, writes[2].Value = make([]byte, 16*minUploadBytes), make([]byte, 16*minUploadBytes)
 	commit, err := NewCommit(testShardCount, h.session, CommitRequest{Writes: writes, Conditions: []Condition{{Key: findKey(1), Kind: record.Condition_KEY_ABSENT}}})
 	require.NoError(t, err)
 	h.writer.Start(commit, Call{Deadline: Never})
