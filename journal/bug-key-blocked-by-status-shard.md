@@ -11,6 +11,14 @@ Every running process outside S has received the same messages in both. A read o
 More copies of the outcome before the acknowledgment only enlarge the set that has to be cut off, unless they include every written shard. Even then the cut can follow the CAS directly: a session
 that has read T's write on S must then see it in K, and one that has read S after an abort must not.
 
-[A review](impossibility-review.md) names a part that was not tried.
+**Fixed parts.** [A review](impossibility-review.md) showed that K also stayed blocked when a reachable process knew the outcome. On 12 real nodes, K's nodes were killed just after a commit, and S's were paused.
+K was unreadable for the whole test, of 40 s. Rule G12 now frees it in two ways:
+
+- Another shard of T sees the attempt in K's gossiped unresolved list, and forwards the outcome. K was readable 3.4 to 4.3 s after its nodes started. Asking those shards would need their numbers in every stored version.
+- T's client repeats its Resolve when one of its own requests is blocked there: 1.5 s. Agents cannot call a client.
+
+**Cost.** A shard keeps up to 32,768 outcomes for 30 s, and a client its last 8,192 Resolves. Once they are forgotten, the two executions above are alike again. Without a fault, no message is added.
+
+**Tests.** `TestKeyIsReadableIfAnotherShardKnowsTheOutcomeOfItsWrite`, `TestKeyIsReadableByTheClientThatKnowsTheOutcomeOfItsWrite`, and the simulation's profile `forwarding`, which checks that each Resolve is true.
 
 Other keys, other fields, and a key that a later write has replaced are served (rule G9). `TestKeyIsReadableWhileTheStatusShardOfItsWriteIsCutOff` is expected to fail.

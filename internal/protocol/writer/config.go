@@ -33,6 +33,8 @@ type Config struct {
 	ShardClocks ShardClocks
 	// SuspectedShards holds, for each shard, whether any Writer that shares it has found the shard down since its last result.
 	SuspectedShards []atomic.Bool
+	// ResolveLog may be nil, or shared by Writers with one origin of elapsed time.
+	ResolveLog *ResolveLog
 	// OverloadTable may be shared by Writers with one origin of elapsed time.
 	OverloadTable *OverloadTable
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
@@ -60,6 +62,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		IDClock:           idClock,
 		ShardClocks:       make(ShardClocks, shardCount),
 		SuspectedShards:   make([]atomic.Bool, shardCount),
+		ResolveLog:        newResolveLog(shardCount),
 		OverloadTable:     &OverloadTable{},
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),

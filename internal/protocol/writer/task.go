@@ -130,6 +130,7 @@ func (t *task) sendMessage(m *message.Message, isRetry bool) {
 	if t.call.SendRequest != nil {
 		t.call.SendRequest(m, isRetry)
 	} else {
+		t.writer.config.ResolveLog.recordMessage(m)
 		t.writer.environment.SendRequest(m, isRetry)
 	}
 }

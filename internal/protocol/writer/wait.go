@@ -59,6 +59,9 @@ func (t *task) startBlockage(r *request, failure *message.Failure) {
 		t.blockedAt = r.measuredFrom
 	}
 	t.blockage, t.blockedShard = cause, r.getShard()
+	if r.isBlockedByShard(failure) {
+		t.writer.repeatResolves(r.getShard(), int(failure.BlockingShard))
+	}
 }
 
 func (t *task) endBlockage() {

@@ -30,7 +30,20 @@ func TestKeyIsReadableIfAnotherShardKnowsTheOutcomeOfItsWrite(t *testing.T) {
 	}
 }
 
-// No shard but the status shard has learned the outcome.
+func TestKeyIsReadableByTheClientThatKnowsTheOutcomeOfItsWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		c := s.addClient()
+		c.timeout = 3 * time.Second
+		s.holdMessages(isStatus)
+		resolves := s.holdMessages(isResolve)
+		s.NoError(s.startCommit(c, s.newIncrement())().Err)
+		resolves.isStopped = true
+		s.NoError(s.startRead(c, s.keys[0])().Err)
+		s.requireCounters(1)
+	}, retainOutcomes)
+}
+
+// Neither the reader nor a reachable shard has learned the outcome.
 func TestKeyIsReadableWhileTheStatusShardOfItsWriteIsCutOff(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.commitInDoubt(putCounter(s.keys[0], 1))

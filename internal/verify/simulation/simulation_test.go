@@ -47,20 +47,23 @@ func TestQuickSeeds(t *testing.T) {
 	}
 }
 
-func TestQuickSeedsWithEarlyCopies(t *testing.T) {
+// runQuickProfile requires the first seeds of profileName to pass, and to run each of pathNames.
+func runQuickProfile(t *testing.T, profileName string, pathNames ...string) {
 	t.Parallel()
-	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 200, Profile: "early-copies"})
+	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 200, Profile: profileName})
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
-	require.Positive(t, report.PathCounts["writer: Q9 early copy sent"])
+	for _, name := range pathNames {
+		require.Positive(t, report.PathCounts[name], name)
+	}
+}
+
+func TestQuickSeedsWithEarlyCopies(t *testing.T) {
+	runQuickProfile(t, "early-copies", "writer: Q9 early copy sent")
 }
 
 func TestQuickSeedsWithForwarding(t *testing.T) {
-	t.Parallel()
-	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 100, Profile: "forwarding"})
-	require.NoError(t, err)
-	require.Empty(t, report.Violations)
-	require.Positive(t, report.PathCounts["agent: G12 outcome forwarded"])
+	runQuickProfile(t, "forwarding", "agent: G12 outcome forwarded", "writer: G12 Resolve repeated")
 }
 
 // expectedPaths holds the paths that are absent from the counts unless they run.

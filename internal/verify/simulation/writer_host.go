@@ -35,6 +35,9 @@ func (s *simulation) startWriter() *writerHost {
 	if !s.sendsEarlyCopies {
 		config.MaxEarlyCopies = 0
 	}
+	if s.agentConfig.OutcomeRetention == 0 { // G12 is off.
+		config.ResolveLog = nil
+	}
 	host.writer, host.machine = writer.New(config, host), host
 	s.writers = append(s.writers, host)
 	return host
