@@ -65,7 +65,8 @@ type attemptTable struct {
 	// lastSequence numbers the Prepares in the order in which they request locks (Q1), and the delegated Commits.
 	lastSequence uint64
 	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.
-	commitLatency time.Duration
+	commitLatency    time.Duration
+	committedHolders committedHolders
 }
 
 func hashAttempt(attempt record.Attempt) uint64 { return hashPair(hashID(attempt.ID), attempt.Nonce) }
@@ -107,6 +108,7 @@ func (a *Agent) handleResolve(resolve *message.Resolve) {
 func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	a.clock.Observe(commitTs) // T1
 	if commitTs != 0 {
+		a.recordCommittedHolder(target)
 		a.releaseReservations(target.ID)
 	}
 	attempt := a.findAttempt(target)

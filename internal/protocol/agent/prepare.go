@@ -70,7 +70,7 @@ func (r *prepareRequest) makeProgress() {
 	if r.phase == prepareWriting {
 		r.prefetchReply()
 	}
-	if r.attempt.isEnded {
+	if r.attempt.isEnded || r.pins == nil && r.isLateCopy() {
 		r.agent.countPath(pathPrepareOfDecidedAttempt)
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
 		return

@@ -92,6 +92,9 @@ func (r *readRequest) waitForReservation() bool {
 // enqueueLocks reports whether the read needs a lock.
 func (r *readRequest) enqueueLocks() bool {
 	a, own := r.agent, r.reservation
+	if _, isCommitted := a.committedHolders.findAttempt(own.id); isCommitted {
+		return false
+	}
 	locksAll := own.reserver.LocksContendedKeys && r.isWideAndContended()
 	for index, selection := range r.body.Keys {
 		k := r.pins[index].key

@@ -19,6 +19,16 @@ func countLossyUpdates(t *testing.T, storeRetryDelay time.Duration) (failureCoun
 	return len(load.refusalLatencies) + len(load.otherErrors), len(load.commitLatencies)
 }
 
+func TestLateCopiesOfCommittedUpdatesDoNotHoldTheKey(t *testing.T) {
+	t.Parallel()
+	load := newClosureLoad(t)
+	load.lateProbability, load.maxLateDelay = 0.1, 320*time.Millisecond
+	load.offerClosures(400, 10*time.Second, func() modelClosure { return newUpdate("key") })
+	load.waitForClosures()
+	t.Logf("%d commits per second", len(load.commitLatencies)/10)
+	require.Greater(t, len(load.commitLatencies), 10*100)
+}
+
 func TestUpdatesOfOneKeyContinueWhileMessagesAreLost(t *testing.T) {
 	t.Parallel()
 	failureCount, commitCount := countLossyUpdates(t, 0)

@@ -20,7 +20,7 @@ const (
 )
 
 // latencyModel runs any number of agents and writers with their default configuration. It has no
-// faults but lost messages, no processor costs and no oracle: it measures waits and counts messages.
+// faults but lost and late messages, no processor costs and no oracle: it measures waits and counts messages.
 type latencyModel struct {
 	*scheduler
 	agents, writers []*modelProcess
@@ -30,6 +30,9 @@ type latencyModel struct {
 	speedup time.Duration
 	// dropProbability applies to each message.
 	dropProbability float64
+	// lateProbability selects the messages that later ones may pass for up to maxLateDelay.
+	lateProbability float64
+	maxLateDelay    time.Duration
 	// storeRetryDelay is added to a store batch with dropProbability, for a lost message between its replicas.
 	storeRetryDelay time.Duration
 	// countRequest sees every request that is sent.
@@ -131,7 +134,11 @@ func (p *modelProcess) deliverMessage(from agent.Address, m *message.Message) {
 			p.lastArrivals[from] += p.timePerEntry * time.Duration(len(state.Entries))
 		}
 	}
-	p.scheduleStep(p.lastArrivals[from]-p.now, func() {
+	delay := p.lastArrivals[from] - p.now
+	if p.lateProbability > 0 && p.random.Float64() < p.lateProbability {
+		delay += time.Duration(p.random.Int64N(int64(p.maxLateDelay)))
+	}
+	p.scheduleStep(delay, func() {
 		if p.agent != nil {
 			p.agent.Receive(from, m)
 		} else {
