@@ -128,7 +128,7 @@ The claim is that delegation adds no behavior: each commit by votes is one that 
    Ballots are only in memory. A lost one leaves the work to the writer's Commit.
 5. A failed reply does not show that its shard will never vote, since another copy of the Prepare may succeed. So C8 does not apply from the first Prepare on. `Commit.mayCommit` is then true, as after a Commit.
    The writer retracts only after the status shard has answered "aborted". It reports a cancellation or "expired" as an unknown outcome.
-6. Only generated IDs are delegated, so a COMMITTED outcome in round 1 is this attempt's own.
+6. A COMMITTED outcome in round 1 is this attempt's own. The commit of another attempt of the ID is reported as this one's abort, with its timestamp.
 7. The status agent sends a Resolve only from a COMMITTED record of the ballot's attempt. That is what a status query would answer, and needs no ownership check (O3).
 
 The hint `suggests_delegation` affects only progress. The simulator's profile `delegation` sets it on every grant, also for expired IDs. 12,000 of its seeds passed with the invariants on, and 8,000 of all profiles.
