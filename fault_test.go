@@ -118,6 +118,12 @@ func TestBlockedKeyNamesTheStatusShard(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 		require.ErrorAs(t, err, &shardError)
 		require.Equal(t, &jubilee.ShardError{Shard: statusShard, BlockedKey: key}, shardError)
+
+		cluster.SetShardReachable(1, false)
+		time.AfterFunc(faultTimeout, func() { cluster.SetShardReachable(1, true) })
+		_, err = cluster.Client.NewSession().Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
+		require.ErrorAs(t, err, &shardError)
+		require.Equal(t, &jubilee.ShardError{Shard: statusShard, BlockedKey: key}, shardError, "the key's own shard was down only briefly")
 	})
 }
 

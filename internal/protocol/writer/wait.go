@@ -25,6 +25,8 @@ func (w *shardWait) addRequest(r *request) {
 	duration := r.task.writer.now - r.firstSentAt
 	if !r.wasParked {
 		duration-- // A shard with no known fault loses a tie.
+	} else if t := r.task; t.blockage != nil && t.blockedShard == r.getShard() && t.blockedAt >= r.measuredFrom && !r.isParked && !r.isResumed {
+		duration = t.blockedAt - r.firstSentAt // The outage ended when the blockage began.
 	}
 	if r.lockedKey != "" && !r.wasParked {
 		w.keepLongest(lockWaitError(r.lockedKey), duration)
