@@ -216,6 +216,26 @@ func TestVoterAndDemotedReplicaResumeWithoutAnOperator(t *testing.T) {
 	})
 }
 
+// Node A is cut off from the other voter, and reaches the demoted node C. It later reboots with a copy of its disk, and reaches only B.
+// To both, that is an ordinary reboot during the outage of C, so they serve. Hence A and C must not have acknowledged a write.
+func TestVoterAndDemotedReplicaAcknowledgeNothingThatAnOldDiskLoses(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion, disableSyncRecords)
+		c.demoteNodeC()
+		oldCopy, expected := c.copyDisk(nodeA), "old"
+		c.network.unblockLinks()
+		c.isolateNode(nodeB)
+		if len(c.listServedValues()) > 0 {
+			expected = "new"
+			c.writeValue(expected, nodeA, nodeC)
+		}
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeC)
+		c.network.unblockLinks()
+		c.startNode(nodeA, oldCopy)
+		require.Equal(t, []string{expected}, c.listServedValues())
+	})
+}
+
 // Node B has stopped before its machine is copied. If its sync record could replace the report of A, it would serve with C.
 func TestSyncRecordDoesNotReplaceTheReportOfAThirdVoter(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {

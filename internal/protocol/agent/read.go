@@ -110,12 +110,13 @@ func (r *readRequest) makeProgress() {
 	}
 }
 
-// adoptPassedCheck lets the read use a check that has passed since its keys were loaded (O7). For a Read, that
-// must also have started after its arrival, as it has when the read waited for a lock.
+// adoptPassedCheck lets the read use a check that has passed since its keys were loaded (O7). That must also have started
+// after its arrival, as it has when the read waited for a lock, or after the clock had reached the timestamp of a ReadAt.
 func (r *readRequest) adoptPassedCheck() {
 	check := r.agent.passedCheck
 	isUnchecked := func(pin keyPin) bool { return pin.key.loadCheckCount >= check.number }
-	isRecent := r.body.SnapshotTs != 0 || check.number > r.arrivalCheckCount
+	coversSnapshot := r.body.SnapshotTs != 0 && r.body.SnapshotTs <= check.clockTs+hlc.ConvertDuration(r.agent.config.CheckReuseLookahead)
+	isRecent := coversSnapshot || check.number > r.arrivalCheckCount
 	if isRecent && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
 		r.agent.countPath(pathCheckAdopted)
 		r.isChecking, r.isPassed, r.unverifiedStatusCount = true, true, check.unverifiedStatusCount

@@ -4,10 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// In each test of this file, a deposed agent receives a read after its last ownership check has passed (O7).
+// In each test of this file, a deposed or isolated agent receives a read after its last ownership check has passed (O7).
 // The oracle checks every reply when it is sent.
 
 // readFromHost passes host a read of the first key at snapshotTs, and returns the reply, or nil. No
@@ -79,4 +83,23 @@ func TestRaceAdoptedCheckDoesNotCoverRecreatedStatus(t *testing.T) {
 		s.Nil(s.readFromHost(owner, queries.envelopes[0].message.GetStatus().ReadTs))
 		s.requireIncrementIsRead(waitForRead, retransmissions)
 	})
+}
+
+// An agent that has resumed from a snapshot of its memory is in this state. Its original may have committed a write at any later timestamp.
+func TestRaceAdoptedCheckEndsAtItsClock(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		commitTs := s.requireCommit(s.addClient(), addCounter(s.keys[0], 1))
+		s.requireCounters(1)
+		s.NotNil(s.readFromHost(s.getNewestHost(0), commitTs))
+		s.Nil(s.readFromHost(s.getNewestHost(0), commitTs+hlc.ConvertDuration(200*time.Millisecond)))
+	}, func(config *agent.Config) {
+		config.CheckReuseLookahead = agent.NewConfig(0, 0, 0, scenarioRetention).CheckReuseLookahead
+	})
+}
+
+func TestQuickSeedsWithLimitedCheckReuse(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 100, Profile: "check-reuse"})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
 }

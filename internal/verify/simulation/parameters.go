@@ -6,6 +6,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/agent"
 )
 
+// unlimitedLookahead exceeds every difference of two clocks.
+const unlimitedLookahead = 10 * 365 * 24 * time.Hour
+
 // unlimited is a bound in agent.Config that no seed reaches.
 const unlimited = 1000
 
@@ -124,8 +127,9 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.OrphanTimeout = chooseMilliseconds(s, 12, 60)
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
 	config.FirstDelayingValidation = 3
-	config.MaxGrantRepetitions = 0 // enableEarlyCopies restores the default.
-	config.OutcomeRetention = 0    // enableForwarding sets it.
+	config.CheckReuseLookahead = unlimitedLookahead // limitCheckReuse restores the default.
+	config.MaxGrantRepetitions = 0                  // enableEarlyCopies restores the default.
+	config.OutcomeRetention = 0                     // enableForwarding sets it.
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)
 	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)
 	config.ScanInterval = chooseMilliseconds(s, 20, 100, 100, 600) // Frequent scans hide missing intent records.

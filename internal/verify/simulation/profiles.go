@@ -37,7 +37,7 @@ var profiles = []profile{
 }
 
 // selectableProfiles adds those that AllProfiles omits, since another element of profiles would change the profile of most seeds.
-var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding})
+var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding}, profile{"check-reuse", limitCheckReuse})
 
 // GetProfileNames returns the valid values of Options.Profile.
 func GetProfileNames() []string {
@@ -161,6 +161,12 @@ func enableEarlyCopies(s *scheduler, p *parameters) {
 func enableForwarding(s *scheduler, p *parameters) {
 	choose(s, choose(s, profiles...).adjustParameters, choose(s, favorUnresolvedVersions, favorLateQueries, favorPartition))(s, p)
 	p.agentConfig.OutcomeRetention, p.resolveDropRate = chooseMilliseconds(s, 50, 1000), choose(s, 0.3, 0.6)
+}
+
+// limitCheckReuse adds production's bound on the timestamp of a ReadAt that reuses a check (O7) to another profile.
+func limitCheckReuse(s *scheduler, p *parameters) {
+	choose(s, profiles...).adjustParameters(s, p)
+	p.agentConfig.CheckReuseLookahead = agent.NewConfig(0, 0, 0, p.agentConfig.IDRetention).CheckReuseLookahead
 }
 
 // favorRetries submits each ID several times, while commit CASes time out.
