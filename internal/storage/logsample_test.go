@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // forkLeaderLog commits three writes on node 1 and the nodes that are not in laggingNodes. It then blocks all links, and
@@ -92,7 +94,37 @@ func TestForkedLogOfAResumedLeaderIsDiscarded(t *testing.T) {
 	}
 }
 
-// Node 3 accepts the entries of the resumed leader, which does not hear the acknowledgments.
+// Raft would keep the follower's entries, because they have the same positions.
+func TestForkedEntriesAreNotSkippedAsDuplicates(t *testing.T) {
+	for name, deliverEntry := range map[string]func(sender, resumed *replica, entry *raftpb.Entry){
+		"append": func(sender, resumed *replica, entry *raftpb.Entry) {
+			message := encodeRaftMessage(0, &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), Term: new(entry.GetTerm() + 1), LogTerm: entry.Term, Index: new(entry.GetIndex() - 1), Entries: []*raftpb.Entry{entry},
+			})
+			sender.attachSample(message)
+			resumed.handleRaftMessage(resumed.peers[0], message)
+		},
+		"snapshot": func(sender, resumed *replica, entry *raftpb.Entry) {
+			chunk := &storagepb.SnapshotChunk{Term: entry.GetTerm() + 1, State: &storagepb.ShardState{Applied: encodePosition(getEntryPosition(entry))}}
+			sender.sendChunk(sender.peers[0], &outgoingChunk{chunk: chunk})
+			resumed.handleSnapshotChunk(resumed.peers[0], chunk)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation) {
+				s.forkLeaderLog(1)
+				resumed, sender := s.nodes[0].getReplica(), s.nodes[1].getReplica()
+				entries, err := sender.log.Entries(resumed.log.last.Index, resumed.log.last.Index+1, maxAppendBytes)
+				require.NoError(s.t, err)
+				s.nodes[0].runStep(func() { deliverEntry(sender, resumed, entries[0]) })
+				require.Error(s.t, resumed.incarnation.lifetime.Err())
+				s.runForDuration(2 * simulatedTick) // The blocked link drops the sender's frame.
+			})
+		})
+	}
+}
+
+// replicateForkedLog gives node 3 the entries of the resumed leader, which does not hear the acknowledgments.
 func (s *simulation) replicateForkedLog() {
 	s.forkLeaderLog(maxProposalsInFlight, s.nodes[2])
 	leader, lagging := s.nodes[0].getReplica(), s.nodes[2].getReplica()

@@ -92,6 +92,7 @@ func TestRaceAdoptedCheckEndsAtItsClock(t *testing.T) {
 		s.requireCounters(1)
 		s.NotNil(s.readFromHost(s.getNewestHost(0), commitTs))
 		s.Nil(s.readFromHost(s.getNewestHost(0), commitTs+hlc.ConvertDuration(200*time.Millisecond)))
+		s.restartAgent(0) // The dropped check has no result.
 	}, func(config *agent.Config) {
 		config.CheckReuseLookahead = agent.NewConfig(0, 0, 0, scenarioRetention).CheckReuseLookahead
 	})
