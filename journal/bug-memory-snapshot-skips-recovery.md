@@ -1,26 +1,37 @@
 # A node that resumed from a snapshot of its memory could lose writes
 
-State: open after an attempt.
+State: impossible.
 
-The case at the end is impossible to fix. By reasoning, [a resumed leader that restarts before it reaches a peer](bug-resumed-leader-corrupts-restarted-peers.md) is not detected either,
-and one that loses power just after the detection keeps its entries. Neither has a test of its own.
+That applies only to the case at the end, which needs a hypervisor that advances the guest's monotonic clock, or a restore within 0.5 s. The other known cases are fixed.
 
-A model found it among the manual's limits, and showed it in the simulation. Recovery runs when a process opens its disk, which a resumed snapshot does not do. It then formed a quorum with a lagging replica.
+A model found it among the manual's limits. Recovery runs when a process opens its disk, which a resumed snapshot does not do. It then formed a quorum with a lagging replica.
 
-**Fix.** Frames are numbered. A process that learns from a peer of frames or incarnations that it has forgotten stops, and recovers as one that has lost its data. Until then peers drop its appends.
-[recovery.md](../docs/recovery.md#snapshots-of-memory) has the argument. A count of sent frames alone would not do, since the resumed process can send more than its original had.
+**Fix.** [recovery.md](../docs/recovery.md#snapshots-of-memory) has the argument.
 
-The simulation found two gaps in the first version: two followers that had exchanged no report counted nothing, and a peer that had restarted was taken for a duplicate.
+- Frames are numbered, so a peer that has had later ones exposes the process. A count of sent frames alone would not do, since the resumed process can send more than its original had.
+- Frames state their sender's monotonic clock, so a peer that has been cut off since the snapshot exposes it too. With a QEMU guest, 50b60f0 then served the old value, and the node with the new one quarantined its state when it returned.
+  Now the shard waits for that node, and serves the new value (one run each).
+- [Logs match by checksums](bug-resumed-leader-forks-log.md), which finds the entries that the process has appended meanwhile.
 
-**Cost.** Three integers per frame, and one frame per 0.9 s between followers. An append that a later frame overtakes is dropped, and sent again.
+| Signal of a resume | Result |
+|---|---|
+| VM generation ID | Not built. The driver's source offers no file, and other projects report that its uevent was reverted after Linux 6.8. That leaves a line in the kernel log. Debian's 6.1 cloud kernel lacks the driver. |
+| Wall clock against monotonic clock | Neither advanced across QEMU's `-loadvm`. A time service would step the wall clock only later, and also does so without a resume. |
+| Hardware clock | `/sys/class/rtc/rtc0/since_epoch` did jump in QEMU. But it counts whole seconds, and a poll can come after the first frame. |
+| Disk against memory | Not built: the snapshot restores both. |
+| A peer's monotonic clock | Chosen. It needs no privilege, and arrives in the very frame that would form the quorum. |
+
+**Cost.** Six integers per frame, and one frame per 0.9 s between followers. An append that a later frame overtakes is dropped, and sent again.
 With 30% of the messages reordered by a fault hook, three nodes on a busy host committed 31 to 63% less, in six pairs of runs. No call failed.
+
+A machine that is suspended for over 0.5 s with its clock stopped looks resumed, and recovers as after a restart. After three QEMU pauses of 2 s, the cluster was healthy within 0.6 to 1.0 s.
+If another replica is lost within 6 s of the start of such a pause, the shard can now [wait for it](bug-two-intact-replicas-wait.md). A longer pause already had that effect, through the demotion.
 
 **What no node can detect.**
 
-1. C is cut off. B's machine is paused, A fails, and B resumes and reaches C. One replica is lost, so B and C must serve.
-2. B's machine is copied at the instant of that pause, and continues. A and B acknowledge a write, and A fails. B returns to the copy and reaches C. They must not serve.
+1. C is cut off. B's process is paused, A fails, and B continues and reaches C. One replica is lost, so B and C must serve.
+2. B's machine is copied at the instant of that pause, and continues. A and B acknowledge a write, and A fails. B returns to the copy, with its clocks advanced, and reaches C. They must not serve.
 
-B and C have the same memory, disks and messages in both. Some hypervisors announce a new generation ID to the guest. Jubilee does not listen for it.
+B and C have the same memory, disks, clocks and messages in both, unless the hypervisor announces the restore in the kernel log.
 
-**Tests.** `TestSimulationOfRollbacks` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.
-All set the state of the process directly. A real snapshot showed [two more gaps](bug-resumed-leader-corrupts-restarted-peers.md).
+**Tests.** `TestSimulationOfRollbacks`, `TestOnlyAClockThatHasLostTimeEndsTheIncarnation` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.

@@ -6,5 +6,5 @@ State: fixed.
 - **Cause.** Restarted peers have no frame numbers. The leader kept its term and appended other entries at used indexes, which Raft took for equal ones. Even a leader that did detect the snapshot kept such entries in its log.
 - **Fix.** A restarted peer joins only once the leader has [verified its last entry of that term](../docs/recovery.md#snapshots-of-memory). A leader that detects a snapshot discards its uncommitted entries. That is safe, since the same write records that it has lost data.
 - **Cost.** A start reads one entry per peer. A report takes a second round trip if its sender does not know that it has been deposed.
-- **Limits.** A resumed leader that appends, and restarts before it reaches a peer, is not detected. An entry above `LargeValueBytes` is compared by position only.
-- **Test.** `TestLeaderFromAMemorySnapshotReusesNoIndex`. It fails without the verification, the checksum, the second request or the truncation.
+- **Later.** [One rule](bug-resumed-leader-forks-log.md) has closed the gaps of this fix, and replaced its truncation.
+- **Test.** `TestLeaderFromAMemorySnapshotReusesNoIndex`.

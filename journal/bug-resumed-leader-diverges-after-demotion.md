@@ -6,5 +6,5 @@ State: fixed.
 - **Cause.** Two voters join without the report of a demoted replica, so it never [verified their last entry of its term](bug-resumed-leader-corrupts-restarted-peers.md). The new leader's append matched the entries that it had appended at used positions, and committed them.
 - **Fix.** A replica that has joined without the report of a peer sends it no append until it has verified that entry. Raft takes the dropped append for a lost message, and repeats it.
 - **Cost.** The first append to such a peer waits for one or two round trips and the next heartbeat.
-- **Limits.** A leader that has truncated that entry cannot send its checksum.
+- **Later.** [Checksums in each such append](bug-resumed-leader-forks-log.md) have replaced this fix and its wait.
 - **Test.** `TestDemotedLeaderFromAMemorySnapshotReusesNoIndex`.

@@ -9,11 +9,14 @@ In each case the two running nodes observe the same in a second execution, in wh
 |---|---|
 | A is dead, and B restarts before the demotion. C runs. | C was cut off, A and B have acknowledged writes, and B is a copy from before that. |
 | Both voters of a demotion restart, and B's machine reboots. | B's disk is a copy from before an `accept-loss` that removed the other voter. |
-| Voter A is dead, and voter B reaches the demoted C. | B was cut off, so A and C have resumed in the same way, and acknowledged writes. C is a copy from before that. |
+| Voter A is dead, and voter B reaches the demoted C. | A is only cut off. Later C stops, and B reboots with a copy of its present disk. A and B cannot tell that from a plain reboot, after which they must serve. |
 
 **Attempt.** I let a [sync record](bug-old-disk-and-second-loss.md) replace the third voter's report in the first case. It served the old value in `TestSyncRecordDoesNotReplaceTheReportOfAThirdVoter`:
 a node that returns to its former machine, or to a snapshot of it, has a record that matches its old disk. One rollback would then lose writes, so I did not keep it.
-The third case could trust only a C that has never restarted. A snapshot of its memory defeats that too; I did not build it.
-[A review](impossibility-review.md) found the argument for that case circular, so it may be fixable.
+
+**Second attempt.** [A review](impossibility-review.md) found the first argument for the third case circular, and proposed that only one designated voter may resume with the learner.
+A prototype let the voter with the lower ID force that configuration after `DemotionTimeout`. It resumed, but lost an acknowledged write in the second execution above,
+which is `TestVoterAndDemotedReplicaAcknowledgeNothingThatAnOldDiskLoses`. A variant made that voter wait for the learner after each reboot. It served no old value, but a plain reboot during an outage then needs an operator.
+I kept neither.
 
 `TestVoterAndDemotedReplicaResumeWithoutAnOperator` is expected to fail.
